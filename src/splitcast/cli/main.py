@@ -1,0 +1,54 @@
+"""The command tree. A command's module is imported on use, which keeps a running site small."""
+
+import pkgutil
+import sys
+
+import click
+
+from splitcast.errors import SplitcastError
+
+
+class LazyGroup(click.Group):
+    """A group whose `targets` map command names to `module:function` in this package."""
+
+    def __init__(self, name: str, description: str, targets: dict[str, str]) -> None:
+        super().__init__(name, help=description)
+        self._targets = targets
+
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return sorted([*self.commands, *self._targets])
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in self._targets:
+            return self.commands.get(cmd_name)
+        command: click.Command = pkgutil.resolve_name(f"splitcast.cli.{self._targets[cmd_name]}")
+        return command
+
+
+ROOT_COMMANDS = {
+    "demo": "demo:run_demo",
+    "evaluate": "evaluate:run_evaluation",
+    "feed": "feed:feed_readings",
+}
+REGION_COMMANDS = {
+    "create": "region:create_region",
+}
+CLUSTER_COMMANDS = {
+    "up": "cluster:start_cluster",
+}
+SITE_COMMANDS = {
+    "export": "readings:export_readings",
+    "import": "readings:import_readings",
+    "run": "run:run_site",
+}
+
+
+def main() -> None:
+    root = LazyGroup("splitcast", "Train and serve traffic forecasts jointly.", ROOT_COMMANDS)
+    root.add_command(LazyGroup("region", "Create or change a region.", REGION_COMMANDS))
+    root.add_command(LazyGroup("cluster", "Run many sites on one host.", CLUSTER_COMMANDS))
+    root.add_command(LazyGroup("site", "Operate one site.", SITE_COMMANDS))
+    try:
+        click.version_option(package_name="splitcast")(root)(prog_name="splitcast")
+    except (SplitcastError, OSError) as error:
+        sys.exit(f"Error: {error}")

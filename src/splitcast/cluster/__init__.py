@@ -1,0 +1,1 @@
+"""Region provisioning, supervisor, feeder and demo."""

@@ -1,0 +1,17 @@
+"""Errors whose message is written for the operator."""
+
+
+class SplitcastError(Exception):
+    """Base class. The command line prints the message without a traceback."""
+
+
+class InputError(SplitcastError):
+    """A file, request or setting is invalid or ambiguous."""
+
+
+class StorageError(SplitcastError):
+    """A store could not be opened, read or durably written."""
+
+
+class CorruptStoreError(StorageError):
+    """A store failed its integrity check. Its files are left unchanged."""

@@ -1,0 +1,1 @@
+"""Reading file formats and validation."""

@@ -1,0 +1,1 @@
+"""The forecasting model in NumPy. No I/O."""

@@ -1,0 +1,1 @@
+"""Peer protocol rules. No I/O: every function takes time as an argument."""

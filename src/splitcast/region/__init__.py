@@ -1,0 +1,1 @@
+"""Public manifest, topology files, certificates and site configuration."""

@@ -1,0 +1,47 @@
+"""The public manifest: protocol parameters, sites and the detector road graph."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+MANIFEST_VERSION = 1
+HORIZONS_MIN = (15, 30, 60)
+
+Quantity = Literal["flow", "speed", "occupancy"]
+
+
+class RegionParameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    region_id: str
+    seed: int
+    created_at: int  # Unix seconds; region time 0
+    interval_s: int = 60
+    time_zone: str = "UTC"
+    holidays: tuple[str, ...] = ()  # ISO dates in time_zone
+    target: Quantity = "flow"
+    replay: bool = False
+    step_period_s: float = 0.5
+    history_days: int = 28  # training window
+
+
+class SiteEntry(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    detectors: tuple[str, ...]
+    neighbors: tuple[str, ...]
+    host: str = "127.0.0.1"  # advertised peer address
+    peer_port: int = 0
+    certificates: tuple[str, ...] = ()  # PEM; more than one during a rotation
+
+
+class Link(Struct, frozen=True, array_like=True):
+    """A road from one detector to the next, in driving direction."""
+
+    from_detector: str
+    to_detector: str
+    distance_m: float
+
+
+class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    format_version: int = MANIFEST_VERSION
+    parameters: RegionParameters
+    sites: dict[str, SiteEntry]
+    links: tuple[Link, ...]
+    coordinates: dict[str, tuple[float, float]] = {}  # detector_id -> (latitude, longitude)

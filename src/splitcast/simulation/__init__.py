@@ -1,0 +1,1 @@
+"""Deterministic simulator, synthetic topology and synthetic traffic."""

@@ -1,0 +1,1 @@
+"""One site process: connects the engine to storage, transport and the API."""

@@ -1,0 +1,1 @@
+"""Durable checkpoints, readings, audit log and backups."""

@@ -1,0 +1,1 @@
+"""Metered mutual TLS connections to neighbors."""
