@@ -1,0 +1,155 @@
+"""The wire format: versioned, fixed-size, little-endian records.
+
+A connection carries one `Hello` in each direction, then frames. A frame is a header, followed by
+at most one message of each kind in `MessageKind` order. The header's flags name the kinds present,
+so the first two bytes determine the frame size and no length field can be abused.
+"""
+
+import struct
+from enum import IntEnum
+
+import xxhash
+from msgspec import Struct
+
+from splitcast.region.manifest import RegionParameters
+
+WIRE_VERSION = 1
+BATCH_SIZE = 32
+EMBEDDING_SIZE = 32
+ROW_SIZE = EMBEDDING_SIZE + 2  # int8 values, then a bfloat16 scale
+
+
+class ProtocolError(Exception):
+    """The received bytes are not a valid record."""
+
+
+class MessageKind(IntEnum):
+    """In order of sending priority."""
+
+    LIVE_EMBEDDING = 0
+    GRADIENT = 1
+    TRAINING_EMBEDDING = 2
+
+
+class Message(Struct, frozen=True):
+    kind: MessageKind
+    step: int  # the sender's saved step that produced the payload
+    origin: int  # Unix seconds; 0 in a gradient
+    incarnation: int  # of the process that produced the embedding; a gradient returns it
+    payload: bytes
+
+
+class Frame(Struct, frozen=True):
+    serving: bool
+    incarnation: int
+    model_id: int
+    region_time: float
+    monotonic: float
+    receiver_step: int  # highest clock step that the sender has seen from the receiver
+    messages: tuple[Message, ...] = ()
+
+
+class Hello(Struct, frozen=True):
+    edge_digest: int
+    frame_interval: int  # minimum number of steps between frames that the sender can acknowledge
+
+
+_HELLO = struct.Struct("<BQB")
+_HEADER = struct.Struct("<BBQQQQQ")
+_MESSAGE_HEADER = struct.Struct("<QQQ")
+_SERVING_FLAG = 1 << len(MessageKind)
+_PAYLOAD_SIZES = {
+    MessageKind.LIVE_EMBEDDING: ROW_SIZE,
+    MessageKind.GRADIENT: BATCH_SIZE * ROW_SIZE,
+    MessageKind.TRAINING_EMBEDDING: BATCH_SIZE * ROW_SIZE,
+}
+
+HELLO_SIZE = _HELLO.size
+HEADER_SIZE = _HEADER.size
+MESSAGE_SIZES = {kind: _MESSAGE_HEADER.size + size for kind, size in _PAYLOAD_SIZES.items()}
+_FRAME_SIZES = [
+    HEADER_SIZE + sum(size for kind, size in MESSAGE_SIZES.items() if flags >> kind & 1)
+    for flags in range(2 * _SERVING_FLAG)
+]
+
+
+def compute_edge_digest(parameters: RegionParameters) -> int:
+    """Hash only the parameters on which both ends of an edge must agree."""
+    shared = (
+        parameters.region_id,
+        parameters.seed,
+        parameters.interval_s,
+        parameters.target,
+        parameters.replay,
+        float(parameters.step_period_s),
+        parameters.history_days,
+    )
+    return xxhash.xxh3_64_intdigest(repr(shared).encode())
+
+
+def encode_hello(hello: Hello) -> bytes:
+    return _HELLO.pack(WIRE_VERSION, hello.edge_digest, hello.frame_interval)
+
+
+def decode_hello(data: bytes) -> Hello:
+    version, edge_digest, frame_interval = _HELLO.unpack_from(data)
+    _check_version(version)
+    return Hello(edge_digest, frame_interval)
+
+
+def encode_frame(frame: Frame) -> bytes:
+    flags = _SERVING_FLAG if frame.serving else 0
+    parts = [b""] * len(_PAYLOAD_SIZES)
+    for message in frame.messages:
+        flags |= 1 << message.kind
+        header = _MESSAGE_HEADER.pack(message.step, message.origin, message.incarnation)
+        parts[message.kind] = header + message.payload
+    return _HEADER.pack(
+        WIRE_VERSION,
+        flags,
+        frame.incarnation,
+        frame.model_id,
+        int(frame.region_time * 1e6),
+        int(frame.monotonic * 1e6),
+        frame.receiver_step,
+    ) + b"".join(parts)
+
+
+def decode_frames(data: bytes) -> tuple[list[Frame], bytes]:
+    """Return the complete frames at the start of `data` and the remaining bytes."""
+    frames = []
+    offset = 0
+    while len(data) - offset >= HEADER_SIZE:
+        version, flags, incarnation, model_id, region_us, monotonic_us, receiver_step = (
+            _HEADER.unpack_from(data, offset)
+        )
+        _check_version(version)
+        if flags >= len(_FRAME_SIZES):
+            raise ProtocolError(f"unknown frame flags {flags:#x}")
+        if len(data) - offset < _FRAME_SIZES[flags]:
+            break
+        offset += HEADER_SIZE
+        messages = []
+        for kind, size in MESSAGE_SIZES.items():
+            if flags >> kind & 1:
+                step, origin, producer = _MESSAGE_HEADER.unpack_from(data, offset)
+                payload = data[offset + _MESSAGE_HEADER.size : offset + size]
+                messages.append(Message(kind, step, origin, producer, payload))
+                offset += size
+        frames.append(
+            Frame(
+                bool(flags & _SERVING_FLAG),
+                incarnation,
+                model_id,
+                region_us / 1e6,
+                monotonic_us / 1e6,
+                receiver_step,
+                tuple(messages),
+            )
+        )
+    return frames, data[offset:]
+
+
+def _check_version(version: int) -> None:
+    if version != WIRE_VERSION:
+        raise ProtocolError(f"wire format version is {version}, expected {WIRE_VERSION}")
