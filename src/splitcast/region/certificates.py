@@ -1,0 +1,67 @@
+"""Generation of keys and self-signed certificates. A running site does not import this module."""
+
+import ipaddress
+import secrets
+from collections.abc import Iterable
+from dataclasses import dataclass
+from datetime import UTC, datetime
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes
+from cryptography.hazmat.primitives.asymmetric import ec, ed25519
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+
+# Certificates are pinned, so expiry adds no security, and a wrong wall clock must not cut an edge.
+NOT_BEFORE = datetime(2000, 1, 1, tzinfo=UTC)
+NOT_AFTER = datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)
+
+
+@dataclass(frozen=True)
+class Identity:
+    key_pem: str
+    certificate_pem: str
+
+    def encode_pem(self) -> bytes:
+        """Return the content of an identity file: the key, then the certificate."""
+        return (self.key_pem + self.certificate_pem).encode()
+
+
+def generate_peer_identity() -> Identity:
+    """Generate an Ed25519 identity for both ends of mutual TLS."""
+    key = ed25519.Ed25519PrivateKey.generate()
+    return _encode_identity(key, _build_certificate(key.public_key()).sign(key, None))
+
+
+def generate_api_identity(hosts: Iterable[str]) -> Identity:
+    """Generate an HTTPS identity for `hosts` and loopback: P-256, as browsers lack Ed25519."""
+    key = ec.generate_private_key(ec.SECP256R1())
+    names = map(_encode_host, dict.fromkeys([*hosts, "localhost", "127.0.0.1", "::1"]))
+    builder = (
+        _build_certificate(key.public_key())
+        .add_extension(x509.SubjectAlternativeName(names), critical=False)
+        .add_extension(x509.ExtendedKeyUsage([x509.OID_SERVER_AUTH]), critical=False)
+    )
+    return _encode_identity(key, builder.sign(key, hashes.SHA256()))
+
+
+def _build_certificate(
+    public_key: ed25519.Ed25519PublicKey | ec.EllipticCurvePublicKey,
+) -> x509.CertificateBuilder:
+    # OpenSSL looks trust anchors up by subject, so each certificate needs a unique one.
+    name = x509.Name.from_rfc4514_string(f"CN=splitcast-{secrets.token_hex(8)}")
+    builder = x509.CertificateBuilder(name, name, public_key, 1, NOT_BEFORE, NOT_AFTER)
+    return builder.add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+
+
+def _encode_host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _encode_identity(
+    key: ed25519.Ed25519PrivateKey | ec.EllipticCurvePrivateKey, certificate: x509.Certificate
+) -> Identity:
+    key_pem = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+    return Identity(key_pem.decode(), certificate.public_bytes(Encoding.PEM).decode())

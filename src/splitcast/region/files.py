@@ -1,0 +1,58 @@
+"""Atomic file replacement and typed TOML files."""
+
+import os
+import tempfile
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from splitcast.errors import InputError
+from splitcast.region.table import decode_text
+
+PUBLIC_MODE = 0o644
+PRIVATE_MODE = 0o600
+
+Document = TypeVar("Document")
+
+
+def replace_file(path: Path, content: bytes, mode: int = PUBLIC_MODE) -> None:
+    """Durably replace `path`: after a power loss it has either its old or its new content."""
+    descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
+    try:
+        with open(descriptor, "wb") as file:
+            file.write(content)
+            file.flush()
+            os.fchmod(descriptor, mode)
+            os.fsync(descriptor)
+        os.replace(temporary_name, path)
+    finally:
+        Path(temporary_name).unlink(missing_ok=True)
+    sync_directory(path.parent)
+
+
+def sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def read_toml(path: Path, document_type: type[Document], format_version: int) -> Document:
+    try:
+        document = msgspec.toml.decode(decode_text(path.read_bytes(), str(path)))
+        if document.get("format_version", format_version) != format_version:
+            raise InputError(
+                f"{path} has format_version {document['format_version']}; "
+                f"this version of splitcast reads format_version {format_version}"
+            )
+        return msgspec.convert(document, document_type)
+    except OSError as error:
+        raise InputError(f"cannot read {path}: {error.strerror}") from error
+    except msgspec.MsgspecError as error:
+        raise InputError(f"{path}: {error}") from error
+
+
+def write_toml(path: Path, document: msgspec.Struct, mode: int = PUBLIC_MODE) -> None:
+    replace_file(path, msgspec.toml.encode(document), mode)

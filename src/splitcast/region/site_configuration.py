@@ -1,0 +1,161 @@
+"""A site directory: private settings, the manifest excerpt, and the approved peers."""
+
+import hashlib
+import ipaddress
+import ssl
+from collections.abc import Hashable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from splitcast.errors import InputError
+from splitcast.region.files import PRIVATE_MODE, read_toml, write_toml
+from splitcast.region.manifest import Manifest, SiteEntry
+from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
+
+SETTINGS_VERSION = 1
+SETTINGS_FILE = "site.toml"
+IDENTITY_FILE = "identity.pem"
+API_CERTIFICATE_FILE = "api-certificate.pem"
+API_KEY_FILE = "api-key.pem"
+STATE_DIRECTORY = "state"
+CONFIGURATION_FILES = (
+    SETTINGS_FILE,
+    MANIFEST_FILE,
+    IDENTITY_FILE,
+    API_CERTIFICATE_FILE,
+    API_KEY_FILE,
+)
+MIN_PEER_BUDGET = 5_000
+DEFAULT_PEER_BUDGET = 50_000
+
+Port = Annotated[int, Meta(ge=0, le=65535)]
+Token = Annotated[str, Meta(min_length=16, max_length=256, pattern=r"^[!-~]+\Z")]
+HttpsMode = Literal["auto", "always", "never"]  # auto: HTTPS unless api_host is loopback
+
+
+class SiteSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    format_version: int = SETTINGS_VERSION
+    site_id: str
+    peer_host: str = "127.0.0.1"  # listen address; the manifest has the advertised one
+    peer_port: Port
+    api_host: str = "127.0.0.1"
+    api_port: Port
+    https: HttpsMode = "auto"
+    read_tokens: tuple[Token, ...]
+    write_tokens: tuple[Token, ...]
+    fallback: Literal["partial", "strict"] = "partial"
+    peer_budget_bytes_per_s: Annotated[int, Meta(ge=MIN_PEER_BUDGET)] = DEFAULT_PEER_BUDGET
+    retention_days: Annotated[int, Meta(ge=1)] = 400  # imported readings are never deleted
+    blocked_neighbors: tuple[str, ...] = ()
+    approved_fingerprints: dict[str, tuple[str, ...]] = {}  # by neighbor site_id
+
+    @property
+    def uses_https(self) -> bool:
+        return self.https == "always" or (self.https == "auto" and not is_loopback(self.api_host))
+
+
+@dataclass(frozen=True)
+class SiteConfiguration:
+    directory: Path
+    settings: SiteSettings
+    manifest: Manifest
+    peers: dict[str, SiteEntry]  # the only sites that may receive anything
+
+    @property
+    def site_id(self) -> str:
+        return self.settings.site_id
+
+    @property
+    def identity_path(self) -> Path:
+        return self.directory / IDENTITY_FILE
+
+    @property
+    def state_directory(self) -> Path:
+        return self.directory / STATE_DIRECTORY
+
+    @property
+    def api_tls_files(self) -> tuple[Path, Path] | None:
+        """(certificate, key), or None for plain HTTP."""
+        if not self.settings.uses_https:
+            return None
+        return self.directory / API_CERTIFICATE_FILE, self.directory / API_KEY_FILE
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def get_api_url(settings: SiteSettings, public_host: str | None = None) -> str:
+    """Return the API's base URL. A wildcard api_host becomes `public_host`, or loopback."""
+    loopback_host = {"0.0.0.0": "127.0.0.1", "::": "::1"}.get(settings.api_host)
+    host = (public_host or loopback_host) if loopback_host else settings.api_host
+    return (
+        f"{'https' if settings.uses_https else 'http'}://{format_address(host, settings.api_port)}"
+    )
+
+
+def compute_fingerprint(certificate_pem: str) -> str:
+    """Return the hexadecimal SHA-256 digest of the certificate's DER encoding."""
+    try:
+        certificate_der = ssl.PEM_cert_to_DER_cert(certificate_pem.strip())
+    except ValueError as error:
+        raise InputError(f"invalid PEM certificate: {error}") from error
+    if ssl.DER_cert_to_PEM_cert(certificate_der).split() != certificate_pem.split():
+        raise InputError("invalid PEM certificate: expected exactly one block of 64-column lines")
+    return hashlib.sha256(certificate_der).hexdigest()
+
+
+def read_settings(directory: Path) -> SiteSettings:
+    return read_toml(directory / SETTINGS_FILE, SiteSettings, SETTINGS_VERSION)
+
+
+def write_settings(directory: Path, settings: SiteSettings) -> None:
+    write_toml(directory / SETTINGS_FILE, settings, PRIVATE_MODE)
+
+
+def select_peers(manifest: Manifest, settings: SiteSettings) -> dict[str, SiteEntry]:
+    """Return the neighbors that are approved and not blocked, with only approved certificates."""
+    peers = {}
+    for neighbor_id in manifest.sites[settings.site_id].neighbors:
+        neighbor = manifest.sites[neighbor_id]
+        approved = settings.approved_fingerprints.get(neighbor_id, ())
+        certificates = [
+            pem for pem in neighbor.certificates if compute_fingerprint(pem) in approved
+        ]
+        if certificates and neighbor_id not in settings.blocked_neighbors:
+            peers[neighbor_id] = replace(neighbor, certificates=tuple(certificates))
+    return peers
+
+
+def load_site_configuration(directory: Path) -> SiteConfiguration:
+    settings = read_settings(directory)
+    manifest_path = directory / MANIFEST_FILE
+    if not manifest_path.exists():
+        raise InputError(f"{manifest_path} does not exist; run `splitcast site join` first")
+    manifest = read_manifest(manifest_path)
+    if settings.site_id not in manifest.sites:
+        raise InputError(f"{manifest_path} does not list site {settings.site_id!r}")
+    return SiteConfiguration(directory, settings, manifest, select_peers(manifest, settings))
+
+
+def get_configuration_version(directory: Path) -> Hashable:
+    """Return a value that changes whenever a configuration file changes."""
+    versions = []
+    for name in CONFIGURATION_FILES:
+        try:
+            status = (directory / name).stat()
+        except OSError:
+            continue
+        versions.append((name, status.st_ino, status.st_ctime_ns, status.st_size))
+    return tuple(versions)

@@ -1,0 +1,96 @@
+"""CSV tables as people save them: any common delimiter, any header case, title and empty rows."""
+
+import csv
+import io
+import math
+import re
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass
+from itertools import islice
+
+from splitcast.errors import InputError
+
+DELIMITERS = ",;\t|"
+MAX_HEADER_LINE_NUMBER = 100
+
+
+@dataclass(frozen=True)
+class Table:
+    source: str  # file name for error messages
+    header: tuple[str, ...]  # as written, without surrounding white space
+    columns: tuple[str, ...]  # normalize_column_name of each header cell
+    delimiter: str
+    header_line_number: int
+    body: str  # the text after the header line
+
+    def iterate_rows(self) -> Iterator[tuple[int, list[str]]]:
+        """Yield (line number, stripped cells), padded to the header's length.
+
+        Empty rows and repetitions of the header are skipped.
+        """
+        header = list(self.header)
+        lines = io.StringIO(self.body, newline="")
+        reader = csv.reader(lines, delimiter=self.delimiter, skipinitialspace=True)
+        try:
+            for row in reader:
+                cells = [cell.strip() for cell in row] + [""] * (len(header) - len(row))
+                if any(cells) and cells != header:
+                    yield self.header_line_number + reader.line_num, cells
+        except csv.Error as error:
+            line_number = self.header_line_number + reader.line_num
+            raise InputError(f"{self.source}, line {line_number}: {error}") from error
+
+
+def normalize_column_name(name: str) -> str:
+    """Map "Detector ID", "detector-id" and "DetectorId" to "detector_id"."""
+    separated = re.sub(r"(?<=[a-z])(?=[A-Z])", "_", name)
+    return re.sub(r"[\W_]+", "_", separated.lower()).strip("_")
+
+
+def decode_text(content: bytes, source: str) -> str:
+    try:
+        return content.decode("utf-8-sig")
+    except UnicodeDecodeError as error:
+        raise InputError(
+            f"{source} is not UTF-8 (invalid byte at offset {error.start}); save it as UTF-8"
+        ) from error
+
+
+def parse_table(
+    text: str, source: str, is_header: Callable[[tuple[str, ...]], bool], expected_header: str
+) -> Table:
+    """Find the first line and delimiter whose normalized cells satisfy `is_header`."""
+    lines = re.finditer(r"([^\r\n]*)(?:\r\n?|\n|\Z)", text)
+    for line_number, line in enumerate(islice(lines, MAX_HEADER_LINE_NUMBER), start=1):
+        for delimiter in DELIMITERS:
+            try:
+                cells = next(csv.reader([line[1]], delimiter=delimiter, skipinitialspace=True))
+            except csv.Error:
+                continue
+            header = tuple(cell.strip() for cell in cells)
+            columns = tuple(map(normalize_column_name, header))
+            if columns and is_header(columns):
+                return Table(source, header, columns, delimiter, line_number, text[line.end() :])
+    raise InputError(
+        f"{source} has no header row with {expected_header}, separated by comma, semicolon, tab "
+        f"or '|'; it starts with {text[:80]!r}"
+    )
+
+
+def parse_number(text: str) -> float:
+    """Parse a finite number with a decimal point or comma, or raise ValueError naming the cause."""
+    if re.fullmatch(r"[+-]?[1-9]\d{0,2},\d{3}", text):
+        raise ValueError(
+            f"{text!r} is ambiguous (decimal comma or thousands separator); use a decimal point"
+        )
+    digits = text
+    if grouped := re.fullmatch(r"[+-]?\d{1,3}([,.'\s])\d{3}(\1\d{3})*((?!\1)[.,]\d+)?", text):
+        is_decimal_mark = grouped[1] in ",." and not (grouped[2] or grouped[3])
+        digits = text if is_decimal_mark else text.replace(grouped[1], "")
+    try:
+        number = float(digits.replace(",", "."))
+    except ValueError:
+        number = math.nan
+    if not math.isfinite(number):
+        raise ValueError(f"{text!r} is not a finite number")
+    return number
