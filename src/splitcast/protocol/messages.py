@@ -17,6 +17,8 @@ WIRE_VERSION = 1
 BATCH_SIZE = 32
 EMBEDDING_SIZE = 32
 ROW_SIZE = EMBEDDING_SIZE + 2  # int8 values, then a bfloat16 scale
+PIPELINE_DEPTH = 2  # a training embedding with tag s belongs to batch s + PIPELINE_DEPTH
+MAX_STALENESS = 3  # steps
 
 
 class ProtocolError(Exception):
@@ -45,6 +47,8 @@ class Frame(Struct, frozen=True):
     model_id: int
     region_time: float
     monotonic: float
+    wall: float
+    receiver_incarnation: int  # echoed, so that a restarted receiver can tell that a frame is fresh
     receiver_step: int  # highest clock step that the sender has seen from the receiver
     messages: tuple[Message, ...] = ()
 
@@ -55,7 +59,7 @@ class Hello(Struct, frozen=True):
 
 
 _HELLO = struct.Struct("<BQB")
-_HEADER = struct.Struct("<BBQQQQQ")
+_HEADER = struct.Struct("<BBQQqqqQQ")
 _MESSAGE_HEADER = struct.Struct("<QQQ")
 _SERVING_FLAG = 1 << len(MessageKind)
 _PAYLOAD_SIZES = {
@@ -111,6 +115,8 @@ def encode_frame(frame: Frame) -> bytes:
         frame.model_id,
         int(frame.region_time * 1e6),
         int(frame.monotonic * 1e6),
+        int(frame.wall * 1e6),
+        frame.receiver_incarnation,
         frame.receiver_step,
     ) + b"".join(parts)
 
@@ -120,7 +126,7 @@ def decode_frames(data: bytes) -> tuple[list[Frame], bytes]:
     frames = []
     offset = 0
     while len(data) - offset >= HEADER_SIZE:
-        version, flags, incarnation, model_id, region_us, monotonic_us, receiver_step = (
+        version, flags, incarnation, model_id, region_us, monotonic_us, wall_us, *echoed = (
             _HEADER.unpack_from(data, offset)
         )
         _check_version(version)
@@ -143,8 +149,10 @@ def decode_frames(data: bytes) -> tuple[list[Frame], bytes]:
                 model_id,
                 region_us / 1e6,
                 monotonic_us / 1e6,
-                receiver_step,
-                tuple(messages),
+                wall_us / 1e6,
+                receiver_incarnation=echoed[0],
+                receiver_step=echoed[1],
+                messages=tuple(messages),
             )
         )
     return frames, data[offset:]

@@ -5,8 +5,8 @@ from numpy.typing import NDArray
 
 from splitcast.protocol.messages import EMBEDDING_SIZE, ROW_SIZE
 
-# bfloat16 bits of 2**20. Negative, infinite and NaN scales have larger bit patterns.
-MAX_SCALE_BITS = 0x4980
+# High byte of the bfloat16 2**19. Negative, infinite and NaN scales have a larger high byte.
+MAX_SCALE_HIGH_BYTE = 0x49
 MIN_MAGNITUDE = np.float32(1e-20)
 
 
@@ -38,4 +38,4 @@ def dequantize_payloads(payloads: list[bytes | None], row_count: int) -> NDArray
 
 def has_valid_scales(payload: bytes) -> bool:
     """Test the high byte of each row's scale, which bounds every value of the payload."""
-    return max(payload[ROW_SIZE - 1 :: ROW_SIZE]) < MAX_SCALE_BITS >> 8
+    return max(payload[ROW_SIZE - 1 :: ROW_SIZE]) < MAX_SCALE_HIGH_BYTE

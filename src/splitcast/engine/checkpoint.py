@@ -1,0 +1,70 @@
+"""What a step commits: the checkpoint and its audit record."""
+
+from enum import StrEnum
+from typing import Any
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from splitcast.protocol.messages import MessageKind
+
+
+class PackedArray(Struct, frozen=True, array_like=True):
+    dtype: str
+    shape: tuple[int, ...]
+    data: bytes
+
+
+class Checkpoint(Struct, frozen=True, kw_only=True):
+    step: int
+    update_count: int
+    model_id: int
+    model_state: dict[str, PackedArray]
+    region_time: float
+    wall_time: float
+    neighbor_model_ids: dict[str, int] = {}  # the models whose embeddings the weights have learned
+    last_gradient_steps: dict[str, int] = {}  # newest batch step applied per neighbor
+    gradient_counts: dict[str, int] = {}  # gradients applied per neighbor, since initialization
+    sent_counts: dict[str, list[int]] = {}  # messages released per neighbor and MessageKind
+
+
+class AuditRecord(Struct, frozen=True, array_like=True):
+    step: int
+    update_count: int
+    incarnation: int
+    wall_time: float
+    gradients_applied: list[tuple[str, int]]  # (neighbor_id, batch step)
+    # (neighbor_id, kind, tag). Saved before sending, so it covers everything that left the site.
+    messages_sent: list[tuple[str, MessageKind, int]]
+
+
+class PendingStep(Struct, frozen=True):
+    checkpoint: Checkpoint
+    audit_record: AuditRecord
+
+
+class Provenance(StrEnum):
+    NEW = "new"  # initialized and never served
+    SAVED = "saved"
+    RESTORED = "restored"
+    LOST = "lost"
+
+
+class SavedState(Struct, frozen=True):
+    provenance: Provenance = Provenance.NEW
+    checkpoint: Checkpoint | None = None
+
+
+def pack_arrays(arrays: dict[str, NDArray[Any]]) -> dict[str, PackedArray]:
+    return {
+        name: PackedArray(array.dtype.str, array.shape, array.tobytes())
+        for name, array in arrays.items()
+    }
+
+
+def unpack_arrays(arrays: dict[str, PackedArray]) -> dict[str, NDArray[Any]]:
+    return {
+        name: np.frombuffer(array.data, array.dtype).reshape(array.shape)
+        for name, array in arrays.items()
+    }

@@ -1,0 +1,270 @@
+"""The state machine of one site. The live site, the simulator and the backtest all drive it.
+
+The driver calls `receive_frame` whenever it likes, and at `get_next_step_time`:
+
+    pending = engine.run_step(now)        # None while recovering
+    if pending:
+        save pending durably, then engine.confirm_step(); on failure engine.abort_step(cause)
+    send engine.take_frames(now)
+
+Nothing of a step reaches a forecast or a frame before `confirm_step` (P1, P5). No call waits for a
+neighbor (P8). Only `publisher` and `report.build_status` may be used from another thread.
+"""
+
+import math
+from collections import Counter
+from dataclasses import dataclass, field
+
+from splitcast.engine.checkpoint import (
+    AuditRecord,
+    Checkpoint,
+    PendingStep,
+    Provenance,
+    SavedState,
+    pack_arrays,
+    unpack_arrays,
+)
+from splitcast.engine.neighbor import Neighbor
+from splitcast.engine.publisher import ForecastPublisher, Publication
+from splitcast.engine.receiver import FrameReceiver
+from splitcast.engine.recovery import Recovery
+from splitcast.engine.stash import Stash
+from splitcast.engine.trainer import SplitTrainer, Update
+from splitcast.model.config import ModelConfig
+from splitcast.model.history import History
+from splitcast.model.site_model import SiteModel
+from splitcast.protocol.budget import DEFAULT_BUDGET_BYTES_PER_S, FRAME_OVERHEAD, TokenBucket
+from splitcast.protocol.clock import Instant, RegionClock, compute_phase
+from splitcast.protocol.messages import PIPELINE_DEPTH, Frame, Message, MessageKind, encode_frame
+from splitcast.protocol.outbox import Outbox, SendWindow, is_expired
+from splitcast.protocol.quantization import quantize_rows
+from splitcast.region.manifest import Manifest
+
+
+@dataclass(frozen=True)
+class EngineOptions:
+    model: ModelConfig = field(default_factory=ModelConfig)
+    strict_fallback: bool = False
+    budget_bytes_per_s: int = DEFAULT_BUDGET_BYTES_PER_S
+
+
+class Engine:
+    def __init__(
+        self,
+        manifest: Manifest,
+        site_id: str,
+        history: History,
+        options: EngineOptions,
+        saved_state: SavedState,
+        incarnation: int,
+        now: Instant,
+    ) -> None:
+        """`incarnation` is a random nonzero 64-bit id that differs on every start."""
+        self.parameters = parameters = manifest.parameters
+        self.site_id = site_id
+        self.history = history
+        self.options = options
+        self.incarnation = incarnation
+        self.model = SiteModel(manifest, site_id, options.model)
+        if saved_state.checkpoint:
+            self.model.load_state(unpack_arrays(saved_state.checkpoint.model_state))
+        self.checkpoint = saved_state.checkpoint or Checkpoint(
+            step=0,
+            update_count=0,
+            model_id=incarnation,
+            model_state=pack_arrays(self.model.get_state()),
+            region_time=0.0,
+            wall_time=parameters.created_at,
+        )
+        self.clock = RegionClock(
+            parameters.step_period_s, self.checkpoint.region_time, now.monotonic
+        )
+        self.neighbors = {name: Neighbor() for name in manifest.sites[site_id].neighbors}
+        # A site without neighbors has only its wall clock to catch up with.
+        provenance = saved_state.provenance if self.neighbors else Provenance.SAVED
+        self.recovery = Recovery(self.clock, self.checkpoint, provenance, now)
+        self.publisher = ForecastPublisher(
+            manifest, site_id, history, self.clock, options.strict_fallback
+        )
+        self.bucket = TokenBucket(options.budget_bytes_per_s, now.monotonic)
+        self.drop_counts: Counter[str] = Counter()
+        self.loss: float | None = None
+        self.commit_error: str | None = None
+
+        self._stash = Stash(incarnation, self.drop_counts)
+        self._receiver = FrameReceiver(
+            parameters,
+            self.neighbors,
+            self.clock,
+            self.recovery,
+            self._stash,
+            self.publisher,
+            self.drop_counts,
+        )
+        self._trainer = SplitTrainer(parameters, self.model, history, self.neighbors, self._stash)
+        self._outbox = Outbox(self.bucket.refill_rate * parameters.step_period_s, self.drop_counts)
+        self._phase = compute_phase(site_id)
+        self._last_slot = self.checkpoint.step
+        self._last_send_time = -math.inf
+        self._pending: tuple[Checkpoint, Publication, float] | None = None
+        self._selected: dict[str, list[Message]] = {}
+
+    def receive_frame(self, neighbor_id: str, frame: Frame, arrival: Instant) -> bool:
+        """Return whether `frame` was accepted. `arrival` must not precede the true arrival."""
+        return self._receiver.receive_frame(neighbor_id, frame, arrival)
+
+    def open_edge(self, neighbor_id: str, now: Instant) -> bytes:
+        """Return the first frame for a new TLS session, on which no old frame can arrive."""
+        self.neighbors[neighbor_id].reset_replay_filter()
+        return self._encode_frame(neighbor_id, (), now)
+
+    def get_next_step_time(self) -> float:
+        """Return the monotonic time of the next `run_step`. A received frame may lower it."""
+        return self.clock.get_step_time(self._last_slot + 1, self._phase)
+
+    def has_wall_clock_skew(self, neighbor: Neighbor) -> bool:
+        skew_s = abs(neighbor.wall_clock_skew_s)
+        return skew_s > self.parameters.interval_s and not self.parameters.replay
+
+    def run_step(self, now: Instant, window: SendWindow | None = None) -> PendingStep | None:
+        """Run the newest due step and return what to commit. `window` defaults to no limit."""
+        assert self._pending is None, "the previous step was neither confirmed nor aborted"
+        is_recovered = self.recovery.try_complete(now)
+        step = self.clock.get_step(now.monotonic, self._phase)
+        if step <= self._last_slot:
+            return None
+        self._last_slot = step
+        if not is_recovered:
+            self._select_messages(step, now, window)
+            return None
+
+        neighbor_model_ids = self._reset_replaced_neighbors()
+        update = self._trainer.run_update(step, self.publisher.get_origin(now.wall))
+        for neighbor_id, message in update.messages:
+            self._outbox.offer_message(neighbor_id, message)
+        publication = self._prepare_publication(step, now)
+        self._select_messages(step, now, window)
+        pending = self._build_pending_step(step, now, update, neighbor_model_ids)
+        self._pending = (pending.checkpoint, publication, update.loss)
+        return pending
+
+    def confirm_step(self) -> None:
+        """Make the pending step visible. Call it only after the step is durable."""
+        assert self._pending is not None
+        self.checkpoint, publication, self.loss = self._pending
+        self.publisher.publish(publication)
+        self._pending = self.commit_error = None
+
+    def abort_step(self, cause: str) -> None:
+        """Return to the last saved step. The gradients that the step consumed stay consumed."""
+        self.model.load_state(unpack_arrays(self.checkpoint.model_state))
+        self._stash.entries.clear()
+        self._outbox.clear()
+        self._selected = {neighbor_id: [] for neighbor_id in self._selected}
+        self._pending = None
+        self.commit_error = cause
+
+    def take_frames(self, now: Instant) -> dict[str, bytes]:
+        """Return one encoded frame per neighbor, charged to the budget, to be sent at once."""
+        assert self._pending is None, "the step was neither confirmed nor aborted"
+        step = self.clock.get_step(now.monotonic, self._phase)
+        self.bucket.get_tokens(now.monotonic)  # a slow commit must not refill after the charge
+        frames = {}
+        for neighbor_id, selected in self._selected.items():
+            messages = []
+            for message in selected:
+                if is_expired(message, step):
+                    self.drop_counts["outbound_expired"] += 1
+                    continue
+                messages.append(message)
+                if message.kind is MessageKind.TRAINING_EMBEDDING:
+                    self._stash.entries[message.step + PIPELINE_DEPTH].awaited.add(neighbor_id)
+            frames[neighbor_id] = self._encode_frame(neighbor_id, tuple(messages), now)
+            self.bucket.charge_bytes(len(frames[neighbor_id]) + FRAME_OVERHEAD)
+        self._selected = {}
+        return frames
+
+    def _reset_replaced_neighbors(self) -> dict[str, int]:
+        model_ids = dict(self.checkpoint.neighbor_model_ids)
+        for neighbor_id, neighbor in self.neighbors.items():
+            if neighbor.frame is None or not neighbor.frame.serving:
+                continue
+            model_id = neighbor.frame.model_id
+            if model_ids.setdefault(neighbor_id, model_id) != model_id:
+                model_ids[neighbor_id] = model_id
+                self.model.reset_neighbor(neighbor_id)
+        return model_ids
+
+    def _prepare_publication(self, step: int, now: Instant) -> Publication:
+        live_messages = [
+            None if self.has_wall_clock_skew(neighbor) else neighbor.live_message
+            for neighbor in self.neighbors.values()
+        ]
+        forecaster = self.model.create_forecaster()
+        publication = self.publisher.prepare_publication(step, forecaster, live_messages, now)
+        origin = publication.forecast.origin
+        rows = quantize_rows(publication.encoding.embeddings)
+        for neighbor_id, row in zip(self.neighbors, rows, strict=True):
+            self._outbox.offer_message(
+                neighbor_id,
+                Message(MessageKind.LIVE_EMBEDDING, step, origin, self.incarnation, row.tobytes()),
+            )
+        return publication
+
+    def _select_messages(self, step: int, now: Instant, window: SendWindow | None) -> None:
+        neighbor_ids, byte_limit = window or SendWindow(self.neighbors, math.inf)
+        byte_limit = min(byte_limit, self.bucket.get_tokens(now.monotonic))
+        self._selected = self._outbox.select_messages(step, neighbor_ids, byte_limit)
+
+    def _build_pending_step(
+        self, step: int, now: Instant, update: Update, neighbor_model_ids: dict[str, int]
+    ) -> PendingStep:
+        previous = self.checkpoint
+        gradient_counts = dict(previous.gradient_counts)
+        for neighbor_id, _ in update.gradients_applied:
+            gradient_counts[neighbor_id] = gradient_counts.get(neighbor_id, 0) + 1
+        sent_counts = dict(previous.sent_counts)
+        messages_sent = []
+        for neighbor_id, messages in self._selected.items():
+            counts = sent_counts[neighbor_id] = list(sent_counts.get(neighbor_id, (0, 0, 0)))
+            for message in messages:
+                counts[message.kind] += 1
+                messages_sent.append((neighbor_id, message.kind, message.step))
+        checkpoint = Checkpoint(
+            step=step,
+            update_count=previous.update_count + 1,
+            model_id=previous.model_id,
+            model_state=pack_arrays(self.model.get_state()),
+            region_time=self.clock.get_time(now.monotonic),
+            wall_time=now.wall,
+            neighbor_model_ids=neighbor_model_ids,
+            last_gradient_steps=previous.last_gradient_steps | dict(update.gradients_applied),
+            gradient_counts=gradient_counts,
+            sent_counts=sent_counts,
+        )
+        audit_record = AuditRecord(
+            step,
+            checkpoint.update_count,
+            self.incarnation,
+            now.wall,
+            update.gradients_applied,
+            messages_sent,
+        )
+        return PendingStep(checkpoint, audit_record)
+
+    def _encode_frame(self, neighbor_id: str, messages: tuple[Message, ...], now: Instant) -> bytes:
+        neighbor = self.neighbors[neighbor_id]
+        # Receivers detect replays by the send time, so it must increase at microsecond resolution.
+        self._last_send_time = max(now.monotonic, self._last_send_time + 2e-6)
+        frame = Frame(
+            serving=self.publisher.snapshot is not None,
+            incarnation=self.incarnation,
+            model_id=self.checkpoint.model_id,
+            region_time=self.clock.get_time(now.monotonic),
+            monotonic=self._last_send_time,
+            wall=now.wall,
+            receiver_incarnation=neighbor.frame.incarnation if neighbor.frame else 0,
+            receiver_step=neighbor.highest_step,
+            messages=messages,
+        )
+        return encode_frame(frame)

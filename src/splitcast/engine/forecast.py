@@ -1,0 +1,27 @@
+"""A tagged forecast of all detectors of a site."""
+
+from dataclasses import dataclass
+from typing import Literal
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitcast.region.manifest import Quantity
+
+Mode = Literal["joint", "partial", "local_only"]
+
+
+@dataclass(frozen=True, eq=False, slots=True)
+class Forecast:
+    site_id: str
+    step: int
+    mode: Mode
+    neighbor_steps: dict[str, int]
+    missing_neighbors: tuple[str, ...]
+    origin: int
+    latest_reading: int | None
+    target: Quantity
+    interval_s: int
+    detector_ids: tuple[str, ...]
+    values: NDArray[np.float32]  # [detector, horizon]
+    detector_flags: dict[str, list[str]]

@@ -1,0 +1,51 @@
+"""What a site has received from one neighbor."""
+
+import math
+
+from splitcast.protocol.clock import ClockMonitor, Instant
+from splitcast.protocol.messages import Frame, Message
+
+MAX_INCARNATION_COUNT = 64
+
+
+class Neighbor:
+    def __init__(self) -> None:
+        self.frame: Frame | None = None  # the newest accepted frame
+        self.arrival = -math.inf  # its monotonic arrival time
+        self.wall_clock_skew_s = 0.0
+        self.clock_monitor: ClockMonitor | None = None
+        self.is_clock_ignored = False
+        self.highest_step = 0
+        self.live_message: Message | None = None
+        self.training_messages: dict[int, Message] = {}  # by batch step
+        self._send_times: dict[int, float] = {}  # newest monotonic send time per incarnation
+
+    def accept_frame(self, frame: Frame, arrival: Instant) -> ClockMonitor | None:
+        """Record the header of `frame`. Return None for a duplicate, replay or reordered frame."""
+        if frame.monotonic <= self._send_times.get(frame.incarnation, -math.inf):
+            return None
+        self._send_times[frame.incarnation] = frame.monotonic
+        if len(self._send_times) > MAX_INCARNATION_COUNT:
+            del self._send_times[next(iter(self._send_times))]
+
+        previous = self.frame
+        if self.clock_monitor and previous and previous.incarnation == frame.incarnation:
+            self.clock_monitor.observe_frame(frame, arrival.monotonic)
+        else:
+            self.clock_monitor = ClockMonitor(frame, arrival.monotonic)
+        if previous and previous.model_id != frame.model_id:
+            self.live_message = None
+            self.training_messages.clear()
+        self.frame = frame
+        self.arrival = arrival.monotonic
+        self.wall_clock_skew_s = frame.wall - arrival.wall
+        return self.clock_monitor
+
+    def reset_replay_filter(self) -> None:
+        self._send_times.clear()
+
+    def discard_training_messages(self, before_step: int) -> int:
+        expired_steps = [step for step in self.training_messages if step < before_step]
+        for step in expired_steps:
+            del self.training_messages[step]
+        return len(expired_steps)

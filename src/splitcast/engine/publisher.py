@@ -1,0 +1,173 @@
+"""Turns the last saved step into forecasts, checking staleness on every call (P3, P4, P5).
+
+The trainer thread calls `publish`; the serving thread calls `get_forecast`. They share only
+immutable objects, each replaced by one assignment.
+"""
+
+import math
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitcast.engine.forecast import Forecast, Mode
+from splitcast.model.forecaster import Forecaster, LiveEncoding
+from splitcast.model.history import History
+from splitcast.protocol.clock import Instant, RegionClock
+from splitcast.protocol.messages import MAX_STALENESS, Message
+from splitcast.protocol.quantization import dequantize_payloads
+from splitcast.region.manifest import Manifest
+
+
+class Snapshot(NamedTuple):
+    step: int
+    forecaster: Forecaster
+    live_messages: list[Message | None]  # per neighbor
+    embeddings: NDArray[np.float32]  # [neighbor, EMBEDDING_SIZE]
+
+
+@dataclass(frozen=True, slots=True)
+class Publication:
+    """A forecast and the conditions under which it stays valid."""
+
+    snapshot: Snapshot
+    encoding: LiveEncoding
+    forecast: Forecast
+    history_version: int
+    expiry_region_time: float
+    wall_start: float
+    wall_end: float
+
+
+class ForecastPublisher:
+    def __init__(
+        self, manifest: Manifest, site_id: str, history: History, clock: RegionClock, strict: bool
+    ) -> None:
+        self._parameters = manifest.parameters
+        self._site_id = site_id
+        self._site = manifest.sites[site_id]
+        self._history = history
+        self._clock = clock
+        self._strict = strict
+        self._replay_origin = 0
+        self._publication: Publication | None = None
+        self.snapshot: Snapshot | None = None
+
+    def get_forecast(self, monotonic: float, wall: float) -> Forecast | None:
+        """Return the forecast that is valid now, or None before the first saved step."""
+        publication = self._publication
+        snapshot = self.snapshot
+        if publication is None or snapshot is None:
+            return None
+        if not (
+            publication.snapshot is snapshot
+            and publication.history_version == self._history.version
+            and monotonic + self._clock.offset < publication.expiry_region_time
+            and publication.wall_start <= wall < publication.wall_end
+        ):
+            publication = self._publication = self._compute(snapshot, Instant(monotonic, wall))
+        return publication.forecast
+
+    def get_origin(self, wall: float) -> int:
+        interval_s = self._parameters.interval_s
+        if not self._parameters.replay:
+            return max(int(wall // interval_s), 0) * interval_s
+        latest = self._history.latest_timestamp
+        return max(self._replay_origin, 0 if latest is None else latest + interval_s)
+
+    def observe_origin(self, origin: int, wall: float) -> None:
+        """Adopt a neighbor's `origin`, which moves data time in a replay region."""
+        interval_s = self._parameters.interval_s
+        if self._replay_origin < origin <= wall + interval_s and origin % interval_s == 0:
+            self._replay_origin = origin
+
+    def is_usable(self, message: Message, step: int, clock_step: int, origin: int) -> bool:
+        return (
+            abs(step - message.step) <= MAX_STALENESS
+            and clock_step - message.step <= MAX_STALENESS
+            and abs(origin - message.origin) <= self._parameters.interval_s
+        )
+
+    def prepare_publication(
+        self, step: int, forecaster: Forecaster, live_messages: list[Message | None], now: Instant
+    ) -> Publication:
+        """Compute the forecast of `step` without making it visible."""
+        payloads = [None if message is None else message.payload for message in live_messages]
+        embeddings = dequantize_payloads(payloads, 1)[:, 0]
+        return self._compute(Snapshot(step, forecaster, live_messages, embeddings), now)
+
+    def publish(self, publication: Publication) -> None:
+        self.snapshot = publication.snapshot
+        self._publication = publication
+
+    def predict_fallback(self) -> NDArray[np.float32]:
+        """Return the values of the current forecast as computed without any neighbor."""
+        publication = self._publication
+        assert publication is not None
+        snapshot = publication.snapshot
+        mask = np.zeros(len(snapshot.live_messages), np.bool_)
+        return snapshot.forecaster.predict(publication.encoding, snapshot.embeddings, mask)
+
+    def _compute(self, snapshot: Snapshot, now: Instant) -> Publication:
+        # Read before the readings: a concurrent write then invalidates this result.
+        history_version = self._history.version
+        latest_reading = self._history.latest_timestamp
+        origin = self.get_origin(now.wall)
+        encoding, detector_flags = self._encode_readings(snapshot, origin, history_version)
+
+        neighbor_ids = self._site.neighbors
+        clock_step = self._clock.get_step(now.monotonic)
+        neighbor_steps = {
+            neighbor_id: message.step
+            for neighbor_id, message in zip(neighbor_ids, snapshot.live_messages, strict=True)
+            if message is not None and self.is_usable(message, snapshot.step, clock_step, origin)
+        }
+        missing = tuple(name for name in neighbor_ids if name not in neighbor_steps)
+        if missing and self._strict:
+            neighbor_steps, missing = {}, neighbor_ids
+        mode: Mode = "local_only" if not neighbor_steps else "partial" if missing else "joint"
+        mask = np.array([name in neighbor_steps for name in neighbor_ids], np.bool_)
+
+        interval_s = self._parameters.interval_s
+        forecast = Forecast(
+            site_id=self._site_id,
+            step=snapshot.step,
+            mode=mode,
+            neighbor_steps=neighbor_steps,
+            missing_neighbors=missing,
+            origin=origin,
+            latest_reading=latest_reading,
+            target=self._parameters.target,
+            interval_s=interval_s,
+            detector_ids=self._site.detectors,
+            values=snapshot.forecaster.predict(encoding, snapshot.embeddings, mask),
+            detector_flags=detector_flags,
+        )
+        expiry_step = min(neighbor_steps.values(), default=math.inf) + MAX_STALENESS + 1
+        replay = self._parameters.replay
+        return Publication(
+            snapshot,
+            encoding,
+            forecast,
+            history_version,
+            expiry_region_time=expiry_step * self._clock.step_period_s,
+            wall_start=-math.inf if replay else float(origin),
+            wall_end=math.inf if replay else float(origin + interval_s),
+        )
+
+    def _encode_readings(
+        self, snapshot: Snapshot, origin: int, history_version: int
+    ) -> tuple[LiveEncoding, dict[str, list[str]]]:
+        previous = self._publication
+        if (
+            previous is None
+            or previous.history_version != history_version
+            or previous.forecast.origin != origin
+        ):
+            detector_flags = self._history.get_detector_flags(origin)
+        else:
+            detector_flags = previous.forecast.detector_flags
+            if previous.snapshot is snapshot:
+                return previous.encoding, detector_flags
+        return snapshot.forecaster.encode_live(self._history, origin), detector_flags

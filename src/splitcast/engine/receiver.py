@@ -1,0 +1,110 @@
+"""Validates incoming frames, follows trusted neighbor clocks and buffers the messages."""
+
+from collections import Counter
+
+from splitcast.engine.neighbor import Neighbor
+from splitcast.engine.publisher import ForecastPublisher
+from splitcast.engine.recovery import Recovery
+from splitcast.engine.stash import Stash
+from splitcast.protocol.clock import (
+    MAX_JUMP_S,
+    MAX_UNCONFIRMED_JUMP_S,
+    RATE_WINDOW_S,
+    ClockMonitor,
+    Instant,
+    RegionClock,
+)
+from splitcast.protocol.messages import MAX_STALENESS, PIPELINE_DEPTH, Frame, Message, MessageKind
+from splitcast.protocol.quantization import has_valid_scales
+from splitcast.region.manifest import RegionParameters
+
+MAX_ORIGIN = 2**40  # keeps timestamp arithmetic within int64
+
+
+class FrameReceiver:
+    def __init__(
+        self,
+        parameters: RegionParameters,
+        neighbors: dict[str, Neighbor],
+        clock: RegionClock,
+        recovery: Recovery,
+        stash: Stash,
+        publisher: ForecastPublisher,
+        drop_counts: Counter[str],
+    ) -> None:
+        self._parameters = parameters
+        self._neighbors = neighbors
+        self._clock = clock
+        self._recovery = recovery
+        self._stash = stash
+        self._publisher = publisher
+        self._drop_counts = drop_counts
+
+    def receive_frame(self, neighbor_id: str, frame: Frame, arrival: Instant) -> bool:
+        neighbor = self._neighbors[neighbor_id]
+        own_time = self._clock.get_time(arrival.monotonic)
+        time_limit = max(own_time, arrival.wall - self._parameters.created_at) + MAX_JUMP_S
+        if not 0 <= frame.region_time <= time_limit:
+            neighbor.is_clock_ignored = True
+            self._drop_counts["frame_time_out_of_range"] += 1
+            return False
+        monitor = neighbor.accept_frame(frame, arrival)
+        if monitor is None:
+            self._drop_counts["frame_replayed"] += 1
+            return False
+
+        sender_step = int(frame.region_time / self._clock.step_period_s)
+        if monitor.is_confirmed or frame.region_time <= own_time + MAX_UNCONFIRMED_JUMP_S:
+            neighbor.highest_step = max(neighbor.highest_step, sender_step)
+            neighbor.is_clock_ignored = not self._is_trusted(monitor, arrival.monotonic)
+            if not neighbor.is_clock_ignored:
+                self._follow_clock(frame, arrival.monotonic, time_limit)
+
+        clock_step = self._clock.get_step(arrival.monotonic)
+        for message in frame.messages:
+            if message.origin > MAX_ORIGIN or not has_valid_scales(message.payload):
+                self._drop_counts["invalid_values"] += 1
+            elif message.step > min(sender_step + 1, clock_step + MAX_STALENESS):
+                self._drop_counts["future_step"] += 1
+            else:
+                self._buffer_message(neighbor_id, message, clock_step, arrival.wall)
+        return True
+
+    def _is_trusted(self, monitor: ClockMonitor, monotonic: float) -> bool:
+        if monitor.is_erratic:
+            return False
+        if not monitor.is_fast:
+            return True
+        # If every neighbor appears fast, the local clock is the slow one.
+        verdicts = [
+            neighbor.clock_monitor.is_fast
+            for neighbor in self._neighbors.values()
+            if neighbor.clock_monitor and monotonic - neighbor.arrival < RATE_WINDOW_S
+        ]
+        return all(verdicts) and len(verdicts) >= min(2, len(self._neighbors))
+
+    def _follow_clock(self, frame: Frame, monotonic: float, time_limit: float) -> None:
+        self._clock.advance_to(frame.region_time, monotonic)
+        if self._recovery.is_complete or frame.receiver_incarnation != self._stash.incarnation:
+            return
+        # The previous incarnation may have run ahead of a neighbor that ignored its clock.
+        previous_time = frame.receiver_step * self._clock.step_period_s
+        if previous_time <= time_limit:
+            self._clock.advance_to(previous_time, self._recovery.start_time)
+            self._recovery.is_caught_up |= frame.serving
+
+    def _buffer_message(
+        self, neighbor_id: str, message: Message, clock_step: int, wall: float
+    ) -> None:
+        neighbor = self._neighbors[neighbor_id]
+        if message.kind is MessageKind.GRADIENT:
+            self._stash.accept_gradient(neighbor_id, message)
+        elif message.kind is MessageKind.LIVE_EMBEDDING:
+            neighbor.live_message = message
+            self._publisher.observe_origin(message.origin, wall)
+        elif message.step + PIPELINE_DEPTH < clock_step - 1:
+            self._drop_counts["training_embedding_late"] += 1
+        else:
+            neighbor.training_messages.setdefault(message.step + PIPELINE_DEPTH, message)
+            if late_count := neighbor.discard_training_messages(clock_step - 1):
+                self._drop_counts["training_embedding_late"] += late_count

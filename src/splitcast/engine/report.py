@@ -1,0 +1,73 @@
+"""Describes an engine's state for the operator."""
+
+from splitcast.engine.engine import Engine
+from splitcast.engine.neighbor import Neighbor
+from splitcast.engine.status import NeighborState, NeighborStatus, SiteStatus
+from splitcast.protocol.clock import Instant
+
+
+def build_status(engine: Engine, now: Instant) -> SiteStatus:
+    forecast = engine.publisher.get_forecast(*now)
+    checkpoint = engine.checkpoint
+    clock_step = engine.clock.get_step(now.monotonic)
+    origin = engine.publisher.get_origin(now.wall)
+    neighbors = {}
+    for neighbor_id, neighbor in engine.neighbors.items():
+        message = neighbor.live_message
+        neighbors[neighbor_id] = NeighborStatus(
+            state=_classify_neighbor(engine, neighbor, clock_step, origin),
+            step=message.step if message else None,
+            staleness=clock_step - message.step if message else None,
+            wall_clock_skew_s=round(neighbor.wall_clock_skew_s, 1) if neighbor.frame else None,
+            gradients_applied=checkpoint.gradient_counts.get(neighbor_id, 0),
+        )
+    return SiteStatus(
+        site_id=engine.site_id,
+        serving=forecast is not None,
+        problems=_list_problems(engine, neighbors),
+        mode=forecast.mode if forecast else None,
+        step=forecast.step if forecast else checkpoint.step,
+        clock_step=clock_step,
+        update_count=checkpoint.update_count,
+        gradients_applied=sum(checkpoint.gradient_counts.values()),
+        incarnation=f"{engine.incarnation:016x}",
+        model_id=f"{checkpoint.model_id:016x}",
+        loss=engine.loss,
+        origin=origin,
+        latest_reading=engine.history.latest_timestamp,
+        drop_counts=dict(engine.drop_counts),
+        neighbors=neighbors,
+        peer_budget_bytes_per_s=engine.options.budget_bytes_per_s,
+    )
+
+
+def _classify_neighbor(
+    engine: Engine, neighbor: Neighbor, clock_step: int, origin: int
+) -> NeighborState:
+    message = neighbor.live_message
+    if engine.has_wall_clock_skew(neighbor):
+        return "wall_clock_skew"
+    if message and engine.publisher.is_usable(message, clock_step, clock_step, origin):
+        return "fresh"
+    if neighbor.is_clock_ignored:
+        return "clock_ignored"
+    if neighbor.frame is None:
+        return "silent"
+    return "stale" if neighbor.frame.serving else "recovering"
+
+
+def _list_problems(engine: Engine, neighbors: dict[str, NeighborStatus]) -> list[str]:
+    problems = []
+    if not engine.recovery.is_complete:
+        problems.append(engine.recovery.describe_wait())
+    if commit_error := engine.commit_error:
+        problems.append(f"training is suspended: {commit_error}")
+    for neighbor_id, status in neighbors.items():
+        if status.state == "wall_clock_skew":
+            problems.append(
+                f"the wall clock of {neighbor_id} differs from the local one by "
+                f"{status.wall_clock_skew_s} s, more than one interval"
+            )
+        elif status.state == "clock_ignored":
+            problems.append(f"the region clock of {neighbor_id} is fast, erratic or out of range")
+    return problems

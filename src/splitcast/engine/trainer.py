@@ -1,0 +1,82 @@
+"""One split-learning update: aligns neighbor embeddings, applies gradients, encodes ahead."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from splitcast.engine.neighbor import Neighbor
+from splitcast.engine.stash import Stash, StashEntry
+from splitcast.model.history import History
+from splitcast.model.site_model import SiteModel
+from splitcast.protocol.batch_schedule import get_batch_origins
+from splitcast.protocol.messages import BATCH_SIZE, PIPELINE_DEPTH, Message, MessageKind
+from splitcast.protocol.quantization import dequantize_payloads, quantize_rows
+from splitcast.region.manifest import RegionParameters
+
+
+class Update(NamedTuple):
+    loss: float
+    gradients_applied: list[tuple[str, int]]  # (neighbor_id, batch step)
+    messages: list[tuple[str, Message]]  # (recipient, message)
+
+
+class SplitTrainer:
+    def __init__(
+        self,
+        parameters: RegionParameters,
+        model: SiteModel,
+        history: History,
+        neighbors: dict[str, Neighbor],
+        stash: Stash,
+    ) -> None:
+        self._parameters = parameters
+        self._model = model
+        self._history = history
+        self._neighbors = neighbors
+        self._stash = stash
+
+    def run_update(self, step: int, origin: int) -> Update:
+        entry = self._stash.entries.get(step) or self._encode_batch(step, origin)
+        received = [
+            neighbor.training_messages.pop(step, None) for neighbor in self._neighbors.values()
+        ]
+        embeddings = dequantize_payloads(
+            [None if message is None else message.payload for message in received], BATCH_SIZE
+        )
+        mask = np.ones((len(received), BATCH_SIZE), np.bool_)
+        for index, message in enumerate(received):
+            if message is None:
+                mask[index] = False
+            elif message.origin != entry.origin:
+                sample_origins = get_batch_origins(self._parameters, step, message.origin)
+                mask[index] = sample_origins == entry.sample_origins
+
+        gradients_applied: list[tuple[str, int]] = []
+        returned_gradients = []
+        for batch_step, batch, payloads in self._stash.take_gradients(step):
+            gradients_applied += [(neighbor_id, batch_step) for neighbor_id in payloads]
+            ordered_payloads = [payloads.get(neighbor_id) for neighbor_id in self._neighbors]
+            returned_gradients.append((batch, dequantize_payloads(ordered_payloads, BATCH_SIZE)))
+        result = self._model.train_batch(entry.batch, embeddings, mask, returned_gradients)
+
+        future_entry = self._encode_batch(step + PIPELINE_DEPTH, origin)
+        self._stash.entries[step + PIPELINE_DEPTH] = future_entry
+        gradient_rows = quantize_rows(result.gradients)
+        embedding_rows = quantize_rows(future_entry.batch.embeddings)
+        messages = []
+        for index, neighbor_id in enumerate(self._neighbors):
+            if (message := received[index]) is not None:
+                payload = gradient_rows[index].tobytes()
+                gradient = Message(MessageKind.GRADIENT, step, 0, message.incarnation, payload)
+                messages.append((neighbor_id, gradient))
+            payload = embedding_rows[index].tobytes()
+            embedding = Message(
+                MessageKind.TRAINING_EMBEDDING, step, origin, self._stash.incarnation, payload
+            )
+            messages.append((neighbor_id, embedding))
+        return Update(result.loss, gradients_applied, messages)
+
+    def _encode_batch(self, batch_step: int, origin: int) -> StashEntry:
+        sample_origins = get_batch_origins(self._parameters, batch_step, origin)
+        batch = self._model.encode_batch(self._history, batch_step, sample_origins)
+        return StashEntry(origin, sample_origins, batch)

@@ -1,0 +1,50 @@
+"""The outbound byte budget (P7).
+
+With a budget of B bytes/s the bucket admits at most 9.06 B in 10 s and 1.32 B in 1 s. The rest of
+the limits (10 B and 2 B) covers what the kernel sends before it can be charged: acknowledgments,
+and retransmissions of at most one burst of unacknowledged data.
+"""
+
+import math
+
+DEFAULT_BUDGET_BYTES_PER_S = 50_000
+REFILL_FRACTION = 0.86
+BURST_FRACTION = 0.46
+ACKNOWLEDGMENT_FRACTION = 0.32
+
+SEGMENT_OVERHEAD = 66  # Ethernet, IPv4 and TCP headers with timestamps
+TLS_RECORD_OVERHEAD = 22
+SEGMENTS_PER_FRAME = 2
+FRAME_OVERHEAD = TLS_RECORD_OVERHEAD + SEGMENTS_PER_FRAME * SEGMENT_OVERHEAD
+
+
+class TokenBucket:
+    def __init__(self, budget_bytes_per_s: float, monotonic: float) -> None:
+        self.refill_rate = REFILL_FRACTION * budget_bytes_per_s
+        self.burst = BURST_FRACTION * budget_bytes_per_s
+        # Starting empty keeps a restart from granting a second burst.
+        self._tokens = 0.0
+        self._refilled_at = monotonic
+
+    def get_tokens(self, monotonic: float) -> float:
+        if monotonic > self._refilled_at:
+            refill = (monotonic - self._refilled_at) * self.refill_rate
+            self._tokens += refill
+            self._refilled_at = monotonic
+        self._tokens = min(self._tokens, self.burst)
+        return self._tokens
+
+    def charge_bytes(self, byte_count: float) -> None:
+        """Deduct `byte_count`, into debt if necessary. A negative count refunds an estimate."""
+        self._tokens -= byte_count
+
+
+def compute_frame_interval(degree: int, budget_bytes_per_s: int, step_period_s: float) -> int:
+    """Return the steps that neighbors must leave between frames.
+
+    TCP acknowledgments are outbound traffic that the receiver cannot withhold, so a hub with a
+    small budget has to slow its senders.
+    """
+    acknowledgment_bytes = degree * SEGMENTS_PER_FRAME * SEGMENT_OVERHEAD
+    allowed_bytes = ACKNOWLEDGMENT_FRACTION * budget_bytes_per_s * step_period_s
+    return min(max(math.ceil(acknowledgment_bytes / allowed_bytes), 1), 255)

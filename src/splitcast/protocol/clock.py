@@ -1,0 +1,95 @@
+"""The logical region clock, and the checks that keep one bad clock from driving it.
+
+Region time advances with the local monotonic clock and jumps forward to any trusted neighbor that
+is ahead. It never moves backward.
+"""
+
+import math
+from typing import NamedTuple
+
+import xxhash
+
+from splitcast.protocol.messages import Frame
+
+MAX_JUMP_S = 365 * 86400.0
+MAX_UNCONFIRMED_JUMP_S = 60.0
+MAX_RATE_ERROR = 0.01
+RATE_WINDOW_S = 15.0
+# The running maximum of the skew decays at this rate, so that slow drift does not accumulate in it.
+SKEW_DECAY_RATE = 0.001
+
+
+class Instant(NamedTuple):
+    monotonic: float  # seconds, from a clock that counts suspend
+    wall: float  # Unix seconds
+
+
+class RegionClock:
+    def __init__(self, step_period_s: float, region_time: float, monotonic: float) -> None:
+        self.step_period_s = step_period_s
+        self.offset = region_time - monotonic
+
+    def get_time(self, monotonic: float) -> float:
+        return monotonic + self.offset
+
+    def get_step(self, monotonic: float, phase: float = 0.0) -> int:
+        """Return the newest step whose `phase`, a fraction of the slot, has passed."""
+        return math.floor((monotonic + self.offset) / self.step_period_s - phase)
+
+    def get_step_time(self, step: int, phase: float) -> float:
+        """Return a monotonic time at which `get_step` reaches `step`, despite rounding."""
+        return (step + phase) * self.step_period_s - self.offset + 1e-5
+
+    def advance_to(self, region_time: float, monotonic: float) -> None:
+        self.offset = max(self.offset, region_time - monotonic)
+
+
+def compute_phase(site_id: str) -> float:
+    """Return the fraction of a slot at which `site_id` runs its step."""
+    return xxhash.xxh3_64_intdigest(site_id.encode()) % 9973 / 10000
+
+
+class _GainLimit:
+    """A leaky bucket of the seconds that a clock gains. No single frame can exceed it."""
+
+    def __init__(self, leak_rate: float, limit_s: float, frame_count: int) -> None:
+        self._leak_rate = leak_rate
+        self._limit_s = limit_s
+        self._max_gain_s = limit_s / frame_count
+        self._level_s = 0.0
+
+    def add_gain(self, gain_s: float, elapsed_s: float) -> bool:
+        """Return whether the limit is exceeded. It clears RATE_WINDOW_S after the last gain."""
+        level_s = self._level_s + min(gain_s, self._max_gain_s) - self._leak_rate * elapsed_s
+        self._level_s = min(max(level_s, 0.0), self._limit_s + self._leak_rate * RATE_WINDOW_S)
+        return self._level_s > self._limit_s
+
+
+class ClockMonitor:
+    """Classifies the clock of one incarnation of a neighbor."""
+
+    def __init__(self, frame: Frame, arrival: float) -> None:
+        self.is_fast = False  # its monotonic clock outruns the local one
+        self.is_erratic = False  # its region time jumps repeatedly
+        self.is_confirmed = False  # its last two frames agree on the region time
+        self._arrival = arrival
+        self._max_skew = frame.monotonic - arrival
+        self._offset = frame.region_time - frame.monotonic
+        self._rate_limit = _GainLimit(
+            MAX_RATE_ERROR + SKEW_DECAY_RATE, MAX_RATE_ERROR * RATE_WINDOW_S, frame_count=4
+        )
+        self._jump_limit = _GainLimit(leak_rate=0.1, limit_s=5.0, frame_count=10)
+
+    def observe_frame(self, frame: Frame, arrival: float) -> None:
+        elapsed_s = max(arrival - self._arrival, 0.0)
+        self._arrival += elapsed_s
+        # Network delay only lowers the skew, so its running maximum measures the rate.
+        expected_skew = self._max_skew - SKEW_DECAY_RATE * elapsed_s
+        self._max_skew = max(expected_skew, frame.monotonic - arrival)
+        self.is_fast = self._rate_limit.add_gain(self._max_skew - expected_skew, elapsed_s)
+
+        offset = frame.region_time - frame.monotonic
+        jump_s = abs(offset - self._offset)
+        self._offset = offset
+        self.is_erratic = self._jump_limit.add_gain(jump_s, elapsed_s)
+        self.is_confirmed = jump_s <= MAX_UNCONFIRMED_JUMP_S

@@ -1,0 +1,95 @@
+"""Chooses the messages that fit the byte budget. Each edge has one newest-wins slot per kind."""
+
+from collections import Counter
+from collections.abc import Collection
+from typing import NamedTuple
+
+from splitcast.protocol.budget import FRAME_OVERHEAD
+from splitcast.protocol.messages import (
+    HEADER_SIZE,
+    MAX_STALENESS,
+    MESSAGE_SIZES,
+    PIPELINE_DEPTH,
+    Message,
+    MessageKind,
+)
+
+EMPTY_FRAME_COST = HEADER_SIZE + FRAME_OVERHEAD
+TRAINING_FRAME_COST = EMPTY_FRAME_COST + MESSAGE_SIZES[MessageKind.GRADIENT]
+# Share of the refill that live embeddings cannot use, so that training never starves.
+TRAINING_FRACTION = 0.4
+
+# Age in steps from which the receiver may no longer be able to use a message.
+_EXPIRY_AGES = {
+    MessageKind.LIVE_EMBEDDING: MAX_STALENESS,
+    MessageKind.GRADIENT: MAX_STALENESS,
+    MessageKind.TRAINING_EMBEDDING: PIPELINE_DEPTH,
+}
+
+
+class SendWindow(NamedTuple):
+    """What the transport can accept now."""
+
+    neighbor_ids: Collection[str]
+    byte_limit: float
+
+
+def is_expired(message: Message, step: int) -> bool:
+    return step - message.step >= _EXPIRY_AGES[message.kind]
+
+
+class Outbox:
+    def __init__(self, refill_per_step: float, drop_counts: Counter[str]) -> None:
+        self._refill_per_step = refill_per_step
+        self._drop_counts = drop_counts
+        self._slots: dict[tuple[str, MessageKind], Message] = {}
+        self._last_selected: Counter[tuple[str, MessageKind]] = Counter()
+        self._training_reserve = 0.0
+
+    def offer_message(self, neighbor_id: str, message: Message) -> None:
+        if (neighbor_id, message.kind) in self._slots:
+            self._drop_counts["outbound_superseded"] += 1
+        self._slots[neighbor_id, message.kind] = message
+
+    def clear(self) -> None:
+        self._slots.clear()
+
+    def select_messages(
+        self, step: int, neighbor_ids: Collection[str], byte_limit: float
+    ) -> dict[str, list[Message]]:
+        """Remove and return the messages to send per neighbor. An empty list is a heartbeat.
+
+        Live embeddings go first, then training traffic. Within each class the slot that has waited
+        longest goes first, and a gradient precedes a training embedding.
+        """
+        selected: dict[str, list[Message]] = {}
+        self._training_reserve = min(
+            self._training_reserve + TRAINING_FRACTION * self._refill_per_step, TRAINING_FRAME_COST
+        )
+        live_keys = [(neighbor_id, MessageKind.LIVE_EMBEDDING) for neighbor_id in neighbor_ids]
+        training_keys = [
+            (neighbor_id, kind)
+            for kind in (MessageKind.GRADIENT, MessageKind.TRAINING_EMBEDDING)
+            for neighbor_id in neighbor_ids
+        ]
+        for keys, reserve in ((live_keys, self._training_reserve), (training_keys, 0.0)):
+            for key in sorted(keys, key=self._last_selected.__getitem__):
+                neighbor_id, kind = key
+                message = self._slots.get(key)
+                if message is not None and is_expired(message, step):
+                    self._drop_counts["outbound_expired"] += 1
+                    del self._slots[key]
+                    message = None
+                if message is None and keys is training_keys:
+                    continue
+                cost = MESSAGE_SIZES[kind] + (0 if neighbor_id in selected else EMPTY_FRAME_COST)
+                if cost > byte_limit - reserve:
+                    break
+                byte_limit -= cost
+                self._last_selected[key] = step
+                messages = selected.setdefault(neighbor_id, [])
+                if message is not None:
+                    messages.append(self._slots.pop(key))
+                if keys is training_keys:
+                    self._training_reserve = 0.0
+        return selected
