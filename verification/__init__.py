@@ -1,0 +1,1 @@
+"""Black-box verification of the promises. Nothing here imports splitcast."""

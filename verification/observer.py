@@ -1,0 +1,97 @@
+"""Poll every site's status and write probe readings, and add both to a record.
+
+Each probe reading goes to its own cell in the hours before the region was created, which the
+live feed never writes. Its flow has a fractional part, which no synthetic count has, so an
+export shows whether that very write survived.
+"""
+
+import random
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import click
+
+from verification.client import SiteClient
+from verification.record import ReadingWrite, append_events, write_region
+from verification.region import Region, Site, load_region
+
+
+def get_probe_timestamps(region: Region) -> range:
+    """Return the timestamps that probe readings may use, newest first."""
+    newest = (region.created_at - 2 * 3600) // region.interval_s * region.interval_s
+    return range(newest, newest - 6 * 3600, -region.interval_s)
+
+
+def write_probe_reading(client: SiteClient, detector_id: str, timestamp: int) -> ReadingWrite:
+    flow = random.randrange(5, 30) + random.choice((0.25, 0.5, 0.75))
+    sent_at = time.time()
+    status, reply = client.post_readings(detector_id, {timestamp: flow})
+    acknowledged = 200 <= status < 300 and reply["accepted"] == 1
+    return ReadingWrite(
+        site_id=client.site.site_id,
+        sent_at=sent_at,
+        received_at=time.time(),
+        detector_id=detector_id,
+        timestamp=timestamp,
+        flow=flow,
+        status=status,
+        acknowledged=acknowledged,
+        error="" if acknowledged else str(reply)[:200],
+    )
+
+
+@contextmanager
+def observe_region(
+    region: Region, record_directory: Path, period_s: float = 1.0, name: str = "0"
+) -> Iterator[None]:
+    """Poll and write once per period_s and site, on average, until the context exits."""
+    write_region(record_directory, region)
+    stopped = threading.Event()
+
+    def wait_for_next_request() -> bool:
+        return not stopped.wait(period_s * random.uniform(0.5, 1.5))
+
+    def poll_site(site: Site) -> None:
+        with SiteClient(site) as client:
+            while wait_for_next_request():
+                if poll := client.poll_status():
+                    append_events(record_directory, [poll], name)
+
+    def write_readings(site: Site) -> None:
+        timestamps = get_probe_timestamps(region)
+        cells = ((detector, timestamp) for timestamp in timestamps for detector in site.detectors)
+        with SiteClient(site, timeout_s=15.0) as client:
+            while wait_for_next_request() and (cell := next(cells, None)):
+                append_events(record_directory, [write_probe_reading(client, *cell)], name)
+
+    threads = [
+        threading.Thread(target=target, args=(site,), daemon=True)
+        for site in region.sites
+        for target in (poll_site, write_readings)
+    ]
+    for thread in threads:
+        thread.start()
+    try:
+        yield
+    finally:
+        stopped.set()
+        for thread in threads:
+            thread.join()
+
+
+@click.command(help=__doc__)
+@click.argument("region_directory", type=Path)
+@click.argument("record_directory", type=Path)
+@click.option("--cluster-file", "cluster_files", type=Path, multiple=True)
+@click.option("--duration", "duration_s", default=60.0, show_default=True)
+@click.option("--period", "period_s", default=1.0, show_default=True)
+def main(region_directory, record_directory, cluster_files, duration_s, period_s) -> None:
+    with observe_region(load_region(region_directory, cluster_files), record_directory, period_s):
+        time.sleep(duration_s)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,179 @@
+"""The record of a run: what clients sent and received, and which faults were injected.
+
+A record is a directory. Writers on several machines use different NAME suffixes, so records
+are merged by copying their files into one directory. All times are Unix times.
+
+    region.json           the Region, without tokens
+    requests-NAME.bin     one REQUEST_DTYPE row per forecast request (benchmarks.load_generator)
+    status-NAME.jsonl     StatusPoll lines (verification.observer)
+    writes-NAME.jsonl     ReadingWrite lines (verification.observer)
+    faults-NAME.jsonl     Fault lines (whoever injects the faults)
+    sites/SITE_ID.json.gz SiteEvidence: audit log and exported readings (verification.collect)
+"""
+
+import gzip
+from collections.abc import Iterable
+from dataclasses import replace
+from enum import IntEnum, IntFlag
+from pathlib import Path
+from typing import ClassVar, TypeVar
+
+import msgspec
+import numpy as np
+
+from verification.region import Region
+
+RECORD_VERSION = 1
+RECORDED_NEIGHBOR_COUNT = 28  # further neighbors are checked by the load generator only
+NEIGHBOR_UNUSED = -128
+MODES = ("local_only", "partial", "joint")
+
+# Mirrors RequestRecord in benchmarks/load_generator/record.hpp.
+REQUEST_DTYPE = np.dtype(
+    [
+        ("scheduled_us", "<i8"),
+        ("send_delay_us", "<u4"),  # from scheduled_us until the request was written
+        ("latency_us", "<u4"),  # from scheduled_us until the response or the failure
+        ("step", "<i4"),
+        ("origin", "<u4"),
+        ("latest_reading", "<u4"),  # 0 if null
+        ("site_index", "<u2"),
+        ("status", "<u2"),  # HTTP status, or a Failure
+        ("defects", "<u2"),  # Defect bits
+        ("mode", "u1"),  # index into MODES
+        ("detector_count", "u1"),  # 0 for a whole-site request
+        ("neighbor_lags", "i1", RECORDED_NEIGHBOR_COUNT),  # step - tag, in Site.neighbors order
+    ]
+)
+
+
+class Failure(IntEnum):
+    """Why a request has no HTTP status."""
+
+    UNREACHABLE = 1
+    TIMEOUT = 2
+    CONNECTION_CLOSED = 3
+    INVALID_HTTP = 4
+
+
+class Defect(IntFlag):
+    """What the load generator found wrong in one response."""
+
+    MALFORMED = 1
+    WRONG_SITE = 2
+    WRONG_DETECTORS = 4
+    INVALID_VALUE = 8
+    WRONG_NEIGHBORS = 16
+    STALE_NEIGHBOR = 32
+    WRONG_MODE = 64
+    STEP_BACKWARD = 128
+
+
+class StatusPoll(msgspec.Struct, frozen=True):
+    """One successful GET /v1/status."""
+
+    file_prefix: ClassVar[str] = "status"
+    site_id: str
+    sent_at: float
+    received_at: float
+    step: int | None
+    update_count: int
+    gradients_applied: int
+    peer_bytes_sent: int
+
+
+class ReadingWrite(msgspec.Struct, frozen=True):
+    """One POST /v1/readings of a single reading. No (detector_id, timestamp) is written twice."""
+
+    file_prefix: ClassVar[str] = "writes"
+    site_id: str
+    sent_at: float
+    received_at: float
+    detector_id: str
+    timestamp: int
+    flow: float
+    status: int  # HTTP status, or a Failure
+    acknowledged: bool
+    error: str = ""
+
+
+class Fault(msgspec.Struct, frozen=True):
+    """One fault window. end is when it was lifted: SIGCONT, process start, heal, disk repaired.
+
+    kind is one of pause, kill, power_loss, partition, network, old_disk, empty_disk, full_disk
+    and stalled_disk. site_ids are the sites it hit; for a partition, those of one side.
+    """
+
+    file_prefix: ClassVar[str] = "faults"
+    name: str
+    kind: str
+    site_ids: list[str]
+    start: float
+    end: float
+    snapshot_at: float = 0.0  # old_disk: when the copy was taken; later state is lost by design
+
+
+class SavedStep(msgspec.Struct, frozen=True, array_like=True):
+    """One audit log entry."""
+
+    step: int
+    gradients: list[tuple[str, int]]  # (neighbor_id, batch_step) of each applied gradient
+    recipients: list[str]
+
+
+class SiteEvidence(msgspec.Struct, frozen=True):
+    """What `site audit` and `site export` printed after the run."""
+
+    site_id: str
+    collected_at: float
+    saved_steps: list[SavedStep]
+    readings: list[tuple[str, int, float]]  # (detector_id, timestamp, flow)
+
+
+Event = TypeVar("Event", StatusPoll, ReadingWrite, Fault)
+
+
+def write_region(directory: Path, region: Region) -> None:
+    """Create the record directory and its region.json."""
+    directory.mkdir(parents=True, exist_ok=True)
+    sites = [replace(site, read_token="", write_token="") for site in region.sites]
+    document = {"version": RECORD_VERSION, "region": replace(region, sites=sites)}
+    (directory / "region.json").write_bytes(msgspec.json.encode(document))
+
+
+def read_region(directory: Path) -> Region:
+    document = msgspec.json.decode((directory / "region.json").read_bytes())
+    if document["version"] != RECORD_VERSION:
+        raise ValueError(f"record version is {document['version']}, expected {RECORD_VERSION}")
+    return msgspec.convert(document["region"], Region)
+
+
+def append_events(directory: Path, events: Iterable[Event], name: str = "0") -> None:
+    """Append each event with one write call, so that threads may share a file."""
+    for event in events:
+        with (directory / f"{event.file_prefix}-{name}.jsonl").open("ab", buffering=0) as file:
+            file.write(msgspec.json.encode(event) + b"\n")
+
+
+def read_events(directory: Path, event_type: type[Event]) -> list[Event]:
+    decoder = msgspec.json.Decoder(event_type)
+    paths = sorted(directory.glob(f"{event_type.file_prefix}-*.jsonl"))
+    return [event for path in paths for event in decoder.decode_lines(path.read_bytes())]
+
+
+def read_requests(directory: Path) -> np.ndarray:
+    """Return the REQUEST_DTYPE rows of all generator processes, in no particular order."""
+    parts = [np.fromfile(path, REQUEST_DTYPE) for path in sorted(directory.glob("requests-*.bin"))]
+    return np.concatenate([np.empty(0, REQUEST_DTYPE), *parts])
+
+
+def write_site_evidence(directory: Path, evidence: SiteEvidence) -> None:
+    path = directory / "sites" / f"{evidence.site_id}.json.gz"
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(gzip.compress(msgspec.json.encode(evidence)))
+
+
+def read_site_evidence(directory: Path) -> dict[str, SiteEvidence]:
+    documents = (gzip.decompress(path.read_bytes()) for path in directory.glob("sites/*.json.gz"))
+    entries = (msgspec.json.decode(document, type=SiteEvidence) for document in documents)
+    return {entry.site_id: entry for entry in entries}

@@ -1,0 +1,54 @@
+"""The region under test, as its public files (region.toml, cluster.json) describe it."""
+
+import json
+import tomllib
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+
+@dataclass(frozen=True)
+class Site:
+    site_id: str
+    url: str
+    read_token: str
+    write_token: str
+    neighbors: list[str]
+    detectors: list[str]
+    directory: str
+    pid: int | None
+
+
+@dataclass(frozen=True)
+class Region:
+    sites: list[Site]  # sorted by site_id; a request record holds an index into this list
+    created_at: int
+    step_period_s: float
+    interval_s: int
+
+
+def load_region(directory: Path, cluster_files: Iterable[Path] = ()) -> Region:
+    """Read directory/region.toml and cluster_files (default: directory/cluster.json)."""
+    manifest = tomllib.loads((directory / "region.toml").read_text())
+    entries = {
+        entry["site_id"]: entry
+        for path in list(cluster_files) or [directory / "cluster.json"]
+        for entry in json.loads(path.read_text())["sites"]
+    }
+    sites = [
+        Site(
+            site_id=site_id,
+            url=entry["url"],
+            read_token=entry["read_token"],
+            write_token=entry["write_token"],
+            neighbors=manifest["sites"][site_id]["neighbors"],
+            detectors=manifest["sites"][site_id]["detectors"],
+            directory=entry["directory"],
+            pid=entry.get("pid"),
+        )
+        for site_id, entry in sorted(entries.items())
+    ]
+    parameters = manifest["parameters"]
+    return Region(
+        sites, parameters["created_at"], parameters["step_period_s"], parameters["interval_s"]
+    )
