@@ -39,6 +39,7 @@ CLUSTER_COMMANDS = {
 SITE_COMMANDS = {
     "export": "readings:export_readings",
     "import": "readings:import_readings",
+    "force-recovery": "run:force_recovery",
     "run": "run:run_site",
 }
 

@@ -1,0 +1,35 @@
+"""`site run` and `site force-recovery`."""
+
+from contextlib import closing
+from pathlib import Path
+
+import click
+
+from splitcast.engine.checkpoint import Provenance
+from splitcast.region.site_configuration import load_site_configuration
+from splitcast.site.process import run_site_process
+from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.lock import lock_site_directory
+
+SITE_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
+
+
+@click.command()
+@click.argument("site_directory", type=SITE_DIRECTORY)
+def run_site(site_directory: Path) -> None:
+    """Run one site in the foreground until SIGINT or SIGTERM."""
+    run_site_process(site_directory)
+
+
+@click.command()
+@click.argument("site_directory", type=SITE_DIRECTORY)
+def force_recovery(site_directory: Path) -> None:
+    """Let a stopped site with lost or restored state start without a serving neighbor.
+
+    Use it on one site when no site of the region is serving. The site then derives its step from
+    its wall clock; if that clock is behind, the served step can go backward.
+    """
+    state_directory = load_site_configuration(site_directory).state_directory
+    with lock_site_directory(site_directory), closing(CheckpointStore(state_directory)) as store:
+        store.set_provenance(Provenance.SAVED)
+    click.echo("The site will serve without waiting for a neighbor.")

@@ -1,0 +1,56 @@
+"""The site process: the API on the main thread's event loop, and one trainer thread."""
+
+import asyncio
+import logging
+import signal
+import threading
+from pathlib import Path
+
+import uvloop
+
+from splitcast.api.server import ApiServer
+from splitcast.errors import SplitcastError
+from splitcast.site.logs import configure_logging
+from splitcast.site.site import Site
+from splitcast.storage.lock import lock_site_directory
+
+# Stopping is always safe, so a trainer that a stalled disk blocks is not awaited for long.
+STOP_TIMEOUT_S = 2.0
+
+logger = logging.getLogger(__name__)
+
+
+def run_site_process(directory: Path) -> None:
+    """Run the site in `directory` until SIGINT or SIGTERM."""
+    configure_logging()
+    with lock_site_directory(directory):
+        uvloop.run(_serve_site(Site(directory)))
+
+
+async def _serve_site(site: Site) -> None:
+    loop = asyncio.get_running_loop()
+    stop_requested = asyncio.Event()
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        loop.add_signal_handler(signal_number, stop_requested.set)
+    server = ApiServer(site)
+    await server.start()
+    failures: list[Exception] = []
+
+    def run_trainer() -> None:
+        try:
+            site.run_trainer(lambda: loop.call_soon_threadsafe(server.reload))
+        except Exception as error:
+            logger.exception("trainer failed")
+            failures.append(error)
+            loop.call_soon_threadsafe(stop_requested.set)
+
+    trainer = threading.Thread(target=run_trainer, name="trainer", daemon=True)
+    trainer.start()
+    logger.info("site started", extra={"site_id": site.configuration.site_id})
+    await stop_requested.wait()
+    site.is_stopping = True
+    await server.stop()
+    trainer.join(STOP_TIMEOUT_S)
+    if failures:
+        raise SplitcastError(f"trainer failed: {failures[0]!r}")
+    logger.info("site stopped")

@@ -1,0 +1,127 @@
+"""A running site: the trainer thread's loop, live reconfiguration and the API's backend."""
+
+import logging
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from splitcast.engine.forecast import Forecast
+from splitcast.engine.status import SiteStatus
+from splitcast.errors import InputError, SplitcastError
+from splitcast.region.readings import ReadingBlock
+from splitcast.region.site_configuration import (
+    SiteConfiguration,
+    get_configuration_version,
+    load_site_configuration,
+)
+from splitcast.site.runtime import SiteRuntime, get_engine_settings
+from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.readings import ReadingStore
+from splitcast.transport.network import open_listener
+from splitcast.transport.system_clock import read_monotonic
+
+RETENTION_INTERVAL_S = 3600.0
+
+logger = logging.getLogger(__name__)
+
+
+class Site:
+    def __init__(self, directory: Path) -> None:
+        self._configuration_version = get_configuration_version(directory)
+        self.configuration = configuration = load_site_configuration(directory)
+        self._startup_settings = _get_startup_settings(configuration)
+        self._checkpoints = CheckpointStore(configuration.state_directory)
+        self._readings = ReadingStore(
+            configuration.state_directory, configuration.manifest.parameters.interval_s
+        )
+        self._listener = open_listener(configuration.settings)
+        self._runtime = self._create_runtime(configuration)
+        # After a reconfiguration the previous engine serves until the new one has saved a step.
+        self._publisher = self._runtime.engine.publisher
+        self._next_retention_time = read_monotonic() + RETENTION_INTERVAL_S
+        self._problems: dict[str, str] = {}
+        self.is_stopping = False
+
+    def get_forecast(self) -> Forecast | None:
+        return self._publisher.get_forecast(read_monotonic(), time.time())
+
+    def get_status(self) -> SiteStatus:
+        status = self._runtime.get_status()
+        status.problems += list(self._problems.values())
+        if forecast := self.get_forecast():
+            status.serving, status.mode = True, forecast.mode
+        return status
+
+    def get_series(self, detector_id: str) -> dict[str, Any]:
+        return self._runtime.scorer.get_series(detector_id)
+
+    def store_readings(self, block: ReadingBlock) -> None:
+        self._readings.write(block, imported=False)
+        self._runtime.loader.load_changes()
+
+    def run_trainer(self, on_reconfigured: Callable[[], object]) -> None:
+        """Run steps until `is_stopping` is set."""
+        while not self.is_stopping:
+            step_time = self._runtime.engine.get_next_step_time()
+            self._runtime.network.poll_connections(step_time)
+            if read_monotonic() < step_time:
+                continue
+            version = get_configuration_version(self.configuration.directory)
+            if version != self._configuration_version:
+                self._configuration_version = version
+                with self._report_problem("configuration is not fully applied"):
+                    self._reload_configuration()
+                on_reconfigured()
+            with self._report_problem("reading store failed"):
+                self._maintain_readings()
+            self._runtime.run_step()
+            if self._runtime.engine.publisher.snapshot:
+                self._publisher = self._runtime.engine.publisher
+
+    def _create_runtime(self, configuration: SiteConfiguration) -> SiteRuntime:
+        runtime = SiteRuntime(configuration, self._checkpoints, self._readings, self._listener)
+        self._engine_settings = get_engine_settings(configuration)
+        logger.info("engine started", extra={"saved_step": runtime.engine.checkpoint.step})
+        return runtime
+
+    def _reload_configuration(self) -> None:
+        self.configuration = configuration = load_site_configuration(self.configuration.directory)
+        self._runtime.network.reconfigure(configuration)
+        if _get_startup_settings(configuration) != self._startup_settings:
+            raise InputError("changing site_id, interval_s, https or an address needs a restart")
+        if get_engine_settings(configuration) != self._engine_settings:
+            previous, self._runtime = self._runtime, self._create_runtime(configuration)
+            previous.network.close()
+        logger.info("configuration reloaded")
+
+    def _maintain_readings(self) -> None:
+        loader = self._runtime.loader
+        loader.load_changes(blocking=False)
+        if read_monotonic() >= self._next_retention_time:
+            self._next_retention_time = read_monotonic() + RETENTION_INTERVAL_S
+            loader.delete_expired(self.configuration.settings.retention_days, time.time())
+
+    @contextmanager
+    def _report_problem(self, summary: str) -> Iterator[None]:
+        """Show a failure in the status, and log it once, instead of stopping the site."""
+        try:
+            yield
+        except (SplitcastError, OSError) as error:
+            problem = f"{summary}: {error}"
+            if self._problems.get(summary) != problem:
+                self._problems[summary] = problem
+                logger.error(summary, extra={"cause": str(error)})
+        else:
+            self._problems.pop(summary, None)
+
+
+def _get_startup_settings(configuration: SiteConfiguration) -> tuple[object, ...]:
+    settings = configuration.settings
+    return (
+        settings.site_id,
+        configuration.manifest.parameters.interval_s,
+        settings.uses_https,
+        (settings.peer_host, settings.peer_port, settings.api_host, settings.api_port),
+    )

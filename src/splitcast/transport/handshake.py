@@ -1,0 +1,227 @@
+"""Establishes connections: TCP, then mutual TLS, then the exchange of `Hello` records.
+
+Handshakes are charged to the site's budget and are also limited to a share of it, so that neither
+unreachable neighbors nor strangers can displace the traffic of established edges.
+"""
+
+import math
+import selectors
+import socket
+import ssl
+from collections.abc import Callable
+from dataclasses import dataclass
+from enum import Enum, auto
+
+from splitcast.engine.engine import Engine
+from splitcast.engine.status import ConnectionState
+from splitcast.protocol.budget import SEGMENT_OVERHEAD, TokenBucket, compute_frame_interval
+from splitcast.protocol.messages import (
+    HELLO_SIZE,
+    Hello,
+    ProtocolError,
+    compute_edge_digest,
+    decode_hello,
+    encode_hello,
+)
+from splitcast.transport.connection import Connection
+from splitcast.transport.edge import Edge
+from splitcast.transport.identity import TlsIdentity
+from splitcast.transport.system_clock import read_instant, read_monotonic
+
+HANDSHAKE_BUDGET_FRACTION = 0.5
+HANDSHAKE_TIMEOUT_S = 3.0
+DIAL_COST = 2 * SEGMENT_OVERHEAD
+TLS_HANDSHAKE_COST = 2000  # charged in advance, corrected when the attempt ends
+MAX_INBOUND_ATTEMPTS = 64
+BUDGET_POLL_INTERVAL_S = 0.05
+
+
+class Stage(Enum):
+    TCP = auto()  # outbound: connecting; inbound: no byte received yet
+    QUEUED = auto()  # waiting for budget, not registered with the selector
+    TLS = auto()
+    HELLO = auto()
+
+
+@dataclass(eq=False)
+class Attempt:
+    connection: Connection
+    edge: Edge | None  # unknown for an inbound attempt until its certificate is verified
+    is_inbound: bool
+    deadline: float
+    stage: Stage = Stage.TCP
+
+
+class Connector:
+    def __init__(
+        self,
+        engine: Engine,
+        listener: socket.socket,
+        identity: TlsIdentity,
+        edges: dict[str, Edge],
+        on_established: Callable[[Edge, Connection], None],
+    ) -> None:
+        budget = engine.options.budget_bytes_per_s
+        self.identity = identity
+        self.bytes_sent = 0
+        self.hello = Hello(
+            compute_edge_digest(engine.parameters),
+            compute_frame_interval(len(engine.neighbors), budget, engine.parameters.step_period_s),
+        )
+        self._engine = engine
+        self._listener = listener
+        self._edges = edges
+        self._on_established = on_established
+        self._bucket = TokenBucket(HANDSHAKE_BUDGET_FRACTION * budget, read_monotonic())
+        self._attempts: list[Attempt] = []
+        self._selector = selectors.DefaultSelector()
+        self._selector.register(listener, selectors.EVENT_READ)
+
+    def poll(self, deadline: float) -> None:
+        """Advance the attempts. Return after one event, at monotonic `deadline` at the latest."""
+        monotonic = read_monotonic()
+        for attempt in list(self._attempts):
+            if monotonic >= attempt.deadline:
+                self._fail_attempt(attempt, TimeoutError("connection attempt timed out"))
+            elif attempt.stage is Stage.QUEUED and self._has_budget(monotonic):
+                self._advance_attempt(attempt)
+        idle_edges = [e for e in self._edges.values() if e.is_dialer and e.connection is None]
+        for edge in sorted(idle_edges, key=lambda edge: edge.next_dial_time):
+            if monotonic >= edge.next_dial_time and self._has_budget(monotonic):
+                self._dial(edge, monotonic)
+            deadline = min(deadline, max(edge.next_dial_time, monotonic + BUDGET_POLL_INTERVAL_S))
+        if any(attempt.stage is Stage.QUEUED for attempt in self._attempts):
+            deadline = min(deadline, monotonic + BUDGET_POLL_INTERVAL_S)
+
+        for key, _ in self._selector.select(deadline - read_monotonic()):
+            if key.data is None:
+                self._accept()
+            elif key.data in self._attempts:
+                self._advance_attempt(key.data)
+
+    def cancel_attempts(self) -> None:
+        for attempt in list(self._attempts):
+            self._fail_attempt(attempt, ConnectionAbortedError("configuration changed"))
+
+    def close(self) -> None:
+        self.cancel_attempts()
+        self._selector.close()
+
+    def _has_budget(self, monotonic: float) -> bool:
+        buckets = (self._bucket, self._engine.bucket)
+        return all(bucket.get_tokens(monotonic) >= 0 for bucket in buckets)
+
+    def _charge_bytes(self, byte_count: int) -> None:
+        self._bucket.charge_bytes(byte_count)
+        self._engine.bucket.charge_bytes(byte_count)
+
+    def _prepay_bytes(self, attempt: Attempt, byte_count: int) -> None:
+        attempt.connection.charged_bytes += byte_count
+        self._charge_bytes(byte_count)
+
+    def _add_attempt(self, tcp_socket: socket.socket, edge: Edge | None) -> Attempt:
+        deadline = read_monotonic() + HANDSHAKE_TIMEOUT_S * self.hello.frame_interval
+        attempt = Attempt(Connection(tcp_socket), edge, edge is None, deadline)
+        self._attempts.append(attempt)
+        event = selectors.EVENT_READ if attempt.is_inbound else selectors.EVENT_WRITE
+        self._selector.register(tcp_socket, event, attempt)
+        return attempt
+
+    def _dial(self, edge: Edge, monotonic: float) -> None:
+        try:
+            resolved = edge.get_address()
+            if resolved is None:
+                raise OSError(f"host name {edge.peer.host!r} is not resolved")
+            tcp_socket = socket.socket(resolved[0])
+        except OSError as error:
+            edge.record_failure("unreachable", str(error), monotonic)
+            return
+        edge.next_dial_time = math.inf
+        self._prepay_bytes(self._add_attempt(tcp_socket, edge), DIAL_COST)
+        tcp_socket.connect_ex(resolved[1])
+
+    def _accept(self) -> None:
+        try:
+            tcp_socket, _ = self._listener.accept()
+        except OSError:
+            return
+        inbound = [attempt for attempt in self._attempts if attempt.is_inbound]
+        if len(inbound) >= MAX_INBOUND_ATTEMPTS:
+            least_advanced = min(inbound, key=lambda attempt: attempt.stage.value)
+            self._fail_attempt(least_advanced, ConnectionAbortedError("too many attempts"))
+        self._add_attempt(tcp_socket, None)
+
+    def _advance_attempt(self, attempt: Attempt) -> None:
+        connection = attempt.connection
+        try:
+            # In later stages, the bytes that precede a reset name its cause.
+            if attempt.stage in (Stage.TCP, Stage.QUEUED):
+                connection.raise_pending_error()
+            if attempt.stage is Stage.TCP:
+                self._selector.unregister(connection.socket)
+                attempt.stage = Stage.QUEUED
+                return
+            if attempt.stage is Stage.QUEUED:
+                self._start_tls(attempt)
+            if attempt.stage is Stage.TLS and (certificate := connection.continue_handshake()):
+                self._send_hello(attempt, certificate)
+            if attempt.stage is Stage.HELLO:
+                self._receive_hello(attempt)
+        except (OSError, ProtocolError) as error:
+            self._fail_attempt(attempt, error)
+
+    def _start_tls(self, attempt: Attempt) -> None:
+        attempt.stage = Stage.TLS
+        attempt.deadline = read_monotonic() + HANDSHAKE_TIMEOUT_S
+        self._selector.register(attempt.connection.socket, selectors.EVENT_READ, attempt)
+        self._prepay_bytes(attempt, TLS_HANDSHAKE_COST)
+        identity = self.identity
+        context = identity.server_context if attempt.is_inbound else identity.client_context
+        attempt.connection.start_tls(context, server_side=attempt.is_inbound)
+
+    def _send_hello(self, attempt: Attempt, certificate: bytes) -> None:
+        edge = self._edges.get(self.identity.neighbor_ids.get(certificate, ""))
+        if edge is None or attempt.edge not in (None, edge):
+            raise ssl.SSLError("the certificate is not the approved one for this neighbor")
+        attempt.edge = edge
+        attempt.stage = Stage.HELLO
+        first_frame = self._engine.open_edge(edge.neighbor_id, read_instant())
+        attempt.connection.send(encode_hello(self.hello) + first_frame)
+
+    def _receive_hello(self, attempt: Attempt) -> None:
+        assert attempt.edge is not None
+        connection = attempt.connection
+        connection.receive()
+        if len(connection.buffer) < HELLO_SIZE:
+            return
+        hello = decode_hello(connection.buffer)
+        if hello.edge_digest != self.hello.edge_digest:
+            raise ProtocolError("the region parameters of the two manifests differ")
+        connection.buffer = connection.buffer[HELLO_SIZE:]
+        attempt.edge.frame_interval = hello.frame_interval
+        self._charge_bytes(connection.measure_traffic())
+        self._remove_attempt(attempt)
+        self.bytes_sent += connection.charged_bytes
+        self._on_established(attempt.edge, connection)
+
+    def _remove_attempt(self, attempt: Attempt) -> None:
+        self._attempts.remove(attempt)
+        if attempt.stage is not Stage.QUEUED:
+            self._selector.unregister(attempt.connection.socket)
+
+    def _fail_attempt(self, attempt: Attempt, error: Exception) -> None:
+        self._remove_attempt(attempt)
+        # The kernel answers any SYN. Charging that would let a port scan starve the edges.
+        is_metered = attempt.connection.charged_bytes > 0
+        uncharged_bytes = attempt.connection.close()
+        if is_metered:
+            self._charge_bytes(uncharged_bytes if attempt.edge else min(uncharged_bytes, 0))
+            self.bytes_sent += attempt.connection.charged_bytes
+        if attempt.edge:
+            attempt.edge.record_failure(classify_error(error), str(error), read_monotonic())
+
+
+def classify_error(error: Exception) -> ConnectionState:
+    if isinstance(error, ProtocolError):
+        return "manifest_mismatch"
+    return "certificate_rejected" if isinstance(error, ssl.SSLError) else "unreachable"

@@ -1,0 +1,152 @@
+"""Carries an engine's frames over one connection per edge, on the trainer thread.
+
+Established connections are read once per step instead of on arrival: a wake-up costs more than a
+frame, and the engine uses a frame only at its next step.
+"""
+
+import logging
+import socket
+
+from splitcast.engine.engine import Engine
+from splitcast.protocol.budget import FRAME_OVERHEAD
+from splitcast.protocol.clock import Instant
+from splitcast.protocol.messages import ProtocolError, decode_frames
+from splitcast.protocol.outbox import SendWindow
+from splitcast.region.site_configuration import SiteConfiguration, SiteSettings
+from splitcast.transport.connection import Connection
+from splitcast.transport.edge import Edge
+from splitcast.transport.handshake import Connector, classify_error
+from splitcast.transport.identity import TlsIdentity
+from splitcast.transport.system_clock import read_instant, read_monotonic
+
+SILENCE_TIMEOUT_S = 5.0
+SILENCE_TIMEOUT_STEPS = 10
+MAX_FRAMES_PER_STEP = 64
+# The kernel reports arrival in scheduler ticks. An early estimate would speed up the region clock.
+ARRIVAL_MARGIN_S = 0.05
+
+logger = logging.getLogger(__name__)
+
+
+def open_listener(settings: SiteSettings) -> socket.socket:
+    family = socket.AF_INET6 if ":" in settings.peer_host else socket.AF_INET
+    listener = socket.create_server((settings.peer_host, settings.peer_port), family=family)
+    listener.setblocking(False)
+    return listener
+
+
+class PeerNetwork:
+    def __init__(
+        self, engine: Engine, listener: socket.socket, configuration: SiteConfiguration
+    ) -> None:
+        self.edges: dict[str, Edge] = {}
+        self._engine = engine
+        self._frame_bytes_sent = 0
+        identity = TlsIdentity(configuration.identity_path, configuration.peers)
+        self._connector = Connector(engine, listener, identity, self.edges, self._adopt_connection)
+        self._update_edges(configuration)
+
+    @property
+    def bytes_sent(self) -> int:
+        return self._frame_bytes_sent + self._connector.bytes_sent
+
+    def reconfigure(self, configuration: SiteConfiguration) -> None:
+        """Apply changed peers and certificates. Unchanged edges keep their connections."""
+        self._connector.cancel_attempts()
+        self._update_edges(configuration)
+        self._connector.identity = TlsIdentity(configuration.identity_path, configuration.peers)
+
+    def poll_connections(self, deadline: float) -> None:
+        self._connector.poll(deadline)
+
+    def receive_frames(self) -> SendWindow:
+        """Pass all received frames to the engine, and return what may be sent in this step."""
+        step_period_s = self._engine.parameters.step_period_s
+        monotonic = read_monotonic()
+        writable_ids = []
+        byte_limit = self._engine.bucket.burst
+        for edge in self.edges.values():
+            if edge.connection:
+                self._read_edge(edge, edge.connection)
+            if edge.connection is None:
+                continue
+            # One frame in flight per edge bounds what TCP retransmits, or delivers after a heal.
+            if edge.connection.unacknowledged_bytes:
+                byte_limit -= edge.connection.unacknowledged_bytes
+            elif edge.is_frame_due(monotonic, step_period_s):
+                writable_ids.append(edge.neighbor_id)
+        return SendWindow(writable_ids, byte_limit)
+
+    def send_frames(self, frames: dict[str, bytes]) -> None:
+        monotonic = read_monotonic()
+        for neighbor_id, frame in frames.items():
+            edge = self.edges[neighbor_id]
+            assert edge.connection is not None
+            edge.last_send_time = monotonic
+            estimated_bytes = len(frame) + FRAME_OVERHEAD  # already charged by the engine
+            edge.connection.charged_bytes += estimated_bytes
+            edge.unmeasured_bytes += estimated_bytes
+            try:
+                edge.connection.send(frame)
+            except OSError as error:
+                self._disconnect(edge, error)
+
+    def close(self) -> None:
+        self._connector.close()
+        for edge in self.edges.values():
+            self._disconnect(edge, ConnectionAbortedError("closed locally"))
+
+    def _update_edges(self, configuration: SiteConfiguration) -> None:
+        for neighbor_id, edge in list(self.edges.items()):
+            if configuration.peers.get(neighbor_id) != edge.peer:
+                self._disconnect(edge, ConnectionAbortedError("configuration changed"))
+                del self.edges[neighbor_id]
+        for neighbor_id, peer in configuration.peers.items():
+            if neighbor_id not in self.edges and neighbor_id in self._engine.neighbors:
+                is_dialer = configuration.site_id < neighbor_id
+                self.edges[neighbor_id] = Edge(neighbor_id, peer, is_dialer)
+
+    def _adopt_connection(self, edge: Edge, connection: Connection) -> None:
+        self._disconnect(edge, ConnectionAbortedError("replaced by a new connection"))
+        edge.connection, edge.state, edge.error = connection, "connected", None
+        edge.last_receive_time = read_monotonic()
+        logger.info("neighbor connected", extra={"neighbor_id": edge.neighbor_id})
+        self._read_edge(edge, connection)
+
+    def _read_edge(self, edge: Edge, connection: Connection) -> None:
+        try:
+            connection.receive()
+            self._account_bytes(edge, connection.measure_traffic())
+            frames, connection.buffer = decode_frames(connection.buffer)
+        except (OSError, ProtocolError) as error:
+            self._disconnect(edge, error)
+            return
+        now = read_instant()
+        age_s = max(connection.receive_idle_s - ARRIVAL_MARGIN_S, 0.0)
+        arrival = Instant(now.monotonic - age_s, now.wall - age_s)
+        for frame in frames[-MAX_FRAMES_PER_STEP:]:
+            if self._engine.receive_frame(edge.neighbor_id, frame, arrival):
+                edge.last_receive_time = now.monotonic
+        step_period_s = self._engine.parameters.step_period_s
+        timeout_s = max(SILENCE_TIMEOUT_S, SILENCE_TIMEOUT_STEPS * step_period_s) * max(
+            edge.frame_interval, self._connector.hello.frame_interval
+        )
+        if now.monotonic - edge.last_receive_time > timeout_s:
+            self._disconnect(edge, TimeoutError(f"no valid frame for {timeout_s:g} s"))
+
+    def _account_bytes(self, edge: Edge, uncharged_bytes: int) -> None:
+        self._engine.bucket.charge_bytes(uncharged_bytes)
+        measured_bytes = edge.unmeasured_bytes + uncharged_bytes
+        edge.unmeasured_bytes = 0
+        edge.bytes_sent += measured_bytes
+        self._frame_bytes_sent += measured_bytes
+
+    def _disconnect(self, edge: Edge, error: Exception) -> None:
+        if edge.connection is None:
+            return
+        self._account_bytes(edge, edge.connection.close())
+        edge.connection = None
+        edge.record_failure(classify_error(error), str(error), read_monotonic())
+        logger.warning(
+            "neighbor disconnected", extra={"neighbor_id": edge.neighbor_id, "cause": str(error)}
+        )
