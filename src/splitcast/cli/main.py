@@ -31,12 +31,28 @@ ROOT_COMMANDS = {
     "feed": "feed:feed_readings",
 }
 REGION_COMMANDS = {
+    "init": "region:initialize_region",
+    "add": "membership:add_sites",
+    "remove": "membership:remove_site",
+    "connect": "membership:connect_sites",
+    "disconnect": "membership:disconnect_sites",
     "create": "region:create_region",
+    "generate-history": "region:generate_history",
 }
 CLUSTER_COMMANDS = {
+    "inventory": "cluster:print_inventory",
     "up": "cluster:start_cluster",
 }
 SITE_COMMANDS = {
+    "init": "enrollment:initialize_site",
+    "update": "enrollment:update_site",
+    "join": "enrollment:join_region",
+    "block": "enrollment:block_neighbor",
+    "unblock": "enrollment:unblock_neighbor",
+    "token": "credentials:print_token",
+    "rotate-token": "credentials:rotate_token",
+    "rotate-certificate": "credentials:rotate_certificate",
+    "rotate-api-certificate": "credentials:rotate_api_certificate",
     "export": "readings:export_readings",
     "import": "readings:import_readings",
     "force-recovery": "run:force_recovery",

@@ -5,11 +5,14 @@ import secrets
 from collections.abc import Iterable
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from pathlib import Path
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+
+from splitcast.errors import InputError
 
 # Certificates are pinned, so expiry adds no security, and a wrong wall clock must not cut an edge.
 NOT_BEFORE = datetime(2000, 1, 1, tzinfo=UTC)
@@ -42,6 +45,26 @@ def generate_api_identity(hosts: Iterable[str]) -> Identity:
         .add_extension(x509.ExtendedKeyUsage([x509.OID_SERVER_AUTH]), critical=False)
     )
     return _encode_identity(key, builder.sign(key, hashes.SHA256()))
+
+
+def validate_certificate(certificate_pem: str, site_id: str) -> None:
+    """Reject a CA certificate: as a trust anchor it would admit keys that nobody approved."""
+    try:
+        extensions = x509.load_pem_x509_certificate(certificate_pem.encode()).extensions
+        is_authority = extensions.get_extension_for_class(x509.BasicConstraints).value.ca
+    except (ValueError, x509.ExtensionNotFound) as error:
+        raise InputError(f"site {site_id!r} has an invalid certificate: {error}") from error
+    if is_authority:
+        raise InputError(f"site {site_id!r} has a CA certificate; expected an end-entity one")
+
+
+def read_certificate(identity_path: Path) -> str:
+    """Return the PEM certificate of an identity file, without the key."""
+    try:
+        certificate = x509.load_pem_x509_certificate(identity_path.read_bytes())
+    except ValueError as error:
+        raise InputError(f"{identity_path} contains no valid certificate") from error
+    return certificate.public_bytes(Encoding.PEM).decode()
 
 
 def _build_certificate(

@@ -24,6 +24,8 @@ def replace_file(path: Path, content: bytes, mode: int = PUBLIC_MODE) -> None:
             file.write(content)
             file.flush()
             os.fchmod(descriptor, mode)
+            if os.geteuid() == 0:  # under sudo, the site's user must still be able to read it
+                os.fchown(descriptor, path.parent.stat().st_uid, -1)
             os.fsync(descriptor)
         os.replace(temporary_name, path)
     finally:

@@ -19,6 +19,7 @@ class RegionParameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     holidays: tuple[str, ...] = ()  # ISO dates in time_zone
     target: Quantity = "flow"
     replay: bool = False
+    synthetic: bool = False  # generated topology and readings
     step_period_s: float = 0.5
     history_days: int = 28  # training window
 

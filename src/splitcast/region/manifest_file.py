@@ -1,6 +1,8 @@
 """Reading, writing and validation of manifests."""
 
+import ipaddress
 import math
+import re
 from datetime import date
 from pathlib import Path
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
@@ -43,6 +45,14 @@ def validate_site_id(site_id: str) -> None:
         )
 
 
+def validate_host(host: str) -> None:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        if not re.fullmatch(r"([A-Za-z0-9_-]{1,63}\.)*[A-Za-z0-9_-]{1,63}", host):
+            raise InputError(f"host {host!r} is neither an IP address nor a host name") from None
+
+
 def validate_parameters(parameters: RegionParameters) -> None:
     if parameters.interval_s not in INTERVALS_S:
         raise InputError(f"interval_s is {parameters.interval_s}; expected one of {INTERVALS_S}")
@@ -70,7 +80,8 @@ def validate_manifest(manifest: Manifest) -> None:
     validate_parameters(manifest.parameters)
     owners: dict[str, str] = {}
     for site_id, site in manifest.sites.items():
-        _validate_site(manifest, site_id)
+        validate_site(site_id, site)
+        _validate_neighbors(manifest, site_id)
         for detector_id in site.detectors:
             if detector_id in owners:
                 raise InputError(
@@ -86,9 +97,9 @@ def validate_manifest(manifest: Manifest) -> None:
             raise InputError(f"{link}: distance_m must be finite and not negative")
 
 
-def _validate_site(manifest: Manifest, site_id: str) -> None:
+def validate_site(site_id: str, site: SiteEntry) -> None:
     validate_site_id(site_id)
-    site = manifest.sites[site_id]
+    validate_host(site.host)
     if not site.detectors:
         raise InputError(f"site {site_id!r} has no detectors")
     for detector_id in site.detectors:
@@ -101,6 +112,10 @@ def _validate_site(manifest: Manifest, site_id: str) -> None:
             )
     if not 0 <= site.peer_port <= 65535:
         raise InputError(f"site {site_id!r} has peer_port {site.peer_port}; expected 0 to 65535")
+
+
+def _validate_neighbors(manifest: Manifest, site_id: str) -> None:
+    site = manifest.sites[site_id]
     if len({site_id, *site.neighbors}) != len(site.neighbors) + 1:
         raise InputError(f"site {site_id!r} lists itself or a duplicate in neighbors")
     for neighbor_id in site.neighbors:

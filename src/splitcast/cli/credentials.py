@@ -1,0 +1,75 @@
+"""`splitcast site token` and the `rotate-*` commands."""
+
+from pathlib import Path
+
+import click
+from msgspec.structs import replace
+
+from splitcast.cli.options import directory_argument
+from splitcast.cluster import site_directory
+from splitcast.errors import InputError
+from splitcast.region.manifest_file import validate_host
+from splitcast.region.membership import CARD_FILE, read_card
+from splitcast.region.site_configuration import (
+    API_CERTIFICATE_FILE,
+    compute_fingerprint,
+    read_settings,
+    write_settings,
+)
+
+scope_argument = click.argument("scope", type=click.Choice(["read", "write"]))
+
+
+@click.command()
+@directory_argument
+@scope_argument
+def print_token(directory: Path, scope: str) -> None:
+    """Print the newest read or write token."""
+    tokens = getattr(read_settings(directory), f"{scope}_tokens")
+    if not tokens:
+        raise InputError(f"{scope}_tokens is empty; `splitcast site rotate-token` creates one")
+    click.echo(tokens[0])
+
+
+@click.command()
+@directory_argument
+@scope_argument
+@click.option("--keep-old", is_flag=True, help="Leave the old tokens valid until --finish.")
+@click.option("--finish", is_flag=True, help="Revoke all but the newest token.")
+def rotate_token(directory: Path, scope: str, keep_old: bool, finish: bool) -> None:
+    """Print a new read or write token and revoke the old ones."""
+    if keep_old and finish:
+        raise click.UsageError("--keep-old and --finish are mutually exclusive")
+    settings = read_settings(directory)
+    old_tokens = getattr(settings, f"{scope}_tokens")
+    token = old_tokens[0] if finish and old_tokens else site_directory.generate_token()
+    tokens = (token, *old_tokens) if keep_old else (token,)
+    write_settings(directory, replace(settings, **{f"{scope}_tokens": tokens}))
+    click.echo(token)
+
+
+@click.command()
+@directory_argument
+@click.option("--finish", is_flag=True, help="Switch to the new key, after neighbors approved it.")
+def rotate_certificate(directory: Path, finish: bool) -> None:
+    """Replace the key that identifies the site to its neighbors."""
+    if finish:
+        certificate = site_directory.finish_certificate_rotation(directory)
+        next_step = "Neighbors that join the new manifest stop trusting the old key."
+    else:
+        certificate = site_directory.start_certificate_rotation(directory)
+        next_step = "After this site and its neighbors have joined, repeat with --finish."
+    click.echo(f"Fingerprint: {compute_fingerprint(certificate)}")
+    click.echo(f"Send {directory / CARD_FILE} to the manifest's maintainer. {next_step}")
+
+
+@click.command()
+@directory_argument
+@click.option("--name", "names", multiple=True, help="Another host name of the API; repeatable.")
+def rotate_api_certificate(directory: Path, names: tuple[str, ...]) -> None:
+    """Replace the API's self-signed HTTPS certificate."""
+    hosts = [*names, read_card(directory / CARD_FILE).host, read_settings(directory).api_host]
+    for host in hosts:
+        validate_host(host)
+    site_directory.write_api_identity(directory, hosts)
+    click.echo(f"Clients must now trust {directory / API_CERTIFICATE_FILE}")

@@ -1,0 +1,171 @@
+"""`splitcast site init`, `update`, `join`, `block` and `unblock`: a site's membership."""
+
+import sys
+from pathlib import Path
+from typing import Any
+
+import click
+from msgspec.structs import replace
+
+from splitcast.cli.options import (
+    EXISTING_FILE,
+    NEW_DIRECTORY,
+    PORT,
+    SETTINGS_OPTIONS,
+    directory_argument,
+    select_https_mode,
+)
+from splitcast.cluster.provisioning import DEFAULT_BASE_PORT
+from splitcast.cluster.site_directory import create_settings, initialize_site_directory, update_card
+from splitcast.errors import InputError
+from splitcast.region.approval import install_manifest, list_recipients, review_manifest
+from splitcast.region.manifest_file import read_manifest
+from splitcast.region.membership import CARD_FILE, SiteCard
+from splitcast.region.site_configuration import (
+    compute_fingerprint,
+    get_api_url,
+    is_loopback,
+    load_site_configuration,
+    read_settings,
+    write_settings,
+)
+from splitcast.region.topology import read_detectors
+
+DETECTORS_HELP = "CSV of all the site's detectors: detector_id, optional latitude and longitude."
+
+
+def _read_card_detectors(path: Path, site_id: str) -> dict[str, Any]:
+    site_detectors, coordinates = read_detectors(path, site_id)
+    if site_id not in site_detectors:
+        raise InputError(f"{path} has no detector with site_id {site_id!r}")
+    detectors = site_detectors[site_id]
+    own_coordinates = {key: coordinates[key] for key in detectors if key in coordinates}
+    return {"detectors": detectors, "coordinates": own_coordinates}
+
+
+@click.command(params=[*SETTINGS_OPTIONS], context_settings={"show_default": True})
+@click.argument("directory", type=NEW_DIRECTORY)
+@click.option("--site-id", required=True, help="The site's name, unique in the region.")
+@click.option("--detectors", type=EXISTING_FILE, required=True, help=DETECTORS_HELP)
+@click.option("--advertise-host", default="127.0.0.1", help="Host that neighbors connect to.")
+@click.option("--advertise-port", type=PORT, help="Port that neighbors connect to, behind NAT.")
+@click.option(
+    "--peer-host",
+    help="Listen address for neighbors.  [default: all, if --advertise-host is not loopback]",
+)
+@click.option(
+    "--peer-port", type=PORT, default=DEFAULT_BASE_PORT, help="Listen port for neighbors."
+)
+@click.option("--api-host", default="127.0.0.1", help="Listen address of the API.")
+@click.option("--api-port", type=PORT, default=DEFAULT_BASE_PORT + 1, help="Port of the API.")
+def initialize_site(directory: Path, site_id: str, advertise_host: str, **options: Any) -> None:
+    """Create a site's keys, settings and public card."""
+    wildcard_host = "::" if ":" in advertise_host else "0.0.0.0"
+    default_peer_host = advertise_host if is_loopback(advertise_host) else wildcard_host
+    settings = create_settings(
+        site_id=site_id,
+        peer_host=options["peer_host"] or default_peer_host,
+        peer_port=options["peer_port"],
+        api_host=options["api_host"],
+        api_port=options["api_port"],
+        https=select_https_mode(options["https"], options["plain_http"]),
+        fallback=options["fallback"],
+        peer_budget_bytes_per_s=options["peer_budget"],
+    )
+    card = SiteCard(
+        site_id=site_id,
+        host=advertise_host,
+        peer_port=options["advertise_port"] or settings.peer_port,
+        **_read_card_detectors(options["detectors"], site_id),
+    )
+    card = initialize_site_directory(directory, settings, card)
+    click.echo(
+        f"Site {site_id}: {len(card.detectors)} detectors, API at {get_api_url(settings, card.host)}"
+    )
+    click.echo(f"Fingerprint: {compute_fingerprint(card.certificates[0])}")
+    click.echo(f"Send {directory / CARD_FILE} to the manifest's maintainer. It has no secrets.")
+
+
+@click.command()
+@directory_argument
+@click.option("--detectors", type=EXISTING_FILE, help=DETECTORS_HELP)
+@click.option("--advertise-host", "host", help="Host that neighbors connect to.")
+@click.option("--advertise-port", "peer_port", type=PORT, help="Port that neighbors connect to.")
+def update_site(directory: Path, detectors: Path | None, **address: Any) -> None:
+    """Change the detectors or the address on the site's card."""
+    changes = {name: value for name, value in address.items() if value is not None}
+    if detectors:
+        changes |= _read_card_detectors(detectors, read_settings(directory).site_id)
+    if not changes:
+        raise click.UsageError("pass --detectors, --advertise-host or --advertise-port")
+    update_card(directory, **changes)
+    click.echo(f"Send {directory / CARD_FILE} to the manifest's maintainer, then run `site join`.")
+
+
+@click.command()
+@directory_argument
+@click.argument("manifest_path", metavar="MANIFEST", type=EXISTING_FILE)
+@click.option(
+    "--approve",
+    metavar="FINGERPRINT",
+    multiple=True,
+    help="Approve only this new certificate; repeatable.",
+)
+@click.option("--yes", is_flag=True, help="Approve every new certificate without a prompt.")
+def join_region(directory: Path, manifest_path: Path, approve: tuple[str, ...], yes: bool) -> None:
+    """Review a manifest and approve the neighbors that get embeddings."""
+    excerpt = review_manifest(directory, read_manifest(manifest_path))
+    recipients = list_recipients(read_settings(directory), excerpt)
+    click.echo(f"Recipients of embeddings and gradients:{'' if recipients else ' none'}")
+    for recipient in recipients:
+        click.echo(f"  {recipient.state:<8}  {recipient.site_id} at {recipient.address}")
+        click.echo(f"            {recipient.fingerprint}")
+    selected = {fingerprint.lower().replace(":", "") for fingerprint in approve}
+    if unknown := selected - {recipient.fingerprint for recipient in recipients}:
+        raise InputError(f"no neighbor has fingerprint {min(unknown)}; nothing was changed")
+    for recipient in recipients:
+        if recipient.state != "new" or approve:
+            continue
+        if not yes and not sys.stdin.isatty():
+            raise InputError(
+                f"neighbor {recipient.site_id!r} has a new certificate; compare its fingerprint, "
+                "then pass --approve FINGERPRINT or --yes; nothing was changed"
+            )
+        if yes or click.confirm(f"Approve {recipient.site_id} ({recipient.fingerprint})?"):
+            selected.add(recipient.fingerprint)
+    install_manifest(directory, excerpt, selected)
+    _print_peers(directory)
+
+
+@click.command()
+@directory_argument
+@click.argument("neighbor_id")
+def block_neighbor(directory: Path, neighbor_id: str) -> None:
+    """Stop all exchange with a neighbor, whatever later manifests say."""
+    configuration = load_site_configuration(directory)
+    neighbors = configuration.manifest.sites[configuration.site_id].neighbors
+    if neighbor_id not in neighbors:
+        raise InputError(f"{neighbor_id!r} is not among the neighbors {list(neighbors)}")
+    blocked = tuple(sorted({*configuration.settings.blocked_neighbors, neighbor_id}))
+    write_settings(directory, replace(configuration.settings, blocked_neighbors=blocked))
+    _print_peers(directory)
+
+
+@click.command()
+@directory_argument
+@click.argument("neighbor_id")
+def unblock_neighbor(directory: Path, neighbor_id: str) -> None:
+    """Resume the exchange with a blocked neighbor."""
+    settings = read_settings(directory)
+    if neighbor_id not in settings.blocked_neighbors:
+        raise InputError(
+            f"{neighbor_id!r} is not in blocked_neighbors {list(settings.blocked_neighbors)}"
+        )
+    blocked = tuple(key for key in settings.blocked_neighbors if key != neighbor_id)
+    write_settings(directory, replace(settings, blocked_neighbors=blocked))
+    _print_peers(directory)
+
+
+def _print_peers(directory: Path) -> None:
+    peer_ids = ", ".join(load_site_configuration(directory).peers)
+    click.echo(f"This site exchanges embeddings and gradients with: {peer_ids or 'no other site'}")

@@ -1,0 +1,159 @@
+"""`splitcast region create`, `init` and `generate-history`: start a region."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any, get_args
+
+import click
+from rich.console import Console
+from rich.progress import track
+
+from splitcast.cli.options import (
+    EXISTING_DIRECTORY,
+    EXISTING_FILE,
+    NEW_DIRECTORY,
+    PORT,
+    SETTINGS_OPTIONS,
+    directory_argument,
+    select_https_mode,
+)
+from splitcast.cluster.history import (
+    find_unknown_detectors,
+    generate_histories,
+    import_site_history,
+)
+from splitcast.cluster.inventory import SITES_DIRECTORY, select_sites
+from splitcast.cluster.provisioning import (
+    DEFAULT_BASE_PORT,
+    Deployment,
+    create_region_directory,
+    provision_sites,
+)
+from splitcast.errors import InputError
+from splitcast.ingest.files import infer_interval, read_readings_file
+from splitcast.region.manifest import Manifest, Quantity
+from splitcast.region.manifest_file import write_manifest
+from splitcast.region.parameters import create_parameters, list_public_holidays
+from splitcast.region.topology import build_manifest, read_topology
+from splitcast.simulation.topology import generate_topology
+
+PARAMETER_OPTIONS = (
+    click.Option(["--seed"], default=0, help="Seed of weights, batches and synthetic data."),
+    click.Option(
+        ["--interval", "interval_s"],
+        type=int,
+        help="Seconds per reading.  [default: 60, or that of the readings]",
+    ),
+    click.Option(["--time-zone"], help="IANA name, such as Europe/Amsterdam.  [default: UTC]"),
+    click.Option(
+        ["--holidays"],
+        type=list_public_holidays,
+        metavar="CODE",
+        help="Public holidays of a country or subdivision, such as NL or US-CA.",
+    ),
+    click.Option(
+        ["--target"],
+        type=click.Choice(get_args(Quantity)),
+        help="Quantity to forecast.  [default: flow]",
+    ),
+    click.Option(["--history-days"], type=int, help="Training window in days.  [default: 28]"),
+    click.Option(
+        ["--step-period", "step_period_s"], type=float, help="Seconds per step.  [default: 0.5]"
+    ),
+    click.Option(
+        ["--replay"], is_flag=True, help="Forecast from the newest reading, not the wall clock."
+    ),
+)
+
+
+@click.command(params=[*PARAMETER_OPTIONS, *SETTINGS_OPTIONS])
+@click.argument("directory", type=NEW_DIRECTORY)
+@click.option("--sites", type=click.IntRange(1, 30_000), help="Generate this many synthetic sites.")
+@click.option(
+    "--detectors-per-site", type=click.IntRange(1, 5000), default=50, help="With --sites."
+)
+@click.option("--uneven", is_flag=True, help="With --sites: hubs, leaves and unequal site sizes.")
+@click.option("--no-history", is_flag=True, help="With --sites: leave history to generate-history.")
+@click.option("--topology", type=EXISTING_DIRECTORY, help="Directory of topology CSV files.")
+@click.option("--readings", type=EXISTING_FILE, help="History to import, as CSV or .npz.")
+@click.option("--hosts", default="127.0.0.1", help="Comma-separated hosts, assigned round-robin.")
+@click.option(
+    "--base-port",
+    type=PORT,
+    default=DEFAULT_BASE_PORT,
+    show_default=True,
+    help="First port; each site takes two.",
+)
+def create_region(directory: Path, **options: Any) -> None:
+    """Create a region with all of its site directories."""
+    if (options["sites"] is None) == (options["topology"] is None):
+        raise click.UsageError("pass exactly one of --sites and --topology")
+    deployment = Deployment(
+        hosts=tuple(host.strip() for host in options["hosts"].split(",")),
+        base_port=options["base_port"],
+        https=select_https_mode(options["https"], options["plain_http"]),
+        fallback=options["fallback"],
+        peer_budget_bytes_per_s=options["peer_budget"],
+    )
+    fields = {option.name: options[option.name] for option in PARAMETER_OPTIONS if option.name}
+    fields["synthetic"] = not (options["topology"] or options["readings"])
+    parameters = create_parameters(**fields)
+    if options["topology"]:
+        topology = read_topology(options["topology"])
+    else:
+        topology = generate_topology(
+            options["sites"], parameters.seed, options["detectors_per_site"], options["uneven"]
+        )
+    block = read_readings_file(options["readings"]) if options["readings"] else None
+    if block is not None:
+        parameters = create_parameters(**fields | {"interval_s": infer_interval(block)})
+    manifest = build_manifest(topology, parameters)
+    if block is not None and (unknown_ids := find_unknown_detectors(manifest, block)):
+        click.echo(
+            f"Skipping {len(unknown_ids)} detectors that are not in the topology: {unknown_ids[:5]}",
+            err=True,
+        )
+    site_directories = [directory / SITES_DIRECTORY / site_id for site_id in manifest.sites]
+    with create_region_directory(directory):
+        provision_sites(directory, manifest, deployment)
+        if block is not None:
+            for site_directory in site_directories:
+                import_site_history(site_directory, block)
+        elif parameters.synthetic and not options["no_history"]:
+            _generate_with_progress(site_directories)
+    click.echo(f"Created {len(manifest.sites)} sites. Start them: splitcast cluster up {directory}")
+
+
+@click.command()
+@directory_argument
+@click.option("--host", help="Only the sites that the manifest assigns to this host.")
+def generate_history(directory: Path, host: str | None) -> None:
+    """Generate a synthetic region's history up to now."""
+    _generate_with_progress(list(select_sites(directory, host)))
+
+
+@click.command(params=[*PARAMETER_OPTIONS])
+@click.argument("manifest_path", metavar="MANIFEST", type=click.Path(path_type=Path))
+def initialize_region(manifest_path: Path, **fields: Any) -> None:
+    """Write an empty manifest for independent operators to join."""
+    if manifest_path.exists():
+        raise InputError(f"{manifest_path} already exists; choose a new file")
+    write_manifest(
+        manifest_path, Manifest(parameters=create_parameters(**fields), sites={}, links=())
+    )
+    click.echo(f"Add each operator's card: splitcast region add {manifest_path} CARD")
+
+
+def _generate_with_progress(site_directories: Sequence[Path]) -> None:
+    console = Console(stderr=True)
+    completions = generate_histories(site_directories)
+    list(
+        track(
+            completions,
+            "Generating history",
+            len(site_directories),
+            console=console,
+            transient=True,
+            disable=not console.is_terminal,
+        )
+    )

@@ -1,0 +1,73 @@
+"""Initial readings for the sites of a region directory. A site receives only its own."""
+
+import multiprocessing
+import os
+import time
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+from splitcast.errors import InputError
+from splitcast.region.manifest import Manifest
+from splitcast.region.membership import get_detector_owners
+from splitcast.region.readings import ReadingBlock
+from splitcast.region.site_configuration import load_site_configuration
+from splitcast.simulation.traffic import generate_site_readings
+from splitcast.storage.readings import ReadingStore
+
+
+def find_unknown_detectors(manifest: Manifest, block: ReadingBlock) -> list[str]:
+    """Return the detectors of `block` that no site owns; raise if `block` is of no use."""
+    if manifest.parameters.target not in block.values:
+        raise InputError(
+            f"the readings have {', '.join(block.values)} but no {manifest.parameters.target}; "
+            "select the quantity to forecast with --target"
+        )
+    unknown_ids = sorted(set(block.detector_ids) - get_detector_owners(manifest).keys())
+    if len(unknown_ids) == len(block.detector_ids):
+        raise InputError(f"no detector of the readings is in the topology: {unknown_ids[:5]}")
+    return unknown_ids
+
+
+def import_site_history(site_directory: Path, block: ReadingBlock) -> None:
+    configuration = load_site_configuration(site_directory)
+    own_ids = set(configuration.manifest.sites[configuration.site_id].detectors)
+    columns = [index for index, key in enumerate(block.detector_ids) if key in own_ids]
+    own_block = ReadingBlock(
+        block.timestamps,
+        tuple(block.detector_ids[index] for index in columns),
+        {quantity: values[:, columns] for quantity, values in block.values.items()},
+    )
+    interval_s = configuration.manifest.parameters.interval_s
+    with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
+        store.write(own_block, imported=True)
+
+
+def generate_site_history(site_directory: Path) -> None:
+    """Store synthetic readings for the training window that ends now."""
+    configuration = load_site_configuration(site_directory)
+    parameters = configuration.manifest.parameters
+    if not parameters.synthetic:
+        raise InputError(
+            f"{site_directory} is not part of a region created with --sites; "
+            "synthetic history would overwrite real readings"
+        )
+    end = int(time.time()) // parameters.interval_s * parameters.interval_s
+    start = end - parameters.history_days * 86_400
+    block = generate_site_readings(configuration.manifest, configuration.site_id, start, end)
+    with closing(ReadingStore(configuration.state_directory, parameters.interval_s)) as store:
+        store.write(block, imported=False)
+
+
+def generate_histories(site_directories: Sequence[Path]) -> Iterator[None]:
+    """Run generate_site_history on all usable cores, yielding once per completed site."""
+    worker_count = min(len(site_directories), count_usable_cpus())
+    with ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn")) as executor:
+        yield from executor.map(generate_site_history, site_directories)
+
+
+def count_usable_cpus() -> int:
+    if hasattr(os, "sched_getaffinity"):
+        return len(os.sched_getaffinity(0))
+    return os.cpu_count() or 1

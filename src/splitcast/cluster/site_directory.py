@@ -1,0 +1,108 @@
+"""Creation of a site directory, and rotation of the credentials in it."""
+
+import secrets
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from splitcast.errors import InputError
+from splitcast.region.certificates import (
+    generate_api_identity,
+    generate_peer_identity,
+    read_certificate,
+)
+from splitcast.region.files import PRIVATE_MODE, replace_file, sync_directory, write_toml
+from splitcast.region.manifest_file import validate_host, validate_site
+from splitcast.region.membership import CARD_FILE, SiteCard, read_card
+from splitcast.region.site_configuration import (
+    API_CERTIFICATE_FILE,
+    API_KEY_FILE,
+    IDENTITY_FILE,
+    SETTINGS_FILE,
+    STATE_DIRECTORY,
+    SiteSettings,
+    load_site_configuration,
+    write_settings,
+)
+from splitcast.storage.checkpoints import initialize_checkpoints
+
+NEXT_IDENTITY_FILE = "identity-next.pem"
+
+
+def generate_token() -> str:
+    return secrets.token_hex(16)
+
+
+def create_settings(**fields: Any) -> SiteSettings:
+    """Return validated settings with new tokens."""
+    tokens = {"read_tokens": [generate_token()], "write_tokens": [generate_token()]}
+    try:
+        settings = msgspec.convert(tokens | fields, SiteSettings)
+    except msgspec.ValidationError as error:
+        raise InputError(f"invalid site setting: {error}") from error
+    validate_host(settings.peer_host)
+    validate_host(settings.api_host)
+    return settings
+
+
+def initialize_site_directory(directory: Path, settings: SiteSettings, card: SiteCard) -> SiteCard:
+    """Write keys, settings and empty state. Return `card` with the new certificate."""
+    validate_site(card.site_id, card.build_entry())
+    for name in (SETTINGS_FILE, IDENTITY_FILE, API_KEY_FILE, STATE_DIRECTORY):
+        if (directory / name).exists():
+            raise InputError(f"{directory / name} already exists; choose a new directory")
+    directory.mkdir(parents=True, exist_ok=True)
+    (directory / STATE_DIRECTORY).mkdir(mode=0o700)
+    initialize_checkpoints(directory / STATE_DIRECTORY)
+    identity = generate_peer_identity()
+    replace_file(directory / IDENTITY_FILE, identity.encode_pem(), PRIVATE_MODE)
+    write_api_identity(directory, [card.host, settings.api_host])
+    write_settings(directory, settings)
+    card = replace(card, certificates=(identity.certificate_pem,))
+    write_toml(directory / CARD_FILE, card)
+    sync_directory(directory.parent)
+    return card
+
+
+def write_api_identity(directory: Path, hosts: Iterable[str]) -> None:
+    identity = generate_api_identity(hosts)
+    replace_file(directory / API_KEY_FILE, identity.key_pem.encode(), PRIVATE_MODE)
+    replace_file(directory / API_CERTIFICATE_FILE, identity.certificate_pem.encode())
+
+
+def update_card(directory: Path, **changes: Any) -> None:
+    card = replace(read_card(directory / CARD_FILE), **changes)
+    validate_site(card.site_id, card.build_entry())
+    write_toml(directory / CARD_FILE, card)
+
+
+def start_certificate_rotation(directory: Path) -> str:
+    """Add a second certificate to the card and return it. The site still uses the first."""
+    next_path = directory / NEXT_IDENTITY_FILE
+    current_certificate = read_certificate(directory / IDENTITY_FILE)
+    if not next_path.exists():
+        replace_file(next_path, generate_peer_identity().encode_pem(), PRIVATE_MODE)
+    next_certificate = read_certificate(next_path)
+    update_card(directory, certificates=(current_certificate, next_certificate))
+    return next_certificate
+
+
+def finish_certificate_rotation(directory: Path) -> str:
+    """Switch to the second certificate, delete the old key and return the certificate."""
+    next_path = directory / NEXT_IDENTITY_FILE
+    if not next_path.exists():
+        raise InputError(f"{next_path} does not exist; run the command without --finish first")
+    certificate = read_certificate(next_path)
+    configuration = load_site_configuration(directory)
+    if certificate not in configuration.manifest.sites[configuration.site_id].certificates:
+        raise InputError(
+            "the joined manifest does not list the new certificate, so neighbors would refuse it; "
+            f"publish {CARD_FILE} with `region add`, then run `site join`"
+        )
+    update_card(directory, certificates=(certificate,))
+    next_path.replace(directory / IDENTITY_FILE)
+    sync_directory(directory)
+    return certificate

@@ -1,0 +1,152 @@
+"""Starts, restarts and stops the sites of a region directory. Sites never depend on it."""
+
+import fcntl
+import logging
+import signal
+import time
+from collections.abc import Callable, Hashable, Sequence
+from dataclasses import dataclass
+from itertools import cycle
+from pathlib import Path
+from typing import IO
+
+import xxhash
+from msgspec.structs import replace
+
+from splitcast.cluster.inventory import (
+    INVENTORY_FILE,
+    ClusterSite,
+    build_inventory,
+    describe_site,
+    update_inventory,
+)
+from splitcast.cluster.site_process import SiteProcess, find_site_processes
+from splitcast.errors import InputError
+from splitcast.region.site_configuration import get_configuration_version, load_site_configuration
+
+LOG_DIRECTORY = "logs"
+POLL_PERIOD_S = 0.1
+MAINTENANCE_PERIOD_S = 2.0
+MIN_RESTART_DELAY_S = 0.1
+MAX_RESTART_DELAY_S = 5.0  # also the uptime after which the delay is reset
+STOP_TIMEOUT_S = 10.0
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class SupervisedSite:
+    description: ClusterSite
+    process: SiteProcess
+    configuration_version: Hashable
+    start_time: float = 0.0  # monotonic; in the future while a restart is pending
+    restart_delay_s: float = MIN_RESTART_DELAY_S
+
+    def keep_running(self, restart: bool) -> None:
+        now = time.monotonic()
+        if (exit_status := self.process.poll_exit()) is not None:
+            if now - self.start_time > MAX_RESTART_DELAY_S:
+                self.restart_delay_s = MIN_RESTART_DELAY_S
+            self.start_time = now + self.restart_delay_s if restart else float("inf")
+            self.restart_delay_s = min(2 * self.restart_delay_s, MAX_RESTART_DELAY_S)
+            cause = f": {self.process.read_last_log_line()}" if exit_status == "1" else ""
+            logger.warning(
+                "site %s exited with status %s%s", self.description.site_id, exit_status, cause
+            )
+        elif self.process.pid is None and now >= self.start_time:
+            self.start_time = now + MAX_RESTART_DELAY_S  # remains if start() raises
+            self.process.start()
+            self.start_time = now
+
+    def refresh_description(self) -> None:
+        directory = self.process.directory
+        if (version := get_configuration_version(directory)) != self.configuration_version:
+            self.configuration_version = version
+            configuration = load_site_configuration(directory)
+            entry = configuration.manifest.sites[configuration.site_id]
+            self.description = describe_site(directory, entry)
+
+
+class Supervisor:
+    def __init__(
+        self, directory: Path, host: str | None, restart: bool, cpus: Sequence[int]
+    ) -> None:
+        self._directory = directory
+        self._restart = restart
+        self._written_inventory: list[ClusterSite] = []
+        self._sites = []
+        descriptions = build_inventory(directory, host)
+        running = find_site_processes()
+        for description, cpu in zip(descriptions, cycle([*cpus] or [None])):
+            path = Path(description.directory)
+            log_path = directory / LOG_DIRECTORY / f"{description.site_id}.log"
+            process = SiteProcess(path, log_path, cpu, running.get(path))
+            self._sites.append(
+                SupervisedSite(description, process, get_configuration_version(path))
+            )
+
+    def run(self, is_stop_requested: Callable[[], bool]) -> None:
+        (self._directory / LOG_DIRECTORY).mkdir(exist_ok=True)
+        with (self._directory / ".supervisor.lock").open("a") as lock_file:
+            self._lock_sites(lock_file)
+            logger.info(
+                "supervising %d sites; addresses and tokens: %s; logs: %s",
+                len(self._sites),
+                self._directory / INVENTORY_FILE,
+                self._directory / LOG_DIRECTORY,
+            )
+            try:
+                maintenance_time = 0.0
+                while not is_stop_requested():
+                    if is_maintenance_due := time.monotonic() >= maintenance_time:
+                        maintenance_time = time.monotonic() + MAINTENANCE_PERIOD_S
+                    self._poll_sites(is_maintenance_due)
+                    self._write_inventory(log_failure=is_maintenance_due)
+                    time.sleep(POLL_PERIOD_S)
+            finally:
+                self._stop_sites()
+                self._write_inventory(log_failure=True)
+
+    def _lock_sites(self, lock_file: IO[str]) -> None:
+        """Lock one byte per site, so that supervisors of different hosts can share a directory."""
+        for site in self._sites:
+            site_id = site.description.site_id
+            offset = xxhash.xxh3_64_intdigest(site_id.encode()) >> 2
+            try:
+                fcntl.lockf(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, offset)
+            except (BlockingIOError, PermissionError):
+                raise InputError(
+                    f"another `cluster up` already supervises site {site_id!r}"
+                ) from None
+
+    def _poll_sites(self, is_maintenance_due: bool) -> None:
+        for site in self._sites:
+            try:
+                site.keep_running(self._restart)
+                if is_maintenance_due:
+                    site.refresh_description()
+                    site.process.rotate_log()
+            except (OSError, InputError) as error:  # a full disk must not stop the other sites
+                logger.warning("site %s: %s", site.description.site_id, error)
+
+    def _write_inventory(self, log_failure: bool) -> None:
+        inventory = [replace(site.description, pid=site.process.pid) for site in self._sites]
+        if inventory == self._written_inventory:
+            return
+        try:
+            update_inventory(self._directory, inventory)
+            self._written_inventory = inventory
+        except OSError as error:
+            if log_failure:
+                logger.warning("cannot write %s: %s", INVENTORY_FILE, error)
+
+    def _stop_sites(self) -> None:
+        processes = [site.process for site in self._sites]
+        for signal_number in (signal.SIGTERM, signal.SIGKILL):
+            for process in processes:
+                process.send_signal(signal_number)
+                process.send_signal(signal.SIGCONT)  # a stopped process cannot handle SIGTERM
+            deadline = time.monotonic() + STOP_TIMEOUT_S
+            while processes and time.monotonic() < deadline:
+                time.sleep(POLL_PERIOD_S)
+                processes = [each for each in processes if each.pid and each.poll_exit() is None]

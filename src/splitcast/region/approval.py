@@ -1,0 +1,96 @@
+"""A site's review of a manifest: what it refuses, and which recipients need approval."""
+
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+from msgspec.structs import asdict, replace
+
+from splitcast.errors import InputError
+from splitcast.region.certificates import read_certificate
+from splitcast.region.manifest import Manifest
+from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest, write_manifest
+from splitcast.region.membership import CARD_FILE, read_card, validate_identities
+from splitcast.region.site_configuration import (
+    IDENTITY_FILE,
+    SiteSettings,
+    compute_fingerprint,
+    format_address,
+    read_settings,
+    write_settings,
+)
+from splitcast.region.topology import extract_site_manifests
+
+MUTABLE_PARAMETERS = {"holidays", "history_days"}  # the others define saved steps and readings
+
+ApprovalState = Literal["approved", "new", "blocked"]
+
+
+@dataclass(frozen=True)
+class Recipient:
+    site_id: str
+    address: str
+    fingerprint: str
+    state: ApprovalState
+
+
+def review_manifest(directory: Path, manifest: Manifest) -> Manifest:
+    """Return the site's excerpt of `manifest`, unless it misdescribes the site or its region."""
+    card = read_card(directory / CARD_FILE)
+    remedy = f"have {directory / CARD_FILE} added with `splitcast region add`"
+    entry = manifest.sites.get(card.site_id)
+    if entry is None:
+        raise InputError(f"the manifest does not list site {card.site_id!r}; {remedy}")
+    if read_certificate(directory / IDENTITY_FILE) not in entry.certificates:
+        raise InputError(f"the manifest lists another certificate for this site; {remedy}")
+    # A shorter detector list would shrink the groups that the embeddings pool.
+    if differences := set(entry.detectors) ^ set(card.detectors):
+        raise InputError(
+            f"the manifest and this site's card differ in detector {min(differences)!r}; {remedy}"
+        )
+    if (directory / MANIFEST_FILE).exists():
+        joined_parameters = asdict(read_manifest(directory / MANIFEST_FILE).parameters)
+        for name, value in asdict(manifest.parameters).items():
+            if name not in MUTABLE_PARAMETERS and value != joined_parameters[name]:
+                raise InputError(
+                    f"the manifest changes {name} from {joined_parameters[name]!r} to {value!r}, "
+                    "which would invalidate this site's state; use a new site directory"
+                )
+    excerpt = extract_site_manifests(manifest)[card.site_id]
+    validate_identities(excerpt)
+    return excerpt
+
+
+def list_recipients(settings: SiteSettings, excerpt: Manifest) -> list[Recipient]:
+    """Return one entry for each certificate of each neighbor."""
+    recipients = []
+    for neighbor_id in excerpt.sites[settings.site_id].neighbors:
+        neighbor = excerpt.sites[neighbor_id]
+        address = format_address(neighbor.host, neighbor.peer_port)
+        for fingerprint in map(compute_fingerprint, neighbor.certificates):
+            state: ApprovalState = "new"
+            if neighbor_id in settings.blocked_neighbors:
+                state = "blocked"
+            elif fingerprint in settings.approved_fingerprints.get(neighbor_id, ()):
+                state = "approved"
+            recipients.append(Recipient(neighbor_id, address, fingerprint, state))
+    return recipients
+
+
+def install_manifest(
+    directory: Path, excerpt: Manifest, fingerprints: set[str] | None = None
+) -> None:
+    """Join `excerpt` and approve the new `fingerprints` (None: all that are not blocked).
+
+    Approvals of certificates that left the manifest are revoked.
+    """
+    settings = read_settings(directory)
+    approved: dict[str, tuple[str, ...]] = {}
+    for recipient in list_recipients(settings, excerpt):
+        neighbor_id, fingerprint = recipient.site_id, recipient.fingerprint
+        is_selected = fingerprints is None or fingerprint in fingerprints
+        was_approved = fingerprint in settings.approved_fingerprints.get(neighbor_id, ())
+        if was_approved or (recipient.state == "new" and is_selected):
+            approved[neighbor_id] = (*approved.get(neighbor_id, ()), fingerprint)
+    write_settings(directory, replace(settings, approved_fingerprints=approved))
+    write_manifest(directory / MANIFEST_FILE, excerpt)

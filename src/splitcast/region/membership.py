@@ -1,0 +1,124 @@
+"""Public site cards, and the manifest changes that add, connect and remove sites."""
+
+from collections.abc import Iterable
+from pathlib import Path
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from splitcast.errors import InputError
+from splitcast.region.certificates import validate_certificate
+from splitcast.region.files import read_toml
+from splitcast.region.manifest import Link, Manifest, SiteEntry
+from splitcast.region.site_configuration import compute_fingerprint
+from splitcast.region.topology import Coordinates, group_neighbors
+
+CARD_VERSION = 1
+CARD_FILE = "card.toml"
+
+
+class SiteCard(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Everything that a site publishes about itself."""
+
+    format_version: int = CARD_VERSION
+    site_id: str
+    host: str
+    peer_port: int
+    certificates: tuple[str, ...] = ()
+    detectors: tuple[str, ...]
+    coordinates: Coordinates = {}
+
+    def build_entry(self, neighbors: tuple[str, ...] = ()) -> SiteEntry:
+        return SiteEntry(
+            detectors=self.detectors,
+            neighbors=neighbors,
+            host=self.host,
+            peer_port=self.peer_port,
+            certificates=self.certificates,
+        )
+
+
+def read_card(path: Path) -> SiteCard:
+    return read_toml(path, SiteCard, CARD_VERSION)
+
+
+def get_detector_owners(manifest: Manifest) -> dict[str, str]:
+    return {key: site_id for site_id, site in manifest.sites.items() for key in site.detectors}
+
+
+def validate_identities(manifest: Manifest) -> None:
+    """Require that every site has a certificate, and that each one identifies a single site."""
+    owners: dict[str, str] = {}
+    for site_id, site in manifest.sites.items():
+        if not site.certificates:
+            raise InputError(f"site {site_id!r} has no certificate")
+        for certificate_pem in site.certificates:
+            validate_certificate(certificate_pem, site_id)
+            owner_id = owners.setdefault(compute_fingerprint(certificate_pem), site_id)
+            if owner_id != site_id:
+                raise InputError(f"sites {owner_id!r} and {site_id!r} list the same certificate")
+
+
+def add_site(manifest: Manifest, card: SiteCard, replace_identity: bool = False) -> Manifest:
+    """Add or update a site. It keeps its neighbors; links of retired detectors are removed."""
+    previous = manifest.sites.get(card.site_id)
+    if previous and not replace_identity and not {*previous.certificates} & {*card.certificates}:
+        raise InputError(
+            f"site {card.site_id!r} is already listed with a different certificate; "
+            "pass --replace-identity if the same operator has lost its key"
+        )
+    entry = card.build_entry(previous.neighbors if previous else ())
+    coordinates = {key: card.coordinates[key] for key in card.detectors if key in card.coordinates}
+    manifest = replace(manifest, coordinates=manifest.coordinates | coordinates)
+    return _replace_sites(manifest, manifest.sites | {card.site_id: entry})
+
+
+def remove_site(manifest: Manifest, site_id: str) -> Manifest:
+    _require_sites(manifest, [site_id])
+    edges = [(site_id, neighbor_id) for neighbor_id in manifest.sites[site_id].neighbors]
+    sites = change_edges(manifest, removed=edges).sites
+    return _replace_sites(manifest, {key: site for key, site in sites.items() if key != site_id})
+
+
+def add_links(manifest: Manifest, links: tuple[Link, ...]) -> Manifest:
+    """Add or update road links. Sites that a new link joins become neighbors."""
+    owners = get_detector_owners(manifest)
+    known = {(link.from_detector, link.to_detector): link for link in manifest.links}
+    given = {(link.from_detector, link.to_detector): link for link in links}
+    edges = [(owners[source], owners[target]) for source, target in given.keys() - known.keys()]
+    return change_edges(replace(manifest, links=tuple((known | given).values())), added=edges)
+
+
+def change_edges(
+    manifest: Manifest,
+    added: Iterable[tuple[str, str]] = (),
+    removed: Iterable[tuple[str, str]] = (),
+) -> Manifest:
+    edges = {(key, other) for key, site in manifest.sites.items() for other in site.neighbors}
+    for edge in added:
+        _require_sites(manifest, edge)
+        edges.add(edge)
+    for site_a, site_b in removed:
+        if (site_a, site_b) not in edges:
+            raise InputError(f"sites {site_a!r} and {site_b!r} are not neighbors")
+        edges -= {(site_a, site_b), (site_b, site_a)}
+    neighbors = group_neighbors(manifest.sites, edges)
+    sites = {key: replace(site, neighbors=neighbors[key]) for key, site in manifest.sites.items()}
+    return replace(manifest, sites=sites)
+
+
+def _require_sites(manifest: Manifest, site_ids: Iterable[str]) -> None:
+    for site_id in site_ids:
+        if site_id not in manifest.sites:
+            raise InputError(f"the manifest does not list site {site_id!r}")
+
+
+def _replace_sites(manifest: Manifest, sites: dict[str, SiteEntry]) -> Manifest:
+    owners = get_detector_owners(replace(manifest, sites=sites))
+    links = tuple(
+        link
+        for link in manifest.links
+        if link.from_detector in owners and link.to_detector in owners
+    )
+    coordinates = {key: value for key, value in manifest.coordinates.items() if key in owners}
+    return replace(manifest, sites=sites, links=links, coordinates=coordinates)

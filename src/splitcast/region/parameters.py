@@ -1,0 +1,39 @@
+"""The parameters of a new region."""
+
+import secrets
+import time
+from datetime import date
+from typing import Any
+
+from splitcast.errors import InputError
+from splitcast.region.manifest import RegionParameters
+from splitcast.region.manifest_file import validate_parameters
+
+FIRST_HOLIDAY_YEAR = 2000  # recorded readings may be replayed
+HOLIDAY_YEARS_AHEAD = 20
+
+
+def create_parameters(**fields: Any) -> RegionParameters:
+    """Return validated parameters with a new region_id. A field that is None takes its default."""
+    parameters = RegionParameters(
+        region_id=secrets.token_hex(8),
+        created_at=int(time.time()),
+        **{name: value for name, value in fields.items() if value is not None},
+    )
+    validate_parameters(parameters)
+    return parameters
+
+
+def list_public_holidays(code: str) -> tuple[str, ...]:
+    """Return the ISO dates for an ISO 3166 code such as "NL" or "US-CA"."""
+    import holidays  # slow to import, and most commands do not need it
+
+    country, _, subdivision = code.upper().partition("-")
+    years = range(FIRST_HOLIDAY_YEAR, date.today().year + HOLIDAY_YEARS_AHEAD + 1)
+    try:
+        calendar = holidays.country_holidays(country, subdiv=subdivision or None, years=years)
+    except NotImplementedError as error:
+        raise InputError(
+            f"no public holidays are known for {code!r}; expected a code such as NL or US-CA"
+        ) from error
+    return tuple(day.isoformat() for day in sorted(calendar))
