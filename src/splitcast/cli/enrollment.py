@@ -79,9 +79,7 @@ def initialize_site(directory: Path, site_id: str, advertise_host: str, **option
         **_read_card_detectors(options["detectors"], site_id),
     )
     card = initialize_site_directory(directory, settings, card)
-    click.echo(
-        f"Site {site_id}: {len(card.detectors)} detectors, API at {get_api_url(settings, card.host)}"
-    )
+    click.echo(f"{len(card.detectors)} detectors; API at {get_api_url(settings, card.host)}")
     click.echo(f"Fingerprint: {compute_fingerprint(card.certificates[0])}")
     click.echo(f"Send {directory / CARD_FILE} to the manifest's maintainer. It has no secrets.")
 

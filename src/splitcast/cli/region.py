@@ -110,7 +110,7 @@ def create_region(directory: Path, **options: Any) -> None:
     manifest = build_manifest(topology, parameters)
     if block is not None and (unknown_ids := find_unknown_detectors(manifest, block)):
         click.echo(
-            f"Skipping {len(unknown_ids)} detectors that are not in the topology: {unknown_ids[:5]}",
+            f"Skipping {len(unknown_ids)} detectors not in the topology: {unknown_ids[:5]}",
             err=True,
         )
     site_directories = [directory / SITES_DIRECTORY / site_id for site_id in manifest.sites]

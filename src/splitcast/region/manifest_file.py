@@ -9,7 +9,7 @@ from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 from splitcast.errors import InputError
 from splitcast.region.files import read_toml, write_toml
-from splitcast.region.manifest import MANIFEST_VERSION, Manifest, RegionParameters
+from splitcast.region.manifest import MANIFEST_VERSION, Manifest, RegionParameters, SiteEntry
 
 MANIFEST_FILE = "region.toml"
 INTERVALS_S = (10, 15, 20, 30, 60, 100, 150, 300, 450, 900)  # align with labels and horizons
