@@ -53,8 +53,8 @@ def add_checksum(payload: bytes) -> bytes:
     return xxhash.xxh3_64_digest(payload) + payload
 
 
-def verify_checksum(value: bytes, directory: Path) -> bytes:
-    payload = value[CHECKSUM_SIZE:]
+def verify_checksum(value: bytes | memoryview, directory: Path) -> bytes:
+    payload = bytes(value[CHECKSUM_SIZE:])
     if xxhash.xxh3_64_digest(payload) != value[:CHECKSUM_SIZE]:
         raise CorruptStoreError(f"store {directory} is corrupt: checksum mismatch")
     return payload
