@@ -1,0 +1,190 @@
+"""`site import` and `site export`."""
+
+import csv
+import json
+import sys
+import time
+from contextlib import closing
+from pathlib import Path
+from typing import IO, get_args
+
+import click
+import numpy as np
+from numpy.typing import NDArray
+from rich.console import Console
+from rich.progress import BarColumn, Progress, TaskProgressColumn, TextColumn, TimeRemainingColumn
+
+from splitcast.errors import InputError
+from splitcast.ingest import options
+from splitcast.ingest.files import parse_files
+from splitcast.ingest.parser import ReadingsParser
+from splitcast.ingest.report import ParsedReadings
+from splitcast.ingest.samples import quote_text
+from splitcast.ingest.timestamps import format_timestamp
+from splitcast.region.manifest import Quantity
+from splitcast.region.site_configuration import load_site_configuration
+from splitcast.storage.readings import ReadingStore
+
+MAX_LISTED_DETECTORS = 10
+
+site_directory_argument = click.argument(
+    "site_directory", type=click.Path(exists=True, file_okay=False, path_type=Path)
+)
+
+
+def _create_choice(literal: object) -> click.Choice[str]:
+    return click.Choice(get_args(literal))
+
+
+@click.command()
+@site_directory_argument
+@click.argument(
+    "files", nargs=-1, required=True, type=click.Path(exists=True, dir_okay=False, path_type=Path)
+)
+@click.option("--dry-run", is_flag=True, help="Print the report and store nothing.")
+@click.option("--json", "as_json", is_flag=True, help="Print the report as a JSON line per file.")
+@click.option("--timestamp-column", metavar="NAME", help="Column with the start of the interval.")
+@click.option("--date-column", metavar="NAME", help="Column with the date, if it is separate.")
+@click.option("--detector-column", metavar="NAME", help="Column with the detector id.")
+@click.option("--flow-column", metavar="NAME", help="Column with the flow.")
+@click.option("--speed-column", metavar="NAME", help="Column with the speed.")
+@click.option("--occupancy-column", metavar="NAME", help="Column with the occupancy.")
+@click.option("--detector", metavar="ID", help="Detector of a file without a detector column.")
+@click.option(
+    "--quantity",
+    type=_create_choice(Quantity),
+    help="What the cells of a wide CSV hold.  [default: the region's target]",
+)
+@click.option(
+    "--time-zone",
+    metavar="ZONE",
+    help="IANA zone of times without a UTC offset.  [default: the region's]",
+)
+@click.option(
+    "--date-order", type=_create_choice(options.DateOrder), help="For dates such as 04/03/2016."
+)
+@click.option("--start", metavar="TIME", help="Date and time of second 0 of SUMO output.")
+@click.option(
+    "--source-interval",
+    type=int,
+    metavar="SECONDS",
+    help="Period of one row.  [default: the spacing of the rows]",
+)
+@click.option("--flow-unit", type=_create_choice(options.FlowUnit), help="Stored per interval.")
+@click.option("--speed-unit", type=_create_choice(options.SpeedUnit), help="Stored in km/h.")
+@click.option(
+    "--occupancy-unit", type=_create_choice(options.OccupancyUnit), help="Stored as a fraction."
+)
+@click.option(
+    "--decimal-mark", type=_create_choice(options.DecimalMark), help="For numbers such as 1,200."
+)
+@click.option("--error-codes", metavar="A,B", help="Values that mean missing, such as 255,999.")
+def import_readings(
+    site_directory: Path, files: tuple[Path, ...], as_json: bool, **fields: object
+) -> None:
+    """Load readings, whether or not the site is running.
+
+    FILES are long or wide CSV, JSON, .npz, SUMO loop output, or DATEX II measured data together
+    with its site table. If one file is unusable, nothing is stored. Imported readings never expire.
+    """
+    configuration = load_site_configuration(site_directory)
+    parameters = configuration.manifest.parameters
+    detector_ids = configuration.manifest.sites[configuration.site_id].detectors
+    parse_options = options.parse_options(fields)
+    parser = ReadingsParser(parse_options, time.time(), parameters, detector_ids)
+    with _create_progress() as progress:
+        task = progress.add_task("")
+
+        def open_file(path: Path) -> IO[bytes]:
+            progress.update(task, completed=0, description=f"Reading {path.name}")
+            return progress.open(path, "rb", task_id=task)
+
+        results = list(parse_files(parser, files, open_file))
+
+    for result in results:
+        if as_json:
+            coverage = result.compute_coverage()
+            click.echo(
+                json.dumps({"file": result.source, **result.get_reply(), "coverage": coverage})
+            )
+        else:
+            click.echo(_format_report(result))
+    for result in results:
+        # A file that reports only failed detectors is valid, as long as another one has readings.
+        is_outage = "missing" in result.rejection_counts and any(
+            other.accepted_count for other in results
+        )
+        if not result.accepted_count and not is_outage:
+            problem = f"nothing was stored, because {result.source} has no usable readings"
+            raise InputError("; ".join([problem, *result.describe_rejections()]))
+    if parse_options.dry_run:
+        click.echo("Dry run: nothing was stored.", err=True)
+        return
+    store = ReadingStore(configuration.state_directory, parameters.interval_s)
+    with closing(store), _create_progress() as progress:
+        for result in progress.track(results, description="Storing"):
+            store.write(result.block, imported=True)
+
+
+@click.command()
+@site_directory_argument
+def export_readings(site_directory: Path) -> None:
+    """Print the site's stored readings as CSV, which `site import` reads back exactly."""
+    configuration = load_site_configuration(site_directory)
+    interval_s = configuration.manifest.parameters.interval_s
+    writer = csv.writer(sys.stdout, lineterminator="\n")
+    with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
+        writer.writerow(["timestamp", "detector_id", *get_args(Quantity)])
+        for block in store.read_blocks():
+            rows, columns = np.nonzero(~np.isnan(list(block.values.values())).all(axis=0))
+            timestamps = np.array(list(map(format_timestamp, block.timestamps)), object)
+            cells = [
+                timestamps[rows].tolist(),
+                np.array(block.detector_ids, object)[columns].tolist(),
+            ]
+            for quantity in get_args(Quantity):
+                values = block.values.get(quantity)
+                cells.append(
+                    [""] * len(rows) if values is None else _format_values(values[rows, columns])
+                )
+            writer.writerows(zip(*cells, strict=True))
+
+
+def _create_progress() -> Progress:
+    console = Console(stderr=True)
+    description = TextColumn("{task.description}", markup=False)
+    columns = description, BarColumn(), TaskProgressColumn(), TimeRemainingColumn()
+    return Progress(*columns, console=console, transient=True, disable=not console.is_terminal)
+
+
+def _format_report(result: ParsedReadings) -> str:
+    rejected_count = sum(result.rejection_counts.values())
+    lines = [f"{result.source}: {result.accepted_count:,} accepted, {rejected_count:,} rejected"]
+    if coverage := result.compute_coverage():
+        shares = coverage["detectors"]
+        lines.append(
+            f"coverage: {sum(shares.values()) / len(shares):.1%} of {len(shares)} detectors x "
+            f"{coverage['interval_count']:,} intervals, {coverage['first']} to {coverage['last']}"
+        )
+        if absent := [detector_id for detector_id, share in shares.items() if not share]:
+            lines.append(f"detectors without readings: {_format_detectors(absent)}")
+    if result.unknown_detectors:
+        lines.append(f"unknown detectors: {_format_detectors(result.unknown_detectors)}")
+    if result.duplicate_count:
+        lines.append(f"{result.duplicate_count:,} duplicates; the last value of each is used")
+    for quantity, count in result.ignored_counts.items():
+        lines.append(f"{count:,} invalid {quantity} values in accepted rows are left missing")
+    return "\n  ".join(lines + result.describe_rejections())
+
+
+def _format_detectors(detector_ids: list[str]) -> str:
+    listed = ", ".join(map(quote_text, detector_ids[:MAX_LISTED_DETECTORS]))
+    omitted_count = len(detector_ids) - MAX_LISTED_DETECTORS
+    return f"{listed} and {omitted_count:,} more" if omitted_count > 0 else listed
+
+
+def _format_values(values: NDArray[np.float32]) -> list[str]:
+    """Return the shortest text that parses to the same float32, and "" for NaN."""
+    distinct, indexes = np.unique(values, return_inverse=True)
+    texts = ["" if text == "nan" else text.removesuffix(".0") for text in map(str, distinct)]
+    return [texts[index] for index in indexes.tolist()]

@@ -1,0 +1,183 @@
+"""Long and wide CSV, read in batches of lines so that memory depends only on the sample count."""
+
+import io
+import math
+import re
+from array import array
+from collections.abc import Collection, Iterator
+from dataclasses import replace
+from itertools import chain, islice
+from typing import IO
+
+import msgspec
+import numpy as np
+
+from splitcast.errors import InputError
+from splitcast.ingest.csv_header import Layout, find_layout, find_period, find_units
+from splitcast.ingest.options import ParseOptions, format_option
+from splitcast.ingest.samples import MAX_QUOTED_LENGTH, Samples, TextIndex, quote_text
+from splitcast.ingest.timestamps import resolve_timestamps
+from splitcast.region.manifest import Quantity
+from splitcast.region.table import MAX_HEADER_LINE_NUMBER, Table, parse_number
+
+BATCH_CHARACTERS = 1 << 14
+MAX_NUMBER_ERRORS = 10_000
+MISSING_TEXTS = frozenset(["", "-", "--", "na", "n/a", "#n/a", "nan", "null", "none"])
+AMBIGUOUS_NUMBER_PATTERN = re.compile(r"[1-9]\d{0,2}([.,])\d{3}")
+DECIMAL_MARK_PATTERN = re.compile(r"(?:(?<=^0)(?=.\d+$)|(?=.(?:\d\d?|\d{4,})$))[.,]", re.MULTILINE)
+TIME_OF_DAY_PATTERN = re.compile(r"(\d\d?[:.]\d\d(?!\.\d{4})(?!\.\d\d\s\d)|\d{0,4}$)")
+
+Batch = list[tuple[int, list[str]]]
+
+
+class NumberParser:
+    """Parses the value cells of one file, which has one decimal mark."""
+
+    def __init__(self, delimiter: str, decimal_mark: str | None) -> None:
+        self.errors: dict[tuple[Quantity, int], str] = {}
+        self._delimiter = delimiter
+        self._decimal_mark = decimal_mark
+
+    def infer_decimal_mark(self, texts: Iterator[str]) -> None:
+        """Adopt the mark of numbers such as "12,5", in which it cannot group thousands."""
+        if self._decimal_mark is None:
+            marks = set(DECIMAL_MARK_PATTERN.findall("\n".join(set(texts))))
+            if len(marks) == 1:
+                self._decimal_mark = marks.pop()
+
+    def parse_cells(self, texts: list[str], quantity: Quantity, first_index: int) -> list[float]:
+        if self._is_point_decimal():
+            try:
+                return list(map(float, texts))
+            except ValueError:
+                pass  # some cell is empty or needs the slower parser
+        numbers, errors = {}, {}
+        for text in set(texts):
+            try:
+                numbers[text] = self._parse_cell(text)
+            except ValueError as error:
+                numbers[text], errors[text] = math.inf, str(error)
+        if errors and len(self.errors) < MAX_NUMBER_ERRORS:
+            for index, text in enumerate(texts, first_index):
+                if text in errors:
+                    self.errors[quantity, index] = errors[text]
+        return [numbers[text] for text in texts]
+
+    def _is_point_decimal(self) -> bool:
+        # Spreadsheets write semicolons in locales where a point groups thousands.
+        return self._decimal_mark == "." or (self._decimal_mark is None and self._delimiter != ";")
+
+    def _parse_cell(self, text: str) -> float:
+        if text.lower() in MISSING_TEXTS:
+            return math.nan
+        if len(text) > MAX_QUOTED_LENGTH:
+            raise ValueError(f"{quote_text(text)} is not a number")
+        match = AMBIGUOUS_NUMBER_PATTERN.fullmatch(text)
+        if not match or (match[1] == "." and self._is_point_decimal()):
+            return parse_number(text)
+        if self._decimal_mark is None:
+            raise ValueError(
+                f"{text!r} is ambiguous: {match[1]!r} may be a decimal mark or a thousands "
+                f"separator; set {format_option('decimal_mark')}"
+            )
+        return float(text.replace(match[1], "." if match[1] == self._decimal_mark else ""))
+
+
+def parse_csv(
+    stream: IO[bytes], source: str, options: ParseOptions, detector_ids: Collection[str] | None
+) -> Samples:
+    try:
+        with io.TextIOWrapper(stream, encoding="utf-8-sig", newline="") as text:
+            head = "".join(islice(text, MAX_HEADER_LINE_NUMBER))
+            table, layout = find_layout(head, source, options, detector_ids)
+            return _parse_rows(table, layout, _iterate_batches(table, text), options)
+    except UnicodeDecodeError as error:
+        raise InputError(f"{source} is not UTF-8 text; save it as CSV in UTF-8") from error
+
+
+def _iterate_batches(table: Table, text: IO[str]) -> Iterator[Batch]:
+    lines = io.StringIO(table.body, newline="").readlines()
+    line_number = table.header_line_number
+    while lines := lines + text.readlines(BATCH_CHARACTERS):
+        if "".join(lines).count('"') % 2:  # a quoted cell continues on the next line
+            for line in islice(text, BATCH_CHARACTERS):
+                lines.append(line)
+                if line.count('"') % 2:
+                    break
+        part = replace(table, header_line_number=line_number, body="".join(lines))
+        if batch := list(part.iterate_rows()):
+            yield batch
+        line_number += len(lines)
+        lines = []
+
+
+def _parse_rows(
+    table: Table, layout: Layout, batches: Iterator[Batch], options: ParseOptions
+) -> Samples:
+    column_count = len(table.header)
+    labels = [""] * column_count if layout.is_wide else list(table.header)
+    first_batch = next(batches, [])
+    if first_batch and _is_unit_row(first_batch[0][1], layout):
+        _, units = first_batch.pop(0)
+        labels = [f"{label} {unit}" for label, unit in zip(labels, units, strict=False)]
+
+    timestamp_texts, detector_ids = TextIndex(), TextIndex()
+    column_detectors = [detector_ids[detector_id] for detector_id in layout.detector_ids]
+    number_parser = NumberParser(table.delimiter, options.decimal_mark)
+    line_numbers, text_indexes, detector_indexes = array("i"), array("i"), array("i")
+    has_extra_cells = array("b")
+    values = {quantity: array("f") for quantity in layout.value_columns}
+    for batch in chain([first_batch], batches):
+        line_numbers.fromlist([line_number for line_number, _ in batch])
+        rows = [row for _, row in batch]
+        has_extra_cells.fromlist([any(row[column_count:]) for row in rows])
+        text_indexes.fromlist([timestamp_texts[text] for text in _get_times(rows, layout)])
+        if layout.detector_column is None:
+            detector_indexes.fromlist(column_detectors * len(rows))
+        else:
+            detector_indexes.fromlist([detector_ids[row[layout.detector_column]] for row in rows])
+        cells = {
+            quantity: [row[index] for row in rows for index in indexes]
+            for quantity, indexes in layout.value_columns.items()
+        }
+        number_parser.infer_decimal_mark(chain.from_iterable(cells.values()))
+        for quantity, numbers in values.items():
+            numbers.fromlist(number_parser.parse_cells(cells[quantity], quantity, len(numbers)))
+
+    samples_per_row = len(column_detectors) or 1
+    samples = Samples(
+        rows=np.asarray(line_numbers).repeat(samples_per_row),
+        timestamps=np.asarray(text_indexes).repeat(samples_per_row),
+        detector_indexes=np.asarray(detector_indexes),
+        detector_ids=tuple(detector_ids),
+        values={quantity: np.asarray(numbers) for quantity, numbers in values.items()},
+        periods=find_period(layout, labels),
+        units=find_units(layout, labels),
+        number_errors=number_parser.errors,
+        is_matrix=layout.is_wide,
+    )
+    samples.reject(
+        np.asarray(has_extra_cells, np.bool_).repeat(samples_per_row),
+        "malformed",
+        lambda _: f"the row has more cells than the {column_count} of the header",
+    )
+    if "utc" in table.columns[layout.timestamp_columns[-1]].split("_"):
+        options = msgspec.structs.replace(options, time_zone="UTC")
+    resolve_timestamps(samples, list(timestamp_texts), options)
+    return samples
+
+
+def _is_unit_row(row: list[str], layout: Layout) -> bool:
+    has_time = re.search(r"\d", row[layout.timestamp_columns[0]])
+    return not has_time and bool(find_units(layout, row) or find_period(layout, row))
+
+
+def _get_times(rows: list[list[str]], layout: Layout) -> list[str]:
+    """Return each row's timestamp text. The date column completes a bare time of day."""
+    date, time = layout.timestamp_columns[0], layout.timestamp_columns[-1]
+    if date == time:
+        return [row[time] for row in rows]
+    return [
+        f"{row[date]} {row[time]}" if TIME_OF_DAY_PATTERN.match(row[time]) else row[time]
+        for row in rows
+    ]
