@@ -1,0 +1,75 @@
+"""The sending half of the split network: own readings -> one embedding per neighbor.
+
+Only the gradients that neighbors return train it, and the site's own forecast does not use it,
+so a faulty neighbor's gradients cannot reach that forecast.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from splitcast.model import layers
+from splitcast.model.arrays import Floats
+from splitcast.model.config import ModelConfig
+from splitcast.model.features import ENCODER_FEATURE_COUNT, EncoderInputs
+from splitcast.model.parameters import ParameterSpec, Tensors
+from splitcast.model.road_graph import RoadGraph
+from splitcast.protocol.messages import EMBEDDING_SIZE
+
+
+@dataclass(frozen=True, slots=True)
+class EncoderActivations:
+    """What the backward pass needs when a gradient returns, several updates later."""
+
+    inputs: EncoderInputs
+    hidden: Floats  # [encoder_width, B, D]
+    group_weights: Floats  # [B, G] 1 / active detectors, or 0 if they are too few
+    output_weight: Floats  # a copy from the time of the forward pass
+
+
+class Encoder:
+    def __init__(self, graph: RoadGraph, config: ModelConfig) -> None:
+        self._membership = graph.build_group_membership()  # [D, G]
+        self._slot_pooling = graph.build_slot_pooling()  # [G, N * S]
+        self._group_size = config.group_size
+        self._channels = config.slot_channels
+        self._slot_count = EMBEDDING_SIZE // config.slot_channels
+        self._neighbor_count = self._slot_pooling.shape[1] // self._slot_count
+        self.specs = {
+            "encoder_input": ParameterSpec(
+                (config.encoder_width, ENCODER_FEATURE_COUNT), ENCODER_FEATURE_COUNT**-0.5
+            ),
+            "encoder_output": ParameterSpec((config.slot_channels, config.encoder_width)),
+        }
+
+    def forward(self, weights: Tensors, inputs: EncoderInputs) -> tuple[Floats, EncoderActivations]:
+        """Return the embeddings [N, B, E]. Untrained, they are the pooled profile deviations."""
+        row_count = len(inputs.active)
+        hidden = layers.apply_relu(layers.apply_linear(weights["encoder_input"], inputs.features))
+        values = layers.apply_linear(weights["encoder_output"], hidden)  # [C, B, D]
+        values += inputs.features[: self._channels]
+        values *= inputs.active
+        # A group with fewer than group_size active detectors sends zeros.
+        counts = inputs.active @ self._membership  # [B, G]
+        group_weights = (counts >= self._group_size) / np.maximum(counts, 1)
+        slots = (values @ self._membership * group_weights) @ self._slot_pooling  # [C, B, N * S]
+        slots = slots.reshape(self._channels, row_count, self._neighbor_count, self._slot_count)
+        embeddings = slots.transpose(2, 1, 0, 3).reshape(-1, row_count, EMBEDDING_SIZE)
+        output_weight = weights["encoder_output"].copy()
+        return embeddings, EncoderActivations(inputs, hidden, group_weights, output_weight)
+
+    def backward(self, gradient: Floats, saved: EncoderActivations, gradients: Tensors) -> None:
+        """Add to gradients the effect of the embeddings' gradient [N, B, E]."""
+        row_count = gradient.shape[1]
+        gradient = gradient.reshape(-1, row_count, self._channels, self._slot_count)
+        gradient = gradient.transpose(2, 1, 0, 3).reshape(self._channels, row_count, -1)
+        gradient = (gradient @ self._slot_pooling.T * saved.group_weights) @ self._membership.T
+        gradient *= saved.inputs.active  # [C, B, D]
+        output_gradient, gradient = layers.backpropagate_linear(
+            gradient, saved.output_weight, saved.hidden
+        )
+        gradient = layers.backpropagate_relu(gradient, saved.hidden)
+        gradients["encoder_output"] += output_gradient
+        gradients["encoder_input"] += layers.compute_weight_gradient(
+            gradient, saved.inputs.features
+        )

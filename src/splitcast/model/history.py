@@ -1,0 +1,211 @@
+"""A site's bounded, thread-safe window of readings, and the samples that it yields."""
+
+import threading
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from splitcast.model.arrays import Booleans, Floats, Integers
+from splitcast.model.profile import Profile
+from splitcast.model.reading_buffer import COVARIATES, ReadingBuffer
+from splitcast.model.time_grid import DAY_S, HOUR_S, TimeGrid
+from splitcast.region.manifest import RegionParameters
+from splitcast.region.readings import ReadingBlock
+
+PAST_BINS = 12
+COVARIATE_BINS = 3
+COVARIATE_SAMPLE_COUNT = 499
+STALE_AFTER_S = 900
+WARM_UP_DAYS = 1.5
+STUCK_AT_ZERO_EXPECTED_TOTAL = 100
+
+
+@dataclass(frozen=True, slots=True)
+class Window:
+    """All that the model may know at B origins, in the readings' unit. Bins are newest first."""
+
+    values: Floats  # [L, B, D] bin means, 0 if missing
+    validity: Floats  # [L, B, D] fraction of each bin's readings that are usable
+    covariates: Floats  # [COVARIATE_BINS, B, covariate, D] code minus its mean, 0 if missing
+    past_profiles: Floats  # [profile, L, B, D] typical and recent
+    future_profiles: Floats  # [profile, 3, B, D]
+    has_profile: Booleans  # [B, D]; if false, both profiles are the detector's mean
+    trends: Floats  # [trend, B, D] mean deviation from the profile over several hours
+    day_fractions: Floats  # [B] local time of day
+    weekdays: Integers  # [B]
+    mean: Floats  # [D]
+    scale: Floats  # [D] positive
+
+
+def average_usable(targets: Floats) -> tuple[Floats, Floats]:
+    """Return the mean (0 if none) and the count of the usable readings along axis 0."""
+    counts = (targets >= 0).sum(axis=0, dtype=np.uint16).astype(np.float32)
+    totals = np.fmax(targets, np.zeros_like(counts)).sum(axis=0)
+    return totals / (counts + np.float32(1e-20)), counts
+
+
+def average_or_nan(targets: Floats) -> Floats:
+    """Return the mean of the usable readings along axis 0, NaN if there is none."""
+    means, counts = average_usable(targets)
+    means[counts == 0] = np.nan
+    return means
+
+
+class History:
+    """The last history_days of readings. One thread may write while others read."""
+
+    def __init__(self, parameters: RegionParameters, detector_ids: Sequence[str]) -> None:
+        self.parameters = parameters
+        self.detector_ids = tuple(detector_ids)
+        self.grid = TimeGrid(parameters)
+        self.version = 0
+        self.latest_timestamp: int | None = None
+        self._columns = {detector_id: index for index, detector_id in enumerate(detector_ids)}
+        self._buffer = ReadingBuffer(parameters, len(detector_ids))
+        self._profile = Profile(self.grid, parameters.history_days, len(detector_ids))
+        self._covariate_means: Floats = np.zeros((len(COVARIATES), len(detector_ids)), np.float32)
+        self._refreshed_version = 0
+        self._lock = threading.Lock()
+
+    def add_readings(self, block: ReadingBlock) -> None:
+        """Merge block. NaN values, unknown detectors and rows before the window are ignored."""
+        sources = [i for i, name in enumerate(block.detector_ids) if name in self._columns]
+        columns = [self._columns[block.detector_ids[index]] for index in sources]
+        has_reading = np.zeros(len(block.timestamps), np.bool_)
+        aligned = dict(block.values)
+        for quantity, values in block.values.items():
+            if block.detector_ids != self.detector_ids:
+                aligned[quantity] = np.full((len(values), len(self._columns)), np.nan, np.float32)
+                aligned[quantity][:, columns] = values[:, sources]
+            has_reading |= np.isfinite(aligned[quantity]).any(axis=1)
+        if not has_reading.any():
+            return
+        rows = block.timestamps[has_reading] // self.grid.interval_s
+        aligned = {quantity: values[has_reading] for quantity, values in aligned.items()}
+        with self._lock:
+            if changed_rows := self._buffer.write(rows, aligned):
+                self._update_profile(changed_rows)
+                self.latest_timestamp = self._buffer.latest_row * self.grid.interval_s
+                self.version += 1
+
+    def get_values(self, start: int, end: int) -> Floats:
+        """Return [T, D]: the target readings with start <= timestamp < end, NaN if missing."""
+        interval_s = self.grid.interval_s
+        rows = np.arange(-(-start // interval_s), -(-end // interval_s))
+        return np.abs(self._read_targets(rows))
+
+    def get_labels(self, origins: Integers) -> Floats:
+        """Return [len(origins), D, 3]: the actual value at each horizon, NaN if unknown."""
+        return average_or_nan(np.abs(self._read_label_rows(origins))).transpose(1, 2, 0)
+
+    def get_training_labels(self, origins: Integers) -> Floats:
+        """Return [3, len(origins), D]: the labels without stuck readings."""
+        return average_or_nan(self._read_label_rows(origins))
+
+    def get_observed_days(self) -> float:
+        """Return the days of usable readings of the detector that has the most."""
+        with self._lock:
+            self._refresh_statistics()
+            return float(self._profile.observed_days.max())
+
+    def get_detector_flags(self, origin: int) -> dict[str, list[str]]:
+        """Return the ids of the stale, stuck and warming_up detectors. Omits empty lists."""
+        interval_s = self.grid.interval_s
+        rows = origin // interval_s - 1 - np.arange(max(2, HOUR_S // interval_s))
+        with self._lock:
+            self._refresh_statistics()
+            targets = self._buffer.read_targets(rows)  # [row, D] newest first
+            observed_days = self._profile.observed_days
+            profiles, has_profile = self._read_profiles(
+                self.grid.convert_to_local(np.array([origin]))
+            )
+        present = np.isfinite(targets)
+        newest = targets[present.argmax(axis=0), np.arange(targets.shape[1])]
+        expected_total = profiles[0, :PAST_BINS, 0].min(axis=0) * present.sum(axis=0)
+        only_zeros = has_profile[0] & ~(np.abs(targets) > 0).any(axis=0)
+        masks = {
+            "stale": ~present[: max(2, STALE_AFTER_S // interval_s)].any(axis=0),
+            "stuck": (newest < 0) | (only_zeros & (expected_total > STUCK_AT_ZERO_EXPECTED_TOTAL)),
+            "warming_up": observed_days < min(WARM_UP_DAYS, self.parameters.history_days / 2),
+        }
+        return {
+            flag: [self.detector_ids[index] for index in np.flatnonzero(mask)]
+            for flag, mask in masks.items()
+            if mask.any()
+        }
+
+    def read_window(self, origins: Integers, hidden_s: Integers) -> Window:
+        """Return the model's inputs at origins. Only the trends exclude the last hidden_s."""
+        grid = self.grid
+        ages = np.arange(PAST_BINS * grid.rows_per_bin).reshape(PAST_BINS, -1).T
+        rows = origins // grid.interval_s - 1 - ages[:, :, None]  # [rows_per_bin, L, B]
+        local_times = grid.convert_to_local(origins)
+        with self._lock:
+            self._refresh_statistics()
+            targets = self._buffer.read_targets(rows)
+            codes = self._buffer.read_covariates(rows[:, :COVARIATE_BINS])
+            profiles, has_profile = self._read_profiles(local_times)
+            trends = self._profile.read_trends((local_times - hidden_s) // grid.bin_s)
+            mean, scale, code_means = self._profile.mean, self._profile.scale, self._covariate_means
+        values, counts = average_usable(targets)
+        code_counts = (codes > 0).sum(axis=0, dtype=np.uint16).astype(np.float32)
+        code_totals = codes.sum(axis=0, dtype=np.float32) - code_counts * code_means
+        return Window(
+            values=values,
+            validity=counts / grid.rows_per_bin,
+            covariates=code_totals / (code_counts + np.float32(1e-20)),
+            past_profiles=profiles[:, :PAST_BINS],
+            future_profiles=profiles[:, PAST_BINS:],
+            has_profile=has_profile,
+            trends=trends,
+            day_fractions=(local_times % DAY_S / DAY_S).astype(np.float32),
+            weekdays=grid.get_weekdays(local_times // DAY_S),
+            mean=mean,
+            scale=scale,
+        )
+
+    def _read_targets(self, rows: Integers) -> Floats:
+        with self._lock:
+            return self._buffer.read_targets(rows)
+
+    def _read_label_rows(self, origins: Integers) -> Floats:
+        first_rows = np.asarray(origins, np.int64) // self.grid.interval_s
+        return self._read_targets(first_rows + self.grid.label_rows[:, :, None])
+
+    def _read_profiles(self, local_times: Integers) -> tuple[Floats, Booleans]:
+        """Return the finite profiles [profile, L + 3, B, D] and has_profile [B, D]."""
+        bins, remainders_s = np.divmod(local_times, self.grid.bin_s)
+        offsets = np.concatenate([-1 - np.arange(PAST_BINS), self.grid.label_bins])
+        profiles = self._profile.read_profiles(bins, offsets)
+        if remainders_s.any():
+            steps = self._profile.read_profiles(bins, offsets + 1)
+            steps -= profiles
+            steps *= (remainders_s / self.grid.bin_s).astype(np.float32)[:, None]
+            profiles += steps
+        missing = np.isnan(profiles.sum(axis=1))
+        if missing.any():
+            np.copyto(profiles[0], self._profile.mean, where=missing[0])
+            np.copyto(profiles[1], profiles[0], where=missing[1])
+        return profiles, ~missing[0]
+
+    def _update_profile(self, rows: range) -> None:
+        """Rewrite the local-time bins that overlap rows."""
+        grid = self.grid
+        bins = np.arange(rows[0] // grid.rows_per_bin, rows[-1] // grid.rows_per_bin + 1)
+        bin_rows = bins * grid.rows_per_bin + np.arange(grid.rows_per_bin)[:, None]
+        means = average_or_nan(self._buffer.read_targets(bin_rows))
+        self._profile.write(grid.convert_to_local(bins * grid.bin_s) // grid.bin_s, means)
+
+    def _refresh_statistics(self) -> None:
+        if self._refreshed_version == self.version:
+            return
+        self._refreshed_version = self.version
+        self._profile.refresh()
+        # A fixed sample of the ring keeps the means steady; the newest row covers a new site.
+        capacity, latest_row = self._buffer.capacity, self._buffer.latest_row
+        indices = np.arange(COVARIATE_SAMPLE_COUNT) * capacity // COVARIATE_SAMPLE_COUNT
+        ages = np.append((latest_row - indices) % capacity, 0)
+        codes = self._buffer.read_covariates(latest_row - ages)
+        counts = np.maximum((codes > 0).sum(axis=0, dtype=np.float32), 1)
+        self._covariate_means = codes.sum(axis=0, dtype=np.float32) / counts

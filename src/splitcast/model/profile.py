@@ -1,0 +1,130 @@
+"""Time-of-day profiles, and the per-detector statistics that are measured against them."""
+
+import math
+
+import numpy as np
+
+from splitcast.model.arrays import Floats, Integers, replace_nan
+from splitcast.model.time_grid import SATURDAY, TimeGrid
+
+SMOOTHING_KERNEL = np.array([1, 2, 3, 2, 1], np.float32)
+SAME_WEEKDAY_WEIGHT = 2.0
+OTHER_WEEKEND_DAY_WEIGHT = 0.3
+OTHER_DAY_TYPE_WEIGHT = 0.005
+RECENT_DAILY_DECAY = 0.5
+TREND_BLOCKS = (3, 20)
+
+
+def compute_day_weights(weekdays: Integers) -> Floats:
+    """Return [profile, day, source day]: the weight of each source day in each day's profiles.
+
+    The typical profile uses every other day, and the recent profile only the preceding days.
+    Neither uses the day itself, whose readings are the labels.
+    """
+    is_weekend = weekdays >= SATURDAY
+    similarity = np.select(
+        [
+            weekdays[:, None] == weekdays,
+            is_weekend[:, None] & is_weekend,
+            is_weekend[:, None] != is_weekend,
+        ],
+        [SAME_WEEKDAY_WEIGHT, OTHER_WEEKEND_DAY_WEIGHT, OTHER_DAY_TYPE_WEIGHT],
+        1.0,
+    )
+    ages = np.subtract.outer(np.arange(len(weekdays)), np.arange(len(weekdays)))
+    recency = RECENT_DAILY_DECAY ** np.clip(ages, 0, 30)
+    return np.array([similarity * (ages != 0), similarity * recency * (ages > 0)], np.float32)
+
+
+class Profile:
+    """Bin means by local day and time of day. Call refresh between a write and a read.
+
+    A write invalidates only its own times of day, so a live feed costs one block (about an hour)
+    of each day per refresh. The last day is tomorrow, for horizons that cross midnight.
+    """
+
+    def __init__(self, grid: TimeGrid, history_days: int, detector_count: int) -> None:
+        self._grid = grid
+        self._day_count = history_days + 2
+        self._first_day = -self._day_count
+        self._blocks_per_day = math.gcd(24, grid.bins_per_day)
+        self._bins_per_block = grid.bins_per_day // self._blocks_per_day
+        shape = (self._day_count, grid.bins_per_day, detector_count)
+        self._means = np.full(shape, np.nan, np.float32)
+        self._profiles = np.full((2, *shape), np.nan, np.float32)
+        self._day_weights: Floats = np.zeros((2, self._day_count, self._day_count), np.float32)
+        # Per block, the sums of: valid bins, value, squared value, deviation from the profile.
+        self._sums = np.zeros((4, shape[0], self._blocks_per_day, detector_count), np.float32)
+        self._outdated_blocks: set[int] = set()
+        self.mean: Floats = np.zeros(detector_count, np.float32)
+        self.scale: Floats = np.ones(detector_count, np.float32)
+        self.observed_days: Floats = np.zeros(detector_count, np.float32)
+
+    def write(self, bins: Integers, means: Floats) -> None:
+        """Store means [len(bins), D] at local bin numbers."""
+        days, columns = np.divmod(bins, self._grid.bins_per_day)
+        self._advance(int(days.max()) + 2 - self._day_count)
+        retained = days >= self._first_day
+        self._means[days[retained] - self._first_day, columns[retained]] = means[retained]
+        smoothed = columns[:, None] + np.arange(len(SMOOTHING_KERNEL)) - len(SMOOTHING_KERNEL) // 2
+        blocks = smoothed // self._bins_per_block % self._blocks_per_day
+        self._outdated_blocks.update(blocks.ravel().tolist())
+
+    def refresh(self) -> None:
+        """Recompute what the writes since the last call invalidated."""
+        if not self._outdated_blocks:
+            return
+        while self._outdated_blocks:
+            self._refresh_block(self._outdated_blocks.pop())
+        counts, totals, squares = self._sums[:3].sum(axis=1).sum(axis=1)
+        self.observed_days = counts / self._grid.bins_per_day
+        site_mean = totals.sum() / max(counts.sum(), 1)
+        self.mean = np.where(counts > 0, totals / np.maximum(counts, 1), site_mean)
+        spread = np.sqrt(np.maximum(squares / np.maximum(counts, 1) - self.mean**2, 0))
+        self.scale = np.maximum((spread + spread.mean()) / 2, max(0.1 * site_mean, 1e-3))
+
+    def read_profiles(self, bins: Integers, offsets: Integers) -> Floats:
+        """Return [profile, len(offsets), len(bins), D], NaN where no other day has readings."""
+        profiles = self._profiles.reshape(2, -1, len(self.mean))
+        indices = bins - self._first_day * self._grid.bins_per_day
+        # During a feed outage of over a day, use the same weekday of the last stored week.
+        week = 7 * self._grid.bins_per_day
+        indices += np.minimum((profiles.shape[1] - 1 - offsets.max() - indices) // week, 0) * week
+        return profiles.take((indices + offsets[:, None]) % profiles.shape[1], axis=1)
+
+    def read_trends(self, bins: Integers) -> Floats:
+        """Return [trend, len(bins), D]: the mean deviation in the complete blocks before bins."""
+        deviations = self._sums[3].reshape(-1, len(self.mean))
+        blocks = bins // self._bins_per_block - self._first_day * self._blocks_per_day
+        recent = deviations.take(blocks - 1 - np.arange(max(TREND_BLOCKS))[:, None], 0, mode="clip")
+        return np.array([recent[:n].sum(axis=0) / (n * self._bins_per_block) for n in TREND_BLOCKS])
+
+    def _advance(self, first_day: int) -> None:
+        shift = first_day - self._first_day
+        if shift <= 0:
+            return
+        for day in range(self._day_count):
+            self._means[day] = self._means[day + shift] if day + shift < self._day_count else np.nan
+        self._first_day = first_day
+        weekdays = self._grid.get_weekdays(first_day + np.arange(self._day_count))
+        self._day_weights = compute_day_weights(weekdays)
+        self._outdated_blocks.update(range(self._blocks_per_day))
+
+    def _refresh_block(self, block: int) -> None:
+        width, margin = self._bins_per_block, len(SMOOTHING_KERNEL) // 2
+        start, stop = block * width, (block + 1) * width
+        means = self._means.take(np.arange(start - margin, stop + margin), axis=1, mode="clip")
+        valid = np.isfinite(means).astype(np.float32)  # [day, column, D]
+        smoothing = np.zeros((width, width + 2 * margin), np.float32)
+        for column in range(width):
+            smoothing[column, column : column + 2 * margin + 1] = SMOOTHING_KERNEL
+        totals, weights = (
+            self._day_weights @ (smoothing @ term).reshape(self._day_count, -1)
+            for term in (replace_nan(means), valid)
+        )
+        with np.errstate(invalid="ignore"):
+            profiles = (totals / weights).reshape(2, self._day_count, width, -1)
+        self._profiles[:, :, start:stop] = profiles
+        means, valid = means[:, margin : margin + width], valid[:, margin : margin + width]
+        terms = (valid, means, means * means, replace_nan((means - profiles[0]) * valid))
+        self._sums[:, :, block] = [np.ones(width, np.float32) @ term for term in terms]

@@ -1,0 +1,45 @@
+"""The region's time resolution and local calendar."""
+
+from datetime import date, datetime
+from zoneinfo import ZoneInfo
+
+import numpy as np
+
+from splitcast.model.arrays import Integers
+from splitcast.region.manifest import HORIZONS_MIN, RegionParameters
+
+HOUR_S = 3600
+DAY_S = 86400
+LABEL_S = 300
+SATURDAY, SUNDAY = 5, 6
+_EPOCH = date(1970, 1, 1)
+
+
+class TimeGrid:
+    """A row is one reading interval. A bin is the rows of one label: 5 minutes, or one row."""
+
+    def __init__(self, parameters: RegionParameters) -> None:
+        self.interval_s = parameters.interval_s
+        self.rows_per_bin = max(1, LABEL_S // self.interval_s)
+        self.bin_s = self.rows_per_bin * self.interval_s
+        self.bins_per_day = DAY_S // self.bin_s
+        horizons_s = 60 * np.array(HORIZONS_MIN)
+        # Offsets from the origin of each label's rows [rows_per_bin, 3] and of its bin [3].
+        last_rows = (horizons_s - 1) // self.interval_s
+        self.label_rows = last_rows - np.arange(self.rows_per_bin)[:, None]
+        self.label_bins = (horizons_s - 1) // self.bin_s
+        self._zone = ZoneInfo(parameters.time_zone)
+        self._holidays = {(date.fromisoformat(day) - _EPOCH).days for day in parameters.holidays}
+
+    def convert_to_local(self, timestamps: Integers) -> Integers:
+        """Return the local wall-clock time of Unix timestamps, in seconds since 1970."""
+        offsets = (datetime.fromtimestamp(t, self._zone).utcoffset() for t in timestamps.tolist())
+        offsets_s = [offset.total_seconds() if offset else 0 for offset in offsets]
+        return timestamps + np.array(offsets_s, np.int64)
+
+    def get_weekdays(self, days: Integers) -> Integers:
+        """Return 0 (Monday) to 6 for local day numbers. A holiday counts as a Sunday."""
+        first = _EPOCH.weekday()
+        return np.array(
+            [SUNDAY if day in self._holidays else (day + first) % 7 for day in days.tolist()]
+        )
