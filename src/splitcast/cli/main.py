@@ -44,6 +44,8 @@ CLUSTER_COMMANDS = {
     "up": "cluster:start_cluster",
 }
 SITE_COMMANDS = {
+    "doctor": "inspection:run_doctor",
+    "audit": "inspection:print_audit",
     "init": "enrollment:initialize_site",
     "update": "enrollment:update_site",
     "join": "enrollment:join_region",

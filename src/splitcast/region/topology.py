@@ -101,6 +101,8 @@ def read_links(path: Path, detector_ids: Container[str]) -> tuple[Link, ...]:
     for row in _read_rows(path, "from_detector", "to_detector"):
         source = row.get_id("from_detector", detector_ids)
         target = row.get_id("to_detector", detector_ids)
+        if "distance_m" not in row.cells and any(key.startswith("distance") for key in row.cells):
+            raise InputError(f"{path}: convert the distance to meters and rename it distance_m")
         distance_m = DEFAULT_DISTANCE_M
         if row.cells.get("distance_m"):
             distance_m = row.get_number("distance_m", 0, MAX_DISTANCE_M)

@@ -1,0 +1,110 @@
+"""`splitcast site doctor` and `site audit`."""
+
+import sys
+from contextlib import closing
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+from rich.console import Console
+from rich.table import Column, Table
+
+from splitcast.cli.options import directory_argument
+from splitcast.cluster.diagnosis import diagnose_site
+from splitcast.engine.checkpoint import AuditRecord, Checkpoint
+from splitcast.protocol.messages import MESSAGE_SIZES, MessageKind
+from splitcast.region.site_configuration import load_site_configuration
+from splitcast.storage.checkpoints import CheckpointStore
+
+json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+
+
+@click.command()
+@directory_argument
+@json_option
+def run_doctor(directory: Path, as_json: bool) -> None:
+    """Check the site and its neighbors; exit with 1 on a problem."""
+    findings = diagnose_site(load_site_configuration(directory))
+    if as_json:
+        click.echo(msgspec.json.encode({"findings": findings}))
+    else:
+        for finding in findings:
+            verdict = "ok  " if finding.ok else click.style("FAIL", fg="red")
+            click.echo(f"{verdict}  {finding.subject}: {finding.cause} ({finding.detail})")
+    sys.exit(0 if all(finding.ok for finding in findings) else 1)
+
+
+@click.command()
+@directory_argument
+@json_option
+def print_audit(directory: Path, as_json: bool) -> None:
+    """Show what was sent to whom. The JSON also lists recent steps."""
+    configuration = load_site_configuration(directory)
+    with closing(CheckpointStore(configuration.state_directory)) as store:
+        records = store.read_audit_records()
+        checkpoint = store.load().checkpoint
+    totals = _summarize_neighbors(checkpoint, records) if checkpoint else {}
+    if as_json:
+        steps = [_describe_step(record) for record in records]
+        report = {"site_id": configuration.site_id, "neighbors": totals, "steps": steps}
+        click.echo(msgspec.json.encode(report))
+    elif totals:
+        names = ["neighbor", *next(iter(totals.values()))]
+        table = Table(
+            *(Column(name.replace("_", "\n"), overflow="fold") for name in names), box=None
+        )
+        for neighbor_id, total in totals.items():
+            table.add_row(
+                neighbor_id, *("-" if cell is None else str(cell) for cell in total.values())
+            )
+        Console(markup=False, emoji=False, width=None if sys.stdout.isatty() else 200).print(table)
+    else:
+        click.echo("This site has sent no messages.")
+
+
+def _summarize_neighbors(
+    checkpoint: Checkpoint, records: list[AuditRecord]
+) -> dict[str, dict[str, Any]]:
+    """Return totals since the site was initialized, former neighbors included."""
+    last_sent_times = {
+        neighbor_id: _format_time(record.wall_time)
+        for record in records
+        for neighbor_id, _, _ in record.messages_sent
+    }
+    return {
+        neighbor_id: {
+            **{f"{kind.name.lower()}s_sent": counts[kind] for kind in MessageKind},
+            "message_bytes": sum(counts[kind] * MESSAGE_SIZES[kind] for kind in MessageKind),
+            "gradients_applied": checkpoint.gradient_counts.get(neighbor_id, 0),
+            "last_sent": last_sent_times.get(neighbor_id),
+        }
+        for neighbor_id, counts in sorted(checkpoint.sent_counts.items())
+    }
+
+
+def _describe_step(record: AuditRecord) -> dict[str, Any]:
+    return {
+        "step": record.step,
+        "update_count": record.update_count,
+        "incarnation": f"{record.incarnation:016x}",
+        "time": _format_time(record.wall_time),
+        "gradients_applied": [
+            {"neighbor": neighbor_id, "batch_step": batch_step}
+            for neighbor_id, batch_step in record.gradients_applied
+        ],
+        "messages_sent": [
+            {
+                "neighbor": neighbor_id,
+                "kind": kind.name.lower(),
+                "step": step,
+                "bytes": MESSAGE_SIZES[kind],
+            }
+            for neighbor_id, kind, step in record.messages_sent
+        ],
+    }
+
+
+def _format_time(wall_time: float) -> str:
+    return f"{datetime.fromtimestamp(wall_time, UTC):%Y-%m-%dT%H:%M:%SZ}"
