@@ -1,0 +1,252 @@
+"""One HTTP connection: response order, flow control and closing.
+
+A response is computed only when it can be written at once, that is, when every earlier response
+has been passed to the kernel. Until then the *request* waits and reading is paused. A forecast
+therefore never ages in a queue behind a slow reader or a slow POST.
+"""
+
+import asyncio
+import ssl
+from functools import partial
+from time import monotonic
+from typing import cast
+
+from splitcast.api.limits import ConnectionLimiter
+from splitcast.api.request_parser import MAX_FEED_BYTES, Request, RequestParser
+from splitcast.api.responses import (
+    HttpError,
+    add_close_header,
+    encode_error_response,
+    get_status_code,
+    remove_body,
+)
+from splitcast.api.router import Router
+from splitcast.api.tls import TlsSession
+
+MAX_OPERATIONS_PER_CALLBACK = 32  # parser calls and responses before other connections run
+
+
+class HttpConnection(asyncio.Protocol):
+    __slots__ = (
+        "_error_response",
+        "_expects_continue",
+        "_input",
+        "_is_closing",
+        "_is_idle",
+        "_is_waiting",
+        "_is_write_paused",
+        "_limiter",
+        "_parser",
+        "_router",
+        "_transport",
+        "is_authenticated",
+        "last_request_time",
+    )
+
+    def __init__(self, router: Router, limiter: ConnectionLimiter) -> None:
+        self.last_request_time = monotonic()
+        self.is_authenticated = False
+        self._router = router
+        self._limiter = limiter
+        self._parser: RequestParser | None = None  # created on first use
+        self._input = b""  # received and not yet parsed
+        self._error_response = b""  # sent after the responses to all earlier requests
+        self._expects_continue = False
+        self._is_idle = True  # no transfer is registered with the limiter
+        self._is_waiting = False  # for a background job or a scheduled callback
+        self._is_write_paused = False
+        self._is_closing = False
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.set_write_buffer_limits(high=0)
+        self._limiter.add_connection(self, is_tls=isinstance(self, HttpsConnection))
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._discard_input()
+        self._limiter.remove_connection(self)
+
+    def data_received(self, data: bytes) -> None:
+        if self._is_idle:
+            response = self._router.answer_cached_request(data)
+            if response is not None:
+                self.last_request_time = monotonic()
+                self.is_authenticated = True
+                self._write_data(response)
+                if self._is_write_paused:
+                    self._update_flow_control()
+                return
+        if not self._is_closing:
+            self._input += data
+            self._process_input()
+
+    def pause_writing(self) -> None:
+        self._is_write_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_write_paused = False
+        if not self._is_waiting:
+            self._schedule_processing()  # the transport's write path is not reentrant
+
+    def abort(self) -> None:
+        self._transport.abort()
+        self.connection_lost(None)
+
+    def _process_input(self) -> None:
+        for _ in range(MAX_OPERATIONS_PER_CALLBACK):
+            if self._is_waiting or self._is_write_paused or self._transport.is_closing():
+                break
+            if self._parser is not None and self._parser.requests:
+                self._answer_request(self._parser.requests.pop(0))
+            elif self._error_response:
+                self._write_response(self._error_response, keep_alive=False)
+            elif self._expects_continue:
+                self._expects_continue = False
+                self._write_data(b"HTTP/1.1 100 Continue\r\n\r\n")
+            elif self._input:
+                self._parse_input()
+            else:
+                break
+        else:
+            if not self._is_waiting:
+                self._schedule_processing()
+        self._update_flow_control()
+
+    def _schedule_processing(self) -> None:
+        self._is_waiting = True
+        asyncio.get_running_loop().call_soon(self._resume_processing)
+
+    def _resume_processing(self) -> None:
+        self._is_waiting = False
+        self._process_input()
+
+    def _parse_input(self) -> None:
+        if self._parser is None:
+            self._parser = RequestParser(self._admit_body)
+        data, self._input = self._input[:MAX_FEED_BYTES], self._input[MAX_FEED_BYTES:]
+        try:
+            self._parser.feed_data(data)
+        except HttpError as error:
+            self._error_response = encode_error_response(error)
+        if self._parser.is_idle:
+            self._expects_continue = False  # the client sent the body without waiting
+
+    def _admit_body(self, request: Request) -> None:
+        self._router.admit_body(request)
+        self.is_authenticated = True
+        self._expects_continue = request.headers.get(b"expect", b"").lower() == b"100-continue"
+
+    def _answer_request(self, request: Request) -> None:
+        self.last_request_time = monotonic()
+        response = self._router.answer_request(request)
+        self.is_authenticated |= request.is_authenticated
+        if isinstance(response, bytes):
+            self._write_response(response, request.keep_alive, request.method)
+        else:
+            self._is_waiting = True
+            response.add_done_callback(
+                partial(self._finish_job, request.keep_alive, request.method)
+            )
+
+    def _finish_job(self, keep_alive: bool, method: bytes, future: asyncio.Future[bytes]) -> None:
+        if not self._transport.is_closing():
+            self._write_response(future.result(), keep_alive, method)
+            self._resume_processing()
+
+    def _write_response(self, response: bytes, keep_alive: bool, method: bytes = b"") -> None:
+        self._router.counters.responses_by_status[get_status_code(response)] += 1
+        if not self._is_idle:
+            self._limiter.finish_transfer(self)  # each request has its own timeout
+        if method == b"HEAD":
+            response = remove_body(response)
+        if keep_alive:
+            self._write_data(response)
+        else:
+            # close() with unread input sends a reset, which can destroy the response. Instead,
+            # input is discarded until the client closes or the transfer timeout expires.
+            self._discard_input()
+            self._write_data(add_close_header(response))
+            self._write_eof()
+
+    def _write_data(self, data: bytes) -> None:
+        self._transport.write(data)
+
+    def _write_eof(self) -> None:
+        if not self._transport.is_closing():
+            self._transport.write_eof()
+
+    def _discard_input(self) -> None:
+        self._is_closing = True
+        self._is_idle = self._expects_continue = False
+        self._input = self._error_response = b""
+        if self._parser is not None:
+            self._parser.close()
+            self._parser = None
+
+    def _update_flow_control(self) -> None:
+        """Pause or resume reading, and report the buffered bytes to the limiter."""
+        transport, parser = self._transport, self._parser
+        is_blocked = self._is_waiting or self._is_write_paused
+        is_idle = not (is_blocked or self._is_closing) and (parser is None or parser.is_idle)
+        if (is_idle and self._is_idle) or transport.is_closing():
+            return
+        self._is_idle = is_idle
+        if is_blocked:
+            transport.pause_reading()
+        else:
+            transport.resume_reading()
+        if is_idle:
+            self._limiter.finish_transfer(self)
+        else:
+            input_bytes = len(self._input) + (parser.get_memory_bytes() if parser else 0)
+            self._limiter.update_transfer(self, input_bytes + transport.get_write_buffer_size())
+
+
+class HttpsConnection(HttpConnection):
+    __slots__ = ("_handshake_bytes", "_session")
+
+    def __init__(self, router: Router, limiter: ConnectionLimiter, context: ssl.SSLContext) -> None:
+        super().__init__(router, limiter)
+        self._session = TlsSession(context)
+        self._handshake_bytes = 0
+
+    def data_received(self, data: bytes) -> None:
+        if self._is_closing:
+            return
+        session = self._session
+        was_established = session.is_established
+        plaintext, records = session.decrypt_data(data)
+        if records:
+            self._transport.write(records)
+        if not was_established:
+            self._update_handshake(len(data))
+        if plaintext:
+            HttpConnection.data_received(self, plaintext)
+        if session.is_closed or self._is_write_paused:
+            self._update_flow_control()
+
+    def _update_handshake(self, byte_count: int) -> None:
+        """Apply the transfer timeout and the memory limit to the handshake."""
+        self._handshake_bytes += byte_count
+        if self._session.is_established:
+            self._limiter.finish_transfer(self)
+        else:
+            self._limiter.update_transfer(self, self._handshake_bytes)
+
+    def _write_data(self, data: bytes) -> None:
+        try:
+            self._transport.write(self._session.encrypt_data(data))
+        except ssl.SSLError:
+            self._transport.abort()
+
+    def _write_eof(self) -> None:
+        if not self._transport.is_closing():
+            self._transport.write(self._session.encode_close_notify())
+        super()._write_eof()
+
+    def _update_flow_control(self) -> None:
+        is_blocked = self._is_waiting or self._is_write_paused
+        if self._session.is_closed and not (is_blocked or self._is_closing):
+            self._discard_input()
+            self._write_eof()
+        super()._update_flow_control()

@@ -1,0 +1,125 @@
+"""Limits on the descriptors, memory and time that all API connections use together."""
+
+import asyncio
+import resource
+from collections import Counter
+from dataclasses import dataclass, field
+from time import monotonic
+from typing import Protocol
+
+MAX_CONNECTIONS = 10_000
+MAX_TLS_CONNECTIONS = 4_000
+RESERVED_DESCRIPTORS = 512  # for peers, stores and configuration files
+FIRST_REQUEST_GRACE_S = 1.0
+EVICTION_FRACTION = 1 / 64  # evicting in batches amortizes the sort
+
+
+@dataclass(frozen=True)
+class ApiLimits:
+    max_connections: int = MAX_CONNECTIONS
+    max_buffered_bytes: int = 32 * 1024 * 1024
+    transfer_timeout_s: float = 60.0  # to receive one request or to send one response
+    job_timeout_s: float = 5.0  # to parse and store one POST body, including its queueing
+
+
+@dataclass(slots=True)
+class ApiCounters:
+    open_connections: int = 0
+    cached_request_count: int = 0  # 200 responses that bypassed the parser
+    responses_by_status: Counter[int] = field(default_factory=Counter)  # all other responses
+    aborts_by_reason: Counter[str] = field(default_factory=Counter)
+
+
+class LimitedConnection(Protocol):
+    last_request_time: float
+    is_authenticated: bool
+
+    def abort(self) -> None:
+        """Close immediately, and call ConnectionLimiter.remove_connection."""
+
+
+def reserve_descriptors(connection_count: int) -> int:
+    """Raise the soft descriptor limit as needed, and return how many connections fit in it."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    limit = connection_count + RESERVED_DESCRIPTORS
+    if hard_limit != resource.RLIM_INFINITY:
+        limit = min(limit, hard_limit)
+    if soft_limit != resource.RLIM_INFINITY and soft_limit < limit:
+        resource.setrlimit(resource.RLIMIT_NOFILE, (limit, hard_limit))
+    return min(connection_count, max(limit - RESERVED_DESCRIPTORS, limit // 4))
+
+
+class ConnectionLimiter:
+    """Aborts connections to stay within ApiLimits. Idle connections have no timer."""
+
+    def __init__(self, limits: ApiLimits, counters: ApiCounters) -> None:
+        self._limits = limits
+        self._counters = counters
+        self._max_connections = reserve_descriptors(limits.max_connections)
+        self._connections: set[LimitedConnection] = set()
+        # Connections with an unfinished request or response: buffered bytes and timeout timer.
+        self._transfers: dict[LimitedConnection, tuple[int, asyncio.TimerHandle]] = {}
+        self._buffered_bytes = 0
+
+    def add_connection(self, connection: LimitedConnection, is_tls: bool) -> None:
+        limit = min(self._max_connections, MAX_TLS_CONNECTIONS) if is_tls else self._max_connections
+        if len(self._connections) >= limit:
+            self._evict_connections()
+        self._connections.add(connection)
+        self._counters.open_connections = len(self._connections)
+
+    def remove_connection(self, connection: LimitedConnection) -> None:
+        self.finish_transfer(connection)
+        self._connections.discard(connection)
+        self._counters.open_connections = len(self._connections)
+
+    def update_transfer(self, connection: LimitedConnection, byte_count: int) -> None:
+        """Record a connection's buffered bytes. The first call starts its transfer timeout."""
+        if connection in self._transfers:
+            previous_count, timer = self._transfers[connection]
+        else:
+            previous_count = 0
+            timer = asyncio.get_running_loop().call_later(
+                self._limits.transfer_timeout_s, self._abort_connection, connection, "timeout"
+            )
+        self._transfers[connection] = byte_count, timer
+        self._buffered_bytes += byte_count - previous_count
+        if self._buffered_bytes > self._limits.max_buffered_bytes:
+            self._evict_transfers()
+
+    def finish_transfer(self, connection: LimitedConnection) -> None:
+        if connection in self._transfers:
+            byte_count, timer = self._transfers.pop(connection)
+            self._buffered_bytes -= byte_count
+            timer.cancel()
+
+    def abort_connections(self) -> None:
+        for connection in list(self._connections):
+            connection.abort()
+
+    def _evict_connections(self) -> None:
+        """Abort connections that never authenticated first, then the least recently used."""
+        grace_start = monotonic() - FIRST_REQUEST_GRACE_S
+
+        def get_priority(connection: LimitedConnection) -> tuple[bool, float]:
+            request_time = connection.last_request_time
+            return connection.is_authenticated or request_time > grace_start, request_time
+
+        eviction_count = 1 + int(len(self._connections) * EVICTION_FRACTION)
+        for connection in sorted(self._connections, key=get_priority)[:eviction_count]:
+            self._abort_connection(connection, "connection_limit")
+
+    def _evict_transfers(self) -> None:
+        """Abort connections that never authenticated first, then those with the most bytes."""
+
+        def get_priority(connection: LimitedConnection) -> tuple[bool, int]:
+            return connection.is_authenticated, -self._transfers[connection][0]
+
+        for connection in sorted(self._transfers, key=get_priority):
+            if self._buffered_bytes <= self._limits.max_buffered_bytes * (1 - EVICTION_FRACTION):
+                break
+            self._abort_connection(connection, "memory_limit")
+
+    def _abort_connection(self, connection: LimitedConnection, reason: str) -> None:
+        self._counters.aborts_by_reason[reason] += 1
+        connection.abort()

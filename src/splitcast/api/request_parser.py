@@ -1,0 +1,176 @@
+"""Incremental HTTP/1.1 request parsing with size limits. No I/O.
+
+llhttp enforces no size limit, and httptools concatenates the fragments of a header before it
+reports them. The head limit therefore counts the bytes fed to the parser, not its callbacks.
+"""
+
+from collections.abc import Callable
+from http import HTTPStatus
+
+import httptools
+
+from splitcast.api.responses import HttpError
+
+MAX_HEAD_BYTES = 64 * 1024
+MAX_BODY_BYTES = 8 * 1024 * 1024
+MAX_FEED_BYTES = 4096  # bounds the requests parsed ahead, since httptools cannot pause
+REQUEST_OVERHEAD_BYTES = 512  # memory of a parsed request without its variable-length fields
+
+_RETAINED_HEADERS = frozenset(
+    b"authorization connection content-encoding content-length content-type expect "
+    b"transfer-encoding upgrade".split()
+)
+
+
+class Request:
+    __slots__ = (
+        "body",
+        "headers",
+        "is_authenticated",
+        "keep_alive",
+        "method",
+        "path",
+        "query",
+        "raw_bytes",
+        "target",
+    )
+
+    method: bytes
+    path: bytes
+    query: bytes  # percent-encoded
+    keep_alive: bool
+
+    def __init__(self) -> None:
+        self.target = b""
+        self.headers: dict[bytes, bytes] = {}  # lower-case names in _RETAINED_HEADERS
+        self.body: bytearray | None = None  # None if the head announces no body
+        self.raw_bytes = b""  # set if one feed_data call held exactly this request
+        self.is_authenticated = False
+
+    def get_memory_bytes(self) -> int:
+        header_bytes = sum(map(len, self.headers.values()))
+        return REQUEST_OVERHEAD_BYTES + 2 * len(self.target) + header_bytes + len(self.body or b"")
+
+
+class RequestParser:
+    """Appends complete requests to `requests`. The on_* methods are httptools callbacks.
+
+    admit_body is called before any byte of a body is buffered, and may raise HttpError.
+    """
+
+    __slots__ = ("_admit_body", "_head_bytes", "_parser", "_request", "is_idle", "requests")
+
+    _request: Request
+
+    def __init__(self, admit_body: Callable[[Request], None]) -> None:
+        self.requests: list[Request] = []
+        self.is_idle = True  # False while a request is partially received
+        self._admit_body = admit_body
+        self._head_bytes = 0  # fed since the last body fragment or complete request
+        self._parser = httptools.HttpRequestParser(self)
+
+    def feed_data(self, data: bytes) -> None:
+        """Parse at most MAX_FEED_BYTES. After an HttpError the parser is unusable."""
+        was_empty = self.is_idle and not self.requests
+        self._head_bytes += len(data)
+        remaining = data
+        while remaining:
+            try:
+                self._parser.feed_data(remaining)
+                break
+            except httptools.HttpParserUpgrade as upgrade:
+                remaining = self._decline_upgrade() + remaining[upgrade.args[0] :]
+            except httptools.HttpParserError as error:
+                cause = error.__context__
+                if isinstance(cause, HttpError):
+                    raise cause from None
+                raise HttpError(
+                    HTTPStatus.BAD_REQUEST, f"malformed HTTP request: {error}"
+                ) from None
+        if self._head_bytes > MAX_HEAD_BYTES:
+            raise HttpError(
+                HTTPStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
+                f"the request line and headers exceed {MAX_HEAD_BYTES} bytes",
+            )
+        if was_empty and self.is_idle and len(self.requests) == 1:
+            self.requests[0].raw_bytes = data
+
+    def get_memory_bytes(self) -> int:
+        partial_bytes = 0 if self.is_idle else self._head_bytes + self._request.get_memory_bytes()
+        return partial_bytes + sum(request.get_memory_bytes() for request in self.requests)
+
+    def close(self) -> None:
+        """Break the reference cycle with httptools, so that buffers are freed immediately."""
+        del self._parser
+
+    def on_message_begin(self) -> None:
+        self._request = Request()
+        self.is_idle = False
+
+    def on_url(self, fragment: bytes) -> None:
+        self._request.target += fragment
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        name = name.lower()
+        if name in _RETAINED_HEADERS and self._request.body is None:  # trailers are ignored
+            self._request.headers[name] = value
+
+    def on_headers_complete(self) -> None:
+        request, parser = self._request, self._parser
+        headers = request.headers
+        request.method = parser.get_method()
+        request.keep_alive = parser.should_keep_alive() and (
+            b"connection" not in headers or parser.get_http_version() == "1.1"
+        )
+        try:
+            url = httptools.parse_url(request.target)
+        except httptools.HttpParserInvalidURLError:
+            raise HttpError(HTTPStatus.BAD_REQUEST, "the request target is not a URL") from None
+        request.path, request.query = url.path or b"/", url.query or b""
+        if b"content-length" in headers or b"transfer-encoding" in headers:
+            self._begin_body(request)
+
+    def on_body(self, fragment: bytes) -> None:
+        body = self._request.body
+        assert body is not None
+        _check_body_size(len(body) + len(fragment))
+        body += fragment
+        self._head_bytes = 0
+
+    def on_message_complete(self) -> None:
+        if not self._parser.should_upgrade():
+            self.requests.append(self._request)
+            del self._request
+            self.is_idle = True
+            self._head_bytes = 0
+
+    def _begin_body(self, request: Request) -> None:
+        # llhttp has validated the digits, but permits more leading zeros than int() does.
+        content_length = int(request.headers.get(b"content-length", b"0").strip()[-20:])
+        has_body = content_length > 0 or b"transfer-encoding" in request.headers
+        if has_body and not self._parser.should_upgrade():
+            _check_body_size(content_length)
+            self._admit_body(request)
+            request.body = bytearray()
+
+    def _decline_upgrade(self) -> bytes:
+        """Reset the parser, and return the current head without its Upgrade header.
+
+        httptools skips the body of such a request, and some clients offer h2c by default.
+        """
+        request = self._request
+        if request.headers.pop(b"upgrade", None) is None:
+            raise HttpError(HTTPStatus.BAD_REQUEST, "the method CONNECT is not supported")
+        version = self._parser.get_http_version().encode()
+        headers = b"".join(b"%b: %b\r\n" % header for header in request.headers.items())
+        self._parser = httptools.HttpRequestParser(self)
+        return b"%b %b HTTP/%b\r\n%b\r\n" % (request.method, request.target, version, headers)
+
+
+def _check_body_size(byte_count: int) -> None:
+    if byte_count > MAX_BODY_BYTES:
+        raise HttpError(
+            HTTPStatus.REQUEST_ENTITY_TOO_LARGE,
+            f"the request body exceeds {MAX_BODY_BYTES} bytes; "
+            "split it, or load the file with 'splitcast site import'",
+        )

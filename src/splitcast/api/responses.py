@@ -1,0 +1,70 @@
+"""Serialization of HTTP/1.1 responses."""
+
+import json
+import logging
+from http import HTTPStatus
+
+from splitcast.errors import InputError, SplitcastError, StorageError
+
+JSON_CONTENT_TYPE = b"application/json"
+RETRY_HEADER = b"Retry-After: 1\r\n"
+
+logger = logging.getLogger(__name__)
+
+
+class HttpError(SplitcastError):
+    """A request failure with its response status and extra CRLF-terminated headers."""
+
+    def __init__(self, status: HTTPStatus, message: str, headers: bytes = b"") -> None:
+        super().__init__(message)
+        self.status = status
+        self.headers = headers
+
+
+def build_response_template(
+    status: HTTPStatus = HTTPStatus.OK,
+    content_type: bytes = JSON_CONTENT_TYPE,
+    headers: bytes = b"",
+) -> bytes:
+    """Return a %-format template whose arguments are the body's length and the body."""
+    return (
+        b"HTTP/1.1 %d %b\r\nContent-Type: %b\r\nContent-Length: %%d\r\n"
+        b"Cache-Control: no-store\r\n%b\r\n%%b"
+    ) % (status, status.phrase.encode(), content_type, headers)
+
+
+def encode_response(
+    body: bytes,
+    status: HTTPStatus = HTTPStatus.OK,
+    content_type: bytes = JSON_CONTENT_TYPE,
+    headers: bytes = b"",
+) -> bytes:
+    return build_response_template(status, content_type, headers) % (len(body), body)
+
+
+def encode_error_response(error: BaseException) -> bytes:
+    """Map an exception to a JSON response. Unexpected exceptions are logged, not disclosed."""
+    message, headers = str(error), b""
+    if isinstance(error, HttpError):
+        status, headers = error.status, error.headers
+    elif isinstance(error, InputError):
+        status = HTTPStatus.BAD_REQUEST
+    elif isinstance(error, StorageError):
+        status, headers = HTTPStatus.INSUFFICIENT_STORAGE, RETRY_HEADER
+    else:
+        logger.error("request handler failed", exc_info=error)
+        status, message = HTTPStatus.INTERNAL_SERVER_ERROR, "internal error; see the site's log"
+    # Unlike orjson, json escapes the lone surrogates that a quoted input may contain.
+    return encode_response(json.dumps({"error": message}).encode(), status, headers=headers)
+
+
+def get_status_code(response: bytes) -> int:
+    return int(response[9:12])
+
+
+def remove_body(response: bytes) -> bytes:
+    return response[: response.index(b"\r\n\r\n") + 4]
+
+
+def add_close_header(response: bytes) -> bytes:
+    return response.replace(b"\r\n", b"\r\nConnection: close\r\n", 1)

@@ -1,0 +1,98 @@
+import json
+from urllib.parse import quote, urlencode
+
+import numpy as np
+import pytest
+
+from splitcast.api.forecast_encoding import ForecastEncoder, parse_forecast_query
+from splitcast.errors import InputError
+from tests.support.api import DETECTOR_IDS, build_forecast
+
+
+def encode_document(query, forecast=None, encoder=None):
+    response = (encoder or ForecastEncoder()).encode_response(
+        forecast or build_forecast(), parse_forecast_query(query.encode())
+    )
+    head, body = response.split(b"\r\n\r\n")
+    assert b"Content-Length: %d\r\n" % len(body) in head + b"\r\n"
+    return json.loads(body, object_pairs_hook=build_unique_dict)
+
+
+def build_unique_dict(pairs):
+    assert len(dict(pairs)) == len(pairs)
+    return dict(pairs)
+
+
+def test_whole_site_document():
+    assert encode_document("") == {
+        "site_id": "s1",
+        "step": 100,
+        "mode": "partial",
+        "neighbor_steps": {"s2": 99},
+        "missing_neighbors": ["s3"],
+        "origin": "2024-01-08T07:31:00Z",
+        "latest_reading": "2024-01-08T07:30:00Z",
+        "unit": "vehicles/interval",
+        "interval_s": 60,
+        "horizons_min": [15, 30, 60],
+        "detector_flags": {"stuck": ["b"]},
+        "forecasts": {"a": [21.4, 23, 19.8], "b": [7.12, 7.9, 0], DETECTOR_IDS[2]: [1, 2, 3]},
+    }
+
+
+def test_site_without_readings_has_null_latest_reading():
+    assert encode_document("", build_forecast(latest_reading=None))["latest_reading"] is None
+
+
+@pytest.mark.parametrize(
+    "query", ["detectors=b,a", "detectors=b%2Ca", "detectors=b&detectors=a", "detectors=%62,a,b&"]
+)
+def test_equivalent_detector_lists(query):
+    assert list(encode_document(query)["forecasts"]) == ["b", "a"]
+
+
+def test_form_encoded_detector_id():
+    document = encode_document(urlencode({"detectors": DETECTOR_IDS[2], "horizons": "60,15"}))
+    assert document["forecasts"] == {DETECTOR_IDS[2]: [3, 1]}
+    assert document["horizons_min"] == [60, 15]
+
+
+@pytest.mark.parametrize(
+    ("query", "message"),
+    [
+        ("detectors=a,x", "unknown detector 'x'"),
+        ("detectors=", "unknown detector ''"),
+        ("detectors=%ff", "unknown detector"),
+        ("horizons=45", "unknown horizon '45'"),
+        ("horizons=", "unknown horizon ''"),
+        ("detector=a", "unknown query parameter 'detector'"),
+    ],
+)
+def test_invalid_query_names_the_cause(query, message):
+    with pytest.raises(InputError, match=message):
+        encode_document(query)
+
+
+def test_random_queries_match_the_current_forecast():
+    generator = np.random.default_rng(0)
+    encoder = ForecastEncoder()
+    for step in range(50):
+        detector_ids = tuple(generator.permutation(DETECTOR_IDS).tolist())
+        values = np.asfortranarray(generator.uniform(0, 900, (3, 3)).astype(np.float32))
+        flags = {"stale": [detector_ids[0]]} if step % 2 else {}
+        forecast = build_forecast(
+            step=step, detector_ids=detector_ids, values=values, detector_flags=flags
+        )
+        assert encode_document("", forecast, encoder)["step"] == step
+        for _ in range(5):
+            rows = generator.permutation(3)[: generator.integers(1, 4)]
+            columns = generator.permutation(3)[: generator.integers(1, 4)]
+            detectors = ",".join(quote(detector_ids[row]) for row in rows)
+            horizons = ",".join(("15", "30", "60")[column] for column in columns)
+            query = f"detectors={detectors}&horizons={horizons}"
+            document = encode_document(query, forecast, encoder)
+            assert document["step"] == step
+            assert document["detector_flags"] == (flags if 0 in rows else {})
+            assert document["forecasts"] == {
+                detector_ids[row]: pytest.approx(values[row, columns], abs=0.0051) for row in rows
+            }

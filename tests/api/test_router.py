@@ -1,0 +1,118 @@
+import json
+import re
+
+import pytest
+
+from splitcast.errors import StorageError
+from tests.support.api import READ_TOKEN, WRITE_TOKEN, build_forecast, encode_post, encode_request
+
+
+@pytest.mark.parametrize(
+    "target", ["/v1/forecast", "/v1/status", "/v1/series?detector=a", "/metrics"]
+)
+def test_read_endpoints_require_a_read_token(api, target):
+    client = api.connect()
+    expected = {
+        READ_TOKEN: 200,
+        None: 401,
+        "": 401,
+        READ_TOKEN[:-1]: 401,
+        "ü": 401,
+        WRITE_TOKEN: 403,
+    }
+    for token, expected_status in expected.items():
+        assert client.send_request(encode_request(target, token=token)).status == expected_status
+
+
+@pytest.mark.parametrize(("token", "expected_status"), [(None, 401), (READ_TOKEN, 403)])
+def test_readings_require_a_write_token(api, token, expected_status):
+    response = api.send_request(encode_post(token=token))
+    assert response.status == expected_status
+    assert "write token" in response.parse_json()["error"]
+    assert api.backend.stored_blocks == []
+
+
+@pytest.mark.parametrize("target", ["/v1/forecast", "/v1/forecast?detectors=a"])
+def test_repeated_request_gets_the_current_forecast(api, target):
+    client, request = api.connect(), encode_request(target)
+    for step in (1, 1, 2, 3):
+        api.backend.forecast = build_forecast(step=step)
+        assert client.send_request(request).parse_json()["step"] == step
+    api.backend.forecast = None
+    assert client.send_request(request).status == 503
+
+
+def test_recovering_site_names_the_cause_and_accepts_readings(api):
+    assert api.send_request(encode_request("/readyz", token=None)).status == 200
+    api.backend.forecast = None
+    for request in (encode_request(), encode_request("/readyz", token=None)):
+        response = api.send_request(request)
+        assert (response.status, response.headers["Retry-After"]) == (503, "1")
+        assert "waiting for a serving neighbor" in response.parse_json()["error"]
+    assert api.send_request(encode_request("/healthz", token=None)).status == 200
+    assert api.send_request(encode_request("/v1/status")).parse_json()["update_count"] == 90
+    assert api.send_request(encode_post()).parse_json()["accepted"] == 1
+
+
+def test_invalid_row_does_not_reject_valid_rows(api):
+    rows = [{"timestamp": "2024-01-08T07:30:00Z", "detector_id": name, "flow": 7} for name in "ax"]
+    body = json.dumps({"readings": rows}).encode()
+    reply = api.send_request(encode_post(body, content_type="application/json")).parse_json()
+    assert (reply["accepted"], len(reply["rejected"])) == (1, 1)
+    (block,) = api.backend.stored_blocks
+    assert block.timestamps.tolist() == [1704699000]
+    assert block.values["flow"][0, block.detector_ids.index("a")] == 7
+
+
+def test_dry_run_stores_nothing(api):
+    assert api.send_request(encode_post(query="?dry_run=true")).status == 200
+    assert api.backend.stored_blocks == []
+
+
+def test_full_disk_is_reported_and_ingest_resumes(api):
+    client = api.connect()
+    api.backend.storage_error = StorageError("No space left on device")
+    response = client.send_request(encode_post())
+    assert (response.status, response.parse_json()) == (507, {"error": "No space left on device"})
+    api.backend.storage_error = None
+    assert client.send_request(encode_post()).status == 200
+
+
+def test_unexpected_exception_is_not_disclosed(api):
+    api.backend.storage_error = ValueError("private value")
+    response = api.send_request(encode_post())
+    assert response.status == 500
+    assert b"private" not in response.body
+
+
+@pytest.mark.parametrize(
+    ("request_bytes", "expected_status", "message"),
+    [
+        (encode_request("/v2"), 404, "unknown path '/v2'"),
+        (encode_request("/dashboard/../router.py"), 404, "unknown path"),
+        (encode_request(method="DELETE"), 405, "use GET, HEAD"),
+        (encode_request("/v1/readings"), 405, "use POST"),
+        (encode_request("/v1/series"), 400, "detector is required"),
+        (encode_request("/v1/series?detector=x"), 400, "unknown detector 'x'"),
+        (encode_request("/v1/forecast?detectors=x"), 400, "unknown detector 'x'"),
+        (encode_request("/healthz", body=b"x"), 400, "must not have a body"),
+        (encode_post(b"{", content_type="application/json"), 400, "JSON"),
+        (encode_post(headers=["Content-Encoding: gzip"]), 415, "Content-Encoding"),
+        (b"\x00\x01", 400, "malformed HTTP request"),
+    ],
+)
+def test_errors_name_the_cause(api, request_bytes, expected_status, message):
+    response = api.send_request(request_bytes)
+    assert response.status == expected_status
+    assert message in response.parse_json()["error"]
+    assert ("Allow" in response.headers) == (expected_status == 405)
+
+
+def test_dashboard_and_its_assets_need_no_token(api):
+    page = api.send_request(encode_request("/", token=None))
+    assert page.headers["Content-Type"] == "text/html; charset=utf-8"
+    assert "default-src 'none'" in page.headers["Content-Security-Policy"]
+    asset_paths = re.findall(r'(?:src|href)="/?(dashboard/[^"]+)"', page.body.decode())
+    assert asset_paths
+    for path in asset_paths:
+        assert api.send_request(encode_request(f"/{path}", token=None)).status == 200

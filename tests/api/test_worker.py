@@ -1,0 +1,31 @@
+from splitcast.api import worker
+from tests.support.api import READINGS_CSV, encode_post, encode_request
+from tests.support.cluster import wait_until
+
+
+def test_stalled_disk_fails_ingest_and_not_forecasts(start_api):
+    api = start_api(job_timeout_s=0.3)
+    client = api.connect()
+    api.backend.disk_ready.clear()
+    wait_until(lambda: client.send_request(encode_post()) and api.backend.store_call_count == 1)
+    response = client.send_request(encode_post(READINGS_CSV.replace(b",12", b",13")))
+    assert response.status == 503
+    assert "the disk is stalled" in response.parse_json()["error"]
+    assert client.send_request(encode_request()).status == 200
+    api.backend.disk_ready.set()
+    wait_until(lambda: client.send_request(encode_post()).status == 200)
+    # The job that expired in the queue never runs.
+    assert {block.values["flow"][0, 0] for block in api.backend.stored_blocks} == {12}
+
+
+def test_full_queue_rejects_immediately(api, monkeypatch):
+    monkeypatch.setattr(worker, "MAX_QUEUED_BYTES", 1000)
+    api.backend.disk_ready.clear()
+    clients = [api.connect() for _ in range(3)]
+    for client in clients:
+        client.socket.sendall(encode_post())
+        wait_until(lambda: api.backend.store_call_count == 1)
+    wait_until(lambda: api.server.counters.responses_by_status == {503: 1})
+    api.backend.disk_ready.set()
+    assert sorted(client.read_response().status for client in clients) == [200, 200, 503]
+    assert len(api.backend.stored_blocks) == 2

@@ -1,0 +1,241 @@
+"""An ApiServer with a controllable backend, and a client that exposes the raw socket."""
+
+import asyncio
+import http.client
+import json
+import socket
+import ssl
+import threading
+from dataclasses import dataclass, replace
+
+import msgspec
+import numpy as np
+import uvloop
+
+from splitcast.api.server import ApiServer
+from splitcast.engine.forecast import Forecast
+from splitcast.engine.status import NeighborStatus, SiteStatus
+from splitcast.region.certificates import generate_api_identity
+from splitcast.region.manifest import Manifest, RegionParameters, SiteEntry
+from splitcast.region.site_configuration import SiteConfiguration, SiteSettings
+
+READ_TOKEN = "read-token-0123456789"
+WRITE_TOKEN = "write-token-0123456789"
+DETECTOR_IDS = ("a", "b", 'A1 "süd", 100%],[')
+READINGS_CSV = b"timestamp,detector_id,flow\n2024-01-08T07:30:00Z,a,12\n"
+SOCKET_TIMEOUT_S = 30
+
+
+def build_forecast(**changes):
+    forecast = Forecast(
+        site_id="s1",
+        step=100,
+        mode="partial",
+        neighbor_steps={"s2": 99},
+        missing_neighbors=("s3",),
+        origin=1704699060,
+        latest_reading=1704699000,
+        target="flow",
+        interval_s=60,
+        detector_ids=DETECTOR_IDS,
+        values=np.array([[21.4, 23, 19.8], [7.123, 7.9, 0], [1, 2, 3]], np.float32),
+        detector_flags={"stuck": ["b"]},
+    )
+    return replace(forecast, **changes)
+
+
+def build_large_forecast():
+    """Return a forecast whose response exceeds the kernel's socket buffers."""
+    detector_ids = tuple(f"{index:01000}" for index in range(1000))
+    return build_forecast(detector_ids=detector_ids, values=np.ones((1000, 3), np.float32))
+
+
+def build_status():
+    neighbors = {
+        "s2": NeighborStatus(
+            state="fresh", step=99, staleness=1, wall_clock_skew_s=0.1, gradients_applied=80
+        ),
+        "s3": NeighborStatus(
+            state="silent", step=None, staleness=None, wall_clock_skew_s=None, gradients_applied=0
+        ),
+    }
+    return SiteStatus(
+        site_id="s1",
+        serving=True,
+        problems=["waiting for a serving neighbor"],
+        mode="partial",
+        step=100,
+        clock_step=100,
+        update_count=90,
+        gradients_applied=80,
+        incarnation="1",
+        model_id="2",
+        loss=None,
+        origin=1704699060,
+        latest_reading=None,
+        drop_counts={"expired": 2},
+        neighbors=neighbors,
+        peer_budget_bytes_per_s=50_000,
+        errors={"served": [1.5, None, None]},
+    )
+
+
+def encode_request(target="/v1/forecast", method="GET", token=READ_TOKEN, body=b"", headers=()):
+    lines = [f"{method} {target} HTTP/1.1", "Host: localhost", *headers]
+    if token is not None:
+        lines.append(f"Authorization: Bearer {token}")
+    if body:
+        lines.append(f"Content-Length: {len(body)}")
+    return "\r\n".join([*lines, "", ""]).encode() + body
+
+
+def encode_post(
+    body=READINGS_CSV, query="", content_type="text/csv", token=WRITE_TOKEN, headers=()
+):
+    headers = [f"Content-Type: {content_type}", *headers]
+    return encode_request(f"/v1/readings{query}", "POST", token, body, headers)
+
+
+class FakeBackend:
+    def __init__(self, directory, https):
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            port = listener.getsockname()[1]
+        settings = SiteSettings(
+            site_id="s1",
+            peer_port=0,
+            api_port=port,
+            https="always" if https else "never",
+            read_tokens=(READ_TOKEN,),
+            write_tokens=(WRITE_TOKEN,),
+        )
+        manifest = Manifest(
+            parameters=RegionParameters(region_id="test", seed=0, created_at=0, replay=True),
+            sites={"s1": SiteEntry(detectors=DETECTOR_IDS, neighbors=())},
+            links=(),
+        )
+        self.configuration = SiteConfiguration(directory, settings, manifest, {})
+        self.forecast = build_forecast()
+        self.status = build_status()
+        self.forecast_call_count = 0
+        self.store_call_count = 0
+        self.stored_blocks = []
+        self.storage_error = None
+        self.disk_ready = threading.Event()
+        self.disk_ready.set()
+        if https:
+            self.write_certificate()
+
+    def write_certificate(self):
+        identity = generate_api_identity([])
+        certificate_path, key_path = self.configuration.api_tls_files
+        certificate_path.write_text(identity.certificate_pem)
+        key_path.write_text(identity.key_pem)
+
+    def update_settings(self, **changes):
+        settings = msgspec.structs.replace(self.configuration.settings, **changes)
+        self.configuration = replace(self.configuration, settings=settings)
+
+    def get_forecast(self):
+        forecast = self.forecast
+        self.forecast_call_count += 1
+        return forecast
+
+    def get_status(self):
+        return self.status
+
+    def get_series(self, detector_id):
+        forecasts = {"15": [[960, 2.5]], "30": [], "60": []}
+        return {"detector_id": detector_id, "actual": [[60, 2.0]], "forecasts": forecasts}
+
+    def store_readings(self, block):
+        self.store_call_count += 1
+        self.disk_ready.wait()
+        if self.storage_error is not None:
+            raise self.storage_error
+        self.stored_blocks.append(block)
+
+
+@dataclass
+class Response:
+    status: int
+    headers: http.client.HTTPMessage
+    body: bytes
+
+    def parse_json(self):
+        assert self.headers["Content-Type"] == "application/json"
+        return json.loads(self.body)
+
+
+class RawClient:
+    def __init__(self, port, certificate_path):
+        self.socket = socket.create_connection(("127.0.0.1", port), SOCKET_TIMEOUT_S)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 128 * 1024)
+        if certificate_path is not None:
+            context = ssl.create_default_context(cafile=certificate_path)
+            self.socket = context.wrap_socket(self.socket, server_hostname="127.0.0.1")
+        self._stream = self.socket.makefile("rb")
+
+    def send_request(self, request):
+        self.socket.sendall(request)
+        return self.read_response(has_body=not request.startswith(b"HEAD"))
+
+    def read_response(self, has_body=True):
+        version, status, _ = self._stream.readline().split(None, 2)
+        assert version == b"HTTP/1.1"
+        headers = http.client.parse_headers(self._stream)
+        body = self._stream.read(int(headers.get("Content-Length", 0))) if has_body else b""
+        return Response(int(status), headers, body)
+
+    def read_until_closed(self):
+        try:
+            return self._stream.read()
+        except ConnectionResetError:
+            return b""
+
+    def close(self):
+        self._stream.close()
+        self.socket.close()
+
+
+class RunningApi:
+    """Runs an ApiServer on uvloop in a background thread."""
+
+    def __init__(self, directory, https, limits):
+        self.backend = FakeBackend(directory, https)
+        self.server = ApiServer(self.backend, limits)
+        self.certificate_path = self.backend.configuration.api_tls_files[0] if https else None
+        self.clients = []
+        self.loop_errors = []
+        self.loop = uvloop.new_event_loop()
+        self.loop.set_exception_handler(lambda _, context: self.loop_errors.append(context))
+        self.loop.run_until_complete(self.server.start())
+        self._thread = threading.Thread(target=self.loop.run_forever, daemon=True)
+        self._thread.start()
+
+    def connect(self, use_tls=True):
+        port = self.backend.configuration.settings.api_port
+        self.clients.append(RawClient(port, self.certificate_path if use_tls else None))
+        return self.clients[-1]
+
+    def send_request(self, request):
+        return self.connect().send_request(request)
+
+    def run_coroutine(self, coroutine):
+        return asyncio.run_coroutine_threadsafe(coroutine, self.loop).result(SOCKET_TIMEOUT_S)
+
+    def reload_server(self):
+        async def reload_server():
+            self.server.reload()
+
+        self.run_coroutine(reload_server())
+
+    def close(self):
+        self.run_coroutine(self.server.stop())
+        self.loop.call_soon_threadsafe(self.loop.stop)
+        self._thread.join()
+        self.loop.close()
+        self.backend.disk_ready.set()
+        for client in self.clients:
+            client.close()
+        assert self.loop_errors == []
