@@ -11,6 +11,7 @@ import os
 import random
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 import time
@@ -36,7 +37,7 @@ def wait_until(predicate, timeout_s=60.0, description=None):
         try:
             if result := predicate():
                 return result
-        except (ConnectionError, TimeoutError, http.client.HTTPException) as error:
+        except (ConnectionError, TimeoutError, ssl.SSLError, http.client.HTTPException) as error:
             result = error
         if time.monotonic() > deadline:
             raise AssertionError(f"{description or predicate} after {timeout_s} s: {result!r}")
