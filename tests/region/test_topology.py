@@ -28,6 +28,7 @@ def test_site_links_replace_the_derived_neighbors(topology_directory):
         ("detectors.csv", "detector_id,site_id\nx,\n", "line 2: site_id is empty"),
         ("detectors.csv", "detector_id,site_id,site_id\nx,a,b\n", "more than one site_id"),
         ("detectors.csv", "detector_id,site_id,latitude,longitude\nx,a,95,4\n", "latitude is 95"),
+        ("detectors.csv", "detector_id,site_id\nx,a\ny,A\n", "'A' is also spelled 'a'"),
         ("links.csv", "from_detector,to_detector\na1,zz\n", "to_detector 'zz' is not in"),
         ("links.csv", "from_detector,to_detector,distance_m\na1,a2,-1\n", "distance_m is -1"),
         ("links.csv", "from_detector,to_detector,distance_m\na1,a2,4,5\n", "4 cells for 3"),
@@ -51,3 +52,15 @@ def test_excerpt_has_only_the_site_and_its_neighbors(manifest):
     assert excerpts["a"].links == manifest.links[:2]
     assert list(excerpts["a"].coordinates) == ["a1"]
     validate_manifest(excerpts["a"])
+
+
+def test_decimal_commas(tmp_path):
+    (tmp_path / "detectors.csv").write_text(
+        "detector_id;site_id;latitude;longitude\nx;a;52,375;4,9\ny;a\n"
+    )
+    (tmp_path / "links.csv").write_text(
+        "from_detector;to_detector;distance_m\nx;y;1.200\ny;x;7,5\n"
+    )
+    topology = read_topology(tmp_path)
+    assert topology.coordinates == {"x": (52.375, 4.9)}
+    assert [link.distance_m for link in topology.links] == [1200, 7.5]

@@ -88,6 +88,8 @@ def create_region(directory: Path, **options: Any) -> None:
     """Create a region with all of its site directories."""
     if (options["sites"] is None) == (options["topology"] is None):
         raise click.UsageError("pass exactly one of --sites and --topology")
+    if options["readings"] and options["interval_s"]:
+        raise click.UsageError("--readings fixes the interval; to aggregate, use `site import`")
     deployment = Deployment(
         hosts=tuple(host.strip() for host in options["hosts"].split(",")),
         base_port=options["base_port"],
@@ -104,7 +106,11 @@ def create_region(directory: Path, **options: Any) -> None:
         topology = generate_topology(
             options["sites"], parameters.seed, options["detectors_per_site"], options["uneven"]
         )
-    block = read_readings_file(options["readings"]) if options["readings"] else None
+    block = (
+        read_readings_file(options["readings"], parameters.time_zone)
+        if options["readings"]
+        else None
+    )
     if block is not None:
         parameters = create_parameters(**fields | {"interval_s": infer_interval(block)})
     manifest = build_manifest(topology, parameters)

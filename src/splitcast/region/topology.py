@@ -1,5 +1,7 @@
 """Topology directories, and the manifests built from them."""
 
+import re
+import unicodedata
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -38,8 +40,10 @@ class _Row:
         return self.cells[column]
 
     def get_number(self, column: str, minimum: float, maximum: float) -> float:
+        text = self.cells.get(column, "")
         try:
-            number = parse_number(self.cells.get(column, ""))
+            # Below 1000, a comma cannot be a thousands separator.
+            number = parse_number(text.replace(",", ".") if maximum < 1000 else text)
         except ValueError as error:
             raise InputError(f"{self.location}: {column} {error}") from error
         if not minimum <= number <= maximum:
@@ -76,9 +80,15 @@ def read_detectors(
     owners: dict[str, str] = {}
     site_detectors: dict[str, list[str]] = defaultdict(list)
     coordinates: Coordinates = {}
+    spellings: dict[str, str] = {}
     for row in _read_rows(path, "detector_id", *(() if default_site_id else ("site_id",))):
         detector_id = row.cells["detector_id"]
         site_id = row.cells.get("site_id") or str(default_site_id)
+        folded_id = unicodedata.normalize("NFKC", site_id).casefold().rstrip(".")
+        if spellings.setdefault(folded_id, site_id) != site_id:
+            raise InputError(
+                f"{row.location}: site_id {site_id!a} is also spelled {spellings[folded_id]!a}"
+            )
         if detector_id not in owners:
             owners[detector_id] = site_id
             site_detectors[site_id].append(detector_id)
@@ -98,13 +108,17 @@ def read_detectors(
 def read_links(path: Path, detector_ids: Container[str]) -> tuple[Link, ...]:
     """Read links.csv. Of repeated links the last one counts; self-loops carry no information."""
     distances: dict[tuple[str, str], float] = {}
-    for row in _read_rows(path, "from_detector", "to_detector"):
+    rows = list(_read_rows(path, "from_detector", "to_detector"))
+    has_decimal_comma = any(re.search(r",\d+$", row.cells.get("distance_m", "")) for row in rows)
+    for row in rows:
         source = row.get_id("from_detector", detector_ids)
         target = row.get_id("to_detector", detector_ids)
         if "distance_m" not in row.cells and any(key.startswith("distance") for key in row.cells):
             raise InputError(f"{path}: convert the distance to meters and rename it distance_m")
         distance_m = DEFAULT_DISTANCE_M
-        if row.cells.get("distance_m"):
+        if text := row.cells.get("distance_m"):
+            if has_decimal_comma and re.fullmatch(r"\d+\.\d{3}", text):
+                row.cells["distance_m"] = text.replace(".", "")
             distance_m = row.get_number("distance_m", 0, MAX_DISTANCE_M)
         if source != target:
             distances[source, target] = distance_m
