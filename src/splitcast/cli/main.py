@@ -55,6 +55,8 @@ SITE_COMMANDS = {
     "rotate-token": "credentials:rotate_token",
     "rotate-certificate": "credentials:rotate_certificate",
     "rotate-api-certificate": "credentials:rotate_api_certificate",
+    "backup": "backup:back_up_site",
+    "restore": "backup:restore_site",
     "export": "readings:export_readings",
     "import": "readings:import_readings",
     "force-recovery": "run:force_recovery",

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TaskProgressColumn, TextColumn, TimeRemainingColumn
 
+from splitcast.cli.options import EXISTING_FILE, directory_argument
 from splitcast.errors import InputError
 from splitcast.ingest import options
 from splitcast.ingest.files import parse_files
@@ -27,20 +28,14 @@ from splitcast.storage.readings import ReadingStore
 
 MAX_LISTED_DETECTORS = 10
 
-site_directory_argument = click.argument(
-    "site_directory", type=click.Path(exists=True, file_okay=False, path_type=Path)
-)
-
 
 def _create_choice(literal: object) -> click.Choice[str]:
     return click.Choice(get_args(literal))
 
 
 @click.command()
-@site_directory_argument
-@click.argument(
-    "files", nargs=-1, required=True, type=click.Path(exists=True, dir_okay=False, path_type=Path)
-)
+@directory_argument
+@click.argument("files", nargs=-1, required=True, type=EXISTING_FILE)
 @click.option("--dry-run", is_flag=True, help="Print the report and store nothing.")
 @click.option("--json", "as_json", is_flag=True, help="Print the report as a JSON line per file.")
 @click.option("--timestamp-column", metavar="NAME", help="Column with the start of the interval.")
@@ -80,14 +75,14 @@ def _create_choice(literal: object) -> click.Choice[str]:
 )
 @click.option("--error-codes", metavar="A,B", help="Values that mean missing, such as 255,999.")
 def import_readings(
-    site_directory: Path, files: tuple[Path, ...], as_json: bool, **fields: object
+    directory: Path, files: tuple[Path, ...], as_json: bool, **fields: object
 ) -> None:
     """Load readings, whether or not the site is running.
 
     FILES are long or wide CSV, JSON, .npz, SUMO loop output, or DATEX II measured data together
     with its site table. If one file is unusable, nothing is stored. Imported readings never expire.
     """
-    configuration = load_site_configuration(site_directory)
+    configuration = load_site_configuration(directory)
     parameters = configuration.manifest.parameters
     detector_ids = configuration.manifest.sites[configuration.site_id].detectors
     parse_options = options.parse_options(fields)
@@ -127,10 +122,10 @@ def import_readings(
 
 
 @click.command()
-@site_directory_argument
-def export_readings(site_directory: Path) -> None:
+@directory_argument
+def export_readings(directory: Path) -> None:
     """Print the site's stored readings as CSV, which `site import` reads back exactly."""
-    configuration = load_site_configuration(site_directory)
+    configuration = load_site_configuration(directory)
     interval_s = configuration.manifest.parameters.interval_s
     writer = csv.writer(sys.stdout, lineterminator="\n")
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:

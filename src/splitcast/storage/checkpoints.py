@@ -7,12 +7,7 @@ import msgspec
 
 from splitcast.engine.checkpoint import AuditRecord, PendingStep, Provenance, SavedState
 from splitcast.errors import CorruptStoreError, StorageError
-from splitcast.storage.environment import (
-    add_checksum,
-    open_environment,
-    translate_errors,
-    verify_checksum,
-)
+from splitcast.storage.environment import Environment, add_checksum, verify_checksum
 
 CHECKPOINT_FORMAT_VERSION = 1
 AUDIT_RECORD_LIMIT = 3600
@@ -26,10 +21,10 @@ Record = TypeVar("Record")
 class CheckpointStore:
     def __init__(self, state_directory: Path) -> None:
         self.directory = state_directory / "checkpoints"
-        self.environment = open_environment(self.directory, MAP_SIZE)
+        self.environment = Environment(self.directory, MAP_SIZE)
 
     def load(self) -> SavedState:
-        with translate_errors(self.directory), self.environment.begin() as transaction:
+        with self.environment.begin_read() as transaction:
             value = transaction.get(STATE_KEY)
             if value is not None:
                 return self._decode_value(value, SavedState)
@@ -40,7 +35,7 @@ class CheckpointStore:
     def save(self, pending: PendingStep) -> None:
         update_count = pending.checkpoint.update_count
         state = _encode_value(SavedState(Provenance.SAVED, pending.checkpoint))
-        with translate_errors(self.directory), self.environment.begin(write=True) as transaction:
+        with self.environment.begin_write() as transaction:
             transaction.put(STATE_KEY, state)
             transaction.put(_get_audit_key(update_count), _encode_value(pending.audit_record))
             if update_count > AUDIT_RECORD_LIMIT:
@@ -48,7 +43,7 @@ class CheckpointStore:
 
     def set_provenance(self, provenance: Provenance) -> None:
         state = _encode_value(SavedState(provenance, self.load().checkpoint))
-        with translate_errors(self.directory), self.environment.begin(write=True) as transaction:
+        with self.environment.begin_write() as transaction:
             transaction.put(STATE_KEY, state)
 
     def mark_restored(self) -> None:
@@ -56,14 +51,14 @@ class CheckpointStore:
 
     def read_audit_records(self) -> list[AuditRecord]:
         """Return the records of the last AUDIT_RECORD_LIMIT saved steps, oldest first."""
-        with translate_errors(self.directory), self.environment.begin() as transaction:
+        with self.environment.begin_read() as transaction:
             values = [value for key, value in transaction.cursor() if key != STATE_KEY]
         return [self._decode_value(value, AuditRecord) for value in values]
 
     def close(self) -> None:
         self.environment.close()
 
-    def _decode_value(self, value: bytes, record_type: type[Record]) -> Record:
+    def _decode_value(self, value: bytes | memoryview, record_type: type[Record]) -> Record:
         payload = verify_checksum(value, self.directory)
         if payload[0] != CHECKPOINT_FORMAT_VERSION:
             raise StorageError(

@@ -1,15 +1,23 @@
-"""LMDB environments with durable commits, checksummed values and operator-facing errors."""
+"""LMDB environments with durable commits, checksummed values and operator-facing errors.
+
+journal/lmdb-review.md lists the LMDB behavior behind each precaution.
+"""
 
 import os
+import tempfile
+import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import lmdb
 import xxhash
 
 from splitcast.errors import CorruptStoreError, StorageError
+from splitcast.region.files import sync_directory
 
+DATA_FILE = "data.mdb"
+LOCK_FILE = "lock.mdb"
 CHECKSUM_SIZE = 8
 CORRUPTION_ERRORS = (
     lmdb.CorruptedError,
@@ -19,34 +27,96 @@ CORRUPTION_ERRORS = (
 )
 
 
-@contextmanager
-def translate_errors(directory: Path) -> Iterator[None]:
+class Environment:
+    """Opens or creates the store in `directory`. Thread-safe; each process may open it once.
+
+    `map_size` reserves address space, not disk space. All processes pass the same size, so none
+    has to follow a map that another one has grown.
+    """
+
+    def __init__(self, directory: Path, map_size: int) -> None:
+        self._directory = directory
+        self._map_size = map_size
+        # Two locks, so that a commit on a stalled disk does not block readers.
+        self._read_lock = threading.Lock()
+        self._write_lock = threading.Lock()
+        self._needs_reopen = False
+        with _translate_errors(directory):
+            self._handle = _open_handle(directory, map_size)
+
+    @contextmanager
+    def begin_read(self) -> Iterator[lmdb.Transaction]:
+        with (
+            self._read_lock,
+            _translate_errors(self._directory),
+            self._get_handle().begin() as transaction,
+        ):
+            yield transaction
+
+    @contextmanager
+    def begin_write(self) -> Iterator[lmdb.Transaction]:
+        """The transaction is durable once the block has ended without an exception."""
+        with self._write_lock, _translate_errors(self._directory):
+            with self._read_lock:
+                handle = self._get_handle()
+            handle.reader_check()  # the snapshot of a killed reader would prevent page reuse
+            try:
+                with handle.begin(write=True) as transaction:
+                    yield transaction
+            except lmdb.Error:
+                self._close_if_unusable()
+                raise
+
+    def unmap_pages(self) -> None:
+        """Replace the memory map, so that pages read once do not stay in the resident set.
+
+        Does nothing while another thread writes.
+        """
+        if self._write_lock.acquire(blocking=False):
+            try:
+                with self._read_lock, _translate_errors(self._directory):
+                    self._get_handle().set_mapsize(self._map_size)
+            finally:
+                self._write_lock.release()
+
+    def copy_snapshot(self, destination: Path) -> None:
+        """Copy one consistent snapshot into a new directory, without blocking writers."""
+        with self._read_lock, _translate_errors(self._directory):
+            destination.mkdir(mode=0o700, parents=True)
+            self._get_handle().copy(str(destination), compact=True)
+
+    def close(self) -> None:
+        with self._write_lock, self._read_lock:
+            self._needs_reopen = False
+            self._handle.close()
+
+    def _get_handle(self) -> lmdb.Environment:
+        """The caller holds the read lock."""
+        if self._needs_reopen:
+            self._handle = _open_handle(self._directory, self._map_size)
+            self._needs_reopen = False
+        return self._handle
+
+    def _close_if_unusable(self) -> None:
+        """After a failed write of a meta page, LMDB refuses all transactions on that handle."""
+        with self._read_lock:
+            try:
+                self._handle.begin().abort()
+            except lmdb.PanicError:
+                self._handle.close()
+                self._needs_reopen = True
+
+
+def verify_structure(directory: Path) -> None:
+    """Check every page of a store that nothing is writing to, without mapping it."""
+    from lmdb import verify  # a running site rarely needs it
+
     try:
-        yield
-    except CORRUPTION_ERRORS as error:
-        raise CorruptStoreError(f"store {directory} is corrupt: {error}") from error
-    except (lmdb.Error, OSError) as error:
-        raise StorageError(f"store {directory} failed: {error}") from error
-
-
-def sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
-def open_environment(directory: Path, map_size: int) -> lmdb.Environment:
-    """Open or create the environment in `directory`. Every commit is synchronous."""
-    with translate_errors(directory):
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        environment = lmdb.open(str(directory), map_size=map_size, mode=0o600, readahead=False)
-        environment.reader_check()
-        # LMDB does not sync the directory entries of the files that it creates.
-        for path in (directory, directory.parent, directory.parent.parent):
-            sync_directory(path)
-        return environment
+        problems = verify.verify(str(directory))  # type: ignore[no-untyped-call]
+    except verify.VerifyError as error:
+        problems = [str(error)]
+    if problems:
+        raise CorruptStoreError(f"store {directory} is corrupt: {problems[0]}")
 
 
 def add_checksum(payload: bytes) -> bytes:
@@ -58,3 +128,48 @@ def verify_checksum(value: bytes | memoryview, directory: Path) -> bytes:
     if xxhash.xxh3_64_digest(payload) != value[:CHECKSUM_SIZE]:
         raise CorruptStoreError(f"store {directory} is corrupt: checksum mismatch")
     return payload
+
+
+@contextmanager
+def _translate_errors(directory: Path) -> Iterator[None]:
+    try:
+        yield
+    except CORRUPTION_ERRORS as error:
+        raise CorruptStoreError(f"store {directory} is corrupt: {error}") from error
+    except (lmdb.Error, OSError) as error:
+        raise StorageError(f"store {directory} failed: {error}") from error
+
+
+def _open_handle(directory: Path, map_size: int) -> lmdb.Environment:
+    data_path = directory / DATA_FILE
+    if not (data_path.exists() and (directory / LOCK_FILE).exists()):
+        _create_missing_files(directory)
+    if not data_path.stat().st_size:  # LMDB would silently start an empty store in it
+        raise CorruptStoreError(f"store {directory} is corrupt: {DATA_FILE} is empty")
+    handle = lmdb.open(str(directory), map_size=map_size, mode=0o600, readahead=False)
+    try:
+        # Reading a mapped page beyond the end of the file raises SIGBUS. A short file is valid
+        # only if the absent pages are free; the write lock keeps the file still for that check.
+        if (handle.info()["last_pgno"] + 1) * handle.stat()["psize"] > data_path.stat().st_size:
+            with handle.begin(write=True):
+                verify_structure(directory)
+    except BaseException:
+        handle.close()
+        raise
+    return handle
+
+
+def _create_missing_files(directory: Path) -> None:
+    """Create the files atomically and durably; LMDB syncs neither a new file nor its directory."""
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(dir=directory) as temporary_name:
+        with lmdb.open(temporary_name, mode=0o600) as handle:
+            handle.sync(force=True)
+        # LMDB maps a sparse lock file, and a store into its hole raises SIGBUS on a full disk.
+        lock_path = Path(temporary_name, LOCK_FILE)
+        lock_path.write_bytes(bytes(lock_path.stat().st_size))
+        for name in (LOCK_FILE, DATA_FILE):
+            with suppress(FileExistsError):
+                os.link(Path(temporary_name, name), directory / name)
+    for path in (directory, directory.parent, directory.parent.parent):
+        sync_directory(path)

@@ -9,9 +9,7 @@ the chunks that it touches. All records share one LMDB database and are told apa
     v VERSION CHUNK_INDEX    one per chunk: the version of its newest write
 """
 
-import threading
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
 from itertools import chain, pairwise, takewhile
 from pathlib import Path
 
@@ -22,16 +20,9 @@ from msgspec import Struct, msgpack
 from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingBlock
-from splitcast.storage.environment import (
-    add_checksum,
-    open_environment,
-    translate_errors,
-    verify_checksum,
-)
+from splitcast.storage.environment import Environment, add_checksum, verify_checksum
 
 FORMAT_VERSION = 1
-DIRECTORY_NAME = "readings"
-# Address space, not disk space. Every process uses the same size, so the map never has to grow.
 MAP_SIZE = 64 << 30
 CHUNK_INTERVALS = 32
 CHUNKS_PER_TRANSACTION = 45  # one day of 1-minute readings
@@ -69,13 +60,10 @@ class ReadingStore:
     """Thread-safe. Several processes may open the same store, each of them once."""
 
     def __init__(self, state_directory: Path, interval_s: int) -> None:
-        self._directory = state_directory / DIRECTORY_NAME
+        self._directory = state_directory / "readings"
         self._interval_s = interval_s
         self._chunk_span_s = interval_s * CHUNK_INTERVALS
-        # Two locks, so that a commit on a stalled disk does not block readers.
-        self._read_lock = threading.Lock()
-        self._write_lock = threading.Lock()
-        self._environment = open_environment(self._directory, MAP_SIZE)
+        self.environment = Environment(self._directory, MAP_SIZE)
         try:
             self.get_version()  # validates the metadata
         except StorageError:
@@ -93,7 +81,7 @@ class ReadingStore:
         _, starts = np.unique(block.timestamps // self._chunk_span_s, return_index=True)
         row_ranges = [slice(*pair) for pair in pairwise([*starts.tolist(), len(block.timestamps)])]
         for offset in range(0, len(row_ranges), CHUNKS_PER_TRANSACTION):
-            with self._begin_write() as transaction:
+            with self.environment.begin_write() as transaction:
                 metadata = self._read_metadata(transaction)
                 metadata.version += 1
                 for rows in row_ranges[offset : offset + CHUNKS_PER_TRANSACTION]:
@@ -101,10 +89,11 @@ class ReadingStore:
                     part = ReadingBlock(block.timestamps[rows], block.detector_ids, values)
                     self._write_chunk(transaction, part, metadata.version, imported)
                 transaction.put(METADATA_KEY, add_checksum(msgpack.encode(metadata)))
+            self.environment.unmap_pages()
 
     def get_version(self) -> int:
         """Return a counter that every write increases, in any process. An empty store has 0."""
-        with self._begin_read() as transaction:
+        with self.environment.begin_read() as transaction:
             return self._read_metadata(transaction).version
 
     def read_blocks(
@@ -116,18 +105,12 @@ class ReadingStore:
         pass its result as `changed_after` of the next call.
         """
         first_index = b"" if start is None else _encode_integer(start // self._chunk_span_s)
-        with self._begin_read() as transaction:
-            if changed_after:
-                first_version = _encode_integer(changed_after + 1)
-                changed = _scan_indexes(transaction, VERSION_PREFIX, first_version)
-                indexes = sorted(index for index in changed if index >= first_index)
-            else:
-                indexes = list(_scan_indexes(transaction, CHUNK_PREFIX, first_index))
+        indexes = [index for index in self._list_chunks(changed_after) if index >= first_index]
         for offset in range(0, len(indexes), CHUNKS_PER_TRANSACTION):
-            with self._begin_read() as transaction:
+            with self.environment.begin_read() as transaction:
                 batch = indexes[offset : offset + CHUNKS_PER_TRANSACTION]
                 chunks = [self._read_chunk(transaction, index) for index in batch]
-            self._unmap_pages()
+            self.environment.unmap_pages()
             if blocks := [chunk.get_block() for chunk in chunks if chunk]:
                 block = merge_blocks(blocks)
                 first_row = 0 if start is None else np.searchsorted(block.timestamps, start)
@@ -136,7 +119,7 @@ class ReadingStore:
                     yield ReadingBlock(block.timestamps[first_row:], block.detector_ids, values)
 
     def get_latest_timestamp(self) -> int | None:
-        with self._begin_read() as transaction:
+        with self.environment.begin_read() as transaction:
             cursor = transaction.cursor()
             if not (cursor.set_range(EXPIRY_PREFIX) and cursor.prev()):
                 return None
@@ -145,42 +128,57 @@ class ReadingStore:
     def delete_expired(self, before: int) -> None:
         """Delete the chunks that end by the timestamp `before` and hold no imported reading."""
         end_index = _encode_integer(before // self._chunk_span_s)
-        with self._begin_write() as transaction:
-            candidates = _scan_indexes(transaction, EXPIRY_PREFIX, b"")
-            for index in list(takewhile(lambda index: index < end_index, candidates)):
-                chunk = self._read_chunk(transaction, index)
-                # Keys have no checksum, so the chunk's own flag decides.
-                if chunk and not chunk.imported:
-                    transaction.delete(CHUNK_PREFIX + index)
-                    transaction.delete(VERSION_PREFIX + _encode_integer(chunk.version) + index)
-                transaction.delete(EXPIRY_PREFIX + index)
+        with self.environment.begin_read() as transaction:
+            candidates = _scan_indexes(transaction, EXPIRY_PREFIX)
+            indexes = list(takewhile(lambda index: index < end_index, candidates))
+        for offset in range(0, len(indexes), CHUNKS_PER_TRANSACTION):
+            with self.environment.begin_write() as transaction:
+                for index in indexes[offset : offset + CHUNKS_PER_TRANSACTION]:
+                    chunk = self._read_chunk(transaction, index)
+                    if chunk and not chunk.imported:  # an import may have run since the scan
+                        transaction.delete(CHUNK_PREFIX + index)
+                        transaction.delete(VERSION_PREFIX + _encode_integer(chunk.version) + index)
+                    transaction.delete(EXPIRY_PREFIX + index)
+            self.environment.unmap_pages()
+
+    def copy_readings(self, destination: "ReadingStore") -> int:
+        """Merge every intact chunk into `destination`, and return the number of corrupt chunks.
+
+        Where both stores have a value, the one that has the newer readings decides.
+        """
+        with self.environment.begin_read() as transaction:
+            indexes = list(_scan_indexes(transaction, CHUNK_PREFIX))
+        corrupt_count = latest_timestamp = 0
+        destination_timestamp = destination.get_latest_timestamp() or 0
+        for index in reversed(indexes):
+            try:
+                with self.environment.begin_read() as transaction:
+                    chunk = self._read_chunk(transaction, index)
+            except CorruptStoreError:
+                corrupt_count += 1
+                continue
+            if chunk:
+                block = chunk.get_block()
+                latest_timestamp = max(latest_timestamp, int(block.timestamps[-1]))
+                with destination.environment.begin_read() as transaction:
+                    other = destination._read_chunk(transaction, index)
+                if other and latest_timestamp < destination_timestamp:
+                    block = merge_blocks([block, other.get_block()])
+                if other != chunk:
+                    destination.write(block, chunk.imported)
+        return corrupt_count
 
     def close(self) -> None:
-        with self._write_lock, self._read_lock:
-            self._environment.close()
+        self.environment.close()
 
-    @contextmanager
-    def _begin_read(self) -> Iterator[lmdb.Transaction]:
-        with self._read_lock, translate_errors(self._directory), self._environment.begin() as read:
-            yield read
-
-    @contextmanager
-    def _begin_write(self) -> Iterator[lmdb.Transaction]:
-        with self._write_lock, translate_errors(self._directory):
-            # The snapshot of a killed reader would prevent page reuse and grow the file.
-            self._environment.reader_check()
-            with self._environment.begin(write=True) as transaction:
-                yield transaction
-        self._unmap_pages()
-
-    def _unmap_pages(self) -> None:
-        """Replace the memory map, so that pages read once do not stay in the resident set."""
-        if self._write_lock.acquire(blocking=False):  # otherwise the writer unmaps after its commit
-            try:
-                with self._read_lock, translate_errors(self._directory):
-                    self._environment.set_mapsize(MAP_SIZE)
-            finally:
-                self._write_lock.release()
+    def _list_chunks(self, changed_after: int) -> list[bytes]:
+        with self.environment.begin_read() as transaction:
+            first_version = _encode_integer(changed_after + 1)
+            indexes = sorted(_scan_indexes(transaction, VERSION_PREFIX, first_version))
+            # Keys have no checksum, but a damaged one no longer matches its counterpart.
+            if not changed_after and indexes != list(_scan_indexes(transaction, CHUNK_PREFIX)):
+                raise CorruptStoreError(f"store {self._directory} is corrupt: inconsistent keys")
+        return indexes
 
     def _read_metadata(self, transaction: lmdb.Transaction) -> Metadata:
         record = transaction.get(METADATA_KEY)
@@ -256,7 +254,9 @@ def _encode_integer(value: int) -> bytes:
     return (int(value) + (1 << 63)).to_bytes(INTEGER_SIZE, "big")
 
 
-def _scan_indexes(transaction: lmdb.Transaction, prefix: bytes, first: bytes) -> Iterator[bytes]:
+def _scan_indexes(
+    transaction: lmdb.Transaction, prefix: bytes, first: bytes = b""
+) -> Iterator[bytes]:
     """Yield the chunk index that ends each key with `prefix`, from the key `prefix + first`."""
     cursor = transaction.cursor()
     if cursor.set_range(prefix + first):

@@ -1,0 +1,261 @@
+"""Online backup of a whole site directory into one ZIP file, and its verified restore."""
+
+import hashlib
+import os
+import re
+import shutil
+import tempfile
+import zipfile
+import zlib
+from contextlib import closing
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from pathlib import Path
+
+import msgspec
+
+from splitcast.errors import CorruptStoreError, InputError, StorageError
+from splitcast.region.files import PRIVATE_MODE, replace_file, sync_directory
+from splitcast.region.manifest_file import MANIFEST_FILE
+from splitcast.region.site_configuration import (
+    IDENTITY_FILE,
+    SETTINGS_FILE,
+    STATE_DIRECTORY,
+    SiteConfiguration,
+    load_site_configuration,
+)
+from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.environment import verify_structure
+from splitcast.storage.lock import lock_site_directory
+from splitcast.storage.readings import ReadingStore
+
+FORMAT_VERSION = 1
+INDEX_NAME = "backup.json"
+STORE_NAMES = ("checkpoints", "readings")
+MEMBER_PATTERN = re.compile(r"\w[\w.-]*\.(toml|pem)|state/(checkpoints|readings)/data\.mdb")
+ARCHIVE_ERRORS = (zipfile.BadZipFile, zlib.error, EOFError, KeyError, RuntimeError, ValueError)
+
+
+class Member(msgspec.Struct):
+    sha256: str
+    mode: int
+
+
+class BackupIndex(msgspec.Struct):
+    format_version: int
+    site_id: str
+    created_at: datetime
+    step: int
+    interval_count: int  # intervals with stored readings
+    members: dict[str, Member]  # by path relative to the site directory
+
+
+@dataclass(frozen=True)
+class RestoreResult:
+    index: BackupIndex
+    restored_files: list[str]  # the configuration files that the directory did not have
+    previous_state: Path | None  # where the replaced state directory is now
+    merge_problem: str | None  # why not all of its readings were merged
+
+
+def create_backup(site_directory: Path, destination: Path) -> tuple[Path, BackupIndex]:
+    """Write a verified backup to a new file; a `destination` directory gets a generated name."""
+    configuration = load_site_configuration(site_directory)
+    created_at = datetime.now(UTC).replace(microsecond=0)
+    if destination.is_dir():
+        destination /= f"{configuration.site_id}-{created_at:%Y%m%dT%H%M%SZ}.zip"
+    if destination.exists():
+        raise InputError(f"{destination} exists; a backup never overwrites a file")
+    if not destination.parent.is_dir():
+        raise InputError(f"directory {destination.parent} does not exist")
+    if not configuration.state_directory.is_dir():
+        raise InputError(f"{configuration.state_directory} does not exist; nothing to back up")
+
+    # The snapshot is local, because a slow destination would prolong the read transactions.
+    with tempfile.TemporaryDirectory(prefix="splitcast-backup-") as temporary_name:
+        snapshot = Path(temporary_name)
+        for path in site_directory.iterdir():
+            if MEMBER_PATTERN.fullmatch(path.name):
+                shutil.copy(path, snapshot)
+        with closing(CheckpointStore(configuration.state_directory)) as checkpoints:
+            checkpoints.environment.copy_snapshot(snapshot / STATE_DIRECTORY / "checkpoints")
+        with closing(_open_readings(configuration)) as readings:
+            readings.environment.copy_snapshot(snapshot / STATE_DIRECTORY / "readings")
+        try:
+            step, interval_count = _verify_site(snapshot)
+        except CorruptStoreError as error:
+            raise CorruptStoreError(
+                str(error).replace(temporary_name, str(site_directory))
+            ) from error
+        members = {
+            name: Member(_compute_digest(path), path.stat().st_mode & 0o666)
+            for path in sorted(snapshot.rglob("*"))
+            if MEMBER_PATTERN.fullmatch(name := path.relative_to(snapshot).as_posix())
+        }
+        index = BackupIndex(
+            FORMAT_VERSION, configuration.site_id, created_at, step, interval_count, members
+        )
+        _write_archive(snapshot, index, destination)
+    return destination, index
+
+
+def verify_backup(backup_path: Path) -> BackupIndex:
+    with tempfile.TemporaryDirectory(prefix="splitcast-backup-") as temporary_name:
+        return _extract_backup(backup_path, Path(temporary_name))
+
+
+def restore_backup(backup_path: Path, site_directory: Path) -> RestoreResult:
+    """Restore into a stopped site's directory, or a new one. Nothing in it is overwritten.
+
+    Existing configuration stays, since it may revoke tokens or neighbors that the backup allows.
+    """
+    site_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    state_directory = site_directory / STATE_DIRECTORY
+    staging_parent = state_directory if state_directory.is_dir() else site_directory  # same volume
+    with (
+        lock_site_directory(site_directory),
+        tempfile.TemporaryDirectory(prefix=".restore-", dir=staging_parent) as temporary_name,
+    ):
+        staging = Path(temporary_name)
+        index = _extract_backup(backup_path, staging)
+        configuration = _check_same_site(staging, site_directory)
+        with closing(CheckpointStore(configuration.state_directory)) as checkpoints:
+            checkpoints.mark_restored()
+        merge_problem = _merge_readings(state_directory, configuration)
+        _sync_tree(staging, owner=site_directory.stat())
+
+        # The stores move first: until the configuration is complete, a new site cannot start.
+        previous_state = _replace_stores(configuration.state_directory, state_directory)
+        restored_files = [name for name in index.members if not (site_directory / name).exists()]
+        for name in restored_files:
+            mode = index.members[name].mode & 0o666
+            replace_file(site_directory / name, (staging / name).read_bytes(), mode)
+        for path in (state_directory, site_directory, site_directory.resolve().parent):
+            sync_directory(path)
+    return RestoreResult(index, restored_files, previous_state, merge_problem)
+
+
+def _open_readings(configuration: SiteConfiguration) -> ReadingStore:
+    return ReadingStore(configuration.state_directory, configuration.manifest.parameters.interval_s)
+
+
+def _compute_digest(path: Path) -> str:
+    with path.open("rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+
+
+def _verify_site(directory: Path) -> tuple[int, int]:
+    """Read every page and record of a copy. Return its saved step and its number of intervals."""
+    configuration = load_site_configuration(directory)
+    if not configuration.identity_path.exists():
+        raise InputError(f"site {configuration.site_id!r} has no {IDENTITY_FILE}")
+    for name in STORE_NAMES:
+        verify_structure(configuration.state_directory / name)
+    with closing(CheckpointStore(configuration.state_directory)) as checkpoints:
+        checkpoints.read_audit_records()
+        checkpoint = checkpoints.load().checkpoint
+    step = checkpoint.step if checkpoint else 0
+    with closing(_open_readings(configuration)) as readings:
+        return step, sum(len(block.timestamps) for block in readings.read_blocks())
+
+
+def _write_archive(snapshot: Path, index: BackupIndex, destination: Path) -> None:
+    descriptor, temporary_name = tempfile.mkstemp(dir=destination.parent, prefix=".backup-")
+    try:
+        with open(descriptor, "wb") as file:
+            with zipfile.ZipFile(
+                file, "w", zipfile.ZIP_DEFLATED, compresslevel=1, strict_timestamps=False
+            ) as archive:
+                archive.writestr(INDEX_NAME, msgspec.json.encode(index))
+                for name in index.members:
+                    archive.write(snapshot / name, name)
+            file.flush()
+            os.fsync(descriptor)
+        os.rename(temporary_name, destination)
+    finally:
+        Path(temporary_name).unlink(missing_ok=True)
+    sync_directory(destination.parent)
+
+
+def _extract_backup(backup_path: Path, directory: Path) -> BackupIndex:
+    try:
+        with zipfile.ZipFile(backup_path) as archive:
+            index = msgspec.json.decode(archive.read(INDEX_NAME), type=BackupIndex)
+            if index.format_version != FORMAT_VERSION:
+                raise ValueError(f"format_version is {index.format_version}, not {FORMAT_VERSION}")
+            for name, member in index.members.items():
+                if not MEMBER_PATTERN.fullmatch(name):
+                    raise ValueError(f"unexpected member {name!r}")
+                path = Path(archive.extract(name, directory))
+                path.chmod(PRIVATE_MODE)
+                if _compute_digest(path) != member.sha256:
+                    raise ValueError(f"checksum mismatch of {name}")
+        _verify_site(directory)
+    except (*ARCHIVE_ERRORS, msgspec.DecodeError, CorruptStoreError) as error:
+        raise InputError(f"{backup_path} is corrupt or not a site backup: {error}") from error
+    return index
+
+
+def _check_same_site(staging: Path, site_directory: Path) -> SiteConfiguration:
+    """Return the configuration that will be in effect, which must describe the backup's site."""
+
+    def describe_site(configuration: SiteConfiguration) -> str:
+        parameters = configuration.manifest.parameters
+        return (
+            f"site {configuration.site_id!r} of region {parameters.region_id!r} "
+            f"with interval_s {parameters.interval_s}"
+        )
+
+    expected = describe_site(load_site_configuration(staging))
+    for name in (SETTINGS_FILE, MANIFEST_FILE):
+        if (site_directory / name).exists():
+            shutil.copyfile(site_directory / name, staging / name)
+    try:
+        configuration = load_site_configuration(staging)
+        if (actual := describe_site(configuration)) != expected:
+            raise InputError(f"it describes {actual}")
+    except InputError as error:
+        cause = str(error).replace(str(staging), str(site_directory))
+        raise InputError(
+            f"the configuration in {site_directory} does not match the backup of {expected}: "
+            f"{cause}; restore into an empty directory instead"
+        ) from error
+    return configuration
+
+
+def _merge_readings(state_directory: Path, restored: SiteConfiguration) -> str | None:
+    """Carry over the readings that were stored after the backup. Return what prevented it."""
+    if not (state_directory / "readings").exists():
+        return None
+    try:
+        verify_structure(state_directory / "readings")
+        existing = ReadingStore(state_directory, restored.manifest.parameters.interval_s)
+    except (StorageError, OSError) as error:
+        return str(error)
+    with closing(existing), closing(_open_readings(restored)) as destination:
+        corrupt_count = existing.copy_readings(destination)
+    return f"{corrupt_count} chunks are corrupt" if corrupt_count else None
+
+
+def _replace_stores(source: Path, state_directory: Path) -> Path | None:
+    """Move the stores of `source` into `state_directory`. Return where its own stores are now."""
+    if not state_directory.is_dir():
+        source.rename(state_directory)
+        return None
+    previous_state = None
+    if existing_names := [name for name in STORE_NAMES if (state_directory / name).exists()]:
+        prefix = f"replaced-{datetime.now(UTC):%Y%m%dT%H%M%SZ}-"
+        previous_state = Path(tempfile.mkdtemp(prefix=prefix, dir=state_directory))
+        for name in existing_names:
+            (state_directory / name).rename(previous_state / name)
+        sync_directory(previous_state)
+    for name in STORE_NAMES:
+        (source / name).rename(state_directory / name)
+    return previous_state
+
+
+def _sync_tree(directory: Path, owner: os.stat_result) -> None:
+    for path in directory.rglob("*"):
+        if os.geteuid() == 0:  # under sudo, the site's user must still be able to write its state
+            os.chown(path, owner.st_uid, owner.st_gid)
+        sync_directory(path)  # it syncs a regular file too
