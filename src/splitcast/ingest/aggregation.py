@@ -56,7 +56,8 @@ def check_conflicts(samples: Samples, order: Indexes, target: Quantity, source: 
     is_first = _mark_group_starts(samples.detector_indexes[order], samples.timestamps[order])
     is_conflict = ~is_first[1:] & (np.abs(np.diff(samples.values[target][order])) > 0)
     conflicts = np.flatnonzero(is_conflict)
-    if len(conflicts) >= max(MIN_SYSTEMATIC_CONFLICT_COUNT, len(order) / 3):
+    limit = 1 if samples.is_subdivided else max(MIN_SYSTEMATIC_CONFLICT_COUNT, len(order) / 3)
+    if len(conflicts) >= limit:
         first_row, second_row = samples.rows[order[conflicts[0] : conflicts[0] + 2]]
         raise InputError(
             f"{source}: {len(conflicts)} rows repeat a detector and timestamp with another "

@@ -13,7 +13,13 @@ import msgspec
 import numpy as np
 
 from splitcast.errors import InputError
-from splitcast.ingest.csv_header import Layout, find_layout, find_period, find_units
+from splitcast.ingest.csv_header import (
+    SUBDIVISION_PATTERN,
+    Layout,
+    find_layout,
+    find_period,
+    find_units,
+)
 from splitcast.ingest.options import ParseOptions, format_option
 from splitcast.ingest.samples import MAX_QUOTED_LENGTH, Samples, TextIndex, quote_text
 from splitcast.ingest.timestamps import resolve_timestamps
@@ -25,7 +31,7 @@ MAX_NUMBER_ERRORS = 10_000
 MISSING_TEXTS = frozenset(["", "-", "--", "na", "n/a", "#n/a", "nan", "null", "none"])
 AMBIGUOUS_NUMBER_PATTERN = re.compile(r"[1-9]\d{0,2}([.,])\d{3}")
 DECIMAL_MARK_PATTERN = re.compile(r"(?:(?<=^0)(?=.\d+$)|(?=.(?:\d\d?|\d{4,})$))[.,]", re.MULTILINE)
-TIME_OF_DAY_PATTERN = re.compile(r"(\d\d?[:.]\d\d(?!\.\d{4})(?!\.\d\d\s\d)|\d{0,4}$)")
+DATE_PATTERN = re.compile(r"\d{1,4}[-/.]\w+[-/.]\d+[ T]\d|\d{9}")
 
 Batch = list[tuple[int, list[str]]]
 
@@ -155,6 +161,7 @@ def _parse_rows(
         units=find_units(layout, labels),
         number_errors=number_parser.errors,
         is_matrix=layout.is_wide,
+        is_subdivided=any(map(SUBDIVISION_PATTERN.fullmatch, table.columns)),
     )
     samples.reject(
         np.asarray(has_extra_cells, np.bool_).repeat(samples_per_row),
@@ -178,6 +185,5 @@ def _get_times(rows: list[list[str]], layout: Layout) -> list[str]:
     if date == time:
         return [row[time] for row in rows]
     return [
-        f"{row[date]} {row[time]}" if TIME_OF_DAY_PATTERN.match(row[time]) else row[time]
-        for row in rows
+        row[time] if DATE_PATTERN.match(row[time]) else f"{row[date]} {row[time]}" for row in rows
     ]

@@ -34,6 +34,7 @@ UNIT_PATTERNS: dict[Quantity, dict[str, str]] = {
     "speed": {"mph": r"(^|_)(mph|mi_h)(_|$)", "m/s": r"_(m_s|mps)(_|$)"},
     "occupancy": {"percent": r"_(pct|percent)(_|$)"},
 }
+SUBDIVISION_PATTERN = re.compile(r"(lane|direction|(vehicle_)?class)(_id|_no|_number)?")
 PERIOD_PATTERN = r"(?:^|_)(?:([1-9]\d{0,2})_?)?(?:(min|mins|minutes?)|s|sec|seconds)$"
 
 
@@ -80,6 +81,9 @@ def find_layout(
     found = {role: _find_column(table, role, options) for role in ROLE_PATTERNS}
     time_indexes = dict.fromkeys([found["date"], found["timestamp"]])
     timestamp_columns = [index for index in time_indexes if index is not None] or [0]
+    quantity = options.quantity or next(
+        (name for name in QUANTITIES if found[name] is not None), "flow"
+    )
     if is_wide:
         indexes = [
             index
@@ -87,12 +91,14 @@ def find_layout(
             if name and index not in timestamp_columns
         ]
         names = [table.header[index] for index in indexes]
-        quantity = options.quantity or "flow"
         return table, Layout(timestamp_columns, {quantity: indexes}, None, names, is_wide)
 
     value_columns = {name: [index] for name in QUANTITIES if (index := found[name]) is not None}
-    if not value_columns:
-        raise InputError(f"{source} has no flow column; set {format_option('flow_column')}")
+    if quantity not in value_columns:
+        raise InputError(
+            f"{source} has no {quantity} column; name it with {format_option(f'{quantity}_column')}"
+            f", or select another quantity with {format_option('quantity')}"
+        )
     if options.detector is not None:
         if found["detector"] is not None:
             raise InputError(f"{source} has a detector column; omit {format_option('detector')}")

@@ -68,17 +68,23 @@ def _read_matrices(path: Path) -> tuple[ReadingBlock, list[str]]:
     with open_binary(path) as stream:
         block = read_npz(stream, str(path))
     problems = []
-    row_count = int(np.searchsorted(block.timestamps, time.time(), side="right"))
-    if future_count := len(block.timestamps) - row_count:
-        problems.append(f"{future_count:,} timestamps rejected as future")
-    values = {quantity: array[:row_count] for quantity, array in block.values.items()}
+    interval_s = infer_interval(block)
+    is_future, is_misaligned = block.timestamps > time.time(), block.timestamps % interval_s != 0
+    for cause, mask in {
+        "future": is_future,
+        f"misaligned to {interval_s} s": is_misaligned,
+    }.items():
+        if invalid_count := np.count_nonzero(mask):
+            problems.append(f"{invalid_count:,} timestamps rejected as {cause}")
+    is_valid = ~(is_future | is_misaligned)
+    values = {quantity: array[is_valid] for quantity, array in block.values.items()}
     for quantity, array in values.items():
-        masks = find_invalid_values(quantity, array, array, infer_interval(block))
+        masks = find_invalid_values(quantity, array, array, interval_s)
         for cause, mask in masks.items():
             if invalid_count := np.count_nonzero(~np.isnan(array[mask])):
                 problems.append(f"{invalid_count:,} {quantity} values rejected as {cause}")
                 array[mask] = np.nan
-    return ReadingBlock(block.timestamps[:row_count], block.detector_ids, values), problems
+    return ReadingBlock(block.timestamps[is_valid], block.detector_ids, values), problems
 
 
 @contextmanager

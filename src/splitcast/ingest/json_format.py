@@ -36,7 +36,7 @@ def parse_json(stream: IO[bytes], source: str, options: ParseOptions) -> Samples
         values={},
     )
     for quantity in get_args(Quantity):
-        if quantity == options.quantity or any(quantity in row for row in rows):
+        if quantity == (options.quantity or "flow") or any(quantity in row for row in rows):
             numbers = array("f")
             for index, value in enumerate(row.get(quantity) for row in rows):
                 numbers.append(_convert_number(value))

@@ -41,7 +41,7 @@ class ReadingsParser:
         self._options = msgspec.structs.replace(
             options,
             time_zone=options.time_zone or (parameters.time_zone if parameters else None),
-            quantity=options.quantity or (parameters.target if parameters else "flow"),
+            quantity=options.quantity or (parameters.target if parameters else None),
         )
         self._now = now
         self._interval_s = parameters.interval_s if parameters else None

@@ -41,6 +41,7 @@ class Samples:
     units: dict[Quantity, str] = field(default_factory=dict)  # those that the input states
     number_errors: dict[tuple[Quantity, int], str] = field(default_factory=dict)  # by sample index
     is_matrix: bool = False  # a missing value is then an empty cell, not a rejected row
+    is_subdivided: bool = False  # by a column such as lane, so repetitions are not corrections
     rejections: list[Rejection] = field(default_factory=list)  # the first few of each cause
     rejection_counts: Counter[str] = field(default_factory=Counter)
     is_valid: NDArray[np.bool_] = field(init=False)

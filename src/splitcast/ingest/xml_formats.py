@@ -154,7 +154,8 @@ def _parse_site_measurements(
     weighted_speeds = [
         (flows[lane], speed)
         for lane, index in site.speed_indexes.items()
-        if flows.get(lane, 0) > 0
+        if flows[ALL_LANES] > 0
+        and flows.get(lane, 0) > 0
         and (speed := _get_measured_value(measured.get(index), "speed")) >= 0
     ]
     total_weight = sum(weight for weight, _ in weighted_speeds) or math.nan

@@ -3,6 +3,7 @@
 journal/lmdb-review.md lists the LMDB behavior behind each precaution.
 """
 
+import errno
 import os
 import tempfile
 import threading
@@ -148,15 +149,28 @@ def _open_handle(directory: Path, map_size: int) -> lmdb.Environment:
         raise CorruptStoreError(f"store {directory} is corrupt: {DATA_FILE} is empty")
     handle = lmdb.open(str(directory), map_size=map_size, mode=0o600, readahead=False)
     try:
-        # Reading a mapped page beyond the end of the file raises SIGBUS. A short file is valid
-        # only if the absent pages are free; the write lock keeps the file still for that check.
         if (handle.info()["last_pgno"] + 1) * handle.stat()["psize"] > data_path.stat().st_size:
-            with handle.begin(write=True):
-                verify_structure(directory)
+            _verify_short_file(handle, directory)
     except BaseException:
         handle.close()
         raise
     return handle
+
+
+def _verify_short_file(handle: lmdb.Environment, directory: Path) -> None:
+    """Check that the pages beyond the end of the file are free: reading one raises SIGBUS."""
+    with handle.begin(write=True):  # excludes other writers
+        verify_structure(directory)
+    # That checks only the first page of a large value. A compacting copy passes its other pages
+    # to write(), which fails with EFAULT instead of a signal.
+    with tempfile.TemporaryFile() as file:
+        try:
+            handle.copyfd(file.fileno(), compact=True)
+        except lmdb.Error as error:
+            if os.strerror(errno.EFAULT) not in str(error):
+                raise
+            message = f"store {directory} is corrupt: {DATA_FILE} is truncated"
+            raise CorruptStoreError(message) from error
 
 
 def _create_missing_files(directory: Path) -> None:

@@ -1,0 +1,49 @@
+import json
+import shutil
+import signal
+import time
+
+from splitcast.ingest.timestamps import format_timestamp
+from tests.support.cluster import run_cluster, run_command, send_request, start_command, wait_until
+from tests.support.readings import START, create_sites
+
+HEADER = "timestamp,detector_id,flow,speed,occupancy\n"
+
+
+def test_export_returns_exactly_what_was_imported(tmp_path):
+    site = create_sites(tmp_path) / "north"
+    content = HEADER + "2024-03-14T08:00:00Z,a,0,,0.0123\n2024-03-14T08:01:00Z,b,17,101.3,\n"
+    good_path, bad_path = tmp_path / "good.csv", tmp_path / "bad.csv"
+    good_path.write_text(content)
+    bad_path.write_text(f"{HEADER}{START},c,1\n")
+
+    assert "coverage: 50.0%" in run_command("site", "import", site, good_path, "--dry-run").stdout
+    failure = run_command("site", "import", site, good_path, bad_path, check=False)
+    assert failure.returncode == 1 and "unknown detector_id 'c'" in failure.stderr
+    assert run_command("site", "export", site).stdout == HEADER
+
+    report = json.loads(run_command("site", "import", site, good_path, "--json").stdout)
+    assert report["accepted"] == 2
+    assert run_command("site", "export", site).stdout == content
+
+
+def test_online_import_and_backup_then_restore_of_a_lost_disk(tmp_path):
+    site = create_sites(tmp_path) / "north"
+    first, second = (format_timestamp(time.time() // 60 * 60 - age) for age in (240, 120))
+    (tmp_path / "history.csv").write_text(f"{HEADER}{first},a,5\n")
+    with run_cluster(tmp_path / "region", "--no-restart") as cluster:
+        wait_until(lambda: cluster.get_forecast("north"))
+        run_command("site", "import", site, tmp_path / "history.csv")
+        wait_until(lambda: cluster.get_forecast("north")["latest_reading"] == first)
+        path, body = "/v1/readings?flow_unit=veh/h", f"Time;b\n{second};420\n"
+        assert send_request(cluster.sites["north"], path, body, "text/csv").json()["accepted"] == 1
+        run_command("site", "backup", site, tmp_path / "north.zip")
+
+        last_step = cluster.get_forecast("north")["step"]
+        cluster.send_signal("north", signal.SIGKILL)
+        shutil.rmtree(site)
+        run_command("site", "restore", site, tmp_path / "north.zip")
+        with start_command("site", "run", site):
+            assert wait_until(lambda: cluster.get_forecast("north"))["step"] > last_step
+            exported = run_command("site", "export", site).stdout
+            assert exported == f"{HEADER}{first},a,5,,\n{second},b,7,,\n"

@@ -1,0 +1,63 @@
+import gzip
+import time
+
+import numpy as np
+import pytest
+
+from splitcast.errors import InputError
+from splitcast.ingest.files import infer_interval, parse_files, read_readings_file
+from splitcast.ingest.options import ParseOptions
+from splitcast.ingest.parser import ReadingsParser
+from tests.support.readings import NOW, START, create_parameters, get_cells
+
+
+def save_npz(directory, **changes):
+    arrays = {
+        "timestamps": [START + 300, START, int(time.time()) + 86_400 * 2],
+        "detector_ids": [401, 402],
+        "flow": [[0, -1], [3, np.nan], [1, 1]],
+        **changes,
+    }
+    path = directory / "readings.npz"
+    np.savez(path, **{name: array for name, array in arrays.items() if array is not None})
+    return path
+
+
+def test_npz_is_sorted_and_validated(tmp_path, caplog):
+    block = read_readings_file(save_npz(tmp_path))
+    assert (get_cells(block), infer_interval(block)) == ({(0, "401"): 3, (5, "401"): 0}, 300)
+    assert "1 flow values rejected as negative" in caplog.text
+    assert "1 timestamps rejected as future" in caplog.text
+
+
+def test_npz_is_summed_to_the_interval_of_a_region(tmp_path):
+    parser = ReadingsParser(ParseOptions(), NOW, create_parameters(interval_s=600), ["401"])
+    [parsed] = parse_files(parser, [save_npz(tmp_path)])
+    assert (get_cells(parsed.block), parsed.unknown_detectors) == ({(0, "401"): 3}, ["402"])
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"flow": None}, "must have the arrays"),
+        ({"flow": np.zeros((2, 3))}, "flow has shape"),
+        ({"detector_ids": ["a", "a"]}, "duplicates"),
+        ({"detector_ids": np.array(["a", "b"], object)}, "not a readable"),
+        ({"timestamps": [START * 1000, 1, 2]}, "Unix seconds"),
+        ({"timestamps": [START + 7, START + 307, START + 607]}, "misaligned"),
+    ],
+)
+def test_invalid_npz_names_the_cause(tmp_path, changes, message):
+    with pytest.raises(InputError, match=message):
+        read_readings_file(save_npz(tmp_path, **changes))
+
+
+def test_compressed_wide_csv_keeps_its_interval(tmp_path):
+    path = tmp_path / "readings.csv.gz"
+    path.write_bytes(gzip.compress(b"Time,007,x\n2024-03-14 09:00,1,2\n2024-03-14 09:15,3,\n"))
+    block = read_readings_file(path, "Europe/Berlin")
+    assert get_cells(block) == {(0, "007"): 1, (0, "x"): 2, (15, "007"): 3}
+    assert infer_interval(block) == 900
+    path.write_bytes(path.read_bytes()[:-10])
+    with pytest.raises(InputError, match="not a complete gzip file"):
+        read_readings_file(path)

@@ -1,0 +1,130 @@
+import shutil
+import zipfile
+from contextlib import closing
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from splitcast.engine.checkpoint import Provenance
+from splitcast.errors import CorruptStoreError, InputError, StorageError
+from splitcast.region.site_configuration import read_settings, write_settings
+from splitcast.storage.backup import create_backup, restore_backup, verify_backup
+from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.lock import lock_site_directory
+from splitcast.storage.readings import ReadingStore
+from tests.support.readings import create_block, create_sites, get_cells
+
+
+@pytest.fixture(scope="module")
+def sites(tmp_path_factory):
+    return create_sites(tmp_path_factory.mktemp("backup"))
+
+
+@pytest.fixture
+def site(sites, tmp_path):
+    directory = shutil.copytree(sites / "north", tmp_path / "north")
+    write_flow(directory, [0, 1], 5)
+    return directory
+
+
+@pytest.fixture
+def backup_path(site, tmp_path):
+    return create_backup(site, tmp_path)[0]
+
+
+def write_flow(site, minutes, flow):
+    with closing(ReadingStore(site / "state", 60)) as store:
+        store.write(create_block(minutes, flow=flow), imported=False)
+
+
+def read_flows(state_directory):
+    with closing(ReadingStore(state_directory, 60)) as store:
+        return {minute: flow for (minute, _), flow in get_cells(*store.read_blocks()).items()}
+
+
+def read_files(directory, pattern):
+    paths = [path for path in directory.glob(pattern) if path.is_file()]
+    return {path.relative_to(directory): (path.read_bytes(), path.stat().st_mode) for path in paths}
+
+
+def corrupt_flow(site, flow):
+    path = site / "state/readings/data.mdb"
+    path.write_bytes(path.read_bytes().replace(np.float32(flow).tobytes(), bytes(4)))
+
+
+def test_restore_after_losing_the_whole_directory(site, backup_path):
+    expected_files = read_files(site, "*")
+    shutil.rmtree(site)
+    result = restore_backup(backup_path, site)
+    assert (result.previous_state, result.index.interval_count) == (None, 2)
+    assert read_files(site, "*") == expected_files
+    assert read_flows(site / "state") == {0: 5, 1: 5}
+    with closing(CheckpointStore(site / "state")) as checkpoints:
+        assert checkpoints.load().provenance is Provenance.RESTORED
+    assert backup_path.stat().st_mode & 0o777 == 0o600
+
+
+def test_restore_keeps_newer_readings_and_configuration(site, backup_path):
+    write_flow(site, [1, 100], 7)
+    write_settings(site, replace(read_settings(site), blocked_neighbors=("south",)))
+    result = restore_backup(backup_path, site)
+    assert read_flows(site / "state") == read_flows(result.previous_state) == {0: 5, 1: 7, 100: 7}
+    assert read_settings(site).blocked_neighbors == ("south",)
+
+
+def test_older_state_does_not_undo_a_correction_in_the_backup(site, tmp_path):
+    old_site = shutil.copytree(site, tmp_path / "old")
+    write_flow(site, [1, 2], 7)
+    restore_backup(create_backup(site, tmp_path)[0], old_site)
+    assert read_flows(old_site / "state") == {0: 5, 1: 7, 2: 7}
+
+
+def test_restore_salvages_the_intact_chunks_of_a_corrupt_store(site, backup_path):
+    write_flow(site, [1], 123.456)
+    write_flow(site, [100], 7)
+    corrupt_flow(site, 123.456)
+    assert restore_backup(backup_path, site).merge_problem == "1 chunks are corrupt"
+    assert read_flows(site / "state") == {0: 5, 1: 5, 100: 7}
+
+
+def test_restore_keeps_an_unreadable_store(site, backup_path):
+    (site / "state/readings/data.mdb").write_bytes(b"damaged")
+    result = restore_backup(backup_path, site)
+    assert "corrupt" in result.merge_problem
+    assert (result.previous_state / "readings/data.mdb").read_bytes() == b"damaged"
+    assert read_flows(site / "state") == {0: 5, 1: 5}
+
+
+def test_truncated_backup_changes_nothing(site, backup_path):
+    backup_path.write_bytes(backup_path.read_bytes()[:-100])
+    expected_files = read_files(site, "**/*")
+    with pytest.raises(InputError, match="corrupt"):
+        restore_backup(backup_path, site)
+    assert read_files(site, "**/*") == expected_files
+
+
+def test_changed_member_fails_verification(backup_path, tmp_path):
+    changed_path = tmp_path / "changed.zip"
+    with zipfile.ZipFile(backup_path) as original, zipfile.ZipFile(changed_path, "w") as changed:
+        for name in original.namelist():
+            changed.writestr(name, original.read(name) + (b"\n" if name == "site.toml" else b""))
+    with pytest.raises(InputError, match=r"checksum mismatch of site\.toml"):
+        verify_backup(changed_path)
+
+
+def test_restore_refuses_a_running_site_and_another_site(sites, site, backup_path):
+    with lock_site_directory(site), pytest.raises(StorageError, match="running site"):
+        restore_backup(backup_path, site)
+    with pytest.raises(InputError, match="describes site 'south'"):
+        restore_backup(backup_path, sites / "south")
+
+
+def test_backup_refuses_an_existing_file_and_a_corrupt_store(site, backup_path, tmp_path):
+    with pytest.raises(InputError, match="never overwrites"):
+        create_backup(site, backup_path)
+    write_flow(site, [1], 123.456)
+    corrupt_flow(site, 123.456)
+    with pytest.raises(CorruptStoreError, match="north/state/readings"):
+        create_backup(site, tmp_path / "second.zip")
+    assert not (tmp_path / "second.zip").exists()

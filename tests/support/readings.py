@@ -1,0 +1,52 @@
+"""Small reading blocks, and the readings parser with a fixed clock."""
+
+from datetime import datetime
+
+import numpy as np
+
+from splitcast.ingest.request import parse_readings_request
+from splitcast.region.manifest import RegionParameters
+from splitcast.region.readings import ReadingBlock
+from tests.support.cluster import create_region
+
+START = int(datetime.fromisoformat("2024-03-14T08:00:00Z").timestamp())
+NOW = START + 365 * 86_400
+
+
+def create_parameters(**fields):
+    return RegionParameters(region_id="test", seed=1, created_at=START, **fields)
+
+
+def parse_body(body, content_type="text/csv", parameters=None, **query):
+    """Parse a request to a site with the detectors "a" and "b"."""
+    body = body.encode() if isinstance(body, str) else body
+    parameters = parameters or create_parameters()
+    return parse_readings_request(body, content_type, query, parameters, ("a", "b"), NOW)
+
+
+def create_block(minutes, detector_ids=("a",), **values):
+    """Return a block whose timestamps are `minutes` after START. Values are broadcast."""
+    shape = len(minutes), len(detector_ids)
+    arrays = {name: np.broadcast_to(np.float32(value), shape) for name, value in values.items()}
+    return ReadingBlock(START + 60 * np.array(minutes, np.int64), tuple(detector_ids), arrays)
+
+
+def get_cells(*blocks, quantity="flow"):
+    """Return {(minutes after START, detector_id): value} for the values that are not missing."""
+    return {
+        ((int(block.timestamps[row]) - START) / 60, block.detector_ids[column]): float(value)
+        for block in blocks
+        for (row, column), value in np.ndenumerate(block.values.get(quantity, np.empty((0, 0))))
+        if not np.isnan(value)
+    }
+
+
+def get_causes(parsed):
+    return {rejection["row"]: rejection["cause"] for rejection in parsed.get_reply()["rejected"]}
+
+
+def create_sites(directory):
+    """Create a region in which site "north" has the detectors "a" and "b". Return its sites/."""
+    (directory / "detectors.csv").write_text("detector_id,site_id\na,north\nb,north\nc,south\n")
+    (directory / "links.csv").write_text("from_detector,to_detector\na,b\nb,c\n")
+    return create_region(directory / "region", "--topology", directory) / "sites"
