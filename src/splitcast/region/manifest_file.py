@@ -12,7 +12,7 @@ from splitcast.region.files import read_toml, write_toml
 from splitcast.region.manifest import MANIFEST_VERSION, Manifest, RegionParameters, SiteEntry
 
 MANIFEST_FILE = "region.toml"
-INTERVALS_S = (10, 15, 20, 30, 60, 100, 150, 300, 450, 900)  # align with labels and horizons
+INTERVALS_S = (10, 15, 20, 30, 60, 100, 150, 300, 450, 900)
 MAX_SITE_ID_BYTES = 64
 MAX_DETECTOR_ID_BYTES = 200
 
@@ -55,7 +55,8 @@ def validate_host(host: str) -> None:
 
 def validate_parameters(parameters: RegionParameters) -> None:
     if parameters.interval_s not in INTERVALS_S:
-        raise InputError(f"interval_s is {parameters.interval_s}; expected one of {INTERVALS_S}")
+        raise InputError(f"interval_s is {parameters.interval_s}; expected one of {INTERVALS_S}, "
+"which align with the 5-minute labels and the 15-minute horizon")
     for name, minimum, maximum in (
         ("step_period_s", 0.01, 86_400),
         ("history_days", 1, 366),
