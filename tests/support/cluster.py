@@ -20,6 +20,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import numpy as np
+
 from splitcast.cluster.inventory import INVENTORY_FILE, ClusterSite, read_inventory
 from splitcast.cluster.site_process import find_site_processes
 
@@ -96,6 +98,21 @@ def create_region(directory, *arguments, site_count=3):
     base_port = reserve_ports(PORT_BLOCK_SIZE - 1)
     run_command("region", "create", directory, "--base-port", base_port, *arguments)
     return directory
+
+
+def create_two_site_region(directory, *arguments):
+    """Create two neighbors with 3 hours of random readings: quicker than a synthetic region."""
+    detector_ids = [f"{site_id}{index}" for site_id in "ab" for index in range(6)]
+    rows = "".join(f"{detector_id},{detector_id[0]}\n" for detector_id in detector_ids)
+    (directory / "detectors.csv").write_text(f"detector_id,site_id\n{rows}")
+    (directory / "links.csv").write_text("from_detector,to_detector\na5,b0\n")
+    timestamps = 60 * (int(time.time()) // 60 + np.arange(-180, 0))
+    flow = np.random.default_rng(0).poisson(20, (len(timestamps), len(detector_ids)))
+    readings_path = directory / "readings.npz"
+    np.savez(readings_path, timestamps=timestamps, detector_ids=detector_ids, flow=flow)
+    return create_region(
+        directory, "--topology", directory, "--readings", readings_path, *arguments
+    )
 
 
 @dataclass

@@ -1,0 +1,205 @@
+"""The life-cycle commands on directories, without running sites."""
+
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+from msgspec.structs import replace
+
+from splitcast.cli import credentials, enrollment, membership, region
+from splitcast.errors import InputError
+from splitcast.region.certificates import read_certificate
+from splitcast.region.files import write_toml
+from splitcast.region.manifest_file import read_manifest, write_manifest
+from splitcast.region.membership import read_card
+from splitcast.region.site_configuration import (
+    compute_fingerprint,
+    load_site_configuration,
+    read_settings,
+)
+
+MANIFEST = Path("region.toml")
+
+
+def invoke(command, arguments):
+    result = CliRunner().invoke(command, arguments, catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return result.stdout.strip()
+
+
+def initialize_site(site_id, options=""):
+    Path(f"{site_id}.csv").write_text(f"detector_id\n{site_id}1\n{site_id}2\n")
+    invoke(
+        enrollment.initialize_site,
+        f"{site_id} --site-id {site_id} --detectors {site_id}.csv {options}",
+    )
+
+
+def join_region(site_id, options=""):
+    return invoke(enrollment.join_region, f"{site_id} {MANIFEST} {options}")
+
+
+def publish_card(site_id, options=""):
+    return invoke(membership.add_sites, f"{MANIFEST} {site_id}/card.toml {options}")
+
+
+def get_peers(site_id):
+    return load_site_configuration(Path(site_id)).peers
+
+
+def get_certificate(site_id):
+    return read_certificate(Path(site_id, "identity.pem"))
+
+
+@pytest.fixture(autouse=True)
+def three_sites(tmp_path, monkeypatch):
+    """Sites a and b are joined neighbors; c is listed and has no neighbor."""
+    monkeypatch.chdir(tmp_path)
+    invoke(region.initialize_region, str(MANIFEST))
+    for site_id in "abc":
+        initialize_site(site_id)
+        publish_card(site_id)
+    Path("links.csv").write_text("from_detector,to_detector\na2,b1\n")
+    invoke(membership.add_sites, f"{MANIFEST} --links links.csv")
+    for site_id in "ab":
+        join_region(site_id, "--yes")
+
+
+def test_secrets_are_only_in_private_files():
+    settings = read_settings(Path("a"))
+    secrets = ("PRIVATE KEY", *settings.read_tokens, *settings.write_tokens)
+    for path in (MANIFEST, *Path("a").glob("*.*")):
+        has_secret = any(secret in path.read_text() for secret in secrets)
+        assert has_secret == (path.name in ("site.toml", "identity.pem", "api-key.pem"))
+        assert path.stat().st_mode & 0o777 == (0o600 if has_secret else 0o644)
+
+
+def test_init_never_overwrites():
+    certificate = get_certificate("a")
+    with pytest.raises(InputError, match="already exists"):
+        initialize_site("a")
+    with pytest.raises(InputError, match="already exists"):
+        invoke(region.initialize_region, str(MANIFEST))
+    assert (
+        read_manifest(MANIFEST).sites["a"].certificates == (get_certificate("a"),) == (certificate,)
+    )
+
+
+@pytest.mark.parametrize(
+    ("options", "uses_https"),
+    [
+        ("", False),
+        ("--https", True),
+        ("--api-host 0.0.0.0", True),
+        ("--api-host :: --plain-http", False),
+    ],
+)
+def test_https_is_the_default_off_loopback(options, uses_https):
+    initialize_site("d", options)
+    assert read_settings(Path("d")).uses_https == uses_https
+
+
+def test_listen_and_advertised_addresses_are_separate():
+    initialize_site("d", "--advertise-host d.example --advertise-port 443 --peer-port 7000")
+    card, settings = read_card(Path("d/card.toml")), read_settings(Path("d"))
+    assert (card.host, card.peer_port) == ("d.example", 443)
+    assert (settings.peer_host, settings.peer_port, settings.api_host) == (
+        "0.0.0.0",
+        7000,
+        "127.0.0.1",
+    )
+
+
+def test_new_neighbor_needs_approval():
+    invoke(membership.connect_sites, f"{MANIFEST} a c")
+    with pytest.raises(InputError, match="neighbor 'c' has a new certificate"):
+        join_region("a")
+    with pytest.raises(InputError, match="no neighbor has fingerprint"):
+        join_region("a", "--approve 1234")
+    Path("a/region.toml").write_bytes(MANIFEST.read_bytes())
+    assert list(get_peers("a")) == ["b"]
+    fingerprint = compute_fingerprint(get_certificate("c"))
+    assert fingerprint in join_region("a", f"--approve {fingerprint}")
+    assert list(get_peers("a")) == ["b", "c"]
+
+
+def test_approval_covers_only_the_named_fingerprint():
+    for site_id in "ab":
+        invoke(membership.connect_sites, f"{MANIFEST} {site_id} c")
+    join_region("c", f"--approve {compute_fingerprint(get_certificate('b'))}")
+    assert list(get_peers("c")) == ["b"]
+
+
+def test_replaced_key_of_an_approved_neighbor_needs_approval():
+    invoke(enrollment.initialize_site, "other --site-id b --detectors b.csv")
+    with pytest.raises(InputError, match="--replace-identity"):
+        publish_card("other")
+    publish_card("other", "--replace-identity")
+    Path("a/region.toml").write_bytes(MANIFEST.read_bytes())
+    assert get_peers("a") == {}
+    with pytest.raises(InputError, match="another certificate for this site"):
+        join_region("b", "--yes")
+
+
+def test_two_sites_cannot_share_a_certificate():
+    card = replace(read_card(Path("b/card.toml")), site_id="copy", detectors=("copy1",))
+    write_toml(Path("c/card.toml"), card)
+    with pytest.raises(InputError, match="list the same certificate"):
+        publish_card("c")
+
+
+@pytest.mark.parametrize(
+    ("command", "arguments"), [(membership.disconnect_sites, "b a"), (membership.remove_site, "b")]
+)
+def test_removal_revokes_the_approval(command, arguments):
+    invoke(command, f"{MANIFEST} {arguments}")
+    join_region("a")
+    assert get_peers("a") == read_settings(Path("a")).approved_fingerprints == {}
+
+
+def test_block_survives_a_join():
+    with pytest.raises(InputError, match="not among the neighbors"):
+        invoke(enrollment.block_neighbor, "a B")
+    invoke(enrollment.block_neighbor, "a b")
+    assert "blocked" in join_region("a", "--yes")
+    assert get_peers("a") == {}
+    invoke(enrollment.unblock_neighbor, "a b")
+    assert list(get_peers("a")) == ["b"]
+
+
+def test_only_the_operator_changes_its_detectors():
+    write_toml(Path("c/card.toml"), replace(read_card(Path("a/card.toml")), detectors=("a1",)))
+    assert "region.toml: a, b\n" in publish_card("c")
+    with pytest.raises(InputError, match="differ in detector 'a2'"):
+        join_region("a", "--yes")
+    Path("a.csv").write_text("detector_id\na1\n")
+    invoke(enrollment.update_site, "a --detectors a.csv")
+    join_region("a")
+    manifest = load_site_configuration(Path("a")).manifest
+    assert (manifest.sites["a"].detectors, manifest.links) == (("a1",), ())
+
+
+def test_join_refuses_parameters_that_invalidate_the_state():
+    manifest = read_manifest(MANIFEST)
+    parameters = replace(manifest.parameters, step_period_s=1.0)
+    write_manifest(MANIFEST, replace(manifest, parameters=parameters))
+    with pytest.raises(InputError, match="changes step_period_s"):
+        join_region("a", "--yes")
+
+
+def test_rotation_cannot_finish_before_the_certificate_is_published():
+    old_certificate = get_certificate("a")
+    assert invoke(credentials.rotate_certificate, "a") == invoke(
+        credentials.rotate_certificate, "a"
+    )
+    with pytest.raises(InputError, match="does not list the new certificate"):
+        invoke(credentials.rotate_certificate, "a --finish")
+    assert get_certificate("a") == old_certificate
+
+
+def test_token_rotation_with_overlap():
+    old_token = invoke(credentials.print_token, "a write")
+    new_token = invoke(credentials.rotate_token, "a write --keep-old")
+    assert read_settings(Path("a")).write_tokens == (new_token, old_token)
+    invoke(credentials.rotate_token, "a write --finish")
+    assert read_settings(Path("a")).write_tokens == (new_token,)
