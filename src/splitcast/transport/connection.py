@@ -46,11 +46,11 @@ class Connection:
     def continue_handshake(self) -> bytes | None:
         """Return the peer's DER certificate once the TLS handshake is complete."""
         self._read_socket()
-        if self._read_bytes > MAX_HANDSHAKE_BYTES:
-            raise ConnectionAbortedError(f"handshake exceeds {MAX_HANDSHAKE_BYTES} bytes")
         try:
             self._tls.do_handshake()
         except ssl.SSLWantReadError:
+            if self._read_bytes > MAX_HANDSHAKE_BYTES:
+                raise OSError(f"handshake exceeds {MAX_HANDSHAKE_BYTES} bytes") from None
             return None
         finally:
             self._flush()  # includes the alert that tells the peer why it was refused

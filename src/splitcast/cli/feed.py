@@ -1,0 +1,67 @@
+"""`splitcast feed`."""
+
+import logging
+import threading
+import time
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import IO
+
+import click
+
+from splitcast.cluster.feeder import FeedClock, Feeder, create_file_source, create_synthetic_source
+from splitcast.cluster.inventory import read_inventory
+from splitcast.errors import InputError
+from splitcast.ingest.files import read_readings_file
+from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
+from splitcast.region.topology import extract_site_manifests
+from splitcast.simulation.traffic import SiteTraffic
+
+UTC_TIME = click.DateTime(["%Y-%m-%d", "%Y-%m-%dT%H:%M:%S", "%Y-%m-%dT%H:%M:%SZ"])
+
+
+@click.command()
+@click.argument("directory", type=click.Path(exists=True, file_okay=False, path_type=Path))
+@click.option("--readings", type=click.Path(exists=True, path_type=Path), help="File to replay.")
+@click.option("--speed", type=click.FloatRange(0, min_open=True), default=1.0, help="Replay speed.")
+@click.option("--start", type=UTC_TIME, help="First interval to replay, in UTC.")
+@click.option("--end", type=UTC_TIME, help="End of the replay, in UTC.")
+@click.option(
+    "--acknowledgments", type=click.File("ab"), help="Append acknowledged readings as JSON lines."
+)
+def feed_readings(
+    directory: Path,
+    readings: Path | None,
+    speed: float,
+    start: datetime | None,
+    end: datetime | None,
+    acknowledgments: IO[bytes] | None,
+) -> None:
+    """Send live synthetic readings, or replay a file, to the sites of DIRECTORY/cluster.json."""
+    logging.basicConfig(format="%(asctime)s %(message)s")
+    manifest = read_manifest(directory / MANIFEST_FILE)
+    parameters, sites = manifest.parameters, read_inventory(directory)
+    interval_s = parameters.interval_s
+    if readings:
+        block = read_readings_file(readings, parameters.time_zone)
+        first = start.replace(tzinfo=UTC).timestamp() if start else block.timestamps[0]
+        first_timestamp = int(first) // interval_s * interval_s
+        end_time = end.replace(tzinfo=UTC).timestamp() if end else block.timestamps[-1] + interval_s
+        clock = FeedClock(first_timestamp, time.time(), speed)
+        sources = {
+            key: create_file_source(block, site.detectors) for key, site in manifest.sites.items()
+        }
+    elif not parameters.synthetic:
+        raise InputError(f"{directory} was not created with --sites; pass --readings")
+    elif start or end or speed != 1:
+        raise InputError("--speed, --start and --end need --readings")
+    else:
+        first_timestamp, end_time, clock = None, float("inf"), FeedClock()
+        sources = {
+            key: create_synthetic_source(SiteTraffic(excerpt, key), interval_s)
+            for key, excerpt in extract_site_manifests(manifest).items()
+        }
+    feeder = Feeder(clock, interval_s, threading.Event(), end_time, acknowledgments)
+    threads = [feeder.start_site(site, sources[site.site_id], first_timestamp) for site in sites]
+    for thread in threads:
+        thread.join()

@@ -1,0 +1,157 @@
+"""Sends readings to running sites through the public API, one thread per site."""
+
+import http.client
+import logging
+import threading
+import time
+from collections.abc import Callable
+from contextlib import closing
+from dataclasses import dataclass
+from typing import IO, Any
+from urllib.parse import urlsplit
+
+import numpy as np
+import orjson
+from numpy.typing import NDArray
+
+from splitcast.cluster.inventory import ClusterSite
+from splitcast.region.readings import ReadingBlock
+from splitcast.simulation.traffic import MAX_LATE_S, SiteTraffic
+
+REQUEST_TIMEOUT_S = 10.0
+RETRY_DELAY_S = 1.0
+MAX_INTERVALS_PER_REQUEST = 30
+
+Reading = dict[str, Any]
+# Returns the readings that a feed delivers in the data time range (start, end].
+ReadingSource = Callable[[int, int], list[Reading]]
+
+logger = logging.getLogger(__name__)
+
+
+def request_json(
+    site: ClusterSite, path: str, body: object = None, timeout_s: float = REQUEST_TIMEOUT_S
+) -> Any:
+    """GET `path`, or POST `body` to it. Raise OSError unless the site answers 200."""
+    address = urlsplit(site.url).netloc
+    connection = (
+        http.client.HTTPSConnection(address, timeout=timeout_s, context=site.create_tls_context())
+        if site.ca_file
+        else http.client.HTTPConnection(address, timeout=timeout_s)
+    )
+    token = site.read_token if body is None else site.write_token
+    headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+    try:
+        with closing(connection):
+            if body is None:
+                connection.request("GET", path, headers=headers)
+            else:
+                connection.request("POST", path, orjson.dumps(body), headers)
+            response = connection.getresponse()
+            content = response.read()
+    except http.client.HTTPException as error:
+        raise OSError(repr(error)) from error
+    if response.status != 200:
+        raise OSError(f"HTTP {response.status}: {content[:300].decode(errors='replace')}")
+    return orjson.loads(content)
+
+
+@dataclass(frozen=True)
+class FeedClock:
+    """Data time passes `speed` times faster than wall time. The defaults give wall time."""
+
+    data_start: float = 0.0
+    wall_start: float = 0.0
+    speed: float = 1.0
+
+    def get_data_time(self) -> float:
+        return self.data_start + (time.time() - self.wall_start) * self.speed
+
+
+def create_synthetic_source(traffic: SiteTraffic, interval_s: int) -> ReadingSource:
+    def list_readings(start: int, end: int) -> list[Reading]:
+        block = traffic.generate_readings(start - MAX_LATE_S - interval_s, end)
+        arrivals = traffic.get_arrival_times(block.timestamps)
+        return _list_cells(block, (start < arrivals) & (arrivals <= end))
+
+    return list_readings
+
+
+def create_file_source(block: ReadingBlock, detector_ids: tuple[str, ...]) -> ReadingSource:
+    is_owned = np.isin(block.detector_ids, detector_ids)
+
+    def list_readings(start: int, end: int) -> list[Reading]:
+        rows = slice(*np.searchsorted(block.timestamps, [start, end]))
+        values = {quantity: array[rows] for quantity, array in block.values.items()}
+        return _list_cells(
+            ReadingBlock(block.timestamps[rows], block.detector_ids, values), is_owned
+        )
+
+    return list_readings
+
+
+@dataclass(frozen=True)
+class Feeder:
+    clock: FeedClock
+    interval_s: int
+    stop_requested: threading.Event
+    end: float = float("inf")
+    acknowledgment_log: IO[bytes] | None = None
+
+    def start_site(
+        self, site: ClusterSite, source: ReadingSource, start: int | None
+    ) -> threading.Thread:
+        """Feed `site` from data time `start`, or from its latest reading if `start` is None."""
+        thread = threading.Thread(target=self._feed_site, args=(site, source, start), daemon=True)
+        thread.start()
+        return thread
+
+    def _feed_site(self, site: ClusterSite, source: ReadingSource, sent_until: int | None) -> None:
+        is_failing = False
+        while not self.stop_requested.is_set() and (sent_until or 0) + self.interval_s <= self.end:
+            due = (
+                int(min(self.clock.get_data_time(), self.end)) // self.interval_s * self.interval_s
+            )
+            try:
+                if sent_until is None:
+                    sent_until = min(request_json(site, "/v1/status")["latest_reading"] or due, due)
+                if due > sent_until:
+                    end = min(due, sent_until + MAX_INTERVALS_PER_REQUEST * self.interval_s)
+                    self._post_readings(site, source(sent_until, end))
+                    sent_until = end
+            except OSError as error:
+                if not is_failing:
+                    logger.warning("site %s: %s; retrying", site.site_id, error)
+                is_failing = True
+                self.stop_requested.wait(RETRY_DELAY_S)
+            else:
+                is_failing = False
+                remaining_s = sent_until + self.interval_s - self.clock.get_data_time()
+                if sent_until + self.interval_s <= self.end:
+                    self.stop_requested.wait(max(remaining_s / self.clock.speed, 0))
+
+    def _post_readings(self, site: ClusterSite, readings: list[Reading]) -> None:
+        if not readings:
+            return
+        reply = request_json(site, "/v1/readings", {"readings": readings})
+        if reply["rejected"]:
+            logger.warning("site %s rejected readings: %s", site.site_id, reply["rejected"][0])
+        elif self.acknowledgment_log:
+            record = {"site_id": site.site_id, "acknowledged_at": time.time(), "readings": readings}
+            self.acknowledgment_log.write(orjson.dumps(record) + b"\n")
+            self.acknowledgment_log.flush()
+
+
+def _list_cells(block: ReadingBlock, is_selected: NDArray[np.bool_]) -> list[Reading]:
+    has_value = np.isfinite(list(block.values.values())).any(axis=0)
+    readings = []
+    for row, column in np.argwhere(has_value & is_selected).tolist():
+        reading: Reading = {
+            "timestamp": int(block.timestamps[row]),
+            "detector_id": block.detector_ids[column],
+        }
+        for quantity, array in block.values.items():
+            if np.isfinite(array[row, column]):
+                reading[quantity] = float(array[row, column])
+        readings.append(reading)
+    return readings

@@ -1,0 +1,155 @@
+"""Seeded synthetic traffic counts.
+
+Demand enters the road at every detector, with a daily and weekly cycle and slow random variation,
+and travels downstream at free-flow speed. An incident cuts the capacity at one detector: the flow
+downstream drops, a queue spreads upstream as a kinematic wave, and then discharges above demand.
+Counts are Poisson samples of the resulting flow.
+
+Every random quantity is a hash of (seed, detector, time), so any site and time range can be
+generated alone and agrees with the others, across site boundaries too.
+"""
+
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from splitcast.model.time_grid import DAY_S, HOUR_S, SATURDAY, TimeGrid
+from splitcast.region.manifest import Manifest
+from splitcast.region.readings import ReadingBlock
+
+TRIP_LINK_COUNT = 4  # links that a vehicle drives, and the reach of an incident
+FREE_FLOW_SPEED_M_PER_S = 25.0
+QUEUE_WAVE_SPEED_M_PER_S = 4.0
+VARIATIONS = ((1200, 0.5), (4 * HOUR_S, 0.5))  # (knot spacing in seconds, relative range)
+INCIDENTS_PER_DETECTOR_DAY = 0.04
+DISCHARGE_DURATION_RATIO = 2.0
+MISSING_FRACTION = 0.01
+OUTAGE_FRACTION = 0.003  # of detector-hours
+STUCK_FRACTION = 0.003  # of detector-hours
+LATE_FRACTION = 0.05
+MAX_LATE_S = 480
+
+Values = NDArray[np.float64]
+Successors = dict[str, tuple[str, float]]  # detector_id -> (next detector_id, distance in meters)
+
+
+class SiteTraffic:
+    def __init__(self, manifest: Manifest, site_id: str) -> None:
+        self.detector_ids = manifest.sites[site_id].detectors
+        self._seed = manifest.parameters.seed
+        self._grid = TimeGrid(manifest.parameters)
+        links = sorted(manifest.links, key=lambda link: (link.from_detector, link.to_detector))
+        upstream = {link.to_detector: (link.from_detector, link.distance_m) for link in links}
+        downstream = {link.from_detector: (link.to_detector, link.distance_m) for link in links}
+        trips = [list(_follow_road(key, upstream)) for key in self.detector_ids]
+        self._keys = self._hash_ids([[key] for key in self.detector_ids])[:, 0]  # [D]
+        self._source_keys = self._hash_ids([[key for key, _ in trip] for trip in trips])  # [D, S]
+        trip_distances = np.array([[distance for _, distance in trip] for trip in trips])
+        self._travel_times = trip_distances / FREE_FLOW_SPEED_M_PER_S
+        queues = [list(_follow_road(key, downstream))[1:] for key in self.detector_ids]
+        queue_keys = self._hash_ids([[key for key, _ in queue] for queue in queues])
+        queue_distances = np.array([[distance for _, distance in queue] for queue in queues])
+        self._incident_keys = np.hstack([self._source_keys, queue_keys])
+        self._incident_delays = np.hstack(
+            [self._travel_times, queue_distances / QUEUE_WAVE_SPEED_M_PER_S]
+        )
+
+    def generate_readings(self, start: int, end: int) -> ReadingBlock:
+        """Return the intervals that start in [start, end)."""
+        hours = np.arange(start // HOUR_S, max(end - 1, start) // HOUR_S + 1)
+        offsets = np.arange(0, HOUR_S, self._grid.interval_s)
+        timestamps = (hours[:, None] * HOUR_S + offsets).ravel()
+        flow = self._compute_demand(hours, timestamps) * self._grid.interval_s / 60
+        self._apply_incidents(flow, timestamps)
+        hourly_flow = flow.reshape(len(hours), len(offsets), -1)
+        counts = np.concatenate(list(map(self._sample_hour, hours.tolist(), hourly_flow)))
+        selected = (start <= timestamps) & (timestamps < end)
+        return ReadingBlock(timestamps[selected], self.detector_ids, {"flow": counts[selected]})
+
+    def get_arrival_times(self, timestamps: NDArray[np.int64]) -> Values:
+        """Return when a live feed delivers each reading, [time, detector]."""
+        draws = _draw_uniform(self._keys, timestamps[:, None], "lateness") / LATE_FRACTION
+        delays = np.where(draws < 1, draws * MAX_LATE_S, 0)
+        return timestamps[:, None] + self._grid.interval_s + delays
+
+    def _hash_ids(self, rows: list[list[str]]) -> NDArray[np.uint64]:
+        names = [[f"{self._seed}:{key}".encode() for key in row] for row in rows]
+        return np.array([list(map(xxhash.xxh3_64_intdigest, row)) for row in names], np.uint64)
+
+    def _compute_demand(self, hours: NDArray[np.int64], timestamps: NDArray[np.int64]) -> Values:
+        """Return vehicles per minute [time, D], interpolated between quarter hours."""
+        knots = np.arange(hours[0] * HOUR_S, (hours[-1] + 1) * HOUR_S + 1, 900)
+        keys = self._source_keys
+        departures = knots[:, None, None] - self._travel_times  # [knot, D, S]
+        demand = (2 + 14 * _draw_uniform(keys, 0, "volume") ** 2) * np.ones_like(departures)
+        for spacing_s, relative_range in VARIATIONS:
+            index, fraction = np.divmod(departures / spacing_s, 1)
+            before, after = (_draw_uniform(keys, index + i, f"demand{spacing_s}") for i in (0, 1))
+            demand *= 1 + relative_range * (before + fraction * (after - before) - 0.5)
+
+        day, second = np.divmod(self._grid.convert_to_local(knots), DAY_S)
+        hour = (second / HOUR_S)[:, None, None]
+        morning_share = _draw_uniform(keys, 0, "direction")
+        peaks = morning_share * np.exp(-(((hour - 7.8) / 1.3) ** 2))
+        peaks += (1 - morning_share) * np.exp(-(((hour - 17.2) / 1.7) ** 2))
+        is_workday = (self._grid.get_weekdays(day) < SATURDAY)[:, None, None]
+        demand *= 0.05 + 0.6 * np.exp(-(((hour - 13.5) / 7) ** 4)) + 0.9 * peaks * is_workday
+        day_factor = 0.94 + 0.12 * _draw_uniform(self._hash_ids([[""]]), day[:, None], "day")
+        total = demand.sum(axis=2) * day_factor
+
+        index, remainder = np.divmod(timestamps - knots[0], 900)
+        flow: Values = total[index] + (remainder / 900)[:, None] * np.diff(total, axis=0)[index]
+        return flow
+
+    def _apply_incidents(self, flow: Values, timestamps: NDArray[np.int64]) -> None:
+        days = np.arange(timestamps[0] // DAY_S - 1, timestamps[-1] // DAY_S + 1)[:, None, None]
+        occurrence, onset, length, severity = (
+            _draw_uniform(self._incident_keys, days, name)
+            for name in ("occurrence", "onset", "length", "severity")
+        )
+        starts = (days + onset) * DAY_S + self._incident_delays
+        for index in zip(*np.nonzero(occurrence < INCIDENTS_PER_DETECTOR_DAY), strict=True):
+            duration_s, capacity_loss = 900 + 3600 * length[index], 0.3 + 0.5 * severity[index]
+            ends = starts[index] + duration_s * np.array([0, 1, 1 + DISCHARGE_DURATION_RATIO])
+            start, cleared, discharged = np.searchsorted(timestamps, ends)
+            flow[start:cleared, index[1]] *= 1 - capacity_loss
+            flow[cleared:discharged, index[1]] *= 1 + capacity_loss / DISCHARGE_DURATION_RATIO
+
+    def _sample_hour(self, hour: int, flow: Values) -> NDArray[np.float32]:
+        generator = np.random.default_rng([int(self._keys[0]), hour])
+        faults = generator.random(flow.shape[1])
+        is_missing = generator.random(flow.shape) < MISSING_FRACTION
+        counts = generator.poisson(flow).astype(np.float32)
+        is_stuck = faults > 1 - STUCK_FRACTION
+        counts[:, is_stuck] = counts[0, is_stuck]
+        counts[is_missing | (faults < OUTAGE_FRACTION)] = np.nan
+        return counts
+
+
+def generate_site_readings(manifest: Manifest, site_id: str, start: int, end: int) -> ReadingBlock:
+    return SiteTraffic(manifest, site_id).generate_readings(start, end)
+
+
+def _follow_road(detector_id: str, successors: Successors) -> Iterator[tuple[str, float]]:
+    """Yield `detector_id` and the next TRIP_LINK_COUNT points, with their distances from it."""
+    distance_m = 0.0
+    visited = set()
+    for _ in range(TRIP_LINK_COUNT + 1):
+        yield detector_id, distance_m
+        visited.add(detector_id)
+        next_id, link_m = successors.get(detector_id, (detector_id, 1000.0))
+        detector_id = f"{detector_id}+" if next_id in visited else next_id  # unmonitored road
+        distance_m += link_m
+
+
+def _draw_uniform(keys: NDArray[np.uint64], counters: NDArray[Any] | int, stream: str) -> Values:
+    """Hash broadcast `keys` and `counters` to [0, 1) with the SplitMix64 finalizer."""
+    increments = np.atleast_1d(counters).astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+    state = (keys ^ np.uint64(xxhash.xxh3_64_intdigest(stream.encode()))) + increments
+    state = (state ^ state >> 30) * np.uint64(0xBF58476D1CE4E5B9)
+    state = (state ^ state >> 27) * np.uint64(0x94D049BB133111EB)
+    values: Values = (state >> 11) / 2.0**53
+    return values

@@ -1,0 +1,65 @@
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from splitcast.engine.checkpoint import (
+    AuditRecord,
+    Checkpoint,
+    PendingStep,
+    Provenance,
+    SavedState,
+    pack_arrays,
+)
+from splitcast.errors import CorruptStoreError
+from splitcast.protocol.messages import MessageKind
+from splitcast.storage import checkpoints
+from splitcast.storage.checkpoints import CheckpointStore, initialize_checkpoints
+
+
+def build_step(step):
+    checkpoint = Checkpoint(
+        step=10 * step,
+        update_count=step,
+        model_id=7,
+        model_state=pack_arrays({"weights": np.full(5000, step + 0.5, np.float32)}),
+        region_time=5.0 * step,
+        wall_time=1e9,
+    )
+    sent = [("b", MessageKind.GRADIENT, step)]
+    return PendingStep(checkpoint, AuditRecord(10 * step, step, 9, 1e9, [("b", step)], sent))
+
+
+def test_provenance_follows_the_life_cycle(tmp_path):
+    with closing(CheckpointStore(tmp_path)) as store:
+        assert store.load() == SavedState(Provenance.LOST)
+    initialize_checkpoints(tmp_path)
+    with closing(CheckpointStore(tmp_path)) as store:
+        assert store.load() == SavedState(Provenance.NEW)
+        store.save(build_step(1))
+    initialize_checkpoints(tmp_path)
+    with closing(CheckpointStore(tmp_path)) as store:
+        assert store.load() == SavedState(Provenance.SAVED, build_step(1).checkpoint)
+        store.mark_restored()
+        assert store.load() == SavedState(Provenance.RESTORED, build_step(1).checkpoint)
+
+
+def test_audit_log_keeps_the_newest_records(tmp_path, monkeypatch):
+    monkeypatch.setattr(checkpoints, "AUDIT_RECORD_LIMIT", 5)
+    with closing(CheckpointStore(tmp_path)) as store:
+        for step in range(1, 21):
+            store.save(build_step(step))
+        expected = [build_step(step).audit_record for step in range(16, 21)]
+        assert store.read_audit_records() == expected
+
+
+def test_flipped_bit_is_reported_and_the_file_is_kept(tmp_path):
+    with closing(CheckpointStore(tmp_path)) as store:
+        store.save(build_step(1))
+    data_path = tmp_path / "checkpoints" / "data.mdb"
+    data = bytearray(data_path.read_bytes())
+    data[data.index(np.full(64, 1.5, np.float32).tobytes())] ^= 1
+    data_path.write_bytes(data)
+    with closing(CheckpointStore(tmp_path)) as store, pytest.raises(CorruptStoreError):
+        store.load()
+    assert data_path.read_bytes() == data
