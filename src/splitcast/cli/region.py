@@ -35,6 +35,7 @@ from splitcast.region.manifest import Manifest, Quantity
 from splitcast.region.manifest_file import write_manifest
 from splitcast.region.parameters import create_parameters, list_public_holidays
 from splitcast.region.topology import build_manifest, read_topology
+from splitcast.simulation.topology import generate_topology
 
 PARAMETER_OPTIONS = (
     click.Option(["--seed"], default=0, help="Seed of weights, batches and synthetic data."),
@@ -102,8 +103,6 @@ def create_region(directory: Path, **options: Any) -> None:
     if options["topology"]:
         topology = read_topology(options["topology"])
     else:
-        from splitcast.simulation.topology import generate_topology
-
         topology = generate_topology(
             options["sites"], parameters.seed, options["detectors_per_site"], options["uneven"]
         )

@@ -13,6 +13,7 @@ from splitcast.region.manifest import Manifest
 from splitcast.region.membership import get_detector_owners
 from splitcast.region.readings import ReadingBlock
 from splitcast.region.site_configuration import load_site_configuration
+from splitcast.simulation.traffic import generate_site_readings
 from splitcast.storage.readings import ReadingStore
 
 
@@ -45,8 +46,6 @@ def import_site_history(site_directory: Path, block: ReadingBlock) -> None:
 
 def generate_site_history(site_directory: Path) -> None:
     """Store synthetic readings for the training window that ends now."""
-    from splitcast.simulation.traffic import generate_site_readings
-
     configuration = load_site_configuration(site_directory)
     parameters = configuration.manifest.parameters
     if not parameters.synthetic:

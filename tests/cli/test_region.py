@@ -1,0 +1,92 @@
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+import pytest
+from click.testing import CliRunner
+
+from splitcast.cli.region import create_region, generate_history
+from splitcast.cluster.history import generate_site_history
+from splitcast.cluster.inventory import build_inventory
+from splitcast.errors import InputError
+from splitcast.region.site_configuration import load_site_configuration
+from splitcast.storage.readings import ReadingStore
+
+REGION = Path("region")
+RECORDED = "--topology . --readings readings.npz"
+
+
+def invoke(command, options):
+    result = CliRunner().invoke(command, f"{REGION} {options}", catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+
+
+def read_blocks(site_directory):
+    configuration = load_site_configuration(Path(site_directory))
+    interval_s = configuration.manifest.parameters.interval_s
+    with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
+        return list(store.read_blocks())
+
+
+@pytest.fixture(autouse=True)
+def input_files(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("detectors.csv").write_text("detector_id,site_id\na1,a\nb1,b\nc1,c\n")
+    Path("links.csv").write_text("from_detector,to_detector\na1,b1\n")
+    timestamps = 1_700_000_100 + 300 * np.arange(2)
+    flow = [[1, 2, 3], [4, 0, 6]]
+    np.savez("readings.npz", timestamps=timestamps, detector_ids=["b1", "a1", "other"], flow=flow)
+
+
+def test_each_site_receives_only_its_own_readings():
+    invoke(create_region, f"{RECORDED} --replay --time-zone Europe/Amsterdam --holidays NL")
+    (block,) = read_blocks("region/sites/a")
+    assert block.detector_ids == ("a1",)
+    assert block.values["flow"].tolist() == [[2], [0]]
+    assert read_blocks("region/sites/c") == []
+    configuration = load_site_configuration(REGION / "sites/a")
+    parameters = configuration.manifest.parameters
+    assert (parameters.interval_s, parameters.replay) == (300, True)
+    assert "2026-04-27" in parameters.holidays
+    assert list(configuration.peers) == ["b"]
+
+
+def test_synthetic_history_never_overwrites_recorded_readings():
+    invoke(create_region, RECORDED)
+    with pytest.raises(InputError, match="would overwrite real readings"):
+        generate_site_history(REGION / "sites/a")
+
+
+def test_each_host_generates_only_its_own_history():
+    invoke(create_region, "--sites 3 --history-days 1 --no-history --hosts 127.0.0.1,b.example")
+    invoke(generate_history, "--host b.example")
+    sites = build_inventory(REGION)
+    assert [site.url for site in sites] == [
+        "http://127.0.0.1:7101",
+        "https://b.example:7103",
+        "http://127.0.0.1:7105",
+    ]
+    assert [bool(read_blocks(site.directory)) for site in sites] == [False, True, False]
+
+
+def test_existing_region_is_not_overwritten():
+    invoke(create_region, RECORDED)
+    inventory = build_inventory(REGION)
+    with pytest.raises(InputError, match="already exists"):
+        invoke(create_region, "--sites 2")
+    assert build_inventory(REGION) == inventory
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        ("--target speed", "have flow but no speed"),
+        ("--base-port 65534", "too high for 3 sites"),
+        ("--hosts localhost,", "host '' is neither"),
+        ("--time-zone PDT", "not an IANA name"),
+    ],
+)
+def test_failed_creation_leaves_no_files(options, message):
+    with pytest.raises(InputError, match=message):
+        invoke(create_region, f"{RECORDED} {options}")
+    assert list(REGION.glob("*")) == []
