@@ -72,8 +72,8 @@ class SiteTraffic:
     def get_arrival_times(self, timestamps: NDArray[np.int64]) -> Values:
         """Return when a live feed delivers each reading, [time, detector]."""
         draws = _draw_uniform(self._keys, timestamps[:, None], "lateness") / LATE_FRACTION
-        delays = np.where(draws < 1, draws * MAX_LATE_S, 0)
-        return timestamps[:, None] + self._grid.interval_s + delays
+        delays: Values = np.where(draws < 1, draws * MAX_LATE_S, 0)
+        return delays + timestamps[:, None] + self._grid.interval_s
 
     def _hash_ids(self, rows: list[list[str]]) -> NDArray[np.uint64]:
         names = [[f"{self._seed}:{key}".encode() for key in row] for row in rows]
