@@ -20,7 +20,7 @@ EXPECTED = {(0, "a"): 12, (1, "b"): 0}
         LONG.replace("flow", "Flow (veh/h)").replace("12", "720"),
         LONG.replace(HEADER, HEADER + ",,veh/h\n").replace("12", "720"),
         "id,flow,station,date,time,speed_limit\n1,12,a,14.03.2024,8:00,x\n2,0,b,14.03.2024,8:01,x",
-        "time,a,b\n2024-03-14 08:00,12,\n2024-03-14 08:01,n/a,0\n",
+        "TIME,A,B\n2024-03-14 08:00,12,\n2024-03-14 08:01,n/a,0\n",
         ",b,a\n2024-03-14 08:01:00,0.0,\n2024-03-14 08:00:00,,12.0\n",
     ],
 )
@@ -108,3 +108,8 @@ def test_line_numbers_and_multiline_cells_across_batches():
 def test_unusable_table_names_the_cause(body, message):
     with pytest.raises(InputError, match=message):
         parse_body(body)
+
+
+def test_request_with_too_many_cells_is_refused_before_padding():
+    with pytest.raises(InputError, match="more than 1,500,000 cells"):
+        parse_body("time,a" + ",x" * 2000 + "\n1" * 100_000)

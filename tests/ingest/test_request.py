@@ -33,7 +33,7 @@ def parse_rows(*changes, **query):
     ],
 )
 def test_bad_row_does_not_reject_good_rows(change, cause):
-    parsed = parse_rows({"flow": 0}, change, {"detector_id": "b", "flow": 2.5})
+    parsed = parse_rows({"flow": 0}, change, {"detector_id": "b", "flow": "2.5"})
     assert get_cells(parsed.block) == {(0, "a"): 0, (0, "b"): 2.5}
     assert get_causes(parsed) == {1: cause}
     assert orjson.loads(orjson.dumps(parsed.get_reply()))["accepted"] == 2

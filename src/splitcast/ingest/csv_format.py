@@ -1,13 +1,15 @@
 """Long and wide CSV, read in batches of lines so that memory depends only on the sample count."""
 
+import csv
 import io
 import math
 import re
 from array import array
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from itertools import chain, islice
-from typing import IO
+from typing import IO, NamedTuple
 
 import msgspec
 import numpy as np
@@ -33,7 +35,11 @@ AMBIGUOUS_NUMBER_PATTERN = re.compile(r"[1-9]\d{0,2}([.,])\d{3}")
 DECIMAL_MARK_PATTERN = re.compile(r"(?:(?<=^0)(?=.\d+$)|(?=.(?:\d\d?|\d{4,})$))[.,]", re.MULTILINE)
 DATE_PATTERN = re.compile(r"\d{1,4}[-/.]\w+[-/.]\d+[ T]\d|\d{9}")
 
-Batch = list[tuple[int, list[str]]]
+
+class Batch(NamedTuple):
+    line_numbers: Sequence[int]
+    cells: list[str]  # row after row, each with as many cells as the header
+    overlong_line_numbers: Sequence[int]  # rows that had more cells
 
 
 class NumberParser:
@@ -90,18 +96,26 @@ class NumberParser:
 
 
 def parse_csv(
-    stream: IO[bytes], source: str, options: ParseOptions, detector_ids: Collection[str] | None
+    stream: IO[bytes],
+    source: str,
+    options: ParseOptions,
+    detector_ids: Collection[str] | None,
+    max_cell_count: float,
 ) -> Samples:
     try:
         with io.TextIOWrapper(stream, encoding="utf-8-sig", newline="") as text:
             head = "".join(islice(text, MAX_HEADER_LINE_NUMBER))
             table, layout = find_layout(head, source, options, detector_ids)
-            return _parse_rows(table, layout, _iterate_batches(table, text), options)
+            return _parse_rows(
+                table, layout, _iterate_batches(table, layout, text, max_cell_count), options
+            )
     except UnicodeDecodeError as error:
         raise InputError(f"{source} is not UTF-8 text; save it as CSV in UTF-8") from error
 
 
-def _iterate_batches(table: Table, text: IO[str]) -> Iterator[Batch]:
+def _iterate_batches(
+    table: Table, layout: Layout, text: IO[str], max_cell_count: float
+) -> Iterator[Batch]:
     lines = io.StringIO(table.body, newline="").readlines()
     line_number = table.header_line_number
     while lines := lines + text.readlines(BATCH_CHARACTERS):
@@ -110,11 +124,34 @@ def _iterate_batches(table: Table, text: IO[str]) -> Iterator[Batch]:
                 lines.append(line)
                 if line.count('"') % 2:
                     break
-        part = replace(table, header_line_number=line_number, body="".join(lines))
-        if batch := list(part.iterate_rows()):
+        if (line_number + len(lines)) * len(table.header) > max_cell_count:
+            raise InputError(
+                f"{table.source} has more than {max_cell_count:,} cells (rows x columns); "
+                "split it or use `splitcast site import`"
+            )
+        batch = _split_lines(lines, replace(table, header_line_number=line_number), layout)
+        if batch.cells:
             yield batch
         line_number += len(lines)
         lines = []
+
+
+def _split_lines(lines: list[str], table: Table, layout: Layout) -> Batch:
+    """Regular lines take a path without per-row Python code; see journal/readings-parser.md."""
+    column_count, time_column = len(table.header), layout.timestamp_columns[0]
+    with suppress(csv.Error):  # iterate_rows reports it with the line number
+        rows = list(csv.reader(lines, delimiter=table.delimiter, skipinitialspace=True))
+        if len(rows) == len(lines) and set(map(len, rows)) == {column_count}:
+            cells = list(map(str.strip, chain.from_iterable(rows)))
+            if {"", table.header[time_column]}.isdisjoint(cells[time_column::column_count]):
+                first_line_number = table.header_line_number + 1
+                return Batch(range(first_line_number, first_line_number + len(rows)), cells, ())
+    numbered_rows = dict(replace(table, body="".join(lines)).iterate_rows())
+    return Batch(
+        list(numbered_rows),
+        [cell for row in numbered_rows.values() for cell in row[:column_count]],
+        [line_number for line_number, row in numbered_rows.items() if any(row[column_count:])],
+    )
 
 
 def _parse_rows(
@@ -122,28 +159,28 @@ def _parse_rows(
 ) -> Samples:
     column_count = len(table.header)
     labels = [""] * column_count if layout.is_wide else list(table.header)
-    first_batch = next(batches, [])
-    if first_batch and _is_unit_row(first_batch[0][1], layout):
-        _, units = first_batch.pop(0)
-        labels = [f"{label} {unit}" for label, unit in zip(labels, units, strict=False)]
-
     timestamp_texts, detector_ids = TextIndex(), TextIndex()
     column_detectors = [detector_ids[detector_id] for detector_id in layout.detector_ids]
     number_parser = NumberParser(table.delimiter, options.decimal_mark)
     line_numbers, text_indexes, detector_indexes = array("i"), array("i"), array("i")
-    has_extra_cells = array("b")
+    overlong_line_numbers = array("i")
     values = {quantity: array("f") for quantity in layout.value_columns}
-    for batch in chain([first_batch], batches):
-        line_numbers.fromlist([line_number for line_number, _ in batch])
-        rows = [row for _, row in batch]
-        has_extra_cells.fromlist([any(row[column_count:]) for row in rows])
-        text_indexes.fromlist([timestamp_texts[text] for text in _get_times(rows, layout)])
+    for batch in batches:
+        if not line_numbers and _is_unit_row(units := batch.cells[:column_count], layout):
+            labels = [f"{label} {unit}" for label, unit in zip(labels, units, strict=True)]
+            batch = Batch(
+                batch.line_numbers[1:], batch.cells[column_count:], batch.overlong_line_numbers
+            )
+        line_numbers.fromlist(list(batch.line_numbers))
+        overlong_line_numbers.extend(batch.overlong_line_numbers)
+        columns = [batch.cells[index::column_count] for index in range(column_count)]
+        text_indexes.fromlist(timestamp_texts.get_indexes(_get_times(columns, layout)))
         if layout.detector_column is None:
-            detector_indexes.fromlist(column_detectors * len(rows))
+            detector_indexes.fromlist(column_detectors * len(batch.line_numbers))
         else:
-            detector_indexes.fromlist([detector_ids[row[layout.detector_column]] for row in rows])
+            detector_indexes.fromlist(detector_ids.get_indexes(columns[layout.detector_column]))
         cells = {
-            quantity: [row[index] for row in rows for index in indexes]
+            quantity: _interleave_columns([columns[index] for index in indexes])
             for quantity, indexes in layout.value_columns.items()
         }
         number_parser.infer_decimal_mark(chain.from_iterable(cells.values()))
@@ -164,7 +201,7 @@ def _parse_rows(
         is_subdivided=any(map(SUBDIVISION_PATTERN.fullmatch, table.columns)),
     )
     samples.reject(
-        np.asarray(has_extra_cells, np.bool_).repeat(samples_per_row),
+        np.isin(samples.rows, overlong_line_numbers),
         "malformed",
         lambda _: f"the row has more cells than the {column_count} of the header",
     )
@@ -179,11 +216,18 @@ def _is_unit_row(row: list[str], layout: Layout) -> bool:
     return not has_time and bool(find_units(layout, row) or find_period(layout, row))
 
 
-def _get_times(rows: list[list[str]], layout: Layout) -> list[str]:
+def _interleave_columns(columns: list[list[str]]) -> list[str]:
+    return (
+        columns[0] if len(columns) == 1 else list(chain.from_iterable(zip(*columns, strict=True)))
+    )
+
+
+def _get_times(columns: list[list[str]], layout: Layout) -> list[str]:
     """Return each row's timestamp text. The date column completes a bare time of day."""
-    date, time = layout.timestamp_columns[0], layout.timestamp_columns[-1]
-    if date == time:
-        return [row[time] for row in rows]
+    dates, times = columns[layout.timestamp_columns[0]], columns[layout.timestamp_columns[-1]]
+    if dates is times:
+        return times
     return [
-        row[time] if DATE_PATTERN.match(row[time]) else f"{row[date]} {row[time]}" for row in rows
+        time if DATE_PATTERN.match(time) else f"{date} {time}"
+        for date, time in zip(dates, times, strict=True)
     ]

@@ -1,6 +1,7 @@
 """Finds the header of a readings table, the role of each column and the units that it states."""
 
 import re
+from collections import defaultdict
 from collections.abc import Collection, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -90,7 +91,7 @@ def find_layout(
             for index, name in enumerate(table.header)
             if name and index not in timestamp_columns
         ]
-        names = [table.header[index] for index in indexes]
+        names = _restore_letter_case([table.header[index] for index in indexes], detector_ids or ())
         return table, Layout(timestamp_columns, {quantity: indexes}, None, names, is_wide)
 
     value_columns = {name: [index] for name in QUANTITIES if (index := found[name]) is not None}
@@ -129,6 +130,17 @@ def find_period(layout: Layout, labels: Sequence[str]) -> int | None:
         if match and any(match.groups()):
             return int(match[1] or 1) * (60 if match[2] else 1)
     return None
+
+
+def _restore_letter_case(names: list[str], detector_ids: Collection[str]) -> list[str]:
+    """Replace each name that differs only in letter case from exactly one detector id."""
+    spellings = defaultdict(list)
+    for detector_id in detector_ids:
+        spellings[detector_id.lower()].append(detector_id)
+    absent_ids = {
+        key: ids[0] for key, ids in spellings.items() if len(ids) == 1 and ids[0] not in names
+    }
+    return [absent_ids.get(name.lower(), name) for name in names]
 
 
 def _match_columns(columns: Sequence[str], role: str, options: ParseOptions) -> list[int]:

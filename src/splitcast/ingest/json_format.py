@@ -58,6 +58,8 @@ def _convert_number(value: object) -> float:
     """Return NaN for null, and infinity for anything else that is not a finite number."""
     if value is None:
         return math.nan
-    if isinstance(value, int | float) and not isinstance(value, bool) and abs(value) < 1e300:
-        return value
-    return math.inf
+    try:
+        number = float(str(value))
+    except ValueError:
+        return math.inf
+    return math.inf if math.isnan(number) else number

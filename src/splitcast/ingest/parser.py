@@ -4,6 +4,7 @@ The XML and .npz modules are imported on first use, since most running sites nev
 """
 
 import codecs
+import math
 from collections.abc import Sequence
 from typing import IO, TYPE_CHECKING
 
@@ -37,6 +38,7 @@ class ReadingsParser:
         now: float,
         parameters: RegionParameters | None = None,
         detector_ids: Sequence[str] | None = None,
+        max_cell_count: float = math.inf,
     ) -> None:
         self._options = msgspec.structs.replace(
             options,
@@ -44,6 +46,7 @@ class ReadingsParser:
             quantity=options.quantity or (parameters.target if parameters else None),
         )
         self._now = now
+        self._max_cell_count = max_cell_count
         self._interval_s = parameters.interval_s if parameters else None
         self._detector_ids = detector_ids
         self._site_table: SiteTable = {}
@@ -75,7 +78,9 @@ class ReadingsParser:
         elif head.startswith(ZIP_SIGNATURE):
             raise InputError(f"{source} is a workbook or a ZIP archive; save it as CSV in UTF-8")
         else:
-            samples = parse_csv(stream, source, self._options, self._detector_ids)
+            samples = parse_csv(
+                stream, source, self._options, self._detector_ids, self._max_cell_count
+            )
         return self._convert_samples(samples, source, is_json)
 
     def _convert_samples(self, samples: Samples, source: str, is_json: bool) -> ParsedReadings:

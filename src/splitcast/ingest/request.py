@@ -10,6 +10,7 @@ from splitcast.ingest.report import ParsedReadings
 from splitcast.region.manifest import RegionParameters
 
 SOURCE = "the request body"
+MAX_CELL_COUNT = 1_500_000  # short rows are padded, so the body size alone does not bound memory
 
 
 def parse_readings_request(
@@ -21,7 +22,7 @@ def parse_readings_request(
     now: float,
 ) -> ParsedReadings:
     """Parse JSON, CSV, XML or a multipart form. Raises InputError if it is unusable as a whole."""
-    parser = ReadingsParser(parse_options(query), now, parameters, detector_ids)
+    parser = ReadingsParser(parse_options(query), now, parameters, detector_ids, MAX_CELL_COUNT)
     media_type = content_type.partition(";")[0].strip().lower()
     parts = _split_form(body, content_type) if media_type == "multipart/form-data" else [body]
     parts = [part for part in parts if not parser.load_site_table(io.BytesIO(part), SOURCE)]

@@ -1,7 +1,7 @@
 """The form that every parser produces: one sample per detector and time, not yet validated."""
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -26,6 +26,9 @@ class TextIndex(dict[str, int]):
     def __missing__(self, text: str) -> int:
         self[text] = len(self)
         return self[text]
+
+    def get_indexes(self, texts: Iterable[str]) -> list[int]:
+        return list(map(self.__getitem__, texts))
 
 
 @dataclass(kw_only=True)
