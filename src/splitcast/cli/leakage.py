@@ -1,0 +1,32 @@
+"""`splitcast leakage`: what a curious neighbor can infer from embeddings and gradients."""
+
+from typing import Any
+
+import click
+import orjson
+from rich.console import Console
+
+from splitcast.cli.evaluate import add_backtest_options, show_progress
+from splitcast.evaluation.backtest import load_inputs
+from splitcast.evaluation.leakage import measure_leakage
+from splitcast.evaluation.tables import build_leakage_tables
+from splitcast.model.config import ModelConfig
+
+
+@click.command(context_settings={"show_default": True})
+@add_backtest_options
+@click.option("--site", "site_id", help="The observed site.  [default: the most linked]")
+def report_leakage(
+    site_id: str | None, initial_updates: int, model: ModelConfig, prints_json: bool, **inputs: Any
+) -> None:
+    """Measure how well a neighbor reconstructs a site's readings."""
+    manifest, dataset = load_inputs(**inputs)
+    with show_progress("Leakage") as report_progress:
+        report = measure_leakage(
+            manifest, dataset, model, initial_updates, site_id, report_progress
+        )
+    if prints_json:
+        click.echo(orjson.dumps(report))
+    else:
+        click.echo(f"Site {report['site']}, observed by its neighbor {report['observer']}\n")
+        Console().print(*build_leakage_tables(report))

@@ -1,0 +1,113 @@
+"""Recorded readings on a regular time grid, and the labels that forecasts are scored against."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+from numpy.typing import NDArray
+
+from splitcast.errors import InputError
+from splitcast.region.manifest import HORIZONS_MIN, Manifest, Quantity, RegionParameters
+from splitcast.region.readings import ReadingBlock
+
+HOUR_S = 3600
+DAY_S = 24 * HOUR_S
+LABEL_WINDOW_S = 300
+MIN_DURATION_S = 6 * HOUR_S  # the last 20% must be longer than the longest horizon
+MAX_INTERVALS_PER_ROW = 10
+
+
+@dataclass(frozen=True)
+class Dataset:
+    """Row `r` covers the interval that starts at `get_time(r)`."""
+
+    parameters: RegionParameters
+    start: int
+    detector_ids: tuple[str, ...]
+    values: dict[Quantity, NDArray[np.float32]]  # each [row, detector]; NaN is missing
+
+    @property
+    def target_values(self) -> NDArray[np.float32]:
+        return self.values[self.parameters.target]
+
+    @property
+    def row_count(self) -> int:
+        return len(self.target_values)
+
+    def get_time(self, row: int) -> int:
+        return self.start + row * self.parameters.interval_s
+
+    def get_block(self, start_row: int, end_row: int) -> ReadingBlock:
+        timestamps = self.start + np.arange(start_row, end_row) * self.parameters.interval_s
+        values = {name: array[start_row:end_row] for name, array in self.values.items()}
+        return ReadingBlock(timestamps, self.detector_ids, values)
+
+    def select_rows(self, start_row: int, end_row: int) -> "Dataset":
+        values = self.get_block(start_row, end_row).values
+        return replace(self, start=self.get_time(start_row), values=values)
+
+    def select_detectors(self, detector_ids: tuple[str, ...]) -> "Dataset":
+        indices = {detector_id: index for index, detector_id in enumerate(self.detector_ids)}
+        columns = [indices[detector_id] for detector_id in detector_ids]
+        values = {name: array.take(columns, axis=1) for name, array in self.values.items()}
+        return replace(self, detector_ids=detector_ids, values=values)
+
+    def compute_labels(self, origin_rows: range) -> NDArray[np.float32]:
+        """Return [origin, detector, horizon] labels, using no row at or after `origin_rows.stop`.
+
+        This shares no code with the model's training labels, so that an error there lowers the
+        measured accuracy instead of hiding in it.
+        """
+        interval_s = self.parameters.interval_s
+        width = max(1, LABEL_WINDOW_S // interval_s)
+        values = self.target_values[origin_rows.start : origin_rows.stop]
+        windows = sliding_window_view(values, width, axis=0)
+        with np.errstate(invalid="ignore"):
+            window_means = np.nansum(windows, axis=-1) / np.isfinite(windows).sum(axis=-1)
+        labels = np.full((*values.shape, len(HORIZONS_MIN)), np.nan, np.float32)
+        for index, horizon_min in enumerate(HORIZONS_MIN):
+            known = window_means[-(-60 * horizon_min // interval_s) - width :]
+            labels[: len(known), :, index] = known
+        return labels
+
+
+def build_dataset(manifest: Manifest, block: ReadingBlock) -> Dataset:
+    """Arrange `block` by the manifest's detectors. Detectors without readings are all NaN."""
+    parameters = manifest.parameters
+    if parameters.target not in block.values or np.isnan(block.values[parameters.target]).all():
+        present = [name for name, array in block.values.items() if not np.isnan(array).all()]
+        raise InputError(
+            f"the readings have no {parameters.target} values; set --target to one of {present}"
+        )
+    detector_ids = tuple(name for site in manifest.sites.values() for name in site.detectors)
+    _, columns, block_columns = np.intersect1d(
+        detector_ids, block.detector_ids, return_indices=True
+    )
+    if not len(columns):
+        raise InputError(
+            f"no detector of the topology (such as {detector_ids[0]!r}) is in the readings "
+            f"(which have {block.detector_ids[0]!r})"
+        )
+    intervals = block.timestamps // parameters.interval_s
+    rows = intervals - intervals[0]
+    row_count = int(rows[-1]) + 1
+    _check_duration(row_count, len(rows), parameters.interval_s)
+    values = {}
+    for name, array in block.values.items():
+        values[name] = np.full((row_count, len(detector_ids)), np.nan, np.float32)
+        values[name][np.ix_(rows, columns)] = array[:, block_columns]
+    return Dataset(parameters, int(intervals[0]) * parameters.interval_s, detector_ids, values)
+
+
+def _check_duration(interval_count: int, timestamp_count: int, interval_s: int) -> None:
+    duration_s = interval_count * interval_s
+    if duration_s < MIN_DURATION_S:
+        raise InputError(
+            f"the readings cover {duration_s / HOUR_S:.1f} hours; "
+            f"a backtest needs at least {MIN_DURATION_S // HOUR_S}"
+        )
+    if interval_count > MAX_INTERVALS_PER_ROW * timestamp_count:
+        raise InputError(
+            f"the readings span {duration_s / DAY_S:.0f} days, but only {timestamp_count} of "
+            f"{interval_count} intervals have data; check the first and last timestamps"
+        )

@@ -1,0 +1,194 @@
+"""Measures how well a curious neighbor reconstructs a site's readings from the frames it gets."""
+
+from collections.abc import Generator
+from typing import Any
+
+import numpy as np
+
+from splitcast.errors import InputError
+from splitcast.evaluation.backtest import Backtest, plan_jobs
+from splitcast.evaluation.dataset import DAY_S, Dataset
+from splitcast.evaluation.leakage_cases import CASES, build_case, choose_edge
+from splitcast.evaluation.metrics import Floats
+from splitcast.evaluation.parallel import Frames, ProgressCallback, run_jobs
+from splitcast.evaluation.reconstruction import (
+    find_max_correlation,
+    reconstruct_blind,
+    reconstruct_from_known_rows,
+    standardize_columns,
+)
+from splitcast.evaluation.schedule import Schedule
+from splitcast.evaluation.site_runner import RunOptions, run_site
+from splitcast.model.config import ModelConfig
+from splitcast.protocol.batch_schedule import get_batch_origins
+from splitcast.protocol.messages import (
+    BATCH_SIZE,
+    EMBEDDING_SIZE,
+    PIPELINE_DEPTH,
+    MessageKind,
+    decode_frames,
+)
+from splitcast.protocol.quantization import dequantize_payloads
+from splitcast.region.manifest import HORIZONS_MIN, Manifest
+
+REPORT_VERSION = 1
+MIN_DAYS = 3
+ATTACKED_DAYS = 7
+MIN_COVERAGE = 0.5  # detectors with fewer of their readings present are not scored
+HARMONIC_COUNT = 12
+EMBEDDING_LAGS = range(-2, 4)  # in intervals, around the first sample that contains a reading
+GRADIENT_LAGS = range(-1, 2)  # around each sample that has a reading as its label or newest input
+BATCH_OFFSETS = {MessageKind.TRAINING_EMBEDDING: PIPELINE_DEPTH, MessageKind.GRADIENT: 0}
+
+# Per kind, [row, EMBEDDING_SIZE]: the mean payload of the sample whose newest input is that row.
+Observations = dict[MessageKind, Floats]
+
+
+def measure_leakage(
+    manifest: Manifest,
+    dataset: Dataset,
+    model: ModelConfig,
+    update_count: int,
+    site_id: str | None = None,
+    report_progress: ProgressCallback = lambda fraction: None,
+    case_names: tuple[str, ...] = tuple(CASES),
+) -> dict[str, Any]:
+    """Train each case on the first window of `dataset`, and attack its last ATTACKED_DAYS."""
+    day_rows = DAY_S // dataset.parameters.interval_s
+    day_count = min(dataset.row_count // day_rows, dataset.parameters.history_days)
+    if day_count < MIN_DAYS:
+        raise InputError(f"the readings cover {day_count} full days; leakage needs {MIN_DAYS}")
+    row_count = day_count * day_rows
+    dataset = dataset.select_rows(0, row_count)
+    site_id, observer_id = choose_edge(manifest, site_id)
+    schedule = Schedule(row_count, range(row_count, row_count + 1), update_count)
+    backtests = {
+        name: Backtest(*build_case(manifest, dataset, site_id, observer_id, CASES[name]), schedule)
+        for name in case_names
+    }
+    jobs = [
+        job
+        for name, backtest in backtests.items()
+        for job in plan_jobs(name, backtest.manifest, backtest, RunOptions(model), observe_neighbor)
+    ]
+    cases = {
+        name: _attack_site(backtests[name], site_id, observer_id, observations)
+        for name, recipient_id, observations in run_jobs(jobs, report_progress)
+        if recipient_id == observer_id
+    }
+    return {
+        "format_version": REPORT_VERSION,
+        "site": site_id,
+        "observer": observer_id,
+        "cases": {name: cases[name] for name in case_names if cases[name]},
+    }
+
+
+def observe_neighbor(
+    manifest: Manifest, site_id: str, dataset: Dataset, schedule: Schedule, options: RunOptions
+) -> Generator[Frames, Frames, Observations]:
+    """Run a site, and average what it receives per sample over the second half of the updates."""
+    sums = {kind: np.zeros((dataset.row_count, EMBEDDING_SIZE)) for kind in BATCH_OFFSETS}
+    counts = {kind: np.zeros((dataset.row_count, 1)) for kind in BATCH_OFFSETS}
+    origin = dataset.get_time(dataset.row_count)
+    site = run_site(manifest, site_id, dataset, schedule, options)
+    received: Any = None
+    for round_index in range(schedule.initial_updates):
+        received = yield site.send(received)
+        if round_index < schedule.initial_updates // 2:
+            continue
+        frames, _ = decode_frames(b"".join(received.values()))
+        for message in (item for frame in frames for item in frame.messages):
+            if message.kind not in BATCH_OFFSETS:
+                continue
+            batch_step = message.step + BATCH_OFFSETS[message.kind]
+            origins = get_batch_origins(manifest.parameters, batch_step, origin)
+            rows = (origins - dataset.start) // dataset.parameters.interval_s - 1
+            values = dequantize_payloads([message.payload], BATCH_SIZE)[0]
+            is_informative = (rows >= 0) & values.any(axis=1)
+            np.add.at(sums[message.kind], rows[is_informative], values[is_informative])
+            np.add.at(counts[message.kind], rows[is_informative], 1)
+    return {kind: sums[kind] / np.maximum(counts[kind], 1) for kind in BATCH_OFFSETS}
+
+
+def _attack_site(
+    backtest: Backtest, site_id: str, observer_id: str, observations: Observations
+) -> dict[str, Any]:
+    """Return {} if the case leaves the site no detector to score."""
+    dataset, sites = backtest.dataset, backtest.manifest.sites
+    interval_s = dataset.parameters.interval_s
+    day_rows = DAY_S // interval_s
+    rows = slice(-ATTACKED_DAYS * day_rows, None)
+    readings, observer_readings = (
+        dataset.select_detectors(sites[name].detectors).target_values[rows].astype(float)
+        for name in (site_id, observer_id)
+    )
+    is_scored = np.isfinite(readings).mean(axis=0) >= MIN_COVERAGE
+    readings = readings[:, is_scored & (standardize_columns(readings).std(axis=0) > 0.5)]
+    if not readings.size:
+        return {}
+
+    embeddings = observations[MessageKind.TRAINING_EMBEDDING][rows]
+    gradients = observations[MessageKind.GRADIENT][rows]
+    label_lags = [0, *(-60 * horizon // interval_s for horizon in HORIZONS_MIN)]
+    sources = {
+        "unaided": np.empty((len(readings), 0)),
+        "embeddings": _stack_lags(embeddings, list(EMBEDDING_LAGS)),
+        "gradients": _stack_lags(gradients, [a + b for a in label_lags for b in GRADIENT_LAGS]),
+    }
+    sources["both"] = np.hstack([sources["embeddings"], sources["gradients"]])
+    own = _build_own_columns(observer_readings, day_rows)
+    return {
+        "scored_detectors": readings.shape[1],
+        "mean_reading": float(np.nanmean(readings)),
+        "max_correlation": {
+            "unaided": find_max_correlation(own, readings),
+            "embeddings": find_max_correlation(sources["embeddings"], readings),
+            "gradients": find_max_correlation(sources["gradients"], readings),
+        },
+        "no_known_readings": {
+            name: _score_estimates(reconstruct_blind(own, received, readings), readings)
+            for name, received in sources.items()
+        },
+        "one_known_day": {
+            name: _attack_with_known_day(own, received, readings, day_rows)
+            for name, received in sources.items()
+        },
+    }
+
+
+def _stack_lags(values: Floats, lags: list[int]) -> Floats:
+    standardized = standardize_columns(values)
+    return np.hstack([np.roll(standardized, -lag, axis=0) for lag in lags])
+
+
+def _build_own_columns(observer_readings: Floats, day_rows: int) -> Floats:
+    current = standardize_columns(observer_readings)
+    smoothed = np.mean([np.roll(current, lag, axis=0) for lag in range(-3, 4)], axis=0)
+    day_angles = 2 * np.pi * np.arange(len(current)) / day_rows
+    angles = np.outer(day_angles, np.arange(1, HARMONIC_COUNT + 1))
+    return np.hstack([current, smoothed, np.sin(angles), np.cos(angles)])
+
+
+def _attack_with_known_day(
+    own: Floats, received: Floats, readings: Floats, day_rows: int
+) -> dict[str, float]:
+    """Return the observer's best result over all attempts and all choices of the known day."""
+    results = []
+    for start in range(0, len(readings), day_rows):
+        known_rows = slice(start, start + day_rows)
+        unknown = readings.copy()
+        unknown[known_rows] = np.nan
+        attempts = reconstruct_from_known_rows(own, received, readings[known_rows], known_rows)
+        results += [_score_estimates(estimates, unknown) for estimates in attempts]
+    return min(results, key=lambda result: result["mae"])
+
+
+def _score_estimates(estimates: Floats, readings: Floats) -> dict[str, float]:
+    errors = np.abs(np.maximum(estimates, 0) - readings)
+    exact_counts, known_counts = (errors < 0.5).sum(axis=0), np.isfinite(errors).sum(axis=0)
+    return {
+        "mae": float(np.nanmean(errors)),
+        "exact_percent": float(100 * exact_counts.sum() / known_counts.sum()),
+        "max_detector_exact_percent": float(100 * (exact_counts / known_counts).max()),
+    }

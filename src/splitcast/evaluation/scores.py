@@ -1,0 +1,82 @@
+"""Reduces predictions to error totals per variant, slice and site."""
+
+from dataclasses import dataclass
+from functools import reduce
+from operator import add
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitcast.errors import InputError
+from splitcast.evaluation.dataset import Dataset
+from splitcast.evaluation.metrics import ErrorTotals, choose_block_rows, sum_errors
+from splitcast.evaluation.site_runner import HIDDEN_S, Predictions
+from splitcast.region.manifest import Manifest
+
+SLICES = ("all", "boundary", "sudden_change", "feed_late", "feed_outage")
+SUDDEN_CHANGE_FRACTION = 0.05
+
+
+@dataclass(frozen=True)
+class Scores:
+    start: int  # the first scored origin
+    end: int
+    block_s: int
+    totals: dict[str, dict[str, dict[str, ErrorTotals]]]  # by variant, site id and slice
+
+    def sum_sites(self, variant: str, slice_name: str) -> ErrorTotals:
+        sites = self.totals[variant]
+        # The fixed order makes the rounding independent of the order in which sites finished.
+        return reduce(add, (sites[site_id][slice_name] for site_id in sorted(sites)))
+
+
+class LabelSet:
+    """The labels of the scored span and their slices. Every variant is scored on all of them."""
+
+    def __init__(self, manifest: Manifest, dataset: Dataset, scored_rows: range) -> None:
+        self.block_rows = choose_block_rows(len(scored_rows), dataset.parameters.interval_s)
+        self.site_columns: dict[str, slice] = {}
+        start = 0
+        for site_id, site in manifest.sites.items():
+            self.site_columns[site_id] = slice(start, start := start + len(site.detectors))
+        self._labels = dataset.compute_labels(scored_rows)
+        self._is_known = np.isfinite(self._labels)
+        if not self._is_known.any(axis=(0, 1)).all():
+            raise InputError(f"the scored span has no {dataset.parameters.target} readings")
+        self._is_boundary = np.isin(dataset.detector_ids, _find_boundary_detectors(manifest))
+        self._is_sudden = np.zeros_like(self._is_known)
+
+    def mark_sudden_changes(self, extrapolations: dict[str, NDArray[np.float32]]) -> None:
+        """Select, per horizon, the labels furthest from the sites' `extrapolations`."""
+        expected = np.concatenate([extrapolations[name] for name in self.site_columns], axis=1)
+        distances = np.abs(self._labels - expected)
+        thresholds = np.nanquantile(distances, 1 - SUDDEN_CHANGE_FRACTION, axis=(0, 1))
+        self._is_sudden = distances > thresholds
+
+    def score_site(self, site_id: str, predictions: Predictions) -> dict[str, ErrorTotals]:
+        columns = self.site_columns[site_id]
+        is_known = self._is_known[:, columns]
+        errors = {
+            condition: np.abs(predictions[:, index] - self._labels[:, columns])
+            for index, condition in enumerate(HIDDEN_S)
+        }
+        masks = {
+            "boundary": is_known & self._is_boundary[columns, None],
+            "sudden_change": self._is_sudden[:, columns],
+        }
+        return {
+            name: sum_errors(
+                errors.get(name, errors["all"]), masks.get(name, is_known), self.block_rows
+            )
+            for name in SLICES
+        }
+
+
+def _find_boundary_detectors(manifest: Manifest) -> list[str]:
+    owners = {name: site_id for site_id, site in manifest.sites.items() for name in site.detectors}
+    return [
+        name
+        for link in manifest.links
+        if owners[link.from_detector] != owners[link.to_detector]
+        for name in (link.from_detector, link.to_detector)
+    ]

@@ -1,0 +1,177 @@
+"""Drives one site's production engine through a backtest, in simulated time.
+
+A round is one step of the region clock. Frames arrive at the end of the round in which they were
+sent, as if every site had the earliest phase, so the delay is never shorter than in a live region.
+"""
+
+from collections.abc import Generator
+from dataclasses import dataclass, field
+
+import numpy as np
+import xxhash
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from splitcast.engine.checkpoint import SavedState
+from splitcast.engine.engine import Engine, EngineOptions
+from splitcast.engine.recovery import LISTEN_DURATION_S
+from splitcast.evaluation.dataset import HOUR_S, Dataset
+from splitcast.evaluation.parallel import Frames
+from splitcast.evaluation.schedule import Schedule
+from splitcast.model.config import ModelConfig
+from splitcast.model.forecaster import Forecaster
+from splitcast.model.history import History
+from splitcast.protocol.clock import Instant
+from splitcast.protocol.messages import MessageKind, decode_frames
+from splitcast.protocol.quantization import dequantize_payloads, quantize_rows
+from splitcast.region.manifest import Manifest
+
+# Seconds of the site's own newest readings that are hidden in each condition.
+HIDDEN_S = {"all": 0, "feed_late": 600, "feed_outage": 6 * HOUR_S}
+FAILURE_DURATION_S = HOUR_S
+ROUND_PHASE = 0.999  # later than the phase of any site
+
+Predictions = NDArray[np.float32]  # [origin, condition, detector, horizon]
+
+
+@dataclass(frozen=True)
+class RunOptions:
+    model: ModelConfig = field(default_factory=ModelConfig)
+    # An isolated site keeps the public road graph and the initial weights of a connected one.
+    is_isolated: bool = False
+    returns_gradients: bool = True
+    is_frozen: bool = False  # no update after the initial training
+    failure_rate: float = 0.0  # fraction of the time that each site is paused
+    scores_fallback: bool = False
+
+
+@dataclass(frozen=True)
+class SiteResult:
+    served: Predictions
+    fallback: Predictions | None
+    update_count: int
+    gradient_count: int
+
+
+class SimulatedSite:
+    def __init__(self, manifest: Manifest, site_id: str, options: RunOptions) -> None:
+        self._parameters = manifest.parameters
+        self._neighbor_ids = manifest.sites[site_id].neighbors
+        self._options = options
+        self._step = 0
+        self._now = Instant(0.0, self._parameters.created_at)
+        self.history = History(self._parameters, manifest.sites[site_id].detectors)
+        self.engine = Engine(
+            manifest,
+            site_id,
+            self.history,
+            EngineOptions(model=options.model),
+            SavedState(),
+            xxhash.xxh3_64_intdigest(site_id.encode()) | 1,
+            self._now,
+        )
+        self._advance_clock(int(LISTEN_DURATION_S / self._parameters.step_period_s))
+        self._frozen_inputs: Frames | None = None
+
+    def run_round(self, is_paused: bool) -> Generator[Frames, Frames, None]:
+        self._advance_clock(1)
+        if is_paused:
+            yield {}
+            return
+        if self.engine.run_step(self._now):
+            self.engine.confirm_step()
+        received = yield {} if self._options.is_isolated else self.engine.take_frames(self._now)
+        for sender, data in received.items():
+            for frame in decode_frames(data)[0]:
+                if not self._options.returns_gradients:
+                    kept = [item for item in frame.messages if item.kind != MessageKind.GRADIENT]
+                    frame = replace(frame, messages=tuple(kept))
+                self.engine.receive_frame(sender, frame, self._now)
+
+    def exchange_frozen_embeddings(self, origin: int) -> Generator[Frames, Frames, None]:
+        """Run a round in which the last saved weights send only their live embeddings."""
+        rows = quantize_rows(self._get_forecaster().encode_live(self.history, origin).embeddings)
+        self._frozen_inputs = yield {
+            name: row.tobytes() for name, row in zip(self._neighbor_ids, rows, strict=True)
+        }
+
+    def predict_conditions(self, origin: int) -> NDArray[np.float32]:
+        """Return [served or fallback, condition, detector, horizon]."""
+        forecaster = self._get_forecaster()
+        payloads = self._get_fresh_payloads(origin)
+        embeddings = dequantize_payloads(payloads, 1)[:, 0]
+        masks = [np.array([payload is not None for payload in payloads], np.bool_)]
+        if self._options.scores_fallback:
+            masks.append(np.zeros_like(masks[0]))
+        encodings = [
+            forecaster.encode_live(self.history, origin, hidden_s) for hidden_s in HIDDEN_S.values()
+        ]
+        return np.array(
+            [[forecaster.predict(item, embeddings, mask) for item in encodings] for mask in masks]
+        )
+
+    def _advance_clock(self, step_count: int) -> None:
+        self._step += step_count
+        monotonic = (self._step + ROUND_PHASE) * self._parameters.step_period_s
+        self._now = self._now._replace(monotonic=monotonic)
+
+    def _get_forecaster(self) -> Forecaster:
+        snapshot = self.engine.publisher.snapshot
+        return snapshot.forecaster if snapshot else self.engine.model.create_forecaster()
+
+    def _get_fresh_payloads(self, origin: int) -> list[bytes | None]:
+        if self._frozen_inputs is not None:
+            return [self._frozen_inputs[name] for name in self._neighbor_ids]
+        publisher = self.engine.publisher
+        if (snapshot := publisher.snapshot) is None:
+            return [None] * len(self._neighbor_ids)
+        return [
+            message.payload
+            if message and publisher.is_usable(message, snapshot.step, self._step, origin)
+            else None
+            for message in snapshot.live_messages
+        ]
+
+
+def run_site(
+    manifest: Manifest, site_id: str, dataset: Dataset, schedule: Schedule, options: RunOptions
+) -> Generator[Frames, Frames, SiteResult]:
+    """Run `schedule`, revealing `dataset` (the site's own detectors) only as its time comes."""
+    site = SimulatedSite(manifest, site_id, options)
+    predictions = []
+    revealed_row_count = 0
+    for row, update_count in schedule.iterate_stages(dataset):
+        origin = dataset.get_time(row)
+        site.history.add_readings(dataset.get_block(revealed_row_count, row))
+        revealed_row_count = row
+        # Data time also advances while every detector is silent, as it does in a live region.
+        site.engine.publisher.observe_origin(origin, origin)
+        if options.is_frozen and row > schedule.training_row_count:
+            yield from site.exchange_frozen_embeddings(origin)
+        else:
+            is_paused = draw_failure(manifest, site_id, origin) < options.failure_rate
+            for _ in range(update_count):
+                yield from site.run_round(is_paused)
+        if row in schedule.scored_rows:
+            predictions.append(site.predict_conditions(origin))
+    stacked = np.stack(predictions, axis=1)
+    checkpoint = site.engine.checkpoint
+    return SiteResult(
+        served=stacked[0],
+        fallback=stacked[1] if options.scores_fallback else None,
+        update_count=checkpoint.update_count,
+        gradient_count=sum(checkpoint.gradient_counts.values()),
+    )
+
+
+def count_rounds(dataset: Dataset, schedule: Schedule, options: RunOptions) -> int:
+    return sum(
+        1 if options.is_frozen and row > schedule.training_row_count else update_count
+        for row, update_count in schedule.iterate_stages(dataset)
+    )
+
+
+def draw_failure(manifest: Manifest, site_id: str, origin: int) -> float:
+    """Return a uniform number in [0, 1) that is constant for FAILURE_DURATION_S."""
+    key = repr((manifest.parameters.seed, site_id, origin // FAILURE_DURATION_S))
+    return xxhash.xxh3_64_intdigest(key.encode()) / 2**64

@@ -1,0 +1,94 @@
+"""Formats backtest and leakage reports for the terminal."""
+
+import math
+from collections.abc import Iterator
+from typing import Any
+
+import numpy as np
+from rich import box
+from rich.table import Table
+from rich.text import Text
+
+from splitcast.evaluation.metrics import Gain
+from splitcast.evaluation.scores import SLICES
+from splitcast.region.manifest import HORIZONS_MIN
+
+
+def build_tables(report: dict[str, Any]) -> Iterator[Table]:
+    yield create_table(
+        f"MAE, {report['scored_from']:%Y-%m-%d %H:%M} to {report['scored_to']:%Y-%m-%d %H:%M} UTC "
+        "(slices: mean over horizons)",
+        ["variant", *(f"{horizon} min" for horizon in HORIZONS_MIN), *SLICES[1:]],
+        [
+            [variant]
+            + [format_number(value) for value in slices["all"]]
+            + [format_number(np.mean(slices[name])) for name in SLICES[1:]]
+            for variant, slices in report["variants"].items()
+        ],
+    )
+    level = f"{report['confidence_level']:.0%} interval"
+    if report["gains"]:
+        yield create_table(
+            f"Gain in percent of the control's MAE, with its {level}",
+            ["comparison", *SLICES],
+            [
+                [name.replace("_vs_", " vs\n"), *(format_gain(gains[key], "\n") for key in SLICES)]
+                for name, gains in report["gains"].items()
+            ],
+        )
+    if "joint_vs_local" in report["gains"]:
+        yield create_table(
+            "MAE per site, mean over horizons",
+            ["site", "local", "joint", f"gain in percent, {level}"],
+            [
+                [site_id]
+                + [format_number(np.mean(site["mae"][name])) for name in ("local", "joint")]
+                + [format_gain(site["joint_vs_local"])]
+                for site_id, site in report["sites"].items()
+            ],
+        )
+
+
+def build_leakage_tables(report: dict[str, Any]) -> Iterator[Table]:
+    sources = ["unaided", "embeddings", "gradients", "both"]
+    for key in ("no_known_readings", "one_known_day"):
+        yield create_table(
+            f"{key.replace('_', ' ').capitalize()}: MAE of the estimates (share that is exact)",
+            ["case", "mean", *sources],
+            [
+                [name, format_number(case["mean_reading"])]
+                + ["{mae:.2f} ({exact_percent:.1f}%)".format(**case[key][item]) for item in sources]
+                for name, case in report["cases"].items()
+            ],
+        )
+    yield create_table(
+        "Largest correlation of one value with one detector (1 is a rescaled reading)",
+        ["case", *sources[:3]],
+        [
+            [name, *map(format_number, case["max_correlation"].values())]
+            for name, case in report["cases"].items()
+        ],
+    )
+
+
+def create_table(title: str, headers: list[str], rows: list[list[str]]) -> Table:
+    table = Table(
+        title=title, box=box.SIMPLE_HEAD, title_justify="left", padding=(0, 0), min_width=len(title)
+    )
+    for index, header in enumerate(headers):
+        table.add_column(header.replace("_", " "), justify="right" if index else "left")
+    for row in rows:
+        table.add_row(*map(Text, row))
+    return table
+
+
+def format_number(value: float) -> str:
+    return "n/a" if math.isnan(value) else f"{value:.{3 if value < 10 else 2}f}"
+
+
+def format_gain(gain: Gain, separator: str = " ") -> str:
+    if not math.isfinite(gain.percent):
+        return "n/a"
+    digits = 2 if abs(gain.percent) < 5 else 1
+    low, high = gain.interval
+    return f"{gain.percent:+.{digits}f}{separator}[{low:.{digits}f},{high:.{digits}f}]"
