@@ -18,6 +18,7 @@ from splitcast.evaluation.site_runner import RunOptions, count_rounds, run_site
 from splitcast.ingest.files import infer_interval, read_readings_file
 from splitcast.model.config import ModelConfig
 from splitcast.region.manifest import Manifest, Quantity, RegionParameters, SiteEntry
+from splitcast.region.manifest_file import validate_parameters
 from splitcast.region.topology import build_manifest, extract_site_manifests, read_topology
 
 VARIANTS = {
@@ -52,7 +53,7 @@ def load_inputs(
     time_zone: str = "UTC",
 ) -> tuple[Manifest, Dataset]:
     topology = read_topology(topology_directory)
-    block = read_readings_file(readings_path)
+    block = read_readings_file(readings_path, time_zone)
     interval_s = infer_interval(block)
     parameters = RegionParameters(
         region_id="backtest",
@@ -63,6 +64,7 @@ def load_inputs(
         target=target,
         replay=True,
     )
+    validate_parameters(parameters)
     manifest = build_manifest(topology, parameters)
     return manifest, build_dataset(manifest, block)
 
