@@ -4,7 +4,7 @@ A record is a directory. Writers on several machines use different NAME suffixes
 are merged by copying their files into one directory. All times are Unix times.
 
     region.json           the Region, without tokens
-    requests-NAME.bin     one REQUEST_DTYPE row per forecast request (benchmarks.load_generator)
+    requests-NAME-N.bin   one REQUEST_DTYPE row per forecast request (benchmarks.load_generator)
     status-NAME.jsonl     StatusPoll lines (verification.observer)
     writes-NAME.jsonl     ReadingWrite lines (verification.observer)
     faults-NAME.jsonl     Fault lines (whoever injects the faults)
@@ -161,10 +161,13 @@ def read_events(directory: Path, event_type: type[Event]) -> list[Event]:
     return [event for path in paths for event in decoder.decode_lines(path.read_bytes())]
 
 
-def read_requests(directory: Path) -> np.ndarray:
-    """Return the REQUEST_DTYPE rows of all generator processes, in no particular order."""
-    parts = [np.fromfile(path, REQUEST_DTYPE) for path in sorted(directory.glob("requests-*.bin"))]
-    return np.concatenate([np.empty(0, REQUEST_DTYPE), *parts])
+def read_requests(directory: Path, name: str = "*") -> np.ndarray:
+    """Return the REQUEST_DTYPE rows of generator machine name, in no particular order."""
+    content = bytearray()
+    for path in sorted(directory.glob(f"requests-{name}-*.bin")):
+        content += path.read_bytes()
+        del content[len(content) - len(content) % REQUEST_DTYPE.itemsize :]  # a row being written
+    return np.frombuffer(content, REQUEST_DTYPE)
 
 
 def write_site_evidence(directory: Path, evidence: SiteEvidence) -> None:
