@@ -58,14 +58,15 @@ def request_json(
 
 @dataclass(frozen=True)
 class FeedClock:
-    """Data time passes `speed` times faster than wall time. The defaults give wall time."""
+    """Data time passes `speed` times faster than wall time, until it has caught up with it."""
 
     data_start: float = 0.0
     wall_start: float = 0.0
     speed: float = 1.0
 
     def get_data_time(self) -> float:
-        return self.data_start + (time.time() - self.wall_start) * self.speed
+        now = time.time()
+        return min(self.data_start + (now - self.wall_start) * self.speed, now)
 
 
 def create_synthetic_source(traffic: SiteTraffic, interval_s: int) -> ReadingSource:

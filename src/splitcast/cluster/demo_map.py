@@ -1,0 +1,85 @@
+"""The loopback HTTP server of the demo's region map.
+
+It has its own random token, so that neither another local user nor a web page can read the sites'
+read tokens or signal their processes. It never sends a write token.
+"""
+
+import secrets
+import signal
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from http.server import BaseHTTPRequestHandler
+from socketserver import ThreadingTCPServer
+
+import msgspec
+
+from splitcast.api.authentication import TokenVerifier
+from splitcast.api.responses import HttpError, encode_error_response, encode_response
+from splitcast.api.static_files import build_not_found_error, read_static_response
+from splitcast.cluster.demo_site import DemoSite
+
+ACTION_SIGNALS = {"pause": signal.SIGSTOP, "resume": signal.SIGCONT, "kill": signal.SIGKILL}
+
+
+class MapServer(ThreadingTCPServer):
+    daemon_threads = True
+
+    def __init__(self, sites: list[DemoSite], token: str) -> None:
+        super().__init__(("127.0.0.1", 0), MapRequestHandler)
+        self._sites = {site.entry.site_id: site for site in sites}
+        self._verifier = TokenVerifier((token,), ())
+
+    def answer_request(self, method: str, path: str, authorization: str) -> bytes:
+        if not path.startswith("/sites"):
+            return read_static_response(b"/dashboard/map.html" if path == "/" else path.encode())
+        self._verifier.verify_header(authorization.encode(), "read")
+        match method, path.split("/")[1:]:
+            case "GET", ["sites"]:
+                descriptions = list(map(_describe_site, self._sites.values()))
+                return encode_response(msgspec.json.encode(descriptions))
+            case "POST", ["sites", key, action] if key in self._sites and action in ACTION_SIGNALS:
+                self._sites[key].process.send_signal(ACTION_SIGNALS[action])
+                return encode_response(b"{}")
+        raise build_not_found_error(path.encode())
+
+
+class MapRequestHandler(BaseHTTPRequestHandler):
+    server: MapServer
+    protocol_version = "HTTP/1.1"
+
+    def handle(self) -> None:
+        with suppress(ConnectionError):  # the browser closed the page
+            super().handle()
+
+    def do_GET(self) -> None:
+        authorization = self.headers.get("Authorization", "")
+        try:
+            response = self.server.answer_request(self.command, self.path, authorization)
+        except HttpError as error:
+            response = encode_error_response(error)
+        self.wfile.write(response)
+
+    do_POST = do_GET
+
+
+@contextmanager
+def serve_region_map(sites: list[DemoSite]) -> Iterator[str]:
+    """Serve the map until the block ends, and yield its URL."""
+    token = secrets.token_urlsafe(16)
+    with MapServer(sites, token) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_address[1]}/#token={token}"
+        finally:
+            server.shutdown()
+
+
+def _describe_site(site: DemoSite) -> dict[str, object]:
+    return {
+        "site_id": site.entry.site_id,
+        "neighbors": site.entry.neighbors,
+        "coordinates": site.coordinates,
+        "dashboard_url": f"{site.entry.url}/#token={site.entry.read_token}",
+        **msgspec.structs.asdict(site.summary),
+    }

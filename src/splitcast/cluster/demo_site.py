@@ -1,0 +1,99 @@
+"""One site of the demo: a thread that runs its process and polls its public API."""
+
+import signal
+import threading
+import time
+from collections import deque
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import psutil
+from msgspec import Struct
+
+from splitcast.cluster.feeder import request_json
+from splitcast.cluster.inventory import ClusterSite
+from splitcast.cluster.site_process import SiteProcess
+from splitcast.region.manifest import Manifest
+
+POLL_PERIOD_S = 0.5
+REQUEST_TIMEOUT_S = 2.0
+RATE_SAMPLE_COUNT = 20
+RESTART_DELAY_S = 8.0  # long enough to see the neighbors change mode
+
+
+class SiteSummary(Struct, frozen=True):
+    state: str  # a forecast mode, or "starting", "paused", "down" or "unreachable"
+    problem: str | None = None
+    step: int | None = None
+    origin: str | None = None
+    neighbor_steps: dict[str, int] = {}
+    forecast: list[float] = []  # of the site's first detector, per horizon
+    errors: dict[str, list[float | None]] = {}
+    peer_bytes_per_s: float | None = None
+
+
+class DemoSite(threading.Thread):
+    def __init__(
+        self, entry: ClusterSite, manifest: Manifest, stop_requested: threading.Event
+    ) -> None:
+        super().__init__(name=entry.site_id)
+        directory = Path(entry.directory)
+        detector_ids = manifest.sites[entry.site_id].detectors
+        self.entry = entry
+        self.process = SiteProcess(directory, directory / "site.log", cpu=None, adopted=None)
+        self.summary = SiteSummary("starting")
+        self.coordinates = np.mean([manifest.coordinates[key] for key in detector_ids], 0).tolist()
+        self.forecast_path = f"/v1/forecast?detectors={detector_ids[0]}"
+        self._stop_requested = stop_requested
+        self._byte_counts: deque[tuple[float, int]] = deque(maxlen=RATE_SAMPLE_COUNT)
+
+    def run(self) -> None:
+        try:
+            while not self._stop_requested.is_set():
+                if self.process.pid is None:
+                    self._byte_counts.clear()
+                    self.process.start()
+                if (exit_status := self.process.poll_exit()) is None:
+                    self.summary = self._fetch_summary()
+                    self._stop_requested.wait(POLL_PERIOD_S)
+                else:
+                    problem = self.process.read_last_log_line() if exit_status == "1" else None
+                    self.summary = SiteSummary("down", problem)
+                    self._stop_requested.wait(RESTART_DELAY_S)
+        finally:
+            self.process.send_signal(signal.SIGKILL)  # its directory is deleted next
+            while self.process.pid and self.process.poll_exit() is None:
+                time.sleep(0.01)
+
+    def _fetch_summary(self) -> SiteSummary:
+        try:
+            if psutil.Process(self.process.pid).status() == psutil.STATUS_STOPPED:
+                return SiteSummary("paused")
+            status = self._get_json("/v1/status")
+            if not status["serving"]:
+                return SiteSummary("starting")
+            forecast = self._get_json(self.forecast_path)
+        except ConnectionRefusedError:
+            return SiteSummary("starting")
+        except (OSError, psutil.NoSuchProcess):
+            return SiteSummary("unreachable")
+        return SiteSummary(
+            forecast["mode"],
+            problem="; ".join(status["problems"]) or None,
+            step=forecast["step"],
+            origin=forecast["origin"],
+            neighbor_steps=forecast["neighbor_steps"],
+            forecast=next(iter(forecast["forecasts"].values())),
+            errors=status["errors"],
+            peer_bytes_per_s=self._update_byte_rate(status["peer_bytes_sent"]),
+        )
+
+    def _get_json(self, path: str) -> Any:
+        return request_json(self.entry, path, timeout_s=REQUEST_TIMEOUT_S)
+
+    def _update_byte_rate(self, byte_count: int) -> float | None:
+        now = time.monotonic()
+        self._byte_counts.append((now, byte_count))
+        first_time, first_count = self._byte_counts[0]
+        return (byte_count - first_count) / (now - first_time) if now > first_time else None
