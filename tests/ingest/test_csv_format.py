@@ -111,5 +111,5 @@ def test_unusable_table_names_the_cause(body, message):
 
 
 def test_request_with_too_many_cells_is_refused_before_padding():
-    with pytest.raises(InputError, match="more than 1,500,000 cells"):
+    with pytest.raises(InputError, match="more than 1,000,000 cells"):
         parse_body("time,a" + ",x" * 2000 + "\n1" * 100_000)

@@ -10,7 +10,8 @@ from splitcast.ingest.report import ParsedReadings
 from splitcast.region.manifest import RegionParameters
 
 SOURCE = "the request body"
-MAX_CELL_COUNT = 1_500_000  # short rows are padded, so the body size alone does not bound memory
+# Short CSV rows are padded, so the body size alone does not bound memory.
+MAX_CELL_COUNT = 1_000_000
 
 
 def parse_readings_request(

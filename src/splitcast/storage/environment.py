@@ -19,6 +19,7 @@ from splitcast.region.files import sync_directory
 
 DATA_FILE = "data.mdb"
 LOCK_FILE = "lock.mdb"
+LOCK_FILE_SIZE = 16384  # at least what LMDB needs for its default number of readers
 CHECKSUM_SIZE = 8
 CORRUPTION_ERRORS = (
     lmdb.CorruptedError,
@@ -84,7 +85,9 @@ class Environment:
         """Copy one consistent snapshot into a new directory, without blocking writers."""
         with self._read_lock, _translate_errors(self._directory):
             destination.mkdir(mode=0o700, parents=True)
-            self._get_handle().copy(str(destination), compact=True)
+            # lmdb.Environment.copy writes with O_DIRECT, which holds the snapshot for seconds.
+            with (destination / DATA_FILE).open("xb") as file:
+                self._get_handle().copyfd(file.fileno(), compact=True)
 
     def close(self) -> None:
         with self._write_lock, self._read_lock:
@@ -177,11 +180,11 @@ def _create_missing_files(directory: Path) -> None:
     """Create the files atomically and durably; LMDB syncs neither a new file nor its directory."""
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=directory) as temporary_name:
-        with lmdb.open(temporary_name, mode=0o600) as handle:
+        with lmdb.open(temporary_name, mode=0o600, lock=False) as handle:
             handle.sync(force=True)
-        # LMDB maps a sparse lock file, and a store into its hole raises SIGBUS on a full disk.
-        lock_path = Path(temporary_name, LOCK_FILE)
-        lock_path.write_bytes(bytes(lock_path.stat().st_size))
+        # LMDB's own lock file is sparse, so writing to its map raises SIGBUS on a full disk.
+        Path(temporary_name, LOCK_FILE).touch(mode=0o600)
+        Path(temporary_name, LOCK_FILE).write_bytes(bytes(LOCK_FILE_SIZE))
         for name in (LOCK_FILE, DATA_FILE):
             with suppress(FileExistsError):
                 os.link(Path(temporary_name, name), directory / name)
