@@ -7,7 +7,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from splitcast.errors import InputError
-from splitcast.region.manifest import HORIZONS_MIN, Manifest, Quantity, RegionParameters
+from splitcast.region.manifest import HORIZONS_MIN, Manifest, Quantity, RegionParameters, SiteEntry
 from splitcast.region.readings import ReadingBlock
 
 HOUR_S = 3600
@@ -97,6 +97,25 @@ def build_dataset(manifest: Manifest, block: ReadingBlock) -> Dataset:
         values[name] = np.full((row_count, len(detector_ids)), np.nan, np.float32)
         values[name][np.ix_(rows, columns)] = array[:, block_columns]
     return Dataset(parameters, int(intervals[0]) * parameters.interval_s, detector_ids, values)
+
+
+def restrict_manifest(manifest: Manifest, site_detectors: dict[str, tuple[str, ...]]) -> Manifest:
+    """Return the region that consists of the given sites and detectors only."""
+    sites = {
+        site_id: SiteEntry(
+            detectors=detectors,
+            neighbors=tuple(
+                key for key in manifest.sites[site_id].neighbors if key in site_detectors
+            ),
+        )
+        for site_id, detectors in site_detectors.items()
+    }
+    kept = {name for detectors in site_detectors.values() for name in detectors}
+    links = tuple(link for link in manifest.links if {link.from_detector, link.to_detector} <= kept)
+    coordinates = {name: point for name, point in manifest.coordinates.items() if name in kept}
+    return Manifest(
+        parameters=manifest.parameters, sites=sites, links=links, coordinates=coordinates
+    )
 
 
 def _check_duration(interval_count: int, timestamp_count: int, interval_s: int) -> None:

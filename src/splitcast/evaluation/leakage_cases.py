@@ -4,11 +4,10 @@ from collections import Counter
 from dataclasses import dataclass
 
 import numpy as np
-from msgspec.structs import replace
 
 from splitcast.errors import InputError
-from splitcast.evaluation.dataset import Dataset
-from splitcast.region.manifest import Manifest, SiteEntry
+from splitcast.evaluation.dataset import Dataset, restrict_manifest
+from splitcast.region.manifest import Manifest
 
 
 @dataclass(frozen=True)
@@ -76,10 +75,6 @@ def build_case(
         probability = case.mean_count / max(np.nan_to_num(counts).mean(), case.mean_count)
         counts[is_known] = generator.binomial(counts[is_known].astype(int), probability)
 
-    kept = set(dataset.detector_ids)
-    sites = {
-        site_id: SiteEntry(detectors=detectors, neighbors=(observer_id,)),
-        observer_id: SiteEntry(detectors=observer_detectors, neighbors=(site_id,)),
-    }
-    links = tuple(link for link, pair in zip(manifest.links, ends, strict=True) if pair <= kept)
-    return replace(manifest, sites=sites, links=links), dataset
+    return restrict_manifest(
+        manifest, {site_id: detectors, observer_id: observer_detectors}
+    ), dataset

@@ -51,7 +51,7 @@ class Gain:
 
 def choose_block_rows(origin_count: int, interval_s: int) -> int:
     """Return the origins per bootstrap block: one day, or fewer when few days are scored."""
-    return max(1, min(DAY_S // interval_s, origin_count // MIN_BLOCK_COUNT))
+    return min(DAY_S // interval_s, -(-origin_count // MIN_BLOCK_COUNT))
 
 
 def sum_errors(

@@ -9,7 +9,7 @@ from splitcast.evaluation.dataset import DAY_S, HOUR_S, Dataset
 Span = Literal["middle", "last"]
 
 DEFAULT_INITIAL_UPDATES = 8000
-DEFAULT_UPDATES_PER_HOUR = 36
+DEFAULT_UPDATES_PER_HOUR = 24
 # A new reading reaches a site's live embedding in one step, and its neighbors' forecasts in two.
 MIN_UPDATES_PER_INTERVAL = 2
 

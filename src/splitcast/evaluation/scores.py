@@ -9,8 +9,9 @@ from numpy.typing import NDArray
 
 from splitcast.errors import InputError
 from splitcast.evaluation.dataset import Dataset
+from splitcast.evaluation.feeds import HIDDEN_S
 from splitcast.evaluation.metrics import ErrorTotals, choose_block_rows, sum_errors
-from splitcast.evaluation.site_runner import HIDDEN_S, Predictions
+from splitcast.evaluation.site_runner import Predictions
 from splitcast.region.manifest import Manifest
 
 SLICES = ("all", "boundary", "sudden_change", "feed_late", "feed_outage")

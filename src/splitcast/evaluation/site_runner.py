@@ -16,6 +16,7 @@ from splitcast.engine.checkpoint import SavedState
 from splitcast.engine.engine import Engine, EngineOptions
 from splitcast.engine.recovery import LISTEN_DURATION_S
 from splitcast.evaluation.dataset import HOUR_S, Dataset
+from splitcast.evaluation.feeds import create_feeds
 from splitcast.evaluation.parallel import Frames
 from splitcast.evaluation.schedule import Schedule
 from splitcast.model.config import ModelConfig
@@ -26,8 +27,6 @@ from splitcast.protocol.messages import MessageKind, decode_frames
 from splitcast.protocol.quantization import dequantize_payloads, quantize_rows
 from splitcast.region.manifest import Manifest
 
-# Seconds of the site's own newest readings that are hidden in each condition.
-HIDDEN_S = {"all": 0, "feed_late": 600, "feed_outage": 6 * HOUR_S}
 FAILURE_DURATION_S = HOUR_S
 ROUND_PHASE = 0.999  # later than the phase of any site
 
@@ -54,17 +53,18 @@ class SiteResult:
 
 
 class SimulatedSite:
-    def __init__(self, manifest: Manifest, site_id: str, options: RunOptions) -> None:
+    def __init__(
+        self, manifest: Manifest, site_id: str, history: History, options: RunOptions
+    ) -> None:
         self._parameters = manifest.parameters
         self._neighbor_ids = manifest.sites[site_id].neighbors
         self._options = options
         self._step = 0
         self._now = Instant(0.0, self._parameters.created_at)
-        self.history = History(self._parameters, manifest.sites[site_id].detectors)
         self.engine = Engine(
             manifest,
             site_id,
-            self.history,
+            history,
             EngineOptions(model=options.model),
             SavedState(),
             xxhash.xxh3_64_intdigest(site_id.encode()) | 1,
@@ -90,12 +90,14 @@ class SimulatedSite:
 
     def exchange_frozen_embeddings(self, origin: int) -> Generator[Frames, Frames, None]:
         """Run a round in which the last saved weights send only their live embeddings."""
-        rows = quantize_rows(self._get_forecaster().encode_live(self.history, origin).embeddings)
+        rows = quantize_rows(
+            self._get_forecaster().encode_live(self.engine.history, origin).embeddings
+        )
         self._frozen_inputs = yield {
             name: row.tobytes() for name, row in zip(self._neighbor_ids, rows, strict=True)
         }
 
-    def predict_conditions(self, origin: int) -> NDArray[np.float32]:
+    def predict_conditions(self, histories: list[History], origin: int) -> NDArray[np.float32]:
         """Return [served or fallback, condition, detector, horizon]."""
         forecaster = self._get_forecaster()
         payloads = self._get_fresh_payloads(origin)
@@ -103,9 +105,7 @@ class SimulatedSite:
         masks = [np.array([payload is not None for payload in payloads], np.bool_)]
         if self._options.scores_fallback:
             masks.append(np.zeros_like(masks[0]))
-        encodings = [
-            forecaster.encode_live(self.history, origin, hidden_s) for hidden_s in HIDDEN_S.values()
-        ]
+        encodings = [forecaster.encode_live(history, origin) for history in histories]
         return np.array(
             [[forecaster.predict(item, embeddings, mask) for item in encodings] for mask in masks]
         )
@@ -137,13 +137,12 @@ def run_site(
     manifest: Manifest, site_id: str, dataset: Dataset, schedule: Schedule, options: RunOptions
 ) -> Generator[Frames, Frames, SiteResult]:
     """Run `schedule`, revealing `dataset` (the site's own detectors) only as its time comes."""
-    site = SimulatedSite(manifest, site_id, options)
+    feeds = create_feeds(dataset)
+    site = SimulatedSite(manifest, site_id, feeds[0].history, options)
     predictions = []
-    revealed_row_count = 0
     for row, update_count in schedule.iterate_stages(dataset):
         origin = dataset.get_time(row)
-        site.history.add_readings(dataset.get_block(revealed_row_count, row))
-        revealed_row_count = row
+        feeds[0].advance_to(row)
         # Data time also advances while every detector is silent, as it does in a live region.
         site.engine.publisher.observe_origin(origin, origin)
         if options.is_frozen and row > schedule.training_row_count:
@@ -153,7 +152,8 @@ def run_site(
             for _ in range(update_count):
                 yield from site.run_round(is_paused)
         if row in schedule.scored_rows:
-            predictions.append(site.predict_conditions(origin))
+            histories = [feed.advance_to(row) for feed in feeds]
+            predictions.append(site.predict_conditions(histories, origin))
     stacked = np.stack(predictions, axis=1)
     checkpoint = site.engine.checkpoint
     return SiteResult(

@@ -1,0 +1,29 @@
+"""Reveals recorded readings to a site's history, on time or late."""
+
+from splitcast.evaluation.dataset import HOUR_S, Dataset
+from splitcast.model.history import History
+
+# Seconds of the site's own newest readings that are missing in each scored condition.
+HIDDEN_S = {"all": 0, "feed_late": 600, "feed_outage": 6 * HOUR_S}
+
+
+class Feed:
+    """Hidden and future readings are never added to `history`, so no feature can contain them."""
+
+    def __init__(self, dataset: Dataset, hidden_s: int = 0) -> None:
+        self.history = History(dataset.parameters, dataset.detector_ids)
+        self.revealed_row_count = 0
+        self._dataset = dataset
+        self._hidden_row_count = -(-hidden_s // dataset.parameters.interval_s)
+
+    def advance_to(self, origin_row: int) -> History:
+        end_row = origin_row - self._hidden_row_count
+        if end_row > self.revealed_row_count:
+            self.history.add_readings(self._dataset.get_block(self.revealed_row_count, end_row))
+            self.revealed_row_count = end_row
+        return self.history
+
+
+def create_feeds(dataset: Dataset) -> list[Feed]:
+    """Return one feed per condition. The first is on time."""
+    return [Feed(dataset, hidden_s) for hidden_s in HIDDEN_S.values()]

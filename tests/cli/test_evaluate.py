@@ -1,0 +1,69 @@
+import json
+
+import numpy as np
+import pytest
+from click.testing import CliRunner
+
+from splitcast.cli.evaluate import run_evaluation
+from splitcast.cli.leakage import report_leakage
+from tests.support.backtest import write_inputs
+
+
+def invoke_command(command, readings_path, *arguments):
+    inputs = [f"--topology={readings_path.parent}", f"--readings={readings_path}"]
+    arguments = [*inputs, "--initial-updates=10", *arguments]
+    return CliRunner().invoke(command, arguments, catch_exceptions=False)
+
+
+def test_json_has_every_variant_and_slice(tmp_path):
+    path = write_inputs(tmp_path, interval_s=300, hours=10)
+    report = json.loads(invoke_command(run_evaluation, path, "--json").stdout)
+    variants = report["variants"]
+    assert ",".join(variants) == "joint,local,no_gradient,fallback,pooled,profile,persistence"
+    for slices in variants.values():
+        assert ",".join(slices) == "all,boundary,sudden_change,feed_late,feed_outage"
+        assert (np.array(list(slices.values())) > 0).all()
+    flow = np.load(path)["flow"][95:]  # from the last reading before the first scored origin
+    expected = [np.abs(flow[lag:] - flow[:-lag]).mean() for lag in (3, 6, 12)]
+    assert variants["persistence"]["all"] == pytest.approx(expected)
+    low, high = report["confidence_intervals"]["persistence"]["all"][0]
+    assert low < expected[0] < high
+
+
+def test_true_zeros_are_scored_and_an_empty_slice_is_null(tmp_path):
+    path = write_inputs(tmp_path, interval_s=60, hours=6)
+    np.savez(path, **dict(np.load(path)) | {"flow": np.zeros((360, 6))})
+    (tmp_path / "links.csv").write_text("from_detector,to_detector\na0,a1\n")
+    result = invoke_command(run_evaluation, path, "--json", "--variants=joint")
+    slices = json.loads(result.stdout)["variants"]["joint"]
+    assert slices["all"] == pytest.approx([0, 0, 0], abs=0.05)
+    assert slices["boundary"] == [None] * 3
+
+
+def test_tables_and_plot(tmp_path):
+    plot_path = tmp_path / "report.svg"
+    arguments = ["--variants=Joint, local", f"--plot={plot_path}", "--model=learning_rate=0"]
+    result = invoke_command(run_evaluation, write_inputs(tmp_path, hours=10), *arguments)
+    assert "+0.00 [0.00,0.00]" in result.stdout
+    assert "Backtest: 100%" in result.stderr
+    assert "Joint against local, per site" in plot_path.read_text()
+
+
+def test_leakage_prints_each_case_in_each_table(tmp_path):
+    result = invoke_command(report_leakage, write_inputs(tmp_path, hours=72), "--site=b")
+    assert result.stdout.startswith("Site b, observed by its neighbor a")
+    assert result.stdout.count("whole site") == 3
+
+
+@pytest.mark.parametrize(
+    ("argument", "expected"),
+    [
+        ("--variants=joint,best", "expected some of joint,local"),
+        ("--model=speed=3", "unknown fields ['speed']"),
+        ("--model=group_size=0.5", "Expected `int`"),
+        ("--plot=report.txt", "must end in one of .png"),
+    ],
+)
+def test_invalid_option_names_the_cause(tmp_path, argument, expected):
+    result = invoke_command(run_evaluation, write_inputs(tmp_path), argument)
+    assert result.exit_code == 2 and expected in result.stderr

@@ -1,0 +1,29 @@
+import pytest
+
+from splitcast.errors import InputError
+from splitcast.evaluation.leakage import measure_leakage
+from splitcast.model.config import ModelConfig
+from tests.support.backtest import create_inputs
+
+
+def measure_cases(directory, model, *case_names):
+    inputs = create_inputs(directory, hours=28 * 24)
+    return measure_leakage(*inputs, model, 300, "a", case_names=case_names)["cases"]
+
+
+def test_default_embeddings_carry_nothing_of_a_lone_detector(tmp_path):
+    cases = measure_cases(tmp_path, ModelConfig(), "1 detector", "all but 1 dead", "2 of 3 stuck")
+    assert [case["max_correlation"]["embeddings"] for case in cases.values()] == [0, 0, 0]
+
+
+def test_report_exposes_a_configuration_without_pooling(tmp_path):
+    [case] = measure_cases(tmp_path, ModelConfig(group_size=1), "1 detector").values()
+    errors = {name: item["mae"] for name, item in case["one_known_day"].items()}
+    assert errors["embeddings"] < 0.8 * errors["unaided"]
+
+
+def test_short_readings_and_unknown_sites_are_rejected(tmp_path):
+    with pytest.raises(InputError, match="cover 2 full days"):
+        measure_leakage(*create_inputs(tmp_path), ModelConfig(), 10)
+    with pytest.raises(InputError, match="'x' is not in the topology"):
+        measure_leakage(*create_inputs(tmp_path, hours=72), ModelConfig(), 10, "x")

@@ -1,0 +1,78 @@
+import numpy as np
+import pytest
+
+from splitcast.evaluation.backtest import Backtest, plan_jobs
+from splitcast.evaluation.feeds import Feed
+from splitcast.evaluation.parallel import run_jobs
+from splitcast.evaluation.schedule import Schedule
+from splitcast.evaluation.site_runner import RunOptions, SimulatedSite, draw_failure
+from tests.support.backtest import create_inputs
+
+SCHEDULE = Schedule(training_row_count=150, scored_rows=range(150, 190), initial_updates=20)
+UPDATE_COUNT = 20 + 39 * 6
+
+
+@pytest.fixture
+def inputs(tmp_path):
+    return create_inputs(tmp_path)
+
+
+def run_sites(manifest, dataset, core_count=1, **options):
+    jobs = plan_jobs("run", manifest, Backtest(manifest, dataset, SCHEDULE), RunOptions(**options))
+    return {name: result for _, name, result in run_jobs(jobs, lambda fraction: None, core_count)}
+
+
+def test_predictions_are_identical_for_any_core_count(inputs):
+    serial, parallel = run_sites(*inputs), run_sites(*inputs, core_count=2)
+    for site_id, result in serial.items():
+        np.testing.assert_array_equal(result.served, parallel[site_id].served)
+        assert (result.update_count, result.gradient_count) == (UPDATE_COUNT, UPDATE_COUNT - 3)
+
+
+def test_a_reading_changes_no_forecast_before_its_interval_ends(inputs):
+    manifest, dataset = inputs
+    original = run_sites(manifest, dataset)
+    dataset.target_values[170:, :3] += 25
+    for site_id, changed in run_sites(manifest, dataset).items():
+        differs = (changed.served != original[site_id].served).any(axis=(1, 2, 3))
+        assert SCHEDULE.scored_rows[differs.argmax()] == 171
+
+
+def test_isolated_site_is_independent_of_its_neighbor(inputs):
+    manifest, dataset = inputs
+    original = run_sites(manifest, dataset, is_isolated=True)["b"]
+    dataset.target_values[:, :3] = dataset.target_values[::-1, :3]
+    changed = run_sites(manifest, dataset, is_isolated=True)["b"]
+    np.testing.assert_array_equal(changed.served, original.served)
+    assert changed.update_count == UPDATE_COUNT
+
+
+def test_options_remove_gradients_or_updates(inputs):
+    manifest, dataset = inputs
+    assert run_sites(*inputs, returns_gradients=False)["a"].gradient_count == 0
+    assert run_sites(*inputs, is_frozen=True)["a"].update_count == SCHEDULE.initial_updates
+    draws = np.array(
+        [draw_failure(manifest, "a", dataset.get_time(row)) for row in range(151, 190)]
+    )
+    paused = run_sites(*inputs, failure_rate=0.4)["a"]
+    assert paused.update_count == UPDATE_COUNT - 6 * (draws < 0.4).sum() < UPDATE_COUNT
+
+
+def test_scored_prediction_is_the_forecast_that_the_engine_serves(inputs):
+    manifest, dataset = inputs
+    sites = {}
+    for name, entry in manifest.sites.items():
+        history = Feed(dataset.select_detectors(entry.detectors)).advance_to(150)
+        sites[name] = SimulatedSite(manifest, name, history, RunOptions())
+    engine, modes = sites["b"].engine, []
+    for round_index in range(30):
+        round_a, round_b = sites["a"].run_round(round_index >= 20), sites["b"].run_round(False)
+        sent_by_a, sent_by_b = next(round_a), next(round_b)
+        for generator, sender, sent in [(round_a, "b", sent_by_b), (round_b, "a", sent_by_a)]:
+            with pytest.raises(StopIteration):
+                generator.send({sender: b"".join(sent.values())})
+        forecast = engine.publisher.get_forecast(engine.checkpoint.region_time, 0)
+        prediction = sites["b"].predict_conditions([engine.history], dataset.get_time(150))
+        np.testing.assert_array_equal(prediction[0, 0], forecast.values)
+        modes.append(forecast.mode)
+    assert (modes[19], modes[29]) == ("joint", "local_only")
