@@ -21,7 +21,7 @@ def test_label_is_the_five_minute_mean_that_ends_at_the_horizon(tmp_path, interv
     assert np.nanmax(labels) < 100
 
 
-@pytest.mark.parametrize("interval_s", [60, 120, 300, 600, 900])
+@pytest.mark.parametrize("interval_s", [60, 300, 450, 900])
 def test_labels_agree_with_the_history_despite_missing_readings(tmp_path, interval_s):
     _, dataset = create_inputs(tmp_path, interval_s=interval_s)
     dataset.target_values[::3, 1] = np.nan

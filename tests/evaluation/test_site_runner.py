@@ -1,3 +1,5 @@
+from itertools import islice
+
 import numpy as np
 import pytest
 
@@ -5,7 +7,7 @@ from splitcast.evaluation.backtest import Backtest, plan_jobs
 from splitcast.evaluation.feeds import Feed
 from splitcast.evaluation.parallel import run_jobs
 from splitcast.evaluation.schedule import Schedule
-from splitcast.evaluation.site_runner import RunOptions, SimulatedSite, draw_failure
+from splitcast.evaluation.site_runner import RunOptions, SimulatedSite, generate_pauses
 from tests.support.backtest import create_inputs
 
 SCHEDULE = Schedule(training_row_count=150, scored_rows=range(150, 190), initial_updates=20)
@@ -48,14 +50,11 @@ def test_isolated_site_is_independent_of_its_neighbor(inputs):
 
 
 def test_options_remove_gradients_or_updates(inputs):
-    manifest, dataset = inputs
     assert run_sites(*inputs, returns_gradients=False)["a"].gradient_count == 0
     assert run_sites(*inputs, is_frozen=True)["a"].update_count == SCHEDULE.initial_updates
-    draws = np.array(
-        [draw_failure(manifest, "a", dataset.get_time(row)) for row in range(151, 190)]
-    )
-    paused = run_sites(*inputs, failure_rate=0.4)["a"]
-    assert paused.update_count == UPDATE_COUNT - 6 * (draws < 0.4).sum() < UPDATE_COUNT
+    paused_count = sum(islice(generate_pauses(0, "a", 0.4), UPDATE_COUNT))
+    assert paused_count > 0
+    assert run_sites(*inputs, failure_rate=0.4)["a"].update_count == UPDATE_COUNT - paused_count
 
 
 def test_scored_prediction_is_the_forecast_that_the_engine_serves(inputs):

@@ -30,7 +30,7 @@ VARIANTS = {
     "profile": "the time-of-day profile",
     "persistence": "the last reading",
     "frozen": "joint, with no update after the first 60%",
-    "failures": "joint, with each site paused for a random 10% of the hours",
+    "failures": "joint, with each site paused for a random 10% of the time",
 }
 DEFAULT_VARIANTS = tuple(name for name in VARIANTS if name not in ("frozen", "failures"))
 FAILURE_RATE = 0.1

@@ -66,7 +66,7 @@ class Dataset:
             window_means = np.nansum(windows, axis=-1) / np.isfinite(windows).sum(axis=-1)
         labels = np.full((*values.shape, len(HORIZONS_MIN)), np.nan, np.float32)
         for index, horizon_min in enumerate(HORIZONS_MIN):
-            known = window_means[-(-60 * horizon_min // interval_s) - width :]
+            known = window_means[60 * horizon_min // interval_s - width :]
             labels[: len(known), :, index] = known
         return labels
 

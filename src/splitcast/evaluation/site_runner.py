@@ -4,8 +4,9 @@ A round is one step of the region clock. Frames arrive at the end of the round i
 sent, as if every site had the earliest phase, so the delay is never shorter than in a live region.
 """
 
-from collections.abc import Generator
+from collections.abc import Generator, Iterator
 from dataclasses import dataclass, field
+from itertools import islice, repeat
 
 import numpy as np
 import xxhash
@@ -15,7 +16,7 @@ from numpy.typing import NDArray
 from splitcast.engine.checkpoint import SavedState
 from splitcast.engine.engine import Engine, EngineOptions
 from splitcast.engine.recovery import LISTEN_DURATION_S
-from splitcast.evaluation.dataset import HOUR_S, Dataset
+from splitcast.evaluation.dataset import Dataset
 from splitcast.evaluation.feeds import create_feeds
 from splitcast.evaluation.parallel import Frames
 from splitcast.evaluation.schedule import Schedule
@@ -27,7 +28,7 @@ from splitcast.protocol.messages import MessageKind, decode_frames
 from splitcast.protocol.quantization import dequantize_payloads, quantize_rows
 from splitcast.region.manifest import Manifest
 
-FAILURE_DURATION_S = HOUR_S
+FAILURE_ROUND_COUNT = 24  # one hour of 5-minute readings at the default schedule
 ROUND_PHASE = 0.999  # later than the phase of any site
 
 Predictions = NDArray[np.float32]  # [origin, condition, detector, horizon]
@@ -139,6 +140,7 @@ def run_site(
     """Run `schedule`, revealing `dataset` (the site's own detectors) only as its time comes."""
     feeds = create_feeds(dataset)
     site = SimulatedSite(manifest, site_id, feeds[0].history, options)
+    pauses = generate_pauses(manifest.parameters.seed, site_id, options.failure_rate)
     predictions = []
     for row, update_count in schedule.iterate_stages(dataset):
         origin = dataset.get_time(row)
@@ -148,8 +150,7 @@ def run_site(
         if options.is_frozen and row > schedule.training_row_count:
             yield from site.exchange_frozen_embeddings(origin)
         else:
-            is_paused = draw_failure(manifest, site_id, origin) < options.failure_rate
-            for _ in range(update_count):
+            for is_paused in islice(pauses, update_count):
                 yield from site.run_round(is_paused)
         if row in schedule.scored_rows:
             histories = [feed.advance_to(row) for feed in feeds]
@@ -171,7 +172,8 @@ def count_rounds(dataset: Dataset, schedule: Schedule, options: RunOptions) -> i
     )
 
 
-def draw_failure(manifest: Manifest, site_id: str, origin: int) -> float:
-    """Return a uniform number in [0, 1) that is constant for FAILURE_DURATION_S."""
-    key = repr((manifest.parameters.seed, site_id, origin // FAILURE_DURATION_S))
-    return xxhash.xxh3_64_intdigest(key.encode()) / 2**64
+def generate_pauses(seed: int, site_id: str, failure_rate: float) -> Iterator[bool]:
+    """Yield for each round whether the site is paused."""
+    generator = np.random.default_rng([seed, *site_id.encode()])
+    while True:
+        yield from repeat(generator.random() < failure_rate, FAILURE_ROUND_COUNT)
