@@ -42,6 +42,26 @@ def test_repeated_request_gets_the_current_forecast(api, target):
     assert client.send_request(request).status == 503
 
 
+@pytest.mark.parametrize(
+    ("request_bytes", "expected_status"),
+    [
+        (encode_request("/v1/forecast?detectors=b&horizons=30"), 200),
+        (encode_request("/v1/forecast?"), 200),
+        (encode_request("/v1/forecast?detectors=a#b"), 200),
+        (encode_request("/v1/forecast?detectors=a b"), 400),
+        (encode_request("/v1/forecast?detectors=x"), 400),
+        (encode_request("/v1/forecasts"), 404),
+        (encode_request(token=None), 401),
+        (encode_request("/v1/readings", "POST"), 403),
+    ],
+)
+def test_cached_header_block_does_not_change_the_response(api, request_bytes, expected_status):
+    parsed_response = api.send_request(request_bytes)
+    assert api.send_request(encode_request()).status == 200
+    response = api.send_request(request_bytes)
+    assert (response.status, response.body) == (expected_status, parsed_response.body)
+
+
 def test_recovering_site_names_the_cause_and_accepts_readings(api):
     assert api.send_request(encode_request("/readyz", token=None)).status == 200
     api.backend.forecast = None

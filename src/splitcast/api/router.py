@@ -1,6 +1,7 @@
 """The endpoints: routing, authorization and handlers."""
 
 import asyncio
+import re
 from collections.abc import Callable
 from functools import cache, partial
 from http import HTTPStatus
@@ -13,7 +14,7 @@ import orjson
 
 from splitcast.api.authentication import Scope, TokenVerifier
 from splitcast.api.backend import SiteBackend
-from splitcast.api.forecast_encoding import ForecastEncoder, ForecastQuery, parse_forecast_query
+from splitcast.api.forecast_encoding import ForecastEncoder, parse_forecast_query
 from splitcast.api.limits import ApiCounters
 from splitcast.api.request_parser import Request
 from splitcast.api.responses import RETRY_HEADER, HttpError, encode_error_response, encode_response
@@ -24,7 +25,11 @@ from splitcast.engine.status import SiteStatus
 from splitcast.errors import InputError
 from splitcast.ingest.request import parse_readings_request
 
-MAX_CACHED_REQUESTS = 128  # each at most MAX_FEED_BYTES long
+MAX_CACHED_HEADER_BLOCKS = 128  # each at most MAX_FEED_BYTES long
+# The groups are the query and all bytes after the request line.
+_FORECAST_REQUEST = re.compile(
+    rb"GET /v1/forecast(?:\?([-\w.~%,=&+:/]{0,4096}))? HTTP/1\.1\r\n(.+)", re.DOTALL
+)
 
 Response = bytes | asyncio.Future[bytes]
 
@@ -40,9 +45,9 @@ class Router:
         self.counters = counters
         self._backend = backend
         self._encoder = ForecastEncoder()
-        # The exact bytes of authorized forecast requests. Polling clients repeat them, which
-        # makes parsing and authorization redundant. Responses are never cached here.
-        self._cached_requests: dict[bytes, ForecastQuery] = {}
+        # Header blocks of forecast requests that were parsed and authorized. A client repeats
+        # its block byte for byte, so both are then redundant (journal/serving-fast-path.md).
+        self._header_blocks: set[bytes] = set()
         self._ingest_worker = BackgroundWorker("ingest", job_timeout_s)
         self._file_worker = BackgroundWorker("file-read", job_timeout_s)
         self._static_route = Route(self._get_static_file, None)
@@ -62,18 +67,19 @@ class Router:
     def reload_tokens(self) -> None:
         settings = self._backend.configuration.settings
         self._verifier = TokenVerifier(settings.read_tokens, settings.write_tokens)
-        self._cached_requests.clear()
+        self._header_blocks.clear()
 
     def stop_workers(self) -> None:
         self._ingest_worker.stop()
         self._file_worker.stop()
 
     def answer_cached_request(self, data: bytes) -> bytes | None:
-        """Return the 200 response to a repeated forecast request, or None to have it parsed."""
-        query = self._cached_requests.get(data)
-        if query is None:
+        """Return the 200 response to a forecast request with a cached header block, or None."""
+        match = _FORECAST_REQUEST.match(data)
+        if match is None or match[2] not in self._header_blocks:
             return None
         try:
+            query = parse_forecast_query(match[1] or b"")
             response = self._encoder.encode_response(self._require_forecast(), query)
         except Exception:
             return None  # answer_request reports the error
@@ -121,10 +127,10 @@ class Router:
     def _get_forecast(self, request: Request) -> Response:
         query = parse_forecast_query(request.query)
         response = self._encoder.encode_response(self._require_forecast(), query)
-        if request.raw_bytes and request.keep_alive and request.method == b"GET":
-            if len(self._cached_requests) >= MAX_CACHED_REQUESTS:
-                self._cached_requests.clear()
-            self._cached_requests[request.raw_bytes] = query
+        if request.keep_alive and (match := _FORECAST_REQUEST.match(request.raw_bytes)):
+            if len(self._header_blocks) >= MAX_CACHED_HEADER_BLOCKS:
+                self._header_blocks.clear()
+            self._header_blocks.add(match[2])
         return response
 
     def _post_readings(self, request: Request) -> Response:
