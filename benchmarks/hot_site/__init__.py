@@ -1,0 +1,1 @@
+"""Request rate, overload and connection memory of one training site on one core."""

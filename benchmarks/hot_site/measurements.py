@@ -1,0 +1,149 @@
+"""Measurements of one server. The load generator checks every response."""
+
+import json
+import re
+import socket
+import subprocess
+import tempfile
+import time
+from contextlib import ExitStack, suppress
+from dataclasses import replace
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import numpy as np
+import psutil
+
+from benchmarks.hot_site.servers import Testbed
+from benchmarks.load_generator.runner import Workload, generate_load
+from splitcast.api.limits import reserve_descriptors
+from splitcast.cluster.inventory import ClusterSite
+from tests.support.cluster import get_json
+from verification.record import MODES, read_requests
+from verification.region import Region, load_region
+
+GENERATOR_COUNT = 3  # processes or wrk threads
+LATENCY_LIMIT_US = 10_000
+RECOVERY_WINDOW_US = 250_000
+OBSERVATION_S = 4  # of probe traffic after an overload
+
+
+def print_result(name: str, result: dict) -> None:
+    rounded = {key: round(float(value), 2) for key, value in result.items()}
+    print(json.dumps({"name": name} | rounded), flush=True)
+
+
+def build_workload(**fields) -> Workload:
+    defaults = Workload(
+        subset_fraction=0, connection_count=256, timeout_s=1, process_count=GENERATOR_COUNT
+    )
+    return replace(defaults, **fields)
+
+
+def select_server(testbed: Testbed, server: ClusterSite) -> Region:
+    region = load_region(testbed.directory)
+    (site,) = (site for site in region.sites if site.site_id == server.site_id)
+    return replace(region, sites=[replace(site, url=server.url)])
+
+
+def get_update_count(server: ClusterSite) -> int:
+    return get_json(server, "/v1/status")["update_count"]
+
+
+def read_core_usage(testbed: Testbed) -> dict:
+    """Return the server core's usage since the last call. Idle time means it is not saturated."""
+    usage = psutil.cpu_times_percent(percpu=True)[testbed.server_core]
+    return {"idle_percent": usage.idle, "steal_percent": usage.steal}
+
+
+def measure_load(testbed: Testbed, server: ClusterSite, workload: Workload) -> dict:
+    """Goodput counts correct responses while load is offered; under overload it is the capacity."""
+    is_site = server.url == testbed.site.url
+    with tempfile.TemporaryDirectory() as directory:
+        with generate_load(select_server(testbed, server), workload, Path(directory)) as load:
+            first_count, start = get_update_count(server) if is_site else 0, time.monotonic()
+            read_core_usage(testbed)
+            time.sleep(workload.duration_s)
+            core_usage = read_core_usage(testbed)
+            update_count = get_update_count(server) - first_count if is_site else 0
+            elapsed_s = time.monotonic() - start
+            load.wait_for_summary()
+        rows = read_requests(Path(directory))
+    completed_us = rows["scheduled_us"] - rows["scheduled_us"].min() + rows["latency_us"]
+    is_correct = (rows["status"] == 200) & (rows["defects"] == 0)
+    is_timely = completed_us < workload.duration_s * 1e6
+    return {
+        "goodput_per_s": np.count_nonzero(is_correct & is_timely) / workload.duration_s,
+        "offered_per_s": len(rows) / workload.duration_s,
+        "p99_ms": np.percentile(rows["latency_us"], 99) / 1000,
+        "wrong_count": np.count_nonzero((rows["defects"] != 0) | (rows["status"] > 200)),
+        "unanswered_count": np.count_nonzero(rows["status"] < 200),
+        "joint_percent": 100 * np.mean(rows["mode"][is_correct] == MODES.index("joint")),
+        "updates_per_s": update_count / elapsed_s,
+    } | core_usage
+
+
+def measure_wrk(testbed: Testbed, server: ClusterSite, duration_s: int) -> dict:
+    """Measure the closed-loop capacity with wrk, which checks only the status."""
+    command = [
+        "wrk",
+        f"-t{GENERATOR_COUNT}",
+        "-c256",
+        f"-d{duration_s}",
+        f"{server.url}/v1/forecast",
+    ]
+    command += ["-H", f"Authorization: Bearer {server.read_token}"]
+    read_core_usage(testbed)
+    output = subprocess.run(command, capture_output=True, text=True, check=True).stdout
+    if "Non-2xx" in output:
+        raise RuntimeError(output)
+    rate = float(re.search(r"Requests/sec: +(\S+)", output)[1])
+    return {"goodput_per_s": rate} | read_core_usage(testbed)
+
+
+def measure_overload(testbed: Testbed, server: ClusterSite, workload: Workload) -> dict:
+    """Recovery ends with the last window in which a separate client's p99 exceeds the limit."""
+    probe = Workload(rate=2000, duration_s=600, connection_count=32, process_count=1)
+    with tempfile.TemporaryDirectory() as directory:
+        with generate_load(select_server(testbed, server), probe, Path(directory)):
+            workload = replace(workload, start_at=time.time() + 4)
+            result = measure_load(testbed, server, workload)
+            time.sleep(OBSERVATION_S)
+        rows = read_requests(Path(directory))
+    latencies = np.where((rows["status"] == 200) & (rows["defects"] == 0), rows["latency_us"], 1e9)
+    after_us = rows["scheduled_us"] - (workload.start_at + workload.duration_s) * 1e6
+    windows = after_us // RECOVERY_WINDOW_US
+    slow_windows = [
+        window + 1
+        for window in range(OBSERVATION_S * 10**6 // RECOVERY_WINDOW_US)
+        if np.percentile(latencies[windows == window], 99) > LATENCY_LIMIT_US
+    ]
+    is_overloaded = (after_us < 0) & (after_us > -workload.duration_s * 1e6)
+    return result | {
+        "probe_p99_ms": np.percentile(latencies[is_overloaded], 99) / 1000,
+        "recovery_s": max(slow_windows, default=0) * RECOVERY_WINDOW_US / 1e6,
+    }
+
+
+def measure_connection_memory(server: ClusterSite, connection_count: int, data: bytes) -> dict:
+    """Open connections that each send data once and never read."""
+    process, context = psutil.Process(server.pid), server.create_tls_context()
+    initial_bytes = process.memory_info().rss
+    connection_count = reserve_descriptors(connection_count)
+    first_count, start = get_update_count(server), time.monotonic()
+    with ExitStack() as stack:
+        for _ in range(connection_count):
+            client = socket.create_connection(("127.0.0.1", urlsplit(server.url).port))
+            if context:
+                client = context.wrap_socket(client, server_hostname="127.0.0.1")
+            stack.enter_context(client).setblocking(False)
+            with suppress(OSError):  # the socket buffer is full, or a limit closed the connection
+                client.sendall(data)
+        time.sleep(3)
+        added_bytes = process.memory_info().rss - initial_bytes
+        update_count = get_update_count(server) - first_count
+        return {
+            "connection_count": connection_count,
+            "added_rss_mb": added_bytes / 1e6,
+            "updates_per_s": update_count / (time.monotonic() - start),
+        }

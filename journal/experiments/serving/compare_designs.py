@@ -1,0 +1,71 @@
+"""Measure the DESIGNS of site_designs.py alternately. Needs aiohttp and uvicorn for those two."""
+
+import sys
+from pathlib import Path
+
+import click
+import psutil
+
+from benchmarks.hot_site.measurements import (
+    build_workload,
+    measure_connection_memory,
+    measure_load,
+    measure_wrk,
+    print_result,
+)
+from benchmarks.hot_site.servers import create_testbed
+
+
+def read_cpu_us(pid):
+    """Return the CPU time of the serving thread, and of all other threads."""
+    times = {
+        int(path.parent.name): int(path.read_text().split()[0]) / 1000
+        for path in Path(f"/proc/{pid}/task").glob("*/schedstat")
+    }
+    return times.pop(pid), sum(times.values())
+
+
+def measure_capacity(testbed, server):
+    result = {"uss_mb": psutil.Process(server.pid).memory_full_info().uss / 1e6}
+    result["whole_site_wrk"] = measure_wrk(testbed, server, 2)["goodput_per_s"]
+    workload = build_workload(rate=1.5 * result["whole_site_wrk"], duration_s=2, subset_fraction=1)
+    return result | {"subsets": measure_load(testbed, server, workload)["goodput_per_s"]}
+
+
+def measure_cpu(testbed, server, rate):
+    workload = build_workload(
+        rate=rate, duration_s=6, subset_fraction=0.5, connection_count=8, process_count=1
+    )
+    before = read_cpu_us(server.pid)
+    result = measure_load(testbed, server, workload)
+    after = read_cpu_us(server.pid)
+    return {
+        "serving_us_per_request": (after[0] - before[0]) / (6 * result["offered_per_s"]),
+        "trainer_us_per_s": (after[1] - before[1]) / 6,
+        "p99_ms": result["p99_ms"],
+    }
+
+
+@click.command(help=__doc__)
+@click.argument("measurement", type=click.Choice(["capacity", "cpu", "memory"]))
+@click.argument("designs", nargs=-1)
+@click.option("--https", is_flag=True)
+@click.option("--repeats", default=3)
+@click.option("--rate", default=20.0, help="Requests per second of the cpu measurement.")
+def main(measurement, designs, https, repeats, rate):
+    script = Path(__file__).with_name("site_designs.py")
+    with create_testbed(https) as testbed:
+        token = testbed.site.read_token
+        request = f"GET /v1/forecast HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n".encode()
+        for design in designs * repeats:
+            with testbed.run_site([sys.executable, script, design]) as server:
+                if measurement == "capacity":
+                    print_result(design, measure_capacity(testbed, server))
+                elif measurement == "cpu":
+                    print_result(design, measure_cpu(testbed, server, rate))
+                else:
+                    print_result(design, measure_connection_memory(server, 3000, request))
+
+
+if __name__ == "__main__":
+    main()
