@@ -23,6 +23,7 @@ from splitcast.transport.network import open_listener
 from splitcast.transport.system_clock import read_monotonic
 
 RETENTION_INTERVAL_S = 3600.0
+MAX_LIVE_READING_AGE_S = 7 * 86400  # older posted readings count as imported and are never deleted
 
 logger = logging.getLogger(__name__)
 
@@ -40,7 +41,6 @@ class Site:
         self._runtime = self._create_runtime(configuration)
         # After a reconfiguration the previous engine serves until the new one has saved a step.
         self._publisher = self._runtime.engine.publisher
-        self._next_retention_time = read_monotonic() + RETENTION_INTERVAL_S
         self._problems: dict[str, str] = {}
         self.is_stopping = False
 
@@ -58,7 +58,8 @@ class Site:
         return self._runtime.scorer.get_series(detector_id)
 
     def store_readings(self, block: ReadingBlock) -> None:
-        self._readings.write(block, imported=False)
+        is_history = (block.timestamps < time.time() - MAX_LIVE_READING_AGE_S).any()
+        self._readings.write(block, imported=bool(is_history))
         self._runtime.loader.load_changes()
 
     def run_trainer(self, on_reconfigured: Callable[[], object]) -> None:
@@ -75,10 +76,18 @@ class Site:
                     self._reload_configuration()
                 on_reconfigured()
             with self._report_problem("reading store failed"):
-                self._maintain_readings()
+                self._runtime.loader.load_changes(blocking=False)
             self._runtime.run_step()
             if self._runtime.engine.publisher.snapshot:
                 self._publisher = self._runtime.engine.publisher
+
+    def run_retention(self) -> None:
+        """Delete expired readings periodically. This can wait for an import's write lock."""
+        while True:
+            time.sleep(RETENTION_INTERVAL_S)
+            with self._report_problem("deleting expired readings failed"):
+                retention_days = self.configuration.settings.retention_days
+                self._runtime.loader.delete_expired(retention_days, time.time())
 
     def _create_runtime(self, configuration: SiteConfiguration) -> SiteRuntime:
         runtime = SiteRuntime(configuration, self._checkpoints, self._readings, self._listener)
@@ -95,13 +104,6 @@ class Site:
             previous, self._runtime = self._runtime, self._create_runtime(configuration)
             previous.network.close()
         logger.info("configuration reloaded")
-
-    def _maintain_readings(self) -> None:
-        loader = self._runtime.loader
-        loader.load_changes(blocking=False)
-        if read_monotonic() >= self._next_retention_time:
-            self._next_retention_time = read_monotonic() + RETENTION_INTERVAL_S
-            loader.delete_expired(self.configuration.settings.retention_days, time.time())
 
     @contextmanager
     def _report_problem(self, summary: str) -> Iterator[None]:
