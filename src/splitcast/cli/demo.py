@@ -93,7 +93,7 @@ def _render_table(sites: list[DemoSite]) -> Group:
         )
         if summary.problem:
             problems.append(Text(f"{site.entry.site_id}: {summary.problem}", "red"))
-    origin = max(site.summary.origin or "-" for site in sites)
+    origin = max(site.summary.origin or "" for site in sites) or "the newest reading"
     legend = (
         f"+15/30/60: one detector's forecast in vehicles/min from {origin}.\n"
         "Error: running MAE at 15 min, beside the profile and persistence baselines.\n"

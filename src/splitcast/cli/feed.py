@@ -10,9 +10,11 @@ from typing import IO
 import click
 
 from splitcast.cluster.feeder import FeedClock, Feeder, create_file_source, create_synthetic_source
+from splitcast.cluster.history import find_unknown_detectors
 from splitcast.cluster.inventory import read_inventory
 from splitcast.errors import InputError
 from splitcast.ingest.files import read_readings_file
+from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.topology import extract_site_manifests
 from splitcast.simulation.traffic import SiteTraffic
@@ -44,9 +46,14 @@ def feed_readings(
     interval_s = parameters.interval_s
     if readings:
         block = read_readings_file(readings, parameters.time_zone)
+        if unknown_ids := find_unknown_detectors(manifest, block):
+            logging.warning("skipping %d unknown detectors: %s", len(unknown_ids), unknown_ids[:5])
         first = start.replace(tzinfo=UTC).timestamp() if start else block.timestamps[0]
         first_timestamp = int(first) // interval_s * interval_s
         end_time = end.replace(tzinfo=UTC).timestamp() if end else block.timestamps[-1] + interval_s
+        if not ((first_timestamp <= block.timestamps) & (block.timestamps < end_time)).any():
+            span = " to ".join(map(format_timestamp, block.timestamps[[0, -1]].tolist()))
+            raise InputError(f"{readings} has no reading from --start to --end; it spans {span}")
         clock = FeedClock(first_timestamp, time.time(), speed)
         sources = {
             key: create_file_source(block, site.detectors) for key, site in manifest.sites.items()

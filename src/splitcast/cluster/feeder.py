@@ -115,7 +115,7 @@ class Feeder:
             )
             try:
                 if sent_until is None:
-                    sent_until = min(request_json(site, "/v1/status")["latest_reading"] or due, due)
+                    sent_until = min(_fetch_latest_timestamp(site) or due, due)
                 if due > sent_until:
                     end = min(due, sent_until + MAX_INTERVALS_PER_REQUEST * self.interval_s)
                     self._post_readings(site, source(sent_until, end))
@@ -132,15 +132,28 @@ class Feeder:
                     self.stop_requested.wait(max(remaining_s / self.clock.speed, 0))
 
     def _post_readings(self, site: ClusterSite, readings: list[Reading]) -> None:
-        if not readings:
-            return
-        reply = request_json(site, "/v1/readings", {"readings": readings})
-        if reply["rejected"]:
-            logger.warning("site %s rejected readings: %s", site.site_id, reply["rejected"][0])
-        elif self.acknowledgment_log:
+        # A reply names only some rejected rows, so repeat until every one of them is known.
+        while readings:
+            reply = request_json(site, "/v1/readings", {"readings": readings})
+            rejections = {rejection["row"]: rejection["message"] for rejection in reply["rejected"]}
+            readings = [reading for row, reading in enumerate(readings) if row not in rejections]
+            if rejections:
+                cause = rejections[min(rejections)]
+                logger.warning("site %s rejected %d rows: %s", site.site_id, len(rejections), cause)
+            if not reply["accepted"]:
+                return
+            if len(rejections) == reply["rejected_count"]:
+                break
+        if readings and self.acknowledgment_log:
             record = {"site_id": site.site_id, "acknowledged_at": time.time(), "readings": readings}
             self.acknowledgment_log.write(orjson.dumps(record) + b"\n")
             self.acknowledgment_log.flush()
+
+
+def _fetch_latest_timestamp(site: ClusterSite) -> int | None:
+    request_json(site, "/readyz")  # a starting site may not have loaded its history yet
+    latest_timestamp: int | None = request_json(site, "/v1/status")["latest_reading"]
+    return latest_timestamp
 
 
 def _list_cells(block: ReadingBlock, is_selected: NDArray[np.bool_]) -> list[Reading]:

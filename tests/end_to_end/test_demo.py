@@ -1,0 +1,90 @@
+import json
+import os
+import re
+import signal
+from contextlib import contextmanager
+
+from playwright.sync_api import expect
+
+from splitcast.cluster.site_process import find_site_processes
+from splitcast.region.site_configuration import read_settings
+from tests.support.browser import open_page
+from tests.support.cluster import start_command, wait_until
+
+# Site, mode, pid, step, three forecasts, three errors and KB/s.
+SCORED_ROW = re.compile(r"s000 +joint(?: +\d+){5}" + r" +(\d+\.\d+)" * 4)
+
+
+@contextmanager
+def start_demo(tmp_path, *arguments):
+    """Yield the process and its output path. It must exit and leave no site or file behind."""
+    temporary_directory, output_path = tmp_path / "temporary", tmp_path / "output.txt"
+    temporary_directory.mkdir()
+    environment = os.environ | {"TMPDIR": str(temporary_directory), "COLUMNS": "80"}
+    with (
+        output_path.open("w") as output,
+        start_command("demo", *arguments, stdout=output, stderr=output, env=environment) as process,
+    ):
+        yield process, output_path
+        assert process.wait(60) == 0, output_path.read_text()
+    assert "Traceback" not in output_path.read_text()
+    assert list(temporary_directory.iterdir()) == []
+    assert not any(path.is_relative_to(temporary_directory) for path in find_site_processes())
+
+
+def expect_modes(page, *modes):
+    expect(page.locator("#sites .badge")).to_have_text(list(modes))
+    expect(page.locator("#map a").first).to_have_attribute("data-state", modes[0])
+
+
+def click_action(page, site_id, action):
+    page.get_by_role("row", name=site_id).get_by_role("button", name=action).click()
+
+
+def test_demo_stops_after_its_duration(tmp_path):
+    with start_demo(tmp_path, "--sites", 1, "--duration", 0.5) as (_, output_path):
+        wait_until(lambda: re.search(r"Site +Mode .*KB/s", output_path.read_text()))
+
+
+def test_map_and_table_follow_paused_and_killed_sites(tmp_path):
+    with open_page() as page, start_demo(tmp_path, "--sites", 3) as (process, output_path):
+        pattern = r"(?s)(http\S+)#token=(\S+).*curl -H 'Authorization: (.+?)' '(.+?)'"
+        map_url, map_token, authorization, forecast_url = wait_until(
+            lambda: re.search(pattern, output_path.read_text())
+        ).groups()
+        page.goto(f"{map_url}#token={map_token}")
+        expect_modes(page, "joint", "joint", "joint")
+        expect(page.locator("#map line.active")).to_have_count(3)
+        forecast = page.request.get(forecast_url, headers={"Authorization": authorization}).json()
+        assert list(forecast["forecasts"]) == ["s000-d000"]
+
+        assert page.request.get(f"{map_url}sites").status == 401
+        assert page.request.post(f"{map_url}sites/s000/kill").status == 401
+        headers = {"Authorization": f"Bearer {map_token}"}
+        assert page.request.post(f"{map_url}sites/s999/kill", headers=headers).status == 404
+        map_state = page.request.get(f"{map_url}sites", headers=headers).text()
+        settings = list(map(read_settings, tmp_path.glob("temporary/*/sites/*")))
+        assert len(settings) == len(json.loads(map_state)) == 3
+        assert not any(each.write_tokens[0] in map_state for each in settings)
+
+        click_action(page, "s001", "pause")
+        expect_modes(page, "partial", "paused", "partial")
+        expect(page.locator("#map line.active")).to_have_count(1)
+        click_action(page, "s002", "kill")
+        expect_modes(page, "local_only", "paused", "down")
+        click_action(page, "s001", "resume")
+        expect_modes(page, "joint", "joint", "joint")
+
+        with page.context.expect_page() as dashboard:
+            page.locator("#map a").first.click()
+        expect(dashboard.value.locator("#neighbors .badge")).to_have_text(["fresh", "fresh"])
+        expect(dashboard.value.locator("#chart path.actual")).to_have_attribute(
+            "d", re.compile("L")
+        )
+        row = wait_until(lambda: SCORED_ROW.search(output_path.read_text()))
+        *errors, kilobytes_per_s = map(float, row.groups())
+        assert all(0.5 < error < 10 for error in errors) and 0 < kilobytes_per_s < 50
+
+        click_action(page, "s001", "pause")  # a paused site must be stopped too
+        expect_modes(page, "partial", "paused", "partial")
+        process.send_signal(signal.SIGINT)
