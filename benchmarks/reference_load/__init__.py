@@ -1,0 +1,1 @@
+"""The reference load on one machine, measured against the service level."""

@@ -1,0 +1,154 @@
+"""Measure a running region under load."""
+
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+from urllib.parse import quote
+
+import click
+import numpy as np
+import psutil
+
+from benchmarks.load_generator.runner import Workload, generate_load
+from verification.checks.responses import check_responses
+from verification.checks.timeline import Timeline, load_timeline
+from verification.client import SiteClient
+from verification.latency import build_histogram, summarize_histogram
+from verification.record import NEIGHBOR_UNUSED, RECORDED_NEIGHBOR_COUNT, StatusPoll
+from verification.region import Region, Site
+
+FRESHNESS_PROBE_COUNT = 20
+FRESHNESS_TIMEOUT_S = 10.0
+
+
+@dataclass(frozen=True)
+class SiteSample:
+    status: StatusPoll
+    cpu_s: float
+
+
+def list_processes(site: Site) -> list[psutil.Process]:
+    process = psutil.Process(site.pid)
+    return [process, *process.children(recursive=True)]
+
+
+def sample_site(site: Site, processes: list[psutil.Process]) -> SiteSample:
+    with SiteClient(site, timeout_s=30.0) as client:
+        status = client.poll_status()
+    if status is None:
+        raise click.ClickException(f"site {site.site_id} did not answer GET /v1/status")
+    return SiteSample(status, sum(sum(process.cpu_times()[:2]) for process in processes))
+
+
+def read_busy_time_s(cpus: list[int]) -> float:
+    """Return elapsed minus idle time of cpus, which includes kernel threads and interrupts."""
+    times = psutil.cpu_times(percpu=True)
+    return sum(time.monotonic() - times[cpu].idle - times[cpu].iowait for cpu in cpus)
+
+
+def measure_freshness_s(site: Site, interval_s: int, delay_s: float) -> float:
+    """Correct a detector's last 15 readings; time the acknowledgment to the forecast's change."""
+    time.sleep(delay_s)
+    detector_id = random.choice(site.detectors)
+    path = f"/v1/forecast?detectors={quote(detector_id, safe='')}"
+    with SiteClient(site) as client:
+        status, reply = client.send_request(path)
+        if status != 200:
+            return FRESHNESS_TIMEOUT_S
+        before = reply["forecasts"][detector_id][0]
+        origin = int(time.time()) // interval_s * interval_s
+        level = before / 5 if before > 25 else before + 40
+        flows = {origin - age * interval_s: round(level) + age % 3 for age in range(1, 16)}
+        if client.post_readings(detector_id, flows)[1].get("accepted") != len(flows):
+            return FRESHNESS_TIMEOUT_S
+        start = time.monotonic()
+        while time.monotonic() < start + FRESHNESS_TIMEOUT_S:
+            status, reply = client.send_request(path)
+            if status == 200 and abs(reply["forecasts"][detector_id][0] - before) >= 1:
+                break
+            time.sleep(0.02)
+        return time.monotonic() - start
+
+
+def get_neighbor_use(timeline: Timeline) -> float:
+    """Return the fraction of neighbors used, over all responses."""
+    used_count = possible_count = 0
+    for site in timeline.sites.values():
+        used_count += int((site.responses["neighbor_lags"] != NEIGHBOR_UNUSED).sum())
+        degree = min(len(site.site.neighbors), RECORDED_NEIGHBOR_COUNT)
+        possible_count += len(site.responses) * degree
+    return used_count / possible_count if possible_count else 1.0
+
+
+def summarize_samples(region: Region, before: list[SiteSample], after: list[SiteSample]) -> dict:
+    pairs = list(zip(before, after, strict=True))
+    durations_s, updates, gradients, peer_bytes = (
+        np.array(
+            [getattr(last.status, name) - getattr(first.status, name) for first, last in pairs]
+        )
+        for name in ("received_at", "update_count", "gradients_applied", "peer_bytes_sent")
+    )
+    cpu_s = np.array([last.cpu_s - first.cpu_s for first, last in pairs])
+    slots = durations_s / region.step_period_s
+    scheduled_gradients = slots @ [len(site.neighbors) for site in region.sites]
+    return {
+        "slowest_site_update_fraction": (updates / slots).min(),
+        "updates_per_s": (updates / durations_s).sum(),
+        "gradient_fraction": gradients.sum() / scheduled_gradients if scheduled_gradients else 1.0,
+        "cores_used": (cpu_s / durations_s).sum(),
+        "cpu_ms_per_update": 1000 * cpu_s.sum() / max(1, updates.sum()),
+        "mean_peer_bytes_per_s": (peer_bytes / durations_s).mean(),
+        "max_peer_bytes_per_s": (peer_bytes / durations_s).max(),
+    }
+
+
+def measure_region(
+    region: Region, workload: Workload, idle_s: float, site_cpus: list[int], record_directory: Path
+) -> dict:
+    """Measure idle_s seconds without forecast requests, and then workload."""
+    processes = [list_processes(site) for site in region.sites]
+
+    def sample_sites() -> list[SiteSample]:
+        with ThreadPoolExecutor(4) as executor:
+            return list(executor.map(sample_site, region.sites, processes))
+
+    idle_samples = sample_sites()
+    time.sleep(idle_s)
+    idle_figures = summarize_samples(region, idle_samples, sample_sites())
+    probed_sites = random.sample(region.sites, min(FRESHNESS_PROBE_COUNT, len(region.sites)))
+    with (
+        generate_load(region, workload, record_directory) as load,
+        ThreadPoolExecutor(len(probed_sites)) as executor,
+    ):
+        start, start_busy_s = time.monotonic(), read_busy_time_s(site_cpus)
+        delays_s = np.linspace(0.1, 0.9, len(probed_sites)) * workload.duration_s
+        intervals_s = [region.interval_s] * len(probed_sites)
+        freshness_s = executor.map(measure_freshness_s, probed_sites, intervals_s, delays_s)
+        before = sample_sites()
+        # The last samples take as long as the first, and must also be taken under load.
+        time.sleep(max(0.0, workload.duration_s - 2 * (time.monotonic() - start)))
+        after = sample_sites()
+        busy_cores = (read_busy_time_s(site_cpus) - start_busy_s) / (time.monotonic() - start)
+        generator = load.wait_for_summary()
+    pss_mb = [sum(process.memory_full_info().pss for process in group) / 1e6 for group in processes]
+    timeline = load_timeline(record_directory)
+    latency = summarize_histogram(build_histogram(timeline.requests))
+    findings = list(check_responses(timeline))
+    return {
+        **latency,
+        **summarize_samples(region, before, after),
+        "error_fraction": latency["error_count"] / max(1, latency["request_count"]),
+        "neighbor_use_fraction": get_neighbor_use(timeline),
+        "max_freshness_s": max(freshness_s),
+        "violation_count": sum(finding.violation_count for finding in findings),
+        "violations": [f"{f.description}: {example}" for f in findings for example in f.examples],
+        "busy_site_cores": busy_cores,
+        "idle_cores_used": idle_figures["cores_used"],
+        "idle_cpu_ms_per_update": idle_figures["cpu_ms_per_update"],
+        "mean_pss_mb": np.mean(pss_mb),
+        "max_pss_mb": max(pss_mb),
+        "generator_late_fraction": generator["late_fraction"],
+        "generator_cpu_utilization": generator["cpu_utilization"],
+    }
