@@ -102,6 +102,7 @@ class Fault(msgspec.Struct, frozen=True):
 
     kind is one of pause, kill, power_loss, partition, network, old_disk, empty_disk, full_disk
     and stalled_disk. site_ids are the sites it hit; for a partition, those of one side.
+    Entries with the same name form one fault whose times differ from site to site.
     """
 
     file_prefix: ClassVar[str] = "faults"
@@ -117,6 +118,7 @@ class SavedStep(msgspec.Struct, frozen=True, array_like=True):
     """One audit log entry."""
 
     step: int
+    update_count: int
     gradients: list[tuple[str, int]]  # (neighbor_id, batch_step) of each applied gradient
     recipients: list[str]
 

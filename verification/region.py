@@ -3,8 +3,9 @@
 import json
 import tomllib
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
+from urllib.parse import urlsplit
 
 
 @dataclass(frozen=True)
@@ -17,6 +18,11 @@ class Site:
     detectors: list[str]
     directory: str
     pid: int | None
+    peer_port: int = 0
+
+    @property
+    def host(self) -> str:
+        return urlsplit(self.url).hostname
 
 
 @dataclass(frozen=True)
@@ -25,6 +31,10 @@ class Region:
     created_at: int
     step_period_s: float
     interval_s: int
+
+
+def select_local_sites(region: Region, host: str) -> Region:
+    return replace(region, sites=[site for site in region.sites if site.host == host])
 
 
 def load_region(directory: Path, cluster_files: Iterable[Path] = ()) -> Region:
@@ -45,6 +55,7 @@ def load_region(directory: Path, cluster_files: Iterable[Path] = ()) -> Region:
             detectors=manifest["sites"][site_id]["detectors"],
             directory=entry["directory"],
             pid=entry.get("pid"),
+            peer_port=entry.get("peer_port", 0),
         )
         for site_id, entry in sorted(entries.items())
     ]

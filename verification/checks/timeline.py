@@ -24,6 +24,10 @@ class SiteTimeline:
     faults: list[Fault]
     evidence: SiteEvidence | None
 
+    @property
+    def saved_steps(self) -> list[record.SavedStep]:
+        return self.evidence.saved_steps if self.evidence else []
+
     @cached_property
     def sent_at(self) -> np.ndarray:
         return (self.responses["scheduled_us"] + self.responses["send_delay_us"]) / 1e6

@@ -1,0 +1,77 @@
+"""Check a record against the promises, and report the request tail and recovery per fault.
+
+Exits with status 1 if a promise was violated or the record is incomplete.
+"""
+
+import json
+import sys
+from dataclasses import asdict
+from pathlib import Path
+
+import click
+
+from verification.checks.faults import build_fault_reports, check_faults
+from verification.checks.responses import check_responses
+from verification.checks.storage import check_storage
+from verification.checks.timeline import load_timeline
+from verification.latency import build_histogram, summarize_histogram
+
+FAULT_TEMPLATE = """\
+{name} ({kind}, {site_count} sites, {duration_s} s)
+  healthy sites:  {healthy}; slowest update rate {slowest:.1%}
+  affected sites: {affected}; write statuses {affected_write_statuses}
+  after its end:  serving {serving_delay_s} s, training {training_delay_s} s, \
+joint {joint_delay_s} s"""
+REQUESTS_TEMPLATE = (
+    "{request_count:,} requests, {error_count:,} errors, "
+    "p50 {p50_ms}, p99 {p99_ms}, p99.9 {p999_ms}, max {max_ms} ms"
+)
+
+
+def check_record(directory: Path) -> dict:
+    timeline = load_timeline(directory)
+    reports = build_fault_reports(timeline)
+    findings = [*check_responses(timeline), *check_storage(timeline), *check_faults(reports)]
+    findings.sort(key=lambda finding: finding.promise)
+    failed = [finding for finding in findings if finding.violation_count]
+    return {
+        "violated_promises": sorted({finding.promise for finding in failed} - {"target"}),
+        "missed_targets": [
+            finding.description for finding in failed if finding.promise == "target"
+        ],
+        "findings": [asdict(finding) for finding in findings],
+        "requests": summarize_histogram(build_histogram(timeline.requests)),
+        "faults": [asdict(report) for report in reports],
+    }
+
+
+def format_result(result: dict) -> str:
+    lines = [f"{'':<7}{'checked':>12}{'violated':>10}"]
+    for finding in result["findings"]:
+        template = "{promise:<7}{checked_count:>12,}{violation_count:>10,}  {description}"
+        lines += [template.format(**finding), *(f"    {text}" for text in finding["examples"])]
+    lines.append(f"whole run: {REQUESTS_TEMPLATE.format(**result['requests'])}")
+    lines += [
+        FAULT_TEMPLATE.format(
+            healthy=REQUESTS_TEMPLATE.format(**fault["healthy_requests"]),
+            affected=REQUESTS_TEMPLATE.format(**fault["affected_requests"]),
+            slowest=min(fault["update_fractions"].values(), default=float("nan")),
+            **fault,
+        )
+        for fault in result["faults"]
+    ]
+    lines.append(f"violated promises: {', '.join(result['violated_promises']) or 'none'}")
+    return "\n".join(lines)
+
+
+@click.command(help=__doc__)
+@click.argument("record_directory", type=Path)
+@click.option("--json", "prints_json", is_flag=True, help="Print JSON.")
+def main(record_directory, prints_json) -> None:
+    result = check_record(record_directory)
+    print(json.dumps(result) if prints_json else format_result(result))
+    sys.exit(bool(result["violated_promises"]))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,160 @@
+"""P8, recovery times and the request tail, per fault."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+
+from verification.checks.findings import Finding
+from verification.checks.timeline import RESTART_KINDS, SiteTimeline, Timeline
+from verification.latency import build_histogram, summarize_histogram
+from verification.record import MODES, Fault
+
+RECOVERY_WINDOW_S = 10.0  # a fault's window includes this much time after its end
+MIN_UPDATE_FRACTION = 0.95
+MAX_SERVING_DELAY_S = 5.0
+MAX_JOINT_DELAY_S = 10.0
+MAX_P99_MS = 10.0
+NETWORK_KINDS = ("partition", "network")  # every site must keep serving and training
+DISK_KINDS = ("full_disk", "stalled_disk")  # the sites must keep serving
+
+
+@dataclass(frozen=True)
+class FaultReport:
+    """Healthy sites are those that no process or disk fault hit during the window."""
+
+    name: str
+    kind: str
+    site_count: int
+    duration_s: float
+    healthy_requests: dict[str, float]
+    affected_requests: dict[str, float]
+    affected_write_statuses: dict[int, int]
+    update_fractions: dict[str, float]  # of healthy sites
+    # Seconds from the end of the fault, for the slowest affected site; inf if it never happened.
+    serving_delay_s: float
+    training_delay_s: float
+    joint_delay_s: float
+    untrained_edges: list[tuple[str, str]]  # no gradient applied during the fault
+
+
+def get_update_fraction(site: SiteTimeline, start: float, end: float, period_s: float) -> float:
+    """Return saved updates per whole step period, between the polls that enclose the window."""
+    if len(site.polls) < 2:
+        return 0.0
+    first = next(
+        (poll for poll in reversed(site.polls) if poll.received_at <= start), site.polls[0]
+    )
+    last = next((poll for poll in site.polls if poll.sent_at >= end), site.polls[-1])
+    slot_count = (last.sent_at - first.received_at) // period_s
+    return min(1.0, (last.update_count - first.update_count) / max(1, slot_count))
+
+
+def measure_recovery(timeline: Timeline, site_id: str, end: float) -> list[float]:
+    """Return the seconds from end until the site served, served a new step, and was joint."""
+    site, region = timeline.sites[site_id], timeline.region
+    is_later = site.sent_at >= end
+    steps = site.responses["step"]
+    new_step = max(
+        steps[site.received_at < end].max(initial=0) + 1,
+        (end - region.created_at) // region.step_period_s,
+    )
+    conditions = (True, steps >= new_step, site.responses["mode"] == MODES.index("joint"))
+    return [site.received_at[is_later & mask].min(initial=np.inf) - end for mask in conditions]
+
+
+def list_untrained_edges(site: SiteTimeline, start: float, end: float) -> list[tuple[str, str]]:
+    steps = set(site.responses["step"][(site.sent_at > start) & (site.received_at < end)].tolist())
+    senders = {
+        neighbor_id
+        for entry in site.saved_steps
+        for neighbor_id, batch_step in entry.gradients
+        if entry.step in steps and batch_step - 1 in steps
+    }
+    return [(sender, site.site.site_id) for sender in site.site.neighbors if sender not in senders]
+
+
+def build_fault_report(timeline: Timeline, parts: list[Fault]) -> FaultReport:
+    start, end = min(part.start for part in parts), max(part.end for part in parts)
+    window_end = end + RECOVERY_WINDOW_S
+    ends = {site_id: part.end for part in parts for site_id in part.site_ids}
+    unhealthy = {
+        site_id
+        for fault in timeline.faults
+        if fault.kind not in NETWORK_KINDS
+        and fault.start < window_end
+        and start < fault.end + MAX_SERVING_DELAY_S
+        for site_id in fault.site_ids
+    }
+    healthy = timeline.sites.keys() - unhealthy
+    scheduled_us = timeline.requests["scheduled_us"]
+    requests = timeline.requests[(scheduled_us >= start * 1e6) & (scheduled_us < window_end * 1e6)]
+
+    def summarize_requests(site_ids) -> dict[str, float]:
+        is_selected = np.array([site_id in site_ids for site_id in timeline.sites])
+        return summarize_histogram(build_histogram(requests[is_selected[requests["site_index"]]]))
+
+    period_s = timeline.region.step_period_s
+    affected = [timeline.sites[site_id] for site_id in ends]
+    writes = (write for site in affected for write in site.writes if start <= write.sent_at < end)
+    delays_s = [measure_recovery(timeline, site_id, time) for site_id, time in ends.items()]
+    slowest_delays_s = np.max([[0.0, 0.0, 0.0], *delays_s], axis=0)
+    serving_delay_s, training_delay_s, joint_delay_s = slowest_delays_s.round(2).tolist()
+    return FaultReport(
+        name=parts[0].name,
+        kind=parts[0].kind,
+        site_count=len(ends),
+        duration_s=round(end - start, 1),
+        healthy_requests=summarize_requests(healthy),
+        affected_requests=summarize_requests(ends),
+        affected_write_statuses=dict(Counter(write.status for write in writes)),
+        update_fractions={
+            site_id: get_update_fraction(timeline.sites[site_id], start, window_end, period_s)
+            for site_id in sorted(healthy)
+        },
+        serving_delay_s=serving_delay_s,
+        training_delay_s=training_delay_s,
+        joint_delay_s=joint_delay_s,
+        untrained_edges=[
+            edge
+            for site in affected
+            if parts[0].kind == "network"
+            for edge in list_untrained_edges(site, start, end)
+        ],
+    )
+
+
+def build_fault_reports(timeline: Timeline) -> list[FaultReport]:
+    groups = defaultdict(list)
+    for fault in timeline.faults:
+        groups[fault.name].append(fault)
+    return [build_fault_report(timeline, parts) for parts in groups.values()]
+
+
+def check_faults(reports: list[FaultReport]) -> Iterator[Finding]:
+    """Findings labeled "target" depend on the hardware; they are no promises."""
+    training = Finding("P8", "healthy sites keep 95% of their update rate during each fault")
+    serving = Finding("P8", "healthy sites answer every request during each fault")
+    disk = Finding("target", "a site with a full or stalled disk answers every forecast request")
+    tail = Finding("target", "healthy sites hold p99 <= 10 ms during each fault")
+    restart = Finding("target", "a restarted site serves within 5 s")
+    joint = Finding("target", "affected sites train and are joint within 10 s")
+    edges = Finding("target", "every edge trains on a slow, lossy network")
+    for report in reports:
+        name, healthy = report.name, report.healthy_requests
+        fractions = list(report.update_fractions.items())
+        training.add_results(name, fractions, [item[1] < MIN_UPDATE_FRACTION for item in fractions])
+        serving.add_results(name, [healthy], [healthy["error_count"] > 0])
+        tail.add_results(name, [healthy["p99_ms"]], [healthy["p99_ms"] > MAX_P99_MS])
+        delay_s = max(report.training_delay_s, report.joint_delay_s)
+        joint.add_results(name, [delay_s], [delay_s > MAX_JOINT_DELAY_S])
+        if report.kind in RESTART_KINDS:
+            delay_s = report.serving_delay_s
+            restart.add_results(name, [delay_s], [delay_s > MAX_SERVING_DELAY_S])
+        if report.kind in DISK_KINDS:
+            affected = report.affected_requests
+            disk.add_results(name, [affected], [affected["error_count"] > 0])
+        if report.kind == "network":
+            edges.add_results(name, [report.untrained_edges[:5]], [bool(report.untrained_edges)])
+    yield from (training, serving, disk, tail, restart, joint, edges)

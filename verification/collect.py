@@ -1,0 +1,78 @@
+"""Add the audit logs and the exported probe readings of a region's local sites to a record."""
+
+import csv
+import json
+import os
+import subprocess
+import sys
+import time
+from concurrent.futures import ProcessPoolExecutor
+from datetime import UTC, datetime
+from functools import partial
+from multiprocessing import get_context
+from pathlib import Path
+
+import click
+
+from verification.observer import get_probe_timestamps
+from verification.record import SavedStep, SiteEvidence, write_site_evidence
+from verification.region import Region, Site, load_region
+
+SITE_COMMAND = [sys.executable, "-m", "splitcast", "site"]
+
+
+def read_saved_steps(site: Site) -> list[SavedStep]:
+    audit = json.loads(subprocess.check_output([*SITE_COMMAND, "audit", site.directory, "--json"]))
+    return [
+        SavedStep(
+            step=entry["step"],
+            update_count=entry["update_count"],
+            gradients=[
+                (item["neighbor"], item["batch_step"]) for item in entry["gradients_applied"]
+            ],
+            recipients=sorted({message["neighbor"] for message in entry["messages_sent"]}),
+        )
+        for entry in audit["steps"]
+    ]
+
+
+def export_readings(site: Site, timestamps: range) -> list[tuple[str, int, float]]:
+    by_text = {f"{datetime.fromtimestamp(value, UTC):%FT%TZ}": value for value in timestamps}
+    command = [*SITE_COMMAND, "export", site.directory]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        lines = [line for line in process.stdout if line.partition(",")[0] in by_text]
+    if process.returncode:
+        raise subprocess.CalledProcessError(process.returncode, command)
+    return [
+        (detector_id, by_text[text], float(flow))
+        for text, detector_id, flow, *_ in csv.reader(lines)
+        if flow
+    ]
+
+
+def collect_site(site: Site, timestamps: range, record_directory: Path) -> None:
+    evidence = SiteEvidence(
+        site.site_id, time.time(), read_saved_steps(site), export_readings(site, timestamps)
+    )
+    write_site_evidence(record_directory, evidence)
+
+
+def collect_evidence(region: Region, record_directory: Path) -> None:
+    """Call this after the clients have stopped, and before the bounded audit logs wrap."""
+    collect = partial(
+        collect_site, timestamps=get_probe_timestamps(region), record_directory=record_directory
+    )
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0)), get_context("spawn")) as executor:
+        list(executor.map(collect, region.sites))
+
+
+@click.command(help=__doc__)
+@click.argument("region_directory", type=Path)
+@click.argument("record_directory", type=Path)
+@click.option("--cluster-file", "cluster_files", type=Path, multiple=True)
+def main(region_directory, record_directory, cluster_files) -> None:
+    collect_evidence(load_region(region_directory, cluster_files), record_directory)
+
+
+if __name__ == "__main__":
+    main()
