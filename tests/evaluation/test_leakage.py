@@ -2,18 +2,19 @@ import pytest
 
 from splitcast.errors import InputError
 from splitcast.evaluation.leakage import measure_leakage
+from splitcast.evaluation.site_runner import RunOptions
 from splitcast.model.config import ModelConfig
 from tests.support.backtest import create_inputs
 
 
 def measure_cases(directory, model, *case_names):
     inputs = create_inputs(directory, hours=28 * 24)
-    return measure_leakage(*inputs, model, 300, "a", case_names=case_names)["cases"]
+    return measure_leakage(*inputs, RunOptions(model), 300, "a", case_names=case_names)["cases"]
 
 
 def test_default_embeddings_carry_nothing_of_a_lone_detector(tmp_path):
     cases = measure_cases(tmp_path, ModelConfig(), "1 detector", "all but 1 dead", "2 of 3 stuck")
-    assert [case["max_correlation"]["embeddings"] for case in cases.values()] == [0, 0, 0]
+    assert [case["max_correlation"]["embeddings"]["level"] for case in cases.values()] == [0, 0, 0]
 
 
 def test_report_exposes_a_configuration_without_pooling(tmp_path):
@@ -24,6 +25,6 @@ def test_report_exposes_a_configuration_without_pooling(tmp_path):
 
 def test_short_readings_and_unknown_sites_are_rejected(tmp_path):
     with pytest.raises(InputError, match="cover 2 full days"):
-        measure_leakage(*create_inputs(tmp_path), ModelConfig(), 10)
+        measure_leakage(*create_inputs(tmp_path), RunOptions(), 10)
     with pytest.raises(InputError, match="'x' is not in the topology"):
-        measure_leakage(*create_inputs(tmp_path, hours=72), ModelConfig(), 10, "x")
+        measure_leakage(*create_inputs(tmp_path, hours=72), RunOptions(), 10, "x")

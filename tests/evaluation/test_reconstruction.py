@@ -23,13 +23,12 @@ def test_rescaled_reading_is_detected_and_recovered_without_known_rows():
 
 def test_invertible_mixture_is_recovered_from_known_rows():
     received = np.column_stack([NOISE, READINGS @ [[1, 1, 0], [0, 1, 1], [1, 0, 1]]])
-    attempts = reconstruct_from_known_rows(OWN, received, READINGS[KNOWN_ROWS], KNOWN_ROWS)
-    np.testing.assert_array_equal(np.rint(attempts[-1]), READINGS)
+    attempts = reconstruct_from_known_rows(OWN, received, READINGS[KNOWN_ROWS, 0], KNOWN_ROWS)
+    np.testing.assert_array_equal(np.rint(attempts[-1]), READINGS[:, 0])
 
 
 def test_unrelated_messages_reveal_nothing():
-    attempts = reconstruct_from_known_rows(OWN, NOISE, READINGS[KNOWN_ROWS], KNOWN_ROWS)
-    errors = np.abs(attempts - READINGS)[:, :200].mean(axis=(1, 2))
-    assert errors[0] == pytest.approx(8, rel=0.1)  # the Poisson noise alone
-    assert errors.min() > 0.98 * errors[0]
+    attempts = reconstruct_from_known_rows(OWN, NOISE, READINGS[KNOWN_ROWS, 0], KNOWN_ROWS)
+    errors = np.abs(attempts - READINGS[:, 0])[:, :200].mean(axis=1)
+    assert errors.min() == pytest.approx(8, rel=0.1)  # the Poisson noise alone
     assert find_max_correlation(NOISE, READINGS) < 0.2

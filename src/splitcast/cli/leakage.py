@@ -9,6 +9,7 @@ from rich.console import Console
 from splitcast.cli.evaluate import add_backtest_options, show_progress
 from splitcast.evaluation.backtest import load_inputs
 from splitcast.evaluation.leakage import measure_leakage
+from splitcast.evaluation.site_runner import RunOptions
 from splitcast.evaluation.tables import build_leakage_tables
 from splitcast.model.config import ModelConfig
 
@@ -16,14 +17,25 @@ from splitcast.model.config import ModelConfig
 @click.command(context_settings={"show_default": True})
 @add_backtest_options
 @click.option("--site", "site_id", help="The observed site.  [default: the most linked]")
+@click.option(
+    "--untrained",
+    is_flag=True,
+    help="Apply no returned gradient, which keeps the encoder of a new site: a known linear map.",
+)
 def report_leakage(
-    site_id: str | None, initial_updates: int, model: ModelConfig, prints_json: bool, **inputs: Any
+    site_id: str | None,
+    untrained: bool,
+    initial_updates: int,
+    model: ModelConfig,
+    prints_json: bool,
+    **inputs: Any,
 ) -> None:
     """Measure how well a neighbor reconstructs a site's readings."""
     manifest, dataset = load_inputs(**inputs)
+    options = RunOptions(model, returns_gradients=not untrained)
     with show_progress("Leakage") as report_progress:
         report = measure_leakage(
-            manifest, dataset, model, initial_updates, site_id, report_progress
+            manifest, dataset, options, initial_updates, site_id, report_progress
         )
     if prints_json:
         click.echo(orjson.dumps(report))

@@ -19,7 +19,6 @@ from splitcast.evaluation.reconstruction import (
 )
 from splitcast.evaluation.schedule import Schedule
 from splitcast.evaluation.site_runner import RunOptions, run_site
-from splitcast.model.config import ModelConfig
 from splitcast.protocol.batch_schedule import get_batch_origins
 from splitcast.protocol.messages import (
     BATCH_SIZE,
@@ -47,7 +46,7 @@ Observations = dict[MessageKind, Floats]
 def measure_leakage(
     manifest: Manifest,
     dataset: Dataset,
-    model: ModelConfig,
+    options: RunOptions,
     update_count: int,
     site_id: str | None = None,
     report_progress: ProgressCallback = lambda fraction: None,
@@ -69,7 +68,7 @@ def measure_leakage(
     jobs = [
         job
         for name, backtest in backtests.items()
-        for job in plan_jobs(name, backtest.manifest, backtest, RunOptions(model), observe_neighbor)
+        for job in plan_jobs(name, backtest.manifest, backtest, options, observe_neighbor)
     ]
     cases = {
         name: _attack_site(backtests[name], site_id, observer_id, observations)
@@ -142,9 +141,12 @@ def _attack_site(
         "scored_detectors": readings.shape[1],
         "mean_reading": float(np.nanmean(readings)),
         "max_correlation": {
-            "unaided": find_max_correlation(own, readings),
-            "embeddings": find_max_correlation(sources["embeddings"], readings),
-            "gradients": find_max_correlation(sources["gradients"], readings),
+            name: {
+                "level": find_max_correlation(values, readings),
+                "change": find_max_correlation(np.diff(values, axis=0), np.diff(readings, axis=0)),
+            }
+            for name, values in (sources | {"unaided": own}).items()
+            if name != "both"
         },
         "no_known_readings": {
             name: _score_estimates(reconstruct_blind(own, received, readings), readings)
@@ -166,21 +168,27 @@ def _build_own_columns(observer_readings: Floats, day_rows: int) -> Floats:
     current = standardize_columns(observer_readings)
     smoothed = np.mean([np.roll(current, lag, axis=0) for lag in range(-3, 4)], axis=0)
     day_angles = 2 * np.pi * np.arange(len(current)) / day_rows
-    angles = np.outer(day_angles, np.arange(1, HARMONIC_COUNT + 1))
-    return np.hstack([current, smoothed, np.sin(angles), np.cos(angles)])
+    harmonics = np.arange(1, HARMONIC_COUNT + 1)
+    angles = np.outer(day_angles, harmonics)
+    return np.hstack(
+        [current, smoothed, *(np.array([np.sin(angles), np.cos(angles)]) / harmonics**0.5)]
+    )
 
 
 def _attack_with_known_day(
     own: Floats, received: Floats, readings: Floats, day_rows: int
 ) -> dict[str, float]:
-    """Return the observer's best result over all attempts and all choices of the known day."""
+    """Grant the observer its best attempt for each detector, and its best known day."""
     results = []
     for start in range(0, len(readings), day_rows):
         known_rows = slice(start, start + day_rows)
         unknown = readings.copy()
         unknown[known_rows] = np.nan
-        attempts = reconstruct_from_known_rows(own, received, readings[known_rows], known_rows)
-        results += [_score_estimates(estimates, unknown) for estimates in attempts]
+        estimates = []
+        for known_series, series in zip(readings[known_rows].T, unknown.T, strict=True):
+            attempts = reconstruct_from_known_rows(own, received, known_series, known_rows)
+            estimates.append(attempts[np.nansum(np.abs(attempts - series), axis=1).argmin()])
+        results.append(_score_estimates(np.transpose(estimates), unknown))
     return min(results, key=lambda result: result["mae"])
 
 

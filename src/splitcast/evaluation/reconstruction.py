@@ -4,22 +4,26 @@ Every array is [time, column]. `own` columns come from the neighbor's own detect
 and `received` columns from the messages that it was sent. Only `readings` may contain NaN.
 """
 
+from itertools import product
+
 import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.evaluation.metrics import Floats
 
-RIDGE_PENALTIES = (1.0, 10.0, 100.0, 1000.0)
-FOLD_COUNT = 6
-BLOCKS_PER_FOLD = 4
-SELECTED_COLUMN_COUNTS = (1, 2, 4, 8, 16)
+CLOSEST_OWN_COLUMN_COUNT = 3
+# Ridge penalties of (all own columns, the closest ones)
+OWN_PENALTIES = ((100.0, 100.0), (10.0, 10.0), (100.0, 0.1))
+# (number of received columns, their ridge penalty)
+RECEIVED_PRIORS = ((0, 1.0), (1, 10.0), (3, 10.0), (6, 1.0), (16, 30.0), (16, 0.001))
 BLIND_COLUMN_COUNT = 2
 EPSILON = 1e-9
 
 
 def standardize_columns(values: Floats) -> Floats:
     """Return columns with mean 0 and variance 1. NaN values and constant columns become 0."""
-    centered = np.nan_to_num(values - _get_column_means(values))
+    means = np.nansum(values, axis=0) / np.maximum(np.isfinite(values).sum(axis=0), 1)
+    centered = np.nan_to_num(values - means)
     standardized: Floats = centered / (centered.std(axis=0) + EPSILON)
     return standardized
 
@@ -30,7 +34,7 @@ def find_max_correlation(received: Floats, readings: Floats) -> float:
     for series in readings.T:
         is_known = np.isfinite(series)
         products = standardize_columns(series[is_known]) @ standardize_columns(received[is_known])
-        correlations.append(float(np.abs(products).max() / is_known.sum()))
+        correlations.append(float(np.abs(products).max() / max(is_known.sum(), 1)))
     return max(correlations)
 
 
@@ -46,67 +50,45 @@ def reconstruct_blind(own: Floats, received: Floats, readings: Floats) -> Floats
         design = np.ones((len(series), 1))
         design = _append_best_columns(design, own, series, is_known, 1)
         design = _append_best_columns(design, received, series, is_known, BLIND_COLUMN_COUNT)
-        estimates[:, index] = _fit_least_squares(design, series, is_known)
+        estimates[:, index] = design @ np.linalg.lstsq(design[is_known], series[is_known])[0]
     return estimates
 
 
 def reconstruct_from_known_rows(
-    own: Floats, received: Floats, known_readings: Floats, known_rows: slice
+    own: Floats, received: Floats, known_series: Floats, known_rows: slice
 ) -> Floats:
-    """Return [attempt, time, detector] estimates that are fitted to `known_readings` alone.
+    """Return [attempt, time] ridge estimates of one detector, fitted to `known_series` alone.
 
-    A ridge regression on `own` is the first attempt. The others also explain its residual by the
-    residuals of a growing number of `received` columns under the same regression.
+    Columns are ranked by the correlation of their changes with the detector's. Ranking by levels
+    picks columns that only share its daily pattern.
     """
-    filled = np.where(np.isnan(known_readings), _get_column_means(known_readings), known_readings)
-    smoother = min(
-        (_build_ridge_smoother(own, known_rows, penalty) for penalty in RIDGE_PENALTIES),
-        key=lambda matrix: np.abs(matrix[known_rows] @ filled - filled).mean(),
+    is_known = np.isfinite(known_series)
+    own_ranking, received_ranking = (
+        _rank_columns(columns[known_rows], known_series) for columns in (own, received)
     )
-    unaided = smoother @ filled
-    if not received.size:
-        return unaided[None]
-    received_residuals = received - smoother @ received[known_rows]
-    estimates = np.repeat(unaided[None], 1 + len(SELECTED_COLUMN_COUNTS), axis=0)
-    for index, series in enumerate(known_readings.T):
-        residual = np.full(len(own), np.nan)
-        residual[known_rows] = series - unaided[known_rows, index]
-        is_known = np.isfinite(residual)
-        design = _append_best_columns(
-            np.empty((len(own), 0)),
-            received_residuals,
-            residual,
-            is_known,
-            max(SELECTED_COLUMN_COUNTS),
-        )
-        for attempt, count in enumerate(SELECTED_COLUMN_COUNTS, start=1):
-            estimates[attempt, :, index] += _fit_least_squares(
-                design[:, :count], residual, is_known
-            )
+    groups = [
+        np.ones((len(own), 1)),
+        own,
+        own[:, own_ranking[:CLOSEST_OWN_COLUMN_COUNT]],
+        received[:, received_ranking[: max(RECEIVED_PRIORS)[0]]],
+    ]
+    design = np.hstack(groups)
+    known_design = design[known_rows][is_known]
+    gram, moments = known_design.T @ known_design, known_design.T @ known_series[is_known]
+    sizes = [group.shape[1] for group in groups]
+    weights = []
+    for own_penalties, (count, penalty) in product(OWN_PENALTIES, RECEIVED_PRIORS):
+        used = slice(sum(sizes[:-1]) + count)
+        penalties = np.repeat([EPSILON, *own_penalties, penalty], sizes)[used]
+        weights.append(np.zeros(len(gram)))
+        weights[-1][used] = np.linalg.solve(gram[used, used] + np.diag(penalties), moments[used])
+    estimates: Floats = np.array(weights) @ design.T
     return estimates
 
 
-def _get_column_means(values: Floats) -> Floats:
-    means: Floats = np.nansum(values, axis=0) / np.maximum(np.isfinite(values).sum(axis=0), 1)
-    return means
-
-
-def _build_ridge_smoother(own: Floats, known_rows: slice, penalty: float) -> Floats:
-    """Return the [time, known row] matrix that maps known values to their ridge estimates.
-
-    The estimates of the known rows are cross-validated in blocks, so their residuals are not
-    shrunk by overfitting.
-    """
-    kernel = own @ own[known_rows].T + max(RIDGE_PENALTIES) * 100  # the constant is the intercept
-    gram = kernel[known_rows] + penalty * np.eye(kernel.shape[1])
-    smoother: Floats = kernel @ np.linalg.inv(gram)
-    folds = np.arange(len(gram)) * FOLD_COUNT * BLOCKS_PER_FOLD // len(gram) % FOLD_COUNT
-    smoother[known_rows] = 0
-    for fold in range(FOLD_COUNT):
-        held_out, fitted = folds == fold, folds != fold
-        weights = np.linalg.solve(gram[np.ix_(fitted, fitted)], gram[np.ix_(fitted, held_out)])
-        smoother[known_rows][np.ix_(held_out, fitted)] = weights.T
-    return smoother
+def _rank_columns(columns: Floats, series: Floats) -> NDArray[np.intp]:
+    changes = standardize_columns(np.diff(columns, axis=0))
+    return np.argsort(-np.abs(standardize_columns(np.diff(series)) @ changes))
 
 
 def _append_best_columns(
@@ -123,8 +105,3 @@ def _append_best_columns(
         column = stacked[:, 1 + best]
         stacked -= np.outer(column, column @ stacked / norms[1 + best])
     return np.column_stack([design, candidates[:, selected]])
-
-
-def _fit_least_squares(design: Floats, series: Floats, is_known: NDArray[np.bool_]) -> Floats:
-    estimates: Floats = design @ np.linalg.lstsq(design[is_known], series[is_known], 1e-6)[0]
-    return estimates

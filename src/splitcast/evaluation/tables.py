@@ -62,10 +62,10 @@ def build_leakage_tables(report: dict[str, Any]) -> Iterator[Table]:
             ],
         )
     yield create_table(
-        "Largest correlation of one value with one detector (1 is a rescaled reading)",
+        "Largest correlation of one value with one detector (levels / changes)",
         ["case", *sources[:3]],
         [
-            [name, *map(format_number, case["max_correlation"].values())]
+            [name, *map("{level:.2f} / {change:.2f}".format_map, case["max_correlation"].values())]
             for name, case in report["cases"].items()
         ],
     )
