@@ -29,6 +29,7 @@ ROOT_COMMANDS = {
     "demo": "demo:run_demo",
     "evaluate": "evaluate:run_evaluation",
     "feed": "feed:feed_readings",
+    "simulate": "simulate:run_simulation",
     "leakage": "leakage:report_leakage",
 }
 REGION_COMMANDS = {

@@ -46,6 +46,7 @@ class EngineOptions:
     model: ModelConfig = field(default_factory=ModelConfig)
     strict_fallback: bool = False
     budget_bytes_per_s: int = DEFAULT_BUDGET_BYTES_PER_S
+    model_type: type[SiteModel] = SiteModel
 
 
 class Engine:
@@ -65,7 +66,7 @@ class Engine:
         self.history = history
         self.options = options
         self.incarnation = incarnation
-        self.model = SiteModel(manifest, site_id, options.model)
+        self.model = options.model_type(manifest, site_id, options.model)
         if saved_state.checkpoint:
             self.model.load_state(unpack_arrays(saved_state.checkpoint.model_state))
         self.checkpoint = saved_state.checkpoint or Checkpoint(

@@ -55,8 +55,10 @@ def validate_host(host: str) -> None:
 
 def validate_parameters(parameters: RegionParameters) -> None:
     if parameters.interval_s not in INTERVALS_S:
-        raise InputError(f"interval_s is {parameters.interval_s}; expected one of {INTERVALS_S}, "
-"which align with the 5-minute labels and the 15-minute horizon")
+        raise InputError(
+            f"interval_s is {parameters.interval_s}; expected one of {INTERVALS_S}, "
+            "which align with the 5-minute labels and the 15-minute horizon"
+        )
     for name, minimum, maximum in (
         ("step_period_s", 0.01, 86_400),
         ("history_days", 1, 366),

@@ -1,0 +1,87 @@
+"""A model whose only weight is a hash of every input that it was trained on.
+
+It takes the arithmetic out of a simulation, and any change to an input changes all later bits.
+"""
+
+from dataclasses import dataclass
+from typing import cast
+
+import numpy as np
+import xxhash
+
+from splitcast.model.arrays import Booleans, Floats, Integers
+from splitcast.model.config import ModelConfig
+from splitcast.model.forecaster import Forecaster, LiveEncoding
+from splitcast.model.history import History
+from splitcast.model.site_model import EncodedBatch, SiteModel, TrainResult
+from splitcast.protocol.messages import BATCH_SIZE, EMBEDDING_SIZE
+from splitcast.region.manifest import HORIZONS_MIN, Manifest, SiteEntry
+from splitcast.simulation.observed_model import ObservedModel
+
+_VALUE_TABLE = np.random.default_rng(0).standard_normal(1 << 17, np.float32)
+
+
+@dataclass(frozen=True, eq=False)
+class _Encoding:
+    """The only part of a batch or a live encoding that the engine reads."""
+
+    embeddings: Floats
+
+
+def _derive_values(digest: int, neighbor_count: int, row_count: int) -> Floats:
+    size = neighbor_count * row_count * EMBEDDING_SIZE
+    start = digest % (len(_VALUE_TABLE) - size)
+    return _VALUE_TABLE[start : start + size].reshape(neighbor_count, row_count, EMBEDDING_SIZE)
+
+
+class DigestForecaster(Forecaster):
+    def __init__(self, site: SiteEntry, digest: int) -> None:
+        self._site = site
+        self._digest = digest
+
+    def encode_live(self, history: History, origin: int, hidden_s: int = 0) -> LiveEncoding:
+        values = _derive_values(self._digest + origin, len(self._site.neighbors), 1)
+        return cast(LiveEncoding, _Encoding(values[:, 0]))
+
+    def predict(
+        self, encoding: LiveEncoding, neighbor_embeddings: Floats, neighbor_mask: Booleans
+    ) -> Floats:
+        return np.zeros((len(self._site.detectors), len(HORIZONS_MIN)), np.float32)
+
+
+class DigestModel(SiteModel):
+    def __init__(self, manifest: Manifest, site_id: str, config: ModelConfig) -> None:
+        self._site = manifest.sites[site_id]
+        self._digest = xxhash.xxh3_64_intdigest(site_id.encode())
+
+    def encode_batch(self, history: History, batch_step: int, origins: Integers) -> EncodedBatch:
+        values = _derive_values(self._digest + batch_step, len(self._site.neighbors), BATCH_SIZE)
+        return cast(EncodedBatch, _Encoding(values))
+
+    def train_batch(
+        self,
+        batch: EncodedBatch,
+        neighbor_embeddings: Floats,
+        neighbor_mask: Booleans,
+        returned_gradients: list[tuple[EncodedBatch, Floats]],
+    ) -> TrainResult:
+        gradients = (values for _, values in returned_gradients)
+        for array in (batch.embeddings, neighbor_embeddings, neighbor_mask, *gradients):
+            self._digest = xxhash.xxh3_64_intdigest(array.tobytes(), self._digest)
+        return TrainResult(0.0, _derive_values(self._digest, len(self._site.neighbors), BATCH_SIZE))
+
+    def reset_neighbor(self, neighbor_id: str) -> None:
+        self._digest = xxhash.xxh3_64_intdigest(neighbor_id.encode(), self._digest)
+
+    def create_forecaster(self) -> Forecaster:
+        return DigestForecaster(self._site, self._digest)
+
+    def get_state(self) -> dict[str, Floats]:
+        return {"digest": np.array([self._digest], np.uint64)}
+
+    def load_state(self, state: dict[str, Floats]) -> None:
+        self._digest = int(state["digest"][0])
+
+
+class ObservedDigestModel(ObservedModel, DigestModel):
+    """A DigestModel with a record of its inputs."""

@@ -1,0 +1,98 @@
+"""The production model, with a record of its inputs.
+
+The checks compare these inputs with the wire traffic, so they do not depend on the engine's tags,
+counters or audit log being right.
+"""
+
+from collections import deque
+from typing import Any, NamedTuple
+
+import xxhash
+from numpy.typing import NDArray
+
+from splitcast.model.arrays import Booleans, Floats, Integers
+from splitcast.model.config import ModelConfig
+from splitcast.model.forecaster import Forecaster, LiveEncoding
+from splitcast.model.history import History
+from splitcast.model.site_model import EncodedBatch, SiteModel, TrainResult
+from splitcast.region.manifest import Manifest
+
+RECORD_LIMIT = 12
+
+
+class Prediction(NamedTuple):
+    values: Floats
+    state_digest: int  # of the model that the forecaster was copied from
+    neighbor_embeddings: Floats
+    neighbor_mask: Booleans
+
+
+class BatchRecord(NamedTuple):
+    batch: EncodedBatch
+    step: int
+    origins: Integers
+
+
+class TrainingInputs(NamedTuple):
+    batch: BatchRecord
+    neighbor_mask: Booleans
+    gradients: list[tuple[int, Floats]]  # (batch step, [neighbor, row, value])
+
+
+def compute_state_digest(state: dict[str, NDArray[Any]]) -> int:
+    digest = xxhash.xxh3_64()
+    for name in sorted(state):
+        digest.update(state[name].tobytes())
+    return digest.intdigest()
+
+
+class ObservedForecaster(Forecaster):
+    def __init__(self, source: Forecaster, digest: int, predictions: deque[Prediction]) -> None:
+        self._source = source
+        self._state_digest = digest
+        self._predictions = predictions
+
+    def encode_live(self, history: History, origin: int, hidden_s: int = 0) -> LiveEncoding:
+        return self._source.encode_live(history, origin, hidden_s)
+
+    def predict(
+        self, encoding: LiveEncoding, neighbor_embeddings: Floats, neighbor_mask: Booleans
+    ) -> Floats:
+        values = self._source.predict(encoding, neighbor_embeddings, neighbor_mask)
+        self._predictions.appendleft(
+            Prediction(values, self._state_digest, neighbor_embeddings, neighbor_mask)
+        )
+        return values
+
+
+class ObservedModel(SiteModel):
+    def __init__(self, manifest: Manifest, site_id: str, config: ModelConfig) -> None:
+        super().__init__(manifest, site_id, config)
+        self.batches: deque[BatchRecord] = deque(maxlen=RECORD_LIMIT)  # newest first
+        self.predictions: deque[Prediction] = deque(maxlen=RECORD_LIMIT)  # newest first
+        self.training_inputs: list[TrainingInputs] = []  # emptied by the reader
+
+    def encode_batch(self, history: History, batch_step: int, origins: Integers) -> EncodedBatch:
+        batch = super().encode_batch(history, batch_step, origins)
+        self.batches.appendleft(BatchRecord(batch, batch_step, origins))
+        return batch
+
+    def train_batch(
+        self,
+        batch: EncodedBatch,
+        neighbor_embeddings: Floats,
+        neighbor_mask: Booleans,
+        returned_gradients: list[tuple[EncodedBatch, Floats]],
+    ) -> TrainResult:
+        gradients = [(self._find_record(key).step, values) for key, values in returned_gradients]
+        self.training_inputs.append(
+            TrainingInputs(self._find_record(batch), neighbor_mask, gradients)
+        )
+        return super().train_batch(batch, neighbor_embeddings, neighbor_mask, returned_gradients)
+
+    def create_forecaster(self) -> Forecaster:
+        digest = compute_state_digest(self.get_state())
+        return ObservedForecaster(super().create_forecaster(), digest, self.predictions)
+
+    def _find_record(self, batch: EncodedBatch) -> BatchRecord:
+        return next(record for record in self.batches if record.batch is batch)

@@ -1,0 +1,176 @@
+"""Drives one production engine as the site process does, and reports to the checkers."""
+
+import math
+import random
+from collections import Counter
+from collections.abc import Iterator
+
+import numpy as np
+from msgspec.structs import replace
+
+from splitcast.engine.checkpoint import PendingStep, Provenance
+from splitcast.engine.engine import Engine, EngineOptions
+from splitcast.engine.forecast import Forecast
+from splitcast.model.history import History
+from splitcast.protocol.clock import Instant
+from splitcast.region.manifest import Manifest
+from splitcast.region.readings import ReadingBlock
+from splitcast.simulation.digest_model import ObservedDigestModel
+from splitcast.simulation.forecast_checks import ForecastChecker
+from splitcast.simulation.host import Host
+from splitcast.simulation.network import SimulatedNetwork
+from splitcast.simulation.observed_model import ObservedModel
+from splitcast.simulation.region import select_readings
+from splitcast.simulation.schedule import CrashPoint, FaultKind, Schedule
+from splitcast.simulation.step_checks import SavedStep, StepChecker
+from splitcast.simulation.transport import SimulatedTransport
+
+COMMIT_DURATION_RANGE_S = (0.001, 0.02)
+
+
+class SimulatedSite:
+    def __init__(
+        self,
+        site_id: str,
+        manifest: Manifest,
+        readings: ReadingBlock,
+        schedule: Schedule,
+        host: Host,
+        network: SimulatedNetwork,
+    ) -> None:
+        self.site_id = site_id
+        self.host = host
+        self.time = 0.0  # true time, set by the simulator before each call
+        self.neighbor_ids = manifest.sites[site_id].neighbors
+        self.steps = StepChecker(site_id, self.neighbor_ids, schedule.budget_bytes_per_s)
+        max_reading = float(np.nanmax(readings.values["flow"]))
+        self.forecasts = ForecastChecker(self.steps, schedule, max_reading)
+        self.transport = SimulatedTransport(host, network, self.steps, self.forecasts)
+        self.engine: Engine | None = None
+        self.crash_point: CrashPoint | None = None  # at which the process will crash
+        self.start_time = 0.0
+        self.save_time = 0.0
+        self.degraded_time = 0.0  # of the newest request without a joint forecast
+        self.counts: Counter[str] = Counter()
+        self._manifest = manifest
+        self._readings = readings
+        self._feed_time = -math.inf
+        self._history = History(manifest.parameters, manifest.sites[site_id].detectors)
+        self._generator = random.Random(f"{schedule.seed}:{site_id}")
+        self._options = EngineOptions(
+            strict_fallback=schedule.strict_fallback,
+            budget_bytes_per_s=schedule.budget_bytes_per_s,
+            model_type=ObservedDigestModel if schedule.digest_model else ObservedModel,
+        )
+
+    def start_process(self, kind: FaultKind) -> Iterator[float]:
+        """Reboot after a fault of `kind`. Return the trainer thread, which yields sleep times."""
+        self.crash_process()
+        self.host.reboot(kind)
+        saved_state = self.host.saved_state
+        self.engine = self.transport.engine = Engine(
+            self._manifest,
+            self.site_id,
+            self._history,
+            self._options,
+            saved_state,
+            incarnation=self._generator.getrandbits(63) + 1,
+            now=self._read_clocks(),
+        )
+        self.start_time = self.time
+        self.steps.check_resumed_state(self.get_model(), saved_state.checkpoint)
+        self.forecasts.record_start(saved_state)
+        return self._run_trainer(self.engine)
+
+    def crash_process(self) -> None:
+        self.engine = self.crash_point = None
+        self.transport.close()
+
+    def force_recovery(self) -> None:
+        """Do what `splitcast site force-recovery` does."""
+        self.host.saved_state = replace(self.host.saved_state, provenance=Provenance.SAVED)
+
+    def feed_readings(self) -> None:
+        self._history.add_readings(select_readings(self._readings, self._feed_time, self.time))
+        self._feed_time = self.time
+
+    def request_forecast(self) -> Forecast | None:
+        if self.engine is None:
+            return None
+        forecast = self.engine.publisher.get_forecast(*self._read_clocks())
+        if forecast is None or forecast.mode != "joint":
+            self.degraded_time = self.time
+        if forecast:
+            self.counts["forecasts"] += 1
+            local_time = self.host.get_local_time(self.time)
+            self.forecasts.check_forecast(forecast, self.get_model(), self.time, local_time)
+        else:
+            self.steps.require(self.save_time <= self.start_time, "P7", "stopped serving")
+        return forecast
+
+    def get_model(self) -> ObservedModel:
+        assert self.engine is not None and isinstance(self.engine.model, ObservedModel)
+        return self.engine.model
+
+    def _run_trainer(self, engine: Engine) -> Iterator[float]:
+        while self.engine is engine:
+            remaining_s = engine.get_next_step_time() - self._read_clocks().monotonic
+            if remaining_s > 0:
+                fault = self.host.find_fault(FaultKind.CLOCK_RATE, self.time)
+                yield min(remaining_s, 0.5) / max(fault.magnitude if fault else 1, 1) + 1e-4
+            else:
+                yield from self._run_step(engine)
+                yield 1e-4
+
+    def _run_step(self, engine: Engine) -> Iterator[float]:
+        window = self.transport.receive_frames(self.time)
+        if self._crash_at(CrashPoint.AFTER_RECEIVE):
+            return
+        if pending := engine.run_step(self._read_clocks(), window):
+            yield from self._commit_step(engine, pending)
+        if self.engine is not engine:
+            return
+        self.request_forecast()
+        if self._crash_at(CrashPoint.AFTER_PUBLISH):
+            return
+        frames = engine.take_frames(self._read_clocks())
+        if self.crash_point is CrashPoint.DURING_SEND:
+            frames = {key: data for key, data in frames.items() if self._generator.random() < 0.5}
+        self.transport.send_frames(frames, self.time)
+        self._crash_at(CrashPoint.DURING_SEND)
+
+    def _commit_step(self, engine: Engine, pending: PendingStep) -> Iterator[float]:
+        previous = self.host.saved_state.checkpoint
+        digest = self.steps.check_update(self.get_model(), pending, previous, engine.incarnation)
+        saved_step = SavedStep(digest, self.time, self.host.get_local_time(self.time))
+        self.request_forecast()
+        if fault := self.host.find_fault(FaultKind.SLOW_DISK, self.time):
+            self.transport.is_blocked = True
+            yield min(fault.magnitude, fault.end - self.time)
+        else:
+            yield self._generator.uniform(*COMMIT_DURATION_RANGE_S)
+        if self.engine is not engine:
+            return
+        self.transport.is_blocked = False
+        if self._crash_at(CrashPoint.BEFORE_COMMIT):
+            return
+        fault = self.host.find_fault(FaultKind.FULL_DISK, self.time)
+        if fault and self._generator.random() < fault.magnitude:
+            engine.abort_step("no space left on device")
+            self.steps.check_resumed_state(self.get_model(), previous)
+            return
+        self.host.save_checkpoint(pending.checkpoint)
+        self.steps.record_saved_step(pending, saved_step)
+        self.counts["updates"] += 1
+        self.counts["gradients"] += len(pending.audit_record.gradients_applied)
+        if not self._crash_at(CrashPoint.AFTER_COMMIT):
+            engine.confirm_step()
+            self.save_time = self.time
+
+    def _crash_at(self, point: CrashPoint) -> bool:
+        if self.crash_point is point:
+            self.crash_process()
+        return self.engine is None
+
+    def _read_clocks(self) -> Instant:
+        return self.host.read_clocks(self.time)
