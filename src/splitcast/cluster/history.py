@@ -1,13 +1,11 @@
 """Initial readings for the sites of a region directory. A site receives only its own."""
 
-import multiprocessing
-import os
 import time
 from collections.abc import Iterator, Sequence
-from concurrent.futures import ProcessPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
+from splitcast.cluster.workers import create_worker_pool
 from splitcast.errors import InputError
 from splitcast.region.manifest import Manifest
 from splitcast.region.membership import get_detector_owners
@@ -62,12 +60,5 @@ def generate_site_history(site_directory: Path) -> None:
 
 def generate_histories(site_directories: Sequence[Path]) -> Iterator[None]:
     """Run generate_site_history on all usable cores, yielding once per completed site."""
-    worker_count = min(len(site_directories), count_usable_cpus())
-    with ProcessPoolExecutor(worker_count, multiprocessing.get_context("spawn")) as executor:
+    with create_worker_pool(len(site_directories)) as executor:
         yield from executor.map(generate_site_history, site_directories)
-
-
-def count_usable_cpus() -> int:
-    if hasattr(os, "sched_getaffinity"):
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1

@@ -3,7 +3,6 @@
 import ipaddress
 import shutil
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from functools import partial
@@ -13,6 +12,7 @@ from msgspec.structs import replace
 
 from splitcast.cluster.inventory import SITES_DIRECTORY
 from splitcast.cluster.site_directory import create_settings, initialize_site_directory
+from splitcast.cluster.workers import create_worker_pool
 from splitcast.errors import InputError
 from splitcast.region.approval import install_manifest
 from splitcast.region.manifest import Manifest
@@ -22,7 +22,6 @@ from splitcast.region.site_configuration import DEFAULT_PEER_BUDGET, HttpsMode
 from splitcast.region.topology import extract_site_manifests
 
 DEFAULT_BASE_PORT = 7100  # 2,000 sites stay below every common ephemeral port range
-WRITER_THREAD_COUNT = 16  # overlaps the fsync calls
 
 
 @dataclass(frozen=True)
@@ -59,7 +58,7 @@ def provision_sites(directory: Path, manifest: Manifest, deployment: Deployment)
             f"base port {deployment.base_port} is too high for {len(manifest.sites)} sites "
             "with 2 ports each"
         )
-    with ThreadPoolExecutor(WRITER_THREAD_COUNT) as executor:
+    with create_worker_pool(len(manifest.sites)) as executor:
         initialize = partial(_initialize_site, directory, manifest, deployment)
         cards = executor.map(initialize, manifest.sites, range(len(manifest.sites)))
         sites = {
