@@ -5,7 +5,6 @@ import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -18,7 +17,7 @@ from splitcast.region.approval import install_manifest
 from splitcast.region.manifest import Manifest
 from splitcast.region.manifest_file import MANIFEST_FILE, validate_manifest, write_manifest
 from splitcast.region.membership import SiteCard
-from splitcast.region.site_configuration import DEFAULT_PEER_BUDGET, HttpsMode
+from splitcast.region.site_configuration import DEFAULT_PEER_BUDGET, HttpsMode, SiteSettings
 from splitcast.region.topology import extract_site_manifests
 
 DEFAULT_BASE_PORT = 7100  # 2,000 sites stay below every common ephemeral port range
@@ -58,23 +57,25 @@ def provision_sites(directory: Path, manifest: Manifest, deployment: Deployment)
             f"base port {deployment.base_port} is too high for {len(manifest.sites)} sites "
             "with 2 ports each"
         )
+    site_directories = [directory / SITES_DIRECTORY / site_id for site_id in manifest.sites]
+    plans = [
+        _plan_site(manifest, deployment, key, index) for index, key in enumerate(manifest.sites)
+    ]
     with create_worker_pool(len(manifest.sites)) as executor:
-        initialize = partial(_initialize_site, directory, manifest, deployment)
-        cards = executor.map(initialize, manifest.sites, range(len(manifest.sites)))
+        cards = executor.map(initialize_site_directory, site_directories, *zip(*plans, strict=True))
         sites = {
             card.site_id: card.build_entry(manifest.sites[card.site_id].neighbors) for card in cards
         }
         manifest = replace(manifest, sites=sites)
         excerpts = extract_site_manifests(manifest)
-        site_directories = [directory / SITES_DIRECTORY / site_id for site_id in excerpts]
         list(executor.map(install_manifest, site_directories, excerpts.values()))
     write_manifest(directory / MANIFEST_FILE, manifest)
     return manifest
 
 
-def _initialize_site(
-    directory: Path, manifest: Manifest, deployment: Deployment, site_id: str, index: int
-) -> SiteCard:
+def _plan_site(
+    manifest: Manifest, deployment: Deployment, site_id: str, index: int
+) -> tuple[SiteSettings, SiteCard]:
     host = deployment.hosts[index % len(deployment.hosts)]
     listen_host = _get_listen_host(host)
     peer_port = deployment.base_port + 2 * index
@@ -99,7 +100,7 @@ def _initialize_site(
         detectors=detectors,
         coordinates=coordinates,
     )
-    return initialize_site_directory(directory / SITES_DIRECTORY / site_id, settings, card)
+    return settings, card
 
 
 def _get_listen_host(host: str) -> str:
