@@ -1,0 +1,124 @@
+"""The generator against a scripted HTTP server: it must flag each kind of wrong response."""
+
+import json
+import socket
+import subprocess
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from itertools import count
+from urllib.parse import parse_qs, urlsplit
+
+import numpy as np
+import pytest
+
+from benchmarks.load_generator.runner import Workload, generate_load, get_site_weights
+from verification.record import NEIGHBOR_UNUSED, Defect, Failure, read_requests
+from verification.region import Region, Site
+
+DETECTORS = ["a", "b/1", "c d"]
+DESCENDING_STEPS = count(1_000_000, -1)
+LOCAL_ONLY = {"mode": "local_only", "neighbor_steps": {}, "missing_neighbors": ["x", "y"]}
+# site_id: (expected defect, change to a correct response)
+CASES = {
+    "correct": (Defect(0), lambda reply: None),
+    "extra_field": (Defect(0), lambda reply: reply.update(flags={"stale": ["a"], "on": True})),
+    "untagged": (Defect.MALFORMED, lambda reply: reply.pop("step")),
+    "wrong_site": (Defect.WRONG_SITE, lambda reply: reply.update(site_id="other")),
+    "omitted_detector": (Defect.WRONG_DETECTORS, lambda reply: reply["forecasts"].popitem()),
+    "null_value": (
+        Defect.INVALID_VALUE,
+        lambda reply: reply.update(forecasts={key: [1, None, 2] for key in reply["forecasts"]}),
+    ),
+    "unnamed_neighbor": (Defect.WRONG_NEIGHBORS, lambda reply: reply.update(missing_neighbors=[])),
+    "stale": (Defect.STALE_NEIGHBOR, lambda reply: reply.update(neighbor_steps={"y": 96})),
+    "wrong_mode": (Defect.WRONG_MODE, lambda reply: reply.update(mode="joint")),
+    "backward": (
+        Defect.STEP_BACKWARD,
+        lambda reply: reply.update(LOCAL_ONLY, step=next(DESCENDING_STEPS)),
+    ),
+}
+
+
+class ScriptedHandler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def do_GET(self):
+        site_id = self.headers["Authorization"].removeprefix("Bearer ")
+        selection = parse_qs(urlsplit(self.path).query).get("detectors", [",".join(DETECTORS)])
+        reply = {
+            "site_id": site_id,
+            "step": 100,
+            "mode": "partial",
+            "neighbor_steps": {"y": 97},
+            "missing_neighbors": ["x"],
+            "origin": "2027-01-08T07:31:00Z",
+            "latest_reading": None,
+            "unit": "vehicles/interval",
+            "interval_s": 60,
+            "horizons_min": [15, 30, 60],
+            "forecasts": {key: [1.5, 0, 2e1] for key in selection[0].split(",")},
+        }
+        CASES[site_id][1](reply)
+        body = json.dumps(reply).encode()
+        self.send_response_only(200)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+class ScriptedServer(ThreadingHTTPServer):
+    request_queue_size = 128
+
+
+@pytest.fixture(scope="module")
+def requests_by_site(tmp_path_factory):
+    probe = "echo '#include <sys/epoll.h>\n#include <openssl/ssl.h>' | c++ -std=c++20 -E -x c++ -"
+    if subprocess.run(probe, shell=True, capture_output=True).returncode:
+        pytest.skip("the load generator needs Linux, a C++20 compiler and the OpenSSL headers")
+    directory = tmp_path_factory.mktemp("record")
+    with (
+        ScriptedServer(("127.0.0.1", 0), ScriptedHandler) as server,
+        socket.create_server(("127.0.0.1", 0)) as silent_socket,
+        socket.socket() as closed_socket,
+    ):
+        closed_socket.bind(("127.0.0.1", 0))
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        sockets = dict.fromkeys(CASES, server.socket)
+        sockets |= {"silent": silent_socket, "closed": closed_socket}
+        urls = {key: f"http://127.0.0.1:{value.getsockname()[1]}" for key, value in sockets.items()}
+        sites = [Site(key, urls[key], key, "", ["x", "y"], DETECTORS, "", None) for key in urls]
+        workload = Workload(
+            rate=500, duration_s=1, zipf_exponent=0, connection_count=0, process_count=1
+        )
+        with generate_load(Region(sites, 0, 0.5, 60), workload, directory) as load:
+            request_count = load.wait_for_summary()["request_count"]
+        server.shutdown()
+    requests = read_requests(directory)
+    assert len(requests) == request_count == pytest.approx(500, rel=0.2)
+    return {key: requests[requests["site_index"] == index] for index, key in enumerate(urls)}
+
+
+@pytest.mark.parametrize("site_id", CASES)
+def test_response_has_exactly_the_expected_defect(requests_by_site, site_id):
+    requests = requests_by_site[site_id]
+    assert set(requests["status"]) == {200}
+    assert np.bitwise_or.reduce(requests["defects"]) == CASES[site_id][0]
+
+
+def test_tags_are_recorded(requests_by_site):
+    requests = requests_by_site["correct"]
+    assert set(requests["step"]) == {100}
+    assert set(requests["origin"]) == {1799393460}
+    assert requests["neighbor_lags"][0, :3].tolist() == [NEIGHBOR_UNUSED, 3, NEIGHBOR_UNUSED]
+    assert set(requests["detector_count"]) == {0, 1, 2, 3}
+
+
+def test_requests_to_dead_sites_are_recorded_as_failures(requests_by_site):
+    assert set(requests_by_site["closed"]["status"]) == {Failure.UNREACHABLE}
+    assert set(requests_by_site["silent"]["status"]) == {Failure.TIMEOUT}
+    assert requests_by_site["silent"]["latency_us"].min() >= 2_000_000
+
+
+def test_hottest_of_400_sites_gets_15_percent():
+    assert get_site_weights(400, Workload()).max() == pytest.approx(0.148, abs=0.001)

@@ -1,0 +1,146 @@
+"""The checker on constructed records: a correct one, and one defect at a time."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from verification import record
+from verification.checker import check_record, format_result
+from verification.record import Fault, ReadingWrite, SavedStep, SiteEvidence, StatusPoll
+from verification.region import Region, Site
+
+CREATED_AT = 1_800_000_000
+STEPS = range(1, 101)
+NEIGHBORS = {"a": "b", "b": "a"}
+
+
+def get_time(step):
+    return CREATED_AT + step * 0.5 + 0.25
+
+
+class SiteRecord:
+    """One request, status poll and reading per step, all correct. Index i holds step i + 1."""
+
+    def __init__(self, site_id, site_index):
+        neighbor = NEIGHBORS[site_id]
+        self.requests = np.zeros(len(STEPS), record.REQUEST_DTYPE)
+        self.requests["scheduled_us"] = [get_time(step) * 1e6 for step in STEPS]
+        self.requests[["site_index", "latency_us", "status", "mode"]] = (site_index, 1000, 200, 2)
+        self.requests["step"] = STEPS
+        self.requests["neighbor_lags"][:, 1:] = record.NEIGHBOR_UNUSED
+        self.polls = [StatusPoll(site_id, get_time(s), get_time(s), s, s, s, 0) for s in STEPS]
+        self.writes = [
+            ReadingWrite(site_id, get_time(s), get_time(s), "d", s, 1.5, 200, True) for s in STEPS
+        ]
+        self.saved_steps = [SavedStep(s, s, [(neighbor, s)], [neighbor]) for s in STEPS]
+        self.readings = [("d", step, 1.5) for step in STEPS]
+
+
+def check_changed_record(directory, change_site, faults=()):
+    sites = [Site(key, "", "", "", [NEIGHBORS[key]], ["d"], "", None) for key in NEIGHBORS]
+    record.write_region(directory, Region(sites, CREATED_AT, 0.5, 60))
+    record.append_events(directory, faults)
+    for site_index, site_id in enumerate(NEIGHBORS):
+        site = SiteRecord(site_id, site_index)
+        if site_id == "a":
+            change_site(site)
+        site.requests.tofile(directory / f"requests-{site_id}-0.bin")
+        record.append_events(directory, [*site.polls, *site.writes])
+        evidence = SiteEvidence(site_id, get_time(200), site.saved_steps, site.readings)
+        record.write_site_evidence(directory, evidence)
+    return check_record(directory)
+
+
+def lose_update_count(site):
+    site.polls[50] = replace(site.polls[50], update_count=3)
+
+
+def apply_gradient_twice(site):
+    site.saved_steps[50].gradients.append(("b", 50))
+
+
+def apply_unlogged_gradient(site):
+    site.polls[-1] = replace(site.polls[-1], gradients_applied=101)
+
+
+def tag_unsaved_neighbor_step(site):
+    site.requests["neighbor_lags"][-1, 0] = -2
+
+
+def freeze_forecast(site):
+    site.requests["step"][50:55] = 51
+
+
+def serve_earlier_step(site):
+    site.requests["step"][50] = 49
+
+
+def serve_unsaved_step(site):
+    site.requests["step"][-1] = 101
+    site.requests["neighbor_lags"][-1, 0] = 1
+
+
+def send_to_non_neighbor(site):
+    site.saved_steps[50].recipients.append("c")
+
+
+def change_acknowledged_reading(site):
+    site.readings[50] = ("d", 51, 7.0)
+
+
+@pytest.mark.parametrize(
+    ("change_site", "expected"),
+    [
+        (lambda site: None, []),
+        (lose_update_count, ["P1"]),
+        (apply_gradient_twice, ["P2"]),
+        (apply_unlogged_gradient, ["P2"]),
+        (tag_unsaved_neighbor_step, ["P3"]),
+        (freeze_forecast, ["P4"]),
+        (serve_earlier_step, ["P5"]),
+        (serve_unsaved_step, ["P5"]),
+        (send_to_non_neighbor, ["P6"]),
+        (change_acknowledged_reading, ["P9"]),
+        (lambda site: site.polls.clear(), ["record"]),
+    ],
+)
+def test_defect_violates_exactly_its_promise(tmp_path, change_site, expected):
+    assert check_changed_record(tmp_path, change_site)["violated_promises"] == expected
+
+
+def test_concurrent_requests_may_complete_out_of_step_order(tmp_path):
+    def delay_response(site):
+        site.requests["latency_us"][50] = 5_000_000
+
+    assert check_changed_record(tmp_path, delay_response)["violated_promises"] == []
+
+
+@pytest.mark.parametrize(("snapshot_step", "expected"), [(40, []), (60, ["P9"])])
+def test_old_disk_excuses_only_readings_after_its_snapshot(tmp_path, snapshot_step, expected):
+    fault = Fault("old", "old_disk", ["a"], get_time(70), get_time(72), get_time(snapshot_step))
+    result = check_changed_record(tmp_path, change_acknowledged_reading, [fault])
+    assert result["violated_promises"] == expected
+
+
+def test_site_that_waits_for_a_paused_neighbor_violates_p8(tmp_path):
+    def stop_training(site):
+        site.polls[40:] = [replace(poll, update_count=40) for poll in site.polls[40:]]
+
+    fault = Fault("pause", "pause", ["b"], get_time(40), get_time(60))
+    assert check_changed_record(tmp_path, stop_training, [fault])["violated_promises"] == ["P8"]
+
+
+def test_fault_report_has_recovery_times_and_the_tail(tmp_path):
+    def restart_slowly(site):
+        site.requests["status"][39:61] = record.Failure.UNREACHABLE
+        site.requests["mode"][61:65] = 0
+
+    fault = Fault("crash", "kill", ["a"], get_time(40), get_time(50))
+    result = check_changed_record(tmp_path, restart_slowly, [fault])
+    (report,) = result["faults"]
+    assert (report["serving_delay_s"], report["joint_delay_s"]) == (6.0, 8.0)
+    assert report["affected_requests"]["error_count"] == 22
+    assert report["healthy_requests"]["request_count"] == 30
+    assert report["healthy_requests"]["p99_ms"] == pytest.approx(1.0, rel=0.02)
+    assert result["missed_targets"] == ["a restarted site serves within 5 s"]
+    assert "serving 6.0 s" in format_result(result)
