@@ -19,7 +19,8 @@ from splitcast.evaluation.schedule import Schedule
 from splitcast.evaluation.tables import format_gain
 
 # (updates before the first scored forecast, updates per hour of readings)
-SHORTER_SCHEDULES = [(500, 24), (2000, 24), (8000, 24), (20000, 240)]
+SHORTER_SCHEDULES = [(500, 24), (2000, 24), (8000, 24), (2000, 240)]
+BASELINES = ("profile", "persistence")
 LIVE_SCHEDULE = (600, 7200)  # scored from 5 minutes after the start
 
 
@@ -45,13 +46,19 @@ def main(topology, readings, target, history_days, days, site_count, model):
         results = []
         for counts in [*SHORTER_SCHEDULES, LIVE_SCHEDULE]:
             schedule = Schedule(history_rows, range(history_rows, excerpt.row_count), *counts)
-            scores = run_backtest(Backtest(manifest, excerpt, schedule, model), ["joint"])
+            scores = run_backtest(
+                Backtest(manifest, excerpt, schedule, model), ["joint", *BASELINES]
+            )
             results.append(totals := scores.sum_sites("joint", "all"))
             update_count = sum(count for _, count in schedule.iterate_stages(excerpt))
             by_block = totals.error_sums.sum(axis=1) / totals.label_counts.sum(axis=1).clip(1)
             print(
                 f"{history_day_count:2} days of history, {update_count:7,} updates: "
-                f"MAE {totals.compute_mae().mean():.3f}, over time {by_block.round(2)}",
+                f"MAE {totals.compute_mae().mean():.3f}, over time {by_block.round(2)};",
+                *(
+                    f"{name} {scores.sum_sites(name, 'all').compute_mae().mean():.2f}"
+                    for name in BASELINES
+                ),
                 flush=True,
             )
         best = min(results[:-1], key=lambda totals: totals.compute_mae().mean())
