@@ -1,0 +1,72 @@
+"""Run a synthetic region in the new DIRECTORY under load, inject SCENARIOS and check P1-P9.
+
+Each scenario is NAME or NAME=SECONDS; the default is all of them. Network faults, loop devices and
+the packet capture for P6 and P7 need root. Exits with status 1 if a promise was violated.
+"""
+
+import json
+import resource
+import signal
+import sys
+from pathlib import Path
+
+import click
+
+from verification.checker import format_result
+from verification.harness.commands import REQUIRED_PROGRAMS, enter_namespaces
+from verification.harness.run import RunOptions, run_harness
+from verification.harness.scenarios import SCENARIOS
+
+
+def parse_scenario(text: str) -> tuple[str, float]:
+    name, _, seconds = text.partition("=")
+    if name not in SCENARIOS:
+        raise ValueError(f"{name!r} is not one of {', '.join(SCENARIOS)}")
+    return name, float(seconds or SCENARIOS[name].duration_s)
+
+
+@click.command(
+    help=__doc__,
+    epilog=f"Scenarios: {', '.join(SCENARIOS)}",
+    context_settings={"show_default": True},
+)
+@click.argument("directory", type=click.Path(resolve_path=True, path_type=Path))
+@click.argument("scenarios", type=parse_scenario, nargs=-1)
+@click.option("--sites", "site_count", default=20, type=click.IntRange(2))
+@click.option("--rate", default=1000.0, help="Forecast requests per second.")
+@click.option("--uneven", is_flag=True, help="Hubs, leaves and sites of 1 to 300 detectors.")
+@click.option("--peer-budget", default=50_000, help="Bytes per second and site.")
+@click.option("--history-days", default=28)
+@click.option("--base-port", default=7100)
+@click.option("--settle", "settle_s", default=11.0, help="Fault-free seconds around each fault.")
+@click.option("--site-cpus", metavar="LIST", help="CPUs of the sites, as for taskset.")
+@click.option(
+    "--source",
+    type=click.Path(exists=True, resolve_path=True, path_type=Path),
+    help="Run the sites from this copy of src/.",
+)
+def main(directory: Path, scenarios, **fields) -> None:
+    if directory.exists():
+        raise click.UsageError(f"{directory} already exists; choose a new directory")
+    has_namespaces = enter_namespaces()
+    scenarios = scenarios or [parse_scenario(name) for name in SCENARIOS]
+    skipped = [name for name, _ in scenarios if SCENARIOS[name].needs_root and not has_namespaces]
+    scenarios = [scenario for scenario in scenarios if scenario[0] not in skipped]
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):  # a frozen volume must be thawed
+        signal.signal(signal_number, signal.default_int_handler)
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+
+    result = run_harness(RunOptions(directory, scenarios, has_namespaces=has_namespaces, **fields))
+    (directory / "result.json").write_text(json.dumps(result))
+    for name, peaks in result["peak_bytes"].items():
+        print(f"{name}: at most {peaks[1]:,} peer bytes in 1 s and {peaks[10]:,} in 10 s")
+    print(format_result(result))
+    if not has_namespaces:
+        print(f"skipped: {', '.join(['the packet capture for P6 and P7', *skipped])}")
+        print(f"they need root and {', '.join(REQUIRED_PROGRAMS)}")
+    sys.exit(bool(result["violated_promises"]))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,151 @@
+"""Scenarios in which a disk loses its content or refuses writes."""
+
+import resource
+import shutil
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, ExitStack, contextmanager
+from pathlib import Path
+
+from verification.client import SiteClient
+from verification.harness.deployment import (
+    Deployment,
+    request_forecast,
+    select_disk_sites,
+    wait_until,
+)
+from verification.region import Region, Site
+
+PAGE_SIZE = 4096
+DAY_S = 86400
+MAX_BACKFILL_DAYS = 40
+
+
+def get_state_directory(site: Site) -> Path:
+    return Path(site.directory, "state")
+
+
+def cut_power(deployment: Deployment, duration_s: float) -> None:
+    sites, _ = select_disk_sites(deployment.region)
+    with deployment.restart_sites("power_loss", sites):
+        for site in sites:
+            deployment.volumes[site.site_id].drop_unsynced_writes()
+        time.sleep(duration_s)
+
+
+def roll_back_disks(deployment: Deployment, duration_s: float) -> None:
+    """Restart from a copy of the state that is duration_s old, without telling the site."""
+    _, sites = select_disk_sites(deployment.region)
+    snapshot_at = time.time()
+    for site, state in zip(sites, map(get_state_directory, sites), strict=True):
+        with deployment.processes.pause_sites([site]):
+            shutil.copytree(state, state.with_suffix(".old"))
+    time.sleep(duration_s)
+    with deployment.restart_sites("old_disk", sites, snapshot_at):
+        for state in map(get_state_directory, sites):
+            shutil.rmtree(state)
+            state.with_suffix(".old").rename(state)
+
+
+def erase_disks(deployment: Deployment, duration_s: float) -> None:
+    """Start without any state, cut off from all neighbors for duration_s."""
+    _, sites = select_disk_sites(deployment.region)
+    with (
+        deployment.record_fault("empty_disk", sites),
+        deployment.network.partition_sites([site.site_id for site in sites]),
+    ):
+        deployment.processes.kill_sites(sites)
+        for site in sites:
+            shutil.rmtree(get_state_directory(site))
+        deployment.processes.start_sites(sites)
+        time.sleep(duration_s)
+        for site in sites:
+            status, _ = request_forecast(site)
+            description = "a site without state answers 503 until it reaches a neighbor"
+            deployment.add_result("P5", description, site, status != 503 and f"status {status}")
+
+
+def corrupt_disks(deployment: Deployment, duration_s: float) -> None:
+    """Flip a bit in each checkpoint page. After the site's report, remove the store and restart."""
+    _, sites = select_disk_sites(deployment.region)
+    with deployment.restart_sites("empty_disk", sites):
+        for site in sites:
+            path = get_state_directory(site) / "checkpoints" / "data.mdb"
+            content = bytearray(path.read_bytes())
+            for offset in range(PAGE_SIZE // 2, len(content), PAGE_SIZE):
+                content[offset] ^= 1
+            path.write_bytes(content)
+            problem = check_corruption_report(deployment, site, duration_s)
+            problem = problem or (path.read_bytes() != content and f"{path} was changed")
+            deployment.add_result("P1", "a corrupt store is reported and kept", site, problem)
+            shutil.rmtree(path.parent)
+
+
+def check_corruption_report(deployment: Deployment, site: Site, timeout_s: float) -> str | None:
+    processes = deployment.processes
+    log_offset = processes.get_log_path(site).stat().st_size
+    processes.start_sites([site])
+    wait_until(lambda: processes.get_process(site).poll() is not None, timeout_s)
+    processes.kill_sites([site])
+    status = processes.get_process(site).returncode
+    log = processes.get_log_path(site).read_bytes()[log_offset:]
+    return None if status > 0 and b"is corrupt" in log else f"exit status {status}, log {log!r}"
+
+
+def backfill_until_refused(site: Site, region: Region) -> tuple[int, dict]:
+    """Post whole days of old readings, since a store may reuse free pages on a full disk."""
+    end = (region.created_at // DAY_S - 40) * DAY_S
+    with SiteClient(site, timeout_s=15.0) as client:
+        for start in range(end - MAX_BACKFILL_DAYS * DAY_S, end, DAY_S):
+            flows = dict.fromkeys(range(start, start + DAY_S, 900), 7.0)
+            status, reply = client.post_readings(site.detectors[0], flows)
+            if status != 200:
+                break
+    return status, reply
+
+
+def refuse_writes(
+    deployment: Deployment,
+    duration_s: float,
+    kind: str,
+    inject_fault: Callable[[Site], AbstractContextManager],
+) -> None:
+    sites, _ = select_disk_sites(deployment.region)
+    with deployment.record_fault(kind, sites), ExitStack() as stack, ThreadPoolExecutor() as pool:
+        for site in sites:
+            stack.enter_context(inject_fault(site))
+        replies = pool.map(backfill_until_refused, sites, [deployment.region] * len(sites))
+        time.sleep(duration_s)
+        for site, (status, reply) in zip(sites, replies, strict=True):
+            problem = not (status >= 500 and reply.get("error")) and f"{status} {reply}"
+            description = "ingest on a full or stalled disk fails with 5xx and a cause"
+            deployment.add_result("target", description, site, problem)
+
+
+def fill_disks(deployment: Deployment, duration_s: float) -> None:
+    volumes = deployment.volumes
+    refuse_writes(
+        deployment, duration_s, "full_disk", lambda site: volumes[site.site_id].fill_space()
+    )
+
+
+def stall_disks(deployment: Deployment, duration_s: float) -> None:
+    volumes = deployment.volumes
+    refuse_writes(
+        deployment, duration_s, "stalled_disk", lambda site: volumes[site.site_id].stall_writes()
+    )
+
+
+def fail_all_writes(deployment: Deployment, duration_s: float) -> None:
+    """Like a full copy-on-write file system, on which overwriting a page fails too."""
+
+    @contextmanager
+    def limit_file_size(site: Site) -> Iterator[None]:
+        pid = deployment.processes.get_process(site).pid
+        limits = resource.prlimit(pid, resource.RLIMIT_FSIZE)
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+        yield
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
+
+    refuse_writes(deployment, duration_s, "full_disk", limit_file_size)

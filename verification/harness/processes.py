@@ -1,0 +1,71 @@
+"""Starts, signals and stops the `site run` process of each site."""
+
+import os
+import signal
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from verification.harness.commands import SPLITCAST, start_process
+from verification.harness.network import Network
+from verification.region import Site
+
+KEY_LOG_FILE = "tls-keys.log"
+
+
+class SiteProcesses:
+    def __init__(
+        self, record_directory: Path, network: Network | None, cpus: str, source: Path | None
+    ) -> None:
+        """source is a directory whose splitcast package replaces the installed one."""
+        self._log_directory = record_directory / "logs"
+        self._log_directory.mkdir()
+        self._network = network
+        self._cpus = cpus
+        self._processes: dict[str, subprocess.Popen] = {}
+        paths = [Path(__file__).parent / "key_log", *([source] if source else [])]
+        self._environment = os.environ | {
+            "PYTHONPATH": os.pathsep.join(map(str, paths)),
+            "HARNESS_KEY_LOG": str(record_directory / KEY_LOG_FILE),
+        }
+
+    def __enter__(self) -> "SiteProcesses":
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        kill_processes(list(self._processes.values()))
+
+    def get_process(self, site: Site) -> subprocess.Popen:
+        return self._processes[site.site_id]
+
+    def get_log_path(self, site: Site) -> Path:
+        return self._log_directory / f"{site.site_id}.log"
+
+    def start_sites(self, sites: list[Site]) -> None:
+        for site in sites:
+            command = ["taskset", "--cpu-list", self._cpus]
+            command += self._network.get_command_prefix(site.site_id) if self._network else []
+            command += [*SPLITCAST, "site", "run", site.directory]
+            with self.get_log_path(site).open("ab") as log:
+                self._processes[site.site_id] = start_process(
+                    *command, stdout=log, stderr=log, env=self._environment
+                )
+
+    def kill_sites(self, sites: list[Site]) -> None:
+        kill_processes([self.get_process(site) for site in sites])
+
+    @contextmanager
+    def pause_sites(self, sites: list[Site]) -> Iterator[None]:
+        for site in sites:
+            self.get_process(site).send_signal(signal.SIGSTOP)
+        yield
+        for site in sites:
+            self.get_process(site).send_signal(signal.SIGCONT)
+
+
+def kill_processes(processes: list[subprocess.Popen]) -> None:
+    for process in processes:
+        process.kill()
+    for process in processes:
+        process.wait()

@@ -1,0 +1,161 @@
+"""One run: create and start a region, inject the scenarios under load, and check the record."""
+
+import os
+import sys
+import time
+import urllib.request
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import asdict, dataclass
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from benchmarks.load_generator.runner import Workload, generate_load
+from verification.checker import check_record
+from verification.checks.findings import Finding
+from verification.collect import collect_evidence
+from verification.harness import capture
+from verification.harness.bandwidth import check_bandwidth
+from verification.harness.commands import SPLITCAST, run_command, run_service, start_process
+from verification.harness.deployment import Deployment, select_disk_sites
+from verification.harness.markers import TEXT_PATTERN, plant_markers
+from verification.harness.network import Network, list_site_addresses
+from verification.harness.processes import KEY_LOG_FILE, SiteProcesses
+from verification.harness.scenarios import SCENARIOS
+from verification.harness.volume import Volume
+from verification.observer import observe_region
+from verification.record import Fault, read_events, write_region
+from verification.region import Region, load_region
+
+SERVING_TIMEOUT_S = 120.0
+PROBE_RATE = 200  # limits the status polls, and the probe writes, per second and region
+
+
+@dataclass(frozen=True)
+class RunOptions:
+    directory: Path
+    scenarios: list[tuple[str, float]]  # name and duration in seconds
+    site_count: int
+    rate: float
+    uneven: bool
+    peer_budget: int
+    history_days: int
+    base_port: int
+    settle_s: float
+    site_cpus: str | None
+    source: Path | None
+    has_namespaces: bool
+
+
+def create_region(options: RunOptions) -> Region:
+    directory = options.directory / "region"
+    arguments = ["--sites", options.site_count, "--base-port", options.base_port]
+    arguments += ["--peer-budget", options.peer_budget, "--history-days", options.history_days]
+    arguments += ["--uneven"] if options.uneven else []
+    if options.has_namespaces:
+        arguments += ["--plain-http", "--hosts", ",".join(list_site_addresses(options.site_count))]
+    run_command(*SPLITCAST, "region", "create", directory, *arguments)
+    inventory = run_command(*SPLITCAST, "cluster", "inventory", directory)
+    (directory / "cluster.json").write_text(inventory)
+    return load_region(directory)
+
+
+@contextmanager
+def deploy_region(region: Region, record: Path, options: RunOptions) -> Iterator[Deployment]:
+    with ExitStack() as stack:
+        network, volumes = None, {}
+        if options.has_namespaces:
+            network = Network([site.site_id for site in region.sites])
+            stack.enter_context(run_service(capture.__name__, record, record / KEY_LOG_FILE))
+            for site in select_disk_sites(region)[0]:
+                volumes[site.site_id] = stack.enter_context(Volume(Path(site.directory, "state")))
+        cpus = options.site_cpus or ",".join(map(str, os.sched_getaffinity(0)))
+        processes = stack.enter_context(SiteProcesses(record, network, cpus, options.source))
+        processes.start_sites(region.sites)
+        deployment = Deployment(region, record, processes, network, volumes)
+        if pending := deployment.wait_until_serving(SERVING_TIMEOUT_S):
+            log = processes.get_log_path(pending[0]).read_text()
+            raise RuntimeError(f"site {pending[0].site_id} did not start: {log}")
+        yield deployment
+
+
+@contextmanager
+def run_clients(deployment: Deployment, options: RunOptions) -> Iterator[None]:
+    """Run the live feed, the observer and the forecast load."""
+    region, record = deployment.region, deployment.record_directory
+    workload = Workload(
+        rate=options.rate,
+        # An upper bound: leaving the context ends the load.
+        duration_s=sum(seconds + 2 * SERVING_TIMEOUT_S for _, seconds in options.scenarios),
+        connection_count=10 * options.site_count,
+    )
+    with ExitStack() as stack:
+        log = stack.enter_context((record / "feed.log").open("wb"))
+        feed = start_process(*SPLITCAST, "feed", options.directory / "region", stderr=log)
+        stack.callback(stack.enter_context(feed).kill)
+        period_s = max(0.5, options.site_count / PROBE_RATE)
+        stack.enter_context(observe_region(region, record, period_s))
+        stack.enter_context(generate_load(region, workload, record))
+        yield
+
+
+def run_scenarios(deployment: Deployment, options: RunOptions) -> None:
+    time.sleep(options.settle_s)
+    for index, (name, duration_s) in enumerate(options.scenarios, 1):
+        deployment.scenario_name = f"{index}:{name}"
+        print(time.strftime("%T"), deployment.scenario_name, file=sys.stderr)
+        SCENARIOS[name].inject_fault(deployment, duration_s)
+        deployment.wait_until_serving(SERVING_TIMEOUT_S)
+        time.sleep(options.settle_s)
+    deployment.scenario_name = "end"
+
+
+def check_site_output(deployment: Deployment) -> None:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    for site in deployment.region.sites:
+        status = deployment.processes.get_process(site).poll()
+        problem = status is not None and f"exit status {status}"
+        deployment.add_result("P8", "no site exits by itself", site, problem)
+        text = deployment.processes.get_log_path(site).read_bytes()
+        if status is None:
+            opener.addheaders = [("Authorization", f"Bearer {site.read_token}")]
+            with opener.open(f"{site.url}/metrics", timeout=30) as response:
+                text += response.read()
+        match = TEXT_PATTERN.search(text)
+        problem = match and repr(text[max(match.start() - 60, 0) : match.end()])
+        deployment.add_result("P6", "no log or metric contains a marker reading", site, problem)
+
+
+def build_result(record: Path, findings: list[Finding], options: RunOptions) -> dict:
+    """Return the result of check_record, extended by findings and by those of the capture."""
+    result = check_record(record) | {"peak_bytes": {}}
+    if options.has_namespaces:
+        with np.load(record / capture.PACKETS_FILE) as packets:
+            bandwidth_findings, result["peak_bytes"] = check_bandwidth(
+                packets, options.peer_budget, read_events(record, Fault)
+            )
+        findings = findings + bandwidth_findings
+        result["findings"] += msgspec.json.decode((record / capture.FINDINGS_FILE).read_bytes())
+    result["findings"] += map(asdict, findings)
+    result["findings"].sort(key=lambda finding: finding["promise"])
+    failed = [finding for finding in result["findings"] if finding["violation_count"]]
+    return result | {
+        "violated_promises": sorted({finding["promise"] for finding in failed} - {"target"}),
+        "missed_targets": [item["description"] for item in failed if item["promise"] == "target"],
+    }
+
+
+def run_harness(options: RunOptions) -> dict:
+    region, record = create_region(options), options.directory / "record"
+    write_region(record, region)
+    with deploy_region(region, record, options) as deployment:
+        for site in region.sites:
+            plant_markers(site, region.interval_s)
+        with run_clients(deployment, options):
+            run_scenarios(deployment, options)
+        check_site_output(deployment)
+    print(time.strftime("%T"), "checking the record", file=sys.stderr)
+    collect_evidence(region, record)
+    return build_result(record, list(deployment.findings.values()), options)

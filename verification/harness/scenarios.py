@@ -1,0 +1,93 @@
+"""The faults that a run can inject. Each scenario returns once it has lifted its fault."""
+
+import time
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
+
+from verification.harness import disk_scenarios
+from verification.harness.deployment import Deployment, select_sites
+from verification.region import Site
+
+Selector = Callable[[Deployment], list[Site]]
+
+
+class Scenario(NamedTuple):
+    inject_fault: Callable[[Deployment, float], None]
+    duration_s: float
+    needs_root: bool = False
+
+
+def select_hub(deployment: Deployment) -> list[Site]:
+    return [max(deployment.region.sites, key=lambda site: len(site.neighbors))]
+
+
+def select_tenth(deployment: Deployment) -> list[Site]:
+    region = deployment.region
+    return select_sites(region, len(region.sites) // 10, deployment.scenario_name)
+
+
+def select_half(deployment: Deployment) -> list[Site]:
+    """A random half cuts half of all edges, far more than a geographic partition does."""
+    region = deployment.region
+    return select_sites(region, len(region.sites) // 2, deployment.scenario_name)
+
+
+def select_all(deployment: Deployment) -> list[Site]:
+    return deployment.region.sites
+
+
+def run_without_fault(deployment: Deployment, duration_s: float) -> None:
+    with deployment.record_fault("network", deployment.region.sites):
+        time.sleep(duration_s)
+
+
+def pause_sites(select: Selector, deployment: Deployment, duration_s: float) -> None:
+    sites = select(deployment)
+    with deployment.record_fault("pause", sites), deployment.processes.pause_sites(sites):
+        time.sleep(duration_s)
+
+
+def kill_sites(select: Selector, deployment: Deployment, duration_s: float) -> None:
+    with deployment.restart_sites("kill", select(deployment)):
+        time.sleep(duration_s)
+
+
+def partition_sites(
+    select: Selector, deployment: Deployment, duration_s: float, one_way: bool = False
+) -> None:
+    site_ids = [site.site_id for site in select(deployment)]
+    # The record names both sides, so that the recovery of both is measured.
+    with (
+        deployment.record_fault("partition", deployment.region.sites),
+        deployment.network.partition_sites(site_ids, one_way),
+    ):
+        time.sleep(duration_s)
+
+
+def degrade_network(deployment: Deployment, duration_s: float) -> None:
+    with deployment.network.delay_packets(round_trip_s=0.1, loss_fraction=0.01):
+        run_without_fault(deployment, duration_s)
+
+
+SCENARIOS = {
+    "no-fault": Scenario(run_without_fault, 30),
+    "old-disk": Scenario(disk_scenarios.roll_back_disks, 15),
+    "corrupt-disk": Scenario(disk_scenarios.corrupt_disks, 10),
+    "pause-hub": Scenario(partial(pause_sites, select_hub), 60),
+    "pause-tenth": Scenario(partial(pause_sites, select_tenth), 60),
+    "kill-hub": Scenario(partial(kill_sites, select_hub), 0),
+    "kill-tenth": Scenario(partial(kill_sites, select_tenth), 10),
+    "kill-all": Scenario(partial(kill_sites, select_all), 2),
+    "power-loss": Scenario(disk_scenarios.cut_power, 2, needs_root=True),
+    "failing-disk": Scenario(disk_scenarios.fail_all_writes, 10),
+    "full-disk": Scenario(disk_scenarios.fill_disks, 15, needs_root=True),
+    "stalled-disk": Scenario(disk_scenarios.stall_disks, 20, needs_root=True),
+    "partition": Scenario(partial(partition_sites, select_half), 300, needs_root=True),
+    "one-way-partition": Scenario(
+        partial(partition_sites, select_half, one_way=True), 30, needs_root=True
+    ),
+    "partition-hub": Scenario(partial(partition_sites, select_hub), 4, needs_root=True),
+    "slow-network": Scenario(degrade_network, 60, needs_root=True),
+    "empty-disk": Scenario(disk_scenarios.erase_disks, 10, needs_root=True),
+}

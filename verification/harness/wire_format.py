@@ -1,0 +1,47 @@
+"""What P6 allows on a peer connection, stated independently of the product's encoder.
+
+A change of the wire format must be repeated here: it changes what leaves a site.
+"""
+
+import struct
+
+from verification.harness.tls_stream import StreamError
+
+WIRE_VERSION = 1
+HELLO_SIZE = 10
+# Version, flags, incarnation, model id; then three times, the receiver's incarnation and its step.
+FRAME_HEADER = struct.Struct("<BBQQ40x")
+MESSAGE_HEADER_SIZE = 24  # step, origin, incarnation
+ROW_SIZE = 32 + 2  # int8 values and a bfloat16 scale
+ROW_COUNTS = (1, 32, 32)  # live embedding, gradient, training embedding: one flag bit each
+FLAG_LIMIT = 16  # the fourth bit tells whether the sender is serving
+
+
+def get_frame_size(flags: int) -> int:
+    return FRAME_HEADER.size + sum(
+        MESSAGE_HEADER_SIZE + row_count * ROW_SIZE
+        for bit, row_count in enumerate(ROW_COUNTS)
+        if flags >> bit & 1
+    )
+
+
+class RecordParser:
+    """Accepts one hello, then frames of one sender, each ending within its TLS record."""
+
+    def __init__(self) -> None:
+        self._expects_hello = True
+        self._sender: list[int] | None = None
+
+    def validate_plaintext(self, plaintext: bytes) -> None:
+        offset = HELLO_SIZE if self._expects_hello else 0
+        self._expects_hello = False
+        while offset + FRAME_HEADER.size <= len(plaintext):
+            version, flags, *sender = FRAME_HEADER.unpack_from(plaintext, offset)
+            if version != WIRE_VERSION or flags >= FLAG_LIMIT:
+                raise StreamError(f"frame has version {version} and flags {flags:#x}")
+            if self._sender not in (None, sender):
+                raise StreamError(f"sender ids changed from {self._sender} to {sender}")
+            self._sender = sender
+            offset += get_frame_size(flags)
+        if offset != len(plaintext):
+            raise StreamError(f"plaintext has {len(plaintext)} bytes, expected {offset}")
