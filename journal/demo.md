@@ -1,0 +1,44 @@
+# A demo that shows a real error within a minute
+
+## Problem
+
+The demo must show a running error within a minute, but the first label of a 15-minute forecast takes
+15 minutes. It must also make the effect of a failed site visible.
+
+## Data time
+
+| Option | Result |
+|---|---|
+| Wall-clock region | Not built: no error for 15 minutes |
+| Show the training loss | Not built: it is measured on training rows, not on served forecasts |
+| Replay region at 60x | Chosen. The sites' own scorer reports an error 15 s after the first forecast. |
+
+A higher speed is no use: an embedding must be within one interval of the forecast's origin, and at
+60x the origin already moves every second step. The feed starts just before a workday's morning peak,
+so that the chart moves at whatever hour the demo runs. That choice is unfavorable to persistence
+(MAE 12.5 at 60 minutes against 2.7 for the profile), so the table shows the profile too.
+
+At one site after 176 updates, MAE at 15 / 30 / 60 minutes was 2.11 / 2.39 / 2.65 served,
+2.12 / 2.38 / 2.66 for the fallback and 2.29 / 2.43 / 2.68 for the profile. The demo's first minutes
+show learning, and no gain from neighbors. The generator was not changed to produce one.
+
+Seconds from start until all 12 sites were joint and had an error, on 2 shared cores:
+35, 143, 29, 32, 30, 31. During the 143 s run the machine's load average was about 260, and a second
+demo on other cores fell to a fifth of its peer traffic and to `local_only` at about the same time.
+Whether the disk or the CPU was the limit was not determined. The cost of 60x is visible there: a
+neighbor that is 2 s behind is already two origins behind.
+
+## Restarts
+
+The supervisor of `cluster up` restarts a site after 0.1 s, which is too soon to watch on a page that
+polls once a second. The demo uses the same `SiteProcess` with an 8 s delay, and one thread per site,
+so that a paused site delays no other row.
+
+## Pages
+
+The pages are plain ES modules and SVG. A chart library would have to be vendored, since no outside
+asset is allowed, and there is one chart. The map has its own token: a loopback port is open to other
+local users and to web pages, and the map can signal processes.
+
+The first screenshot showed a flat "actual" line, which looked like a chart bug. The detector was in
+one of the generator's stuck hours: stuck readings count as labels in the running error.
