@@ -9,8 +9,6 @@ import splitcast  # noqa: F401  (limits the BLAS threads before NumPy loads)
 
 # isort: split
 import numpy as np
-from splitcast.simulation.topology import generate_topology
-from splitcast.simulation.traffic import generate_site_readings
 
 from splitcast.model.config import ModelConfig
 from splitcast.model.history import History
@@ -18,6 +16,8 @@ from splitcast.model.site_model import SiteModel
 from splitcast.protocol.batch_schedule import get_batch_origins
 from splitcast.region.manifest import RegionParameters
 from splitcast.region.topology import build_manifest
+from splitcast.simulation.topology import generate_topology
+from splitcast.simulation.traffic import generate_site_readings
 
 DAY_S = 86400
 END = 20_000 * DAY_S + 12 * 3600

@@ -213,9 +213,9 @@ class Engine:
         return publication
 
     def _select_messages(self, step: int, now: Instant, window: SendWindow | None) -> None:
-        neighbor_ids, byte_limit = window or SendWindow(self.neighbors, math.inf)
-        byte_limit = min(byte_limit, self.bucket.get_tokens(now.monotonic))
-        self._selected = self._outbox.select_messages(step, neighbor_ids, byte_limit)
+        window = window or SendWindow(self.neighbors, math.inf)
+        byte_limit = min(window.byte_limit, self.bucket.get_tokens(now.monotonic))
+        self._selected = self._outbox.select_messages(step, window._replace(byte_limit=byte_limit))
 
     def _build_pending_step(
         self, step: int, now: Instant, update: Update, neighbor_model_ids: dict[str, int]
@@ -257,6 +257,7 @@ class Engine:
         neighbor = self.neighbors[neighbor_id]
         # Receivers detect replays by the send time, so it must increase at microsecond resolution.
         self._last_send_time = max(now.monotonic, self._last_send_time + 2e-6)
+        previous_time = max(now.monotonic + neighbor.previous_clock_offset, 0.0)
         frame = Frame(
             serving=self.publisher.snapshot is not None,
             incarnation=self.incarnation,
@@ -265,7 +266,7 @@ class Engine:
             monotonic=self._last_send_time,
             wall=now.wall,
             receiver_incarnation=neighbor.frame.incarnation if neighbor.frame else 0,
-            receiver_step=neighbor.highest_step,
+            receiver_step=int(previous_time / self.clock.step_period_s),
             messages=messages,
         )
         return encode_frame(frame)

@@ -15,7 +15,9 @@ class Neighbor:
         self.wall_clock_skew_s = 0.0
         self.clock_monitor: ClockMonitor | None = None
         self.is_clock_ignored = False
-        self.highest_step = 0
+        # Highest region time minus local monotonic time: overall, and before its newest start.
+        self.clock_offset = -math.inf
+        self.previous_clock_offset = -math.inf
         self.live_message: Message | None = None
         self.training_messages: dict[int, Message] = {}  # by batch step
         self._send_times: dict[int, float] = {}  # newest monotonic send time per incarnation
@@ -33,6 +35,7 @@ class Neighbor:
             self.clock_monitor.observe_frame(frame, arrival.monotonic)
         else:
             self.clock_monitor = ClockMonitor(frame, arrival.monotonic)
+            self.previous_clock_offset = self.clock_offset
         if previous and previous.model_id != frame.model_id:
             self.live_message = None
             self.training_messages.clear()

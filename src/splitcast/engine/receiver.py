@@ -43,7 +43,9 @@ class FrameReceiver:
     def receive_frame(self, neighbor_id: str, frame: Frame, arrival: Instant) -> bool:
         neighbor = self._neighbors[neighbor_id]
         own_time = self._clock.get_time(arrival.monotonic)
-        time_limit = max(own_time, arrival.wall - self._parameters.created_at) + MAX_JUMP_S
+        # A limit relative to own_time would let repeated jumps take the region out of the range
+        # that a restarted site accepts.
+        time_limit = max(arrival.wall - self._parameters.created_at, 0.0) + MAX_JUMP_S
         if not 0 <= frame.region_time <= time_limit:
             neighbor.is_clock_ignored = True
             self._drop_counts["frame_time_out_of_range"] += 1
@@ -55,7 +57,8 @@ class FrameReceiver:
 
         sender_step = int(frame.region_time / self._clock.step_period_s)
         if monitor.is_confirmed or frame.region_time <= own_time + MAX_UNCONFIRMED_JUMP_S:
-            neighbor.highest_step = max(neighbor.highest_step, sender_step)
+            offset = frame.region_time - arrival.monotonic
+            neighbor.clock_offset = max(neighbor.clock_offset, offset)
             neighbor.is_clock_ignored = not self._is_trusted(monitor, arrival.monotonic)
             if not neighbor.is_clock_ignored:
                 self._follow_clock(frame, arrival.monotonic, time_limit)
@@ -90,7 +93,7 @@ class FrameReceiver:
         # The previous incarnation may have run ahead of a neighbor that ignored its clock.
         previous_time = frame.receiver_step * self._clock.step_period_s
         if previous_time <= time_limit:
-            self._clock.advance_to(previous_time, self._recovery.start_time)
+            self._clock.advance_to(previous_time, monotonic)
             self._recovery.is_caught_up |= frame.serving
 
     def _buffer_message(

@@ -75,18 +75,16 @@ class ClockMonitor:
         self._arrival = arrival
         self._max_skew = frame.monotonic - arrival
         self._offset = frame.region_time - frame.monotonic
-        self._rate_limit = _GainLimit(
-            MAX_RATE_ERROR + SKEW_DECAY_RATE, MAX_RATE_ERROR * RATE_WINDOW_S, frame_count=4
-        )
+        self._rate_limit = _GainLimit(MAX_RATE_ERROR, MAX_RATE_ERROR * RATE_WINDOW_S, frame_count=4)
         self._jump_limit = _GainLimit(leak_rate=0.1, limit_s=5.0, frame_count=10)
 
     def observe_frame(self, frame: Frame, arrival: float) -> None:
         elapsed_s = max(arrival - self._arrival, 0.0)
         self._arrival += elapsed_s
         # Network delay only lowers the skew, so its running maximum measures the rate.
-        expected_skew = self._max_skew - SKEW_DECAY_RATE * elapsed_s
-        self._max_skew = max(expected_skew, frame.monotonic - arrival)
-        self.is_fast = self._rate_limit.add_gain(self._max_skew - expected_skew, elapsed_s)
+        max_skew = max(self._max_skew - SKEW_DECAY_RATE * elapsed_s, frame.monotonic - arrival)
+        self.is_fast = self._rate_limit.add_gain(max_skew - self._max_skew, elapsed_s)
+        self._max_skew = max_skew
 
         offset = frame.region_time - frame.monotonic
         jump_s = abs(offset - self._offset)

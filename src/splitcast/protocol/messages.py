@@ -49,7 +49,7 @@ class Frame(Struct, frozen=True):
     monotonic: float
     wall: float
     receiver_incarnation: int  # echoed, so that a restarted receiver can tell that a frame is fresh
-    receiver_step: int  # highest clock step that the sender has seen from the receiver
+    receiver_step: int  # the clock step that earlier incarnations of the receiver would have now
     messages: tuple[Message, ...] = ()
 
 

@@ -22,7 +22,7 @@ TRAINING_FRACTION = 0.4
 # Age in steps from which the receiver may no longer be able to use a message.
 _EXPIRY_AGES = {
     MessageKind.LIVE_EMBEDDING: MAX_STALENESS,
-    MessageKind.GRADIENT: MAX_STALENESS,
+    MessageKind.GRADIENT: MAX_STALENESS - 1,  # one step is left for transit
     MessageKind.TRAINING_EMBEDDING: PIPELINE_DEPTH,
 }
 
@@ -32,6 +32,9 @@ class SendWindow(NamedTuple):
 
     neighbor_ids: Collection[str]
     byte_limit: float
+    # Writable, but within the frame interval that they asked for. They still get gradients: each
+    # answers one of their own embeddings, and would expire before the interval ends.
+    throttled_ids: Collection[str] = ()
 
 
 def is_expired(message: Message, step: int) -> bool:
@@ -54,23 +57,21 @@ class Outbox:
     def clear(self) -> None:
         self._slots.clear()
 
-    def select_messages(
-        self, step: int, neighbor_ids: Collection[str], byte_limit: float
-    ) -> dict[str, list[Message]]:
+    def select_messages(self, step: int, window: SendWindow) -> dict[str, list[Message]]:
         """Remove and return the messages to send per neighbor. An empty list is a heartbeat.
 
         Live embeddings go first, then training traffic. Within each class the slot that has waited
         longest goes first, and a gradient precedes a training embedding.
         """
+        neighbor_ids, byte_limit, throttled_ids = window
         selected: dict[str, list[Message]] = {}
         self._training_reserve = min(
             self._training_reserve + TRAINING_FRACTION * self._refill_per_step, TRAINING_FRAME_COST
         )
         live_keys = [(neighbor_id, MessageKind.LIVE_EMBEDDING) for neighbor_id in neighbor_ids]
         training_keys = [
-            (neighbor_id, kind)
-            for kind in (MessageKind.GRADIENT, MessageKind.TRAINING_EMBEDDING)
-            for neighbor_id in neighbor_ids
+            *((key, MessageKind.GRADIENT) for key in (*neighbor_ids, *throttled_ids)),
+            *((key, MessageKind.TRAINING_EMBEDDING) for key in neighbor_ids),
         ]
         for keys, reserve in ((live_keys, self._training_reserve), (training_keys, 0.0)):
             for key in sorted(keys, key=self._last_selected.__getitem__):

@@ -7,10 +7,10 @@ from splitcast.engine.forecast import Forecast
 from splitcast.protocol.messages import Frame, MessageKind
 from splitcast.simulation.observed_model import ObservedModel, Prediction
 from splitcast.simulation.region import PARAMETERS
-from splitcast.simulation.schedule import CLOCK_KINDS, Schedule
+from splitcast.simulation.schedule import CLOCK_KINDS, FaultKind, Schedule
 from splitcast.simulation.step_checks import MAX_AGE_STEPS, StepChecker
 
-CLOCK_TOLERANCE_S = 0.25  # healthy region clocks differ by at most the network delay
+CLOCK_TOLERANCE_S = 0.25
 
 
 class ForecastChecker:
@@ -21,6 +21,9 @@ class ForecastChecker:
         self._require = steps.require
         self._is_strict = schedule.strict_fallback
         self._has_clock_faults = bool(schedule.select_faults(*CLOCK_KINDS))
+        # A site that takes its clock from delayed frames is behind by their delay.
+        delays = schedule.select_faults(FaultKind.DELAY, FaultKind.REORDERING)
+        self._tolerance_s = CLOCK_TOLERANCE_S + sum(fault.magnitude for fault in delays)
         self._max_value = 1.5 * max_reading
         self._checked_forecast: Forecast | None = None
         self._needs_neighbor = False
@@ -94,5 +97,5 @@ class ForecastChecker:
             self._require(age <= MAX_AGE_STEPS, "P4", f"used {neighbor_id} at {age} steps")
             if neighbor_id in self._steps.neighbors and not self._has_clock_faults:
                 age_s = time - self._steps.neighbors[neighbor_id].saved_steps[tag].time
-                is_fresh = age_s <= (MAX_AGE_STEPS + 1) * period_s + CLOCK_TOLERANCE_S
+                is_fresh = age_s <= (MAX_AGE_STEPS + 1) * period_s + self._tolerance_s
                 self._require(is_fresh, "P4", f"used {neighbor_id} after {age_s:.2f} s")

@@ -52,7 +52,9 @@ class Host:
                     for other in self.faults
                 )
                 if not is_overridden:
-                    elapsed_s += (fault.magnitude - 1) * (min(time, fault.end) - fault.start)
+                    gain_s = (fault.magnitude - 1) * (min(time, fault.end) - fault.start)
+                    monotonic += gain_s
+                    wall += gain_s if time < fault.end else 0.0
             elif fault.kind is FaultKind.MONOTONIC_JUMP:
                 monotonic += fault.magnitude
             elif fault.kind is FaultKind.WALL_JUMP and time < fault.end:

@@ -29,7 +29,7 @@ class FaultKind(StrEnum):
     CORRUPT_DISK = auto()
     SLOW_DISK = auto()  # seconds per commit
     FULL_DISK = auto()  # probability that a commit fails
-    CLOCK_RATE = auto()  # local seconds per true second
+    CLOCK_RATE = auto()  # local seconds per true second; the wall clock is corrected at the end
     MONOTONIC_JUMP = auto()  # seconds, permanent
     WALL_JUMP = auto()  # seconds, corrected when the fault ends
     NON_FINITE_VALUES = auto()

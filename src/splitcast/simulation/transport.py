@@ -83,14 +83,16 @@ class SimulatedTransport:
         self.engine.bucket.charge_bytes(acknowledgment_bytes)
 
         monotonic = self._host.read_clocks(time).monotonic
-        writable_ids = []
+        writable_ids, throttled_ids = [], []
         for neighbor_id, endpoint in sorted(self._endpoints.items()):
             elapsed_steps = round((monotonic - endpoint.send_monotonic) / PARAMETERS.step_period_s)
             if time - endpoint.receive_time > endpoint.timeout_s:
                 del self._endpoints[neighbor_id]
             elif max(elapsed_steps, 1) >= endpoint.frame_interval:
                 writable_ids.append(neighbor_id)
-        return SendWindow(writable_ids, self.engine.bucket.burst)
+            else:
+                throttled_ids.append(neighbor_id)
+        return SendWindow(writable_ids, self.engine.bucket.burst, throttled_ids)
 
     def send_frames(self, frames: dict[str, bytes], time: float) -> None:
         local_time = self._host.get_local_time(time)

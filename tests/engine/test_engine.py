@@ -1,0 +1,60 @@
+from splitcast.engine.checkpoint import pack_arrays
+from splitcast.engine.report import build_status
+from tests.support.engine import FIRST, INCARNATION, SECOND, START_WALL
+from tests.support.frames import GRADIENT, LIVE, TRAINING, create_message
+
+
+def test_step_is_invisible_until_confirmed(driver):
+    saved_step = driver.step
+    pending = driver.begin_step()
+    assert (pending.checkpoint.step, driver.get_forecast().step) == (saved_step + 1, saved_step)
+    driver.engine.confirm_step()
+    assert driver.get_forecast().step == saved_step + 1
+
+
+def test_audit_record_lists_what_is_applied_and_sent(driver):
+    step = driver.step
+    driver.deliver_frame(FIRST, create_message(GRADIENT, step, incarnation=INCARNATION))
+    driver.deliver_frame(SECOND, create_message(TRAINING, step - 1, START_WALL))
+    record = driver.begin_step().audit_record
+    driver.engine.confirm_step()
+    frames = driver.take_frames()
+    sent = [(key, item.kind, item.step) for key in frames for item in frames[key].messages]
+    assert record.gradients_applied == [(FIRST, step)]
+    assert record.messages_sent == sent
+    assert [kind for _, kind, _ in sent] == [LIVE, TRAINING, LIVE, GRADIENT, TRAINING]
+
+
+def test_aborted_step_restores_the_weights_and_sends_only_heartbeats(driver):
+    saved = driver.engine.checkpoint
+    gradient = create_message(GRADIENT, saved.step, incarnation=INCARNATION)
+    driver.deliver_frame(FIRST, gradient)
+    assert driver.begin_step().checkpoint.model_state != saved.model_state
+    driver.engine.abort_step("disk full")
+    assert pack_arrays(driver.engine.model.get_state()) == saved.model_state
+    assert [frame.messages for frame in driver.take_frames().values()] == [(), ()]
+    assert driver.get_forecast().step == saved.step
+    assert build_status(driver.engine, driver.now).problems == ["training is suspended: disk full"]
+
+    driver.deliver_frame(FIRST, gradient)
+    driver.run_steps()
+    status = build_status(driver.engine, driver.now)
+    assert (status.step, status.update_count) == (saved.step + 2, saved.update_count + 1)
+    assert (status.gradients_applied, status.problems) == (0, [])
+
+
+def test_missed_slots_are_skipped(driver):
+    saved = driver.engine.checkpoint
+    driver.advance_time(30.0)
+    driver.run_steps()
+    assert driver.step == saved.step + 60
+    assert driver.engine.checkpoint.update_count == saved.update_count + 1
+
+
+def test_new_model_id_resets_that_neighbor_once(driver, monkeypatch):
+    reset_ids = []
+    monkeypatch.setattr(driver.engine.model, "reset_neighbor", reset_ids.append)
+    for incarnation, model_id in ((1, 1), (2, 1), (3, 3), (3, 3)):
+        driver.deliver_frame(FIRST, incarnation=incarnation, model_id=model_id)
+        driver.run_steps()
+    assert reset_ids == [FIRST]

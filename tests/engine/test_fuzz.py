@@ -1,0 +1,81 @@
+"""Seeded fuzzing of the frame decoder and the engine. SPLITCAST_FUZZ_SEEDS lengthens the run."""
+
+import os
+import random
+
+import numpy as np
+import pytest
+
+from splitcast.engine.checkpoint import Provenance, SavedState
+from splitcast.engine.report import build_status
+from splitcast.protocol.messages import ProtocolError, decode_frames, encode_frame
+from tests.support.engine import FIRST, INCARNATION, SECOND, START_WALL, EngineDriver
+from tests.support.frames import GRADIENT, LIVE, TRAINING, create_frame, create_message
+
+SEED_COUNT = int(os.environ.get("SPLITCAST_FUZZ_SEEDS", "4"))
+STEP_COUNT = 50
+INPUTS_PER_STEP = 40
+MAX_FRAME_SIZE = 2340
+FIELD_OFFSETS = (*range(2, 82, 8), *range(116, 140, 8), *range(1228, 1252, 8))
+
+
+def mutate_frame(data, generator):
+    data = bytearray(data)
+    for _ in range(generator.choice((0, 1, 1, 3))):
+        offset = generator.choice(FIELD_OFFSETS)
+        value = int.from_bytes(data[offset : offset + 8], "little")
+        change = generator.getrandbits(generator.randint(1, 64))
+        value = generator.choice((0, -1, 2**63, 2**63 - 1, change, value + change, value - change))
+        data[offset : offset + 8] = (value % 2**64).to_bytes(8, "little")
+    for _ in range(generator.choice((0, 0, 1, 30))):
+        data[generator.randrange(len(data))] = generator.randrange(256)
+    match generator.randrange(20):
+        case 0:
+            data[1] = generator.randrange(32)
+        case 1:
+            del data[generator.randrange(len(data)) :]
+        case 2:
+            return generator.randbytes(generator.randrange(5000))
+    return bytes(data)
+
+
+def deliver_mutated_frame(driver, generator):
+    neighbor_id = generator.choice((FIRST, SECOND))
+    if generator.random() < 0.2:
+        driver.engine.open_edge(neighbor_id, driver.now)
+    value = 10 ** generator.uniform(-30, 9)
+    messages = [
+        create_message(kind, driver.step, START_WALL, INCARNATION, value)
+        for kind in (LIVE, GRADIENT, TRAINING)
+    ]
+    data = mutate_frame(encode_frame(driver.create_frame(*messages)), generator)
+    try:
+        frames, remainder = decode_frames(data)
+    except ProtocolError:
+        return
+    assert len(remainder) < MAX_FRAME_SIZE
+    sizes = [len(encode_frame(create_frame(messages=frame.messages))) for frame in frames]
+    assert sum(sizes) + len(remainder) == len(data)
+    for frame in frames:
+        driver.engine.receive_frame(neighbor_id, frame, driver.now)
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_mutated_frames_never_stop_training_or_serving(seed):
+    generator = random.Random(seed)
+    saved_state = SavedState(Provenance.LOST if seed % 4 >= 2 else Provenance.NEW)
+    driver = EngineDriver(saved_state, replay=seed % 2 == 1)
+    for _ in range(STEP_COUNT):
+        for _ in range(INPUTS_PER_STEP):
+            deliver_mutated_frame(driver, generator)
+        previous_step = driver.step
+        driver.advance_time(0.5)
+        driver.run_steps()
+        if previous_step:
+            assert build_status(driver.engine, driver.now).step > previous_step
+            values = driver.get_forecast().values
+            assert 0 <= values.min() <= values.max() < 1000
+        assert all(len(item.training_messages) <= 8 for item in driver.engine.neighbors.values())
+    assert driver.engine.checkpoint.update_count >= STEP_COUNT - 5
+    assert all(np.isfinite(array).all() for array in driver.engine.model.get_state().values())

@@ -1,0 +1,45 @@
+import pytest
+
+from splitcast.engine.checkpoint import Provenance, SavedState, pack_arrays
+from tests.support.engine import FIRST, EngineDriver
+
+
+def test_saved_site_resumes_alone_above_its_saved_step(driver):
+    driver.advance_time(500)  # the restarted site's wall clock is behind by this much
+    driver.run_steps()
+    saved = driver.engine.checkpoint
+    restarted = EngineDriver(SavedState(Provenance.SAVED, saved))
+    assert pack_arrays(restarted.engine.model.get_state()) == saved.model_state
+    assert restarted.get_forecast() is None
+    assert saved.step < restarted.start_serving().step <= saved.step + 10
+
+
+@pytest.mark.parametrize("provenance", [Provenance.LOST, Provenance.RESTORED])
+def test_site_without_current_state_needs_a_fresh_frame_of_a_serving_neighbor(provenance):
+    driver = EngineDriver(SavedState(provenance))
+    for fields in ({"serving": False}, {"receiver_incarnation": 1}, {}):
+        assert driver.get_forecast() is None
+        for _ in range(8):
+            driver.deliver_frame(FIRST, region_time=driver.now.monotonic + 9000, **fields)
+            driver.run_steps()
+    assert driver.get_forecast().step > 20_000
+
+
+def test_site_without_neighbors_serves_after_losing_its_state():
+    driver = EngineDriver(SavedState(Provenance.LOST), site_count=1).start_serving()
+    assert driver.get_forecast().step > 200
+
+
+def test_lost_site_resumes_above_the_step_that_its_neighbor_remembers():
+    driver = EngineDriver(SavedState(Provenance.LOST))
+    driver.deliver_frame(FIRST, receiver_step=5000)
+    assert 5000 < driver.start_serving().step <= 5010
+
+
+def test_echoed_step_extrapolates_earlier_incarnations_only(driver):
+    region_time = driver.get_region_time()
+    driver.deliver_frame(FIRST, incarnation=1, region_time=region_time)
+    assert driver.run_steps()[FIRST].receiver_step == 0
+    driver.advance_time(9.5)
+    driver.deliver_frame(FIRST, incarnation=2, region_time=region_time + 50)
+    assert driver.run_steps()[FIRST].receiver_step == int(2 * region_time) + 20

@@ -1,0 +1,34 @@
+import random
+
+import pytest
+
+from splitcast.protocol.budget import TokenBucket, compute_frame_interval
+
+
+@pytest.mark.parametrize("budget", [5000, 50_000])
+def test_greedy_sender_stays_within_both_windows_across_restarts(budget):
+    generator = random.Random(budget)
+    bucket, time, sent = TokenBucket(budget, 0.0), 0.0, []
+    for _ in range(500):
+        time += generator.choice((0.0, 0.01, 0.1, 0.5, 0.5, 0.5, 20.0))
+        if generator.random() < 0.05:
+            bucket = TokenBucket(budget, time)
+        sent.append((time, bucket.get_tokens(time)))
+        bucket.charge_bytes(sent[-1][1])
+    for start, _ in sent:
+        assert sum(size for time, size in sent if start <= time <= start + 1) <= 2 * budget
+        assert sum(size for time, size in sent if start <= time <= start + 10) <= 10 * budget
+
+
+def test_bucket_starts_empty_repays_debt_and_caps_at_the_burst():
+    bucket = TokenBucket(50_000, 5.0)
+    assert bucket.get_tokens(5.0) == 0
+    bucket.charge_bytes(2 * bucket.refill_rate)
+    assert bucket.get_tokens(6.0) == bucket.get_tokens(5.5) == -bucket.refill_rate
+    assert bucket.get_tokens(1000.0) == bucket.burst <= 25_000
+
+
+def test_only_a_small_budget_slows_the_senders():
+    assert compute_frame_interval(0, 50_000, 0.5) == compute_frame_interval(25, 50_000, 0.5) == 1
+    assert compute_frame_interval(25, 5000, 0.5) == 5
+    assert compute_frame_interval(10**6, 5000, 0.5) == 255

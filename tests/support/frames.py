@@ -1,0 +1,27 @@
+"""Builders of protocol records."""
+
+import numpy as np
+
+from splitcast.protocol.messages import BATCH_SIZE, EMBEDDING_SIZE, Frame, Message, MessageKind
+from splitcast.protocol.quantization import quantize_rows
+
+LIVE, GRADIENT, TRAINING = MessageKind
+
+
+def create_message(kind, step, origin=0, incarnation=7, value=0.5):
+    values = np.full((1 if kind is LIVE else BATCH_SIZE, EMBEDDING_SIZE), value, np.float32)
+    return Message(kind, step, origin, incarnation, quantize_rows(values).tobytes())
+
+
+def create_frame(**fields):
+    defaults = {
+        "serving": True,
+        "incarnation": 7,
+        "model_id": 7,
+        "region_time": 0.0,
+        "monotonic": 0.0,
+        "wall": 0.0,
+        "receiver_incarnation": 0,
+        "receiver_step": 0,
+    }
+    return Frame(**defaults | fields)
