@@ -1,7 +1,6 @@
 """The sending half of the split network: own readings -> one embedding per neighbor.
 
-Only the gradients that neighbors return train it, and the site's own forecast does not use it,
-so a faulty neighbor's gradients cannot reach that forecast.
+Only the gradients that neighbors return train it.
 """
 
 from dataclasses import dataclass
@@ -11,20 +10,23 @@ import numpy as np
 from splitcast.model import layers
 from splitcast.model.arrays import Floats
 from splitcast.model.config import ModelConfig
-from splitcast.model.features import ENCODER_FEATURE_COUNT, EncoderInputs
+from splitcast.model.features import ENCODER_FEATURE_COUNT
 from splitcast.model.parameters import ParameterSpec, Tensors
 from splitcast.model.road_graph import RoadGraph
 from splitcast.protocol.messages import EMBEDDING_SIZE
+
+EMBEDDING_LIMIT = 2.0  # each detector's value saturates here, so one outlier cannot dominate a slot
 
 
 @dataclass(frozen=True, slots=True)
 class EncoderActivations:
     """What the backward pass needs when a gradient returns, several updates later."""
 
-    inputs: EncoderInputs
+    features: Floats
     hidden: Floats  # [encoder_width, B, D]
     group_weights: Floats  # [B, G] 1 / active detectors, or 0 if they are too few
     output_weight: Floats  # a copy from the time of the forward pass
+    slope: Floats  # [C, B, D] of the saturation; 0 for an inactive detector
 
 
 class Encoder:
@@ -42,21 +44,25 @@ class Encoder:
             "encoder_output": ParameterSpec((config.slot_channels, config.encoder_width)),
         }
 
-    def forward(self, weights: Tensors, inputs: EncoderInputs) -> tuple[Floats, EncoderActivations]:
+    def forward(
+        self, weights: Tensors, features: Floats, active: Floats
+    ) -> tuple[Floats, EncoderActivations]:
         """Return the embeddings [N, B, E]. Untrained, they are the pooled profile deviations."""
-        row_count = len(inputs.active)
-        hidden = layers.apply_relu(layers.apply_linear(weights["encoder_input"], inputs.features))
+        row_count = len(active)
+        features = features[:ENCODER_FEATURE_COUNT].copy()
+        hidden = layers.apply_relu(layers.apply_linear(weights["encoder_input"], features))
         values = layers.apply_linear(weights["encoder_output"], hidden)  # [C, B, D]
-        values += inputs.features[: self._channels]
-        values *= inputs.active
+        values = np.tanh((values + features[: self._channels]) / EMBEDDING_LIMIT) * active
+        slope = active - values * values
+        values *= EMBEDDING_LIMIT
         # A group with fewer than group_size active detectors sends zeros.
-        counts = inputs.active @ self._membership  # [B, G]
+        counts = active @ self._membership  # [B, G]
         group_weights = (counts >= self._group_size) / np.maximum(counts, 1)
         slots = (values @ self._membership * group_weights) @ self._slot_pooling  # [C, B, N * S]
         slots = slots.reshape(self._channels, row_count, self._neighbor_count, self._slot_count)
         embeddings = slots.transpose(2, 1, 0, 3).reshape(-1, row_count, EMBEDDING_SIZE)
         output_weight = weights["encoder_output"].copy()
-        return embeddings, EncoderActivations(inputs, hidden, group_weights, output_weight)
+        return embeddings, EncoderActivations(features, hidden, group_weights, output_weight, slope)
 
     def backward(self, gradient: Floats, saved: EncoderActivations, gradients: Tensors) -> None:
         """Add to gradients the effect of the embeddings' gradient [N, B, E]."""
@@ -64,12 +70,10 @@ class Encoder:
         gradient = gradient.reshape(-1, row_count, self._channels, self._slot_count)
         gradient = gradient.transpose(2, 1, 0, 3).reshape(self._channels, row_count, -1)
         gradient = (gradient @ self._slot_pooling.T * saved.group_weights) @ self._membership.T
-        gradient *= saved.inputs.active  # [C, B, D]
+        gradient *= saved.slope  # [C, B, D]
         output_gradient, gradient = layers.backpropagate_linear(
             gradient, saved.output_weight, saved.hidden
         )
         gradient = layers.backpropagate_relu(gradient, saved.hidden)
         gradients["encoder_output"] += output_gradient
-        gradients["encoder_input"] += layers.compute_weight_gradient(
-            gradient, saved.inputs.features
-        )
+        gradients["encoder_input"] += layers.compute_weight_gradient(gradient, saved.features)

@@ -4,14 +4,18 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from splitcast.model.arrays import Floats, Integers
-from splitcast.model.history import COVARIATE_BINS, PAST_BINS, Window
+from splitcast.model.arrays import Floats, replace_nan
+from splitcast.model.history import ANALOG_PAST_BINS, PAST_BINS, Window
 from splitcast.model.layers import apply_linear
 from splitcast.model.time_grid import SATURDAY, SUNDAY
 
-HEAD_FEATURE_COUNT = 40
-ENCODER_FEATURE_COUNT = 12
+FEATURE_COUNT = 42
+ENCODER_FEATURE_COUNT = 35  # all but the calendar
 DEVIATION_GAIN = 3.0  # deviations from the profile are about a third of a detector's spread
+TREND_PERSISTENCE = 0.7
+ANALOG_MIN_DISTANCE = 0.05
+ANALOG_MIN_SIMILARITY = 0.1
+ANALOG_UNKNOWN_ERROR = 0.5
 
 _AGES = np.arange(PAST_BINS)
 _LAG_RANGES = ((0, 1), (1, 2), (2, 3), (3, 5), (5, 8), (8, 12))
@@ -19,87 +23,83 @@ _LAG_POOLING = np.array(
     [((start <= _AGES) & (stop > _AGES)) / (stop - start) for start, stop in _LAG_RANGES],
     np.float32,
 )
-_AVERAGING = np.array([0.1**_AGES, 0.6**_AGES, 1.0**_AGES], np.float32)  # newest, recent, all
+_AVERAGING = np.array([0.1**_AGES, 0.6**_AGES], np.float32)  # newest, recent
 _BASELINE_PERSISTENCE = np.array([0.75, 0.65, 0.5], np.float32)[:, None, None]
 _HARMONICS = 2 * np.pi * np.array([[1], [2]], np.float32)
 _FLAGGED_WEEKDAYS = np.array([[SATURDAY - 1], [SATURDAY], [SUNDAY]])
 
 
 @dataclass(frozen=True, slots=True)
-class HeadInputs:
-    """The forecast is baseline + unit * the head's output."""
+class Inputs:
+    """The forecast is baseline + unit * the network's output."""
 
-    features: Floats  # [HEAD_FEATURE_COUNT, B, D]
+    features: Floats  # [FEATURE_COUNT, B, D]
+    active: Floats  # [B, D] 1 if the detector has a profile and a nonzero reading in the window
     baseline: Floats  # [3, B, D]
     unit: Floats  # [D]
 
 
-@dataclass(frozen=True, slots=True)
-class EncoderInputs:
-    features: Floats  # [ENCODER_FEATURE_COUNT, B, D]
-    active: Floats  # [B, D] 1 if the detector has a usable, nonzero reading in the window
-
-
-def build_head_inputs(window: Window, hidden_bins: Integers) -> HeadInputs:
-    """Build the head's inputs as if the newest hidden_bins [B] bins had not arrived."""
+def build_inputs(window: Window) -> Inputs:
+    """The baseline is the profile plus a decaying share of the recent deviation from it."""
     unit = window.scale / DEVIATION_GAIN
-    visible = (_AGES[:, None] >= hidden_bins).astype(np.float32)[:, :, None]  # [L, B, 1]
-    validity = window.validity * visible
-    typical, recent = window.past_profiles
-    future_typical, future_recent = window.future_profiles
-    deviations, averages = _compute_deviations(window, validity)
-    covariates = window.covariates * (visible[:COVARIATE_BINS, :, None] / 16)
-
-    features = np.empty((HEAD_FEATURE_COUNT, *validity.shape[1:]), np.float32)
-    features[0:6] = apply_linear(_LAG_POOLING, deviations)
-    features[6:8] = averages[:2]
-    features[8] = np.abs(deviations).sum(axis=0) / PAST_BINS
-    features[9:11] = window.trends
-    features[11:14] = future_typical - typical[0]
-    features[14] = typical[0] - typical[5]
-    features[15:18] = future_recent - future_typical
-    features[18:20] = apply_linear(
-        _AVERAGING[1:] / _AVERAGING[1:].sum(1)[:, None], recent - typical
+    validity = window.validity
+    future_profile, past_profile = window.profile[:3], window.profile[3:]
+    deviations = window.values - past_profile  # [L, B, D]
+    deviations *= validity
+    newest, recent = apply_linear(_AVERAGING, deviations) / (
+        apply_linear(_AVERAGING, validity) + 1e-20
     )
-    features[20] = (typical[0] - window.mean) / DEVIATION_GAIN
-    features[:21] /= unit
-    features[21:24] = validity[:3] - 1
-    features[24] = validity.sum(axis=0) / PAST_BINS - 1
-    features[25] = ~window.has_profile
-    features[26:29] = covariates[:, :, 0]
-    features[29:32] = covariates[:, :, 1]
+    analog, distance = _match_analogs(window, deviations, unit)
+    exactness = ANALOG_MIN_DISTANCE / distance  # 1 if the readings repeat another day's
+    no_profile = ~window.has_profile
+    change = np.maximum(_BASELINE_PERSISTENCE, no_profile) * recent
+    change += exactness**2 * (analog[:3] - change)
+
+    features = np.empty((FEATURE_COUNT, *newest.shape), np.float32)
+    # The first features are the channels of an untrained embedding.
+    features[0] = recent - TREND_PERSISTENCE * window.trends[-1]
+    features[1] = newest - recent
+    features[2:8] = apply_linear(_LAG_POOLING, deviations)
+    features[8] = deviations.max(axis=0) - newest
+    features[9] = deviations.min(axis=0) - newest
+    features[10] = np.abs(deviations[1:] - deviations[:-1]).sum(axis=0) / PAST_BINS
+    features[11:13] = window.trends
+    features[13:17] = analog[:4]
+    features[17] = analog[3:].sum(axis=0) / ANALOG_PAST_BINS
+    features[18:21] = future_profile - past_profile[0]
+    features[21] = past_profile[0] - past_profile[5]
+    features[22] = (past_profile[0] - window.mean) / DEVIATION_GAIN
+    features[:23] /= unit
+    features[23] = np.log(distance) / 2
+    features[24:27] = validity[:3] - 1
+    features[27] = validity.sum(axis=0) / PAST_BINS - 1
+    features[28] = no_profile
+    features[29:31] = window.covariates[:, :, 0] / 16
+    features[31:33] = window.covariates[:, :, 1] / 16
+    features[33] = exactness
+    features[34] = 1
     angles = _HARMONICS * window.day_fractions
     calendar = [np.sin(angles), np.cos(angles), window.weekdays == _FLAGGED_WEEKDAYS]
-    features[32:39] = np.concatenate(calendar)[:, :, None]
-    features[39] = 1
-
-    persistence = np.maximum(_BASELINE_PERSISTENCE, features[25])
-    return HeadInputs(features, future_typical + persistence * averages[1], unit)
+    features[ENCODER_FEATURE_COUNT:] = np.concatenate(calendar)[:, :, None]
+    active = (window.has_profile & (window.values.sum(axis=0) > 0)).astype(np.float32)
+    return Inputs(features, active, future_profile + change, unit)
 
 
-def build_encoder_inputs(window: Window) -> EncoderInputs:
-    """Build the encoder's inputs. The first features are the untrained embedding's channels."""
-    deviations, averages = _compute_deviations(window, window.validity)
-    typical = window.past_profiles[0, 0]
-    features = np.empty((ENCODER_FEATURE_COUNT, *typical.shape), np.float32)
-    features[0] = averages[1]
-    features[1] = averages[1] - averages[2]
-    features[2] = averages[0] - averages[1]
-    features[3] = deviations[1]
-    features[4] = deviations[2]
-    features[5] = np.abs(deviations).sum(axis=0) / PAST_BINS
-    features[6] = (typical - window.mean) / DEVIATION_GAIN
-    features[7] = window.past_profiles[1, 0] - typical
-    features[:8] *= DEVIATION_GAIN / window.scale
-    features[8:10] = window.covariates[0].transpose(1, 0, 2) / 16
-    features[10] = window.validity[0] - 1
-    features[11] = 1
-    return EncoderInputs(features, (window.values.sum(axis=0) > 0).astype(np.float32))
+def _match_analogs(window: Window, deviations: Floats, unit: Floats) -> tuple[Floats, Floats]:
+    """Average other days, weighted by how closely their past bins match the window's.
 
-
-def _compute_deviations(window: Window, validity: Floats) -> tuple[Floats, Floats]:
-    """Return the deviations from the profile [L, B, D] and their averages over the valid bins."""
-    deviations = window.values - window.past_profiles[0]
-    deviations *= validity
-    weights = apply_linear(_AVERAGING, validity) + np.float32(1e-20)
-    return deviations, apply_linear(_AVERAGING, deviations) / weights
+    Return their deviation from the profile [3 + ANALOG_PAST_BINS, B, D] and distance [B, D].
+    """
+    validity = window.validity[:ANALOG_PAST_BINS]
+    days = replace_nan(window.analogs - window.profile[: len(window.analogs), None])
+    errors = days[3:] * validity[:, None]  # [bin, lag, B, D]
+    errors -= deviations[:ANALOG_PAST_BINS, None]
+    distances = np.abs(errors, out=errors).sum(axis=0) / (ANALOG_PAST_BINS * unit)
+    distances += ANALOG_MIN_DISTANCE + ANALOG_UNKNOWN_ERROR * (
+        1 - validity.sum(axis=0) / ANALOG_PAST_BINS
+    )
+    similarity = np.maximum(window.analog_similarity, ANALOG_MIN_SIMILARITY)
+    weights = similarity[:, :, None] / (distances * distances * distances)
+    weights /= weights.sum(axis=0)
+    days *= weights
+    return days.sum(axis=1), (distances * weights).sum(axis=0)

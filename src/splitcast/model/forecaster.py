@@ -5,39 +5,29 @@ from dataclasses import dataclass
 import numpy as np
 
 from splitcast.model.arrays import Booleans, Floats
-from splitcast.model.features import (
-    EncoderInputs,
-    HeadInputs,
-    build_encoder_inputs,
-    build_head_inputs,
-)
+from splitcast.model.features import Inputs, build_inputs
 from splitcast.model.history import History
-from splitcast.model.network import Network
+from splitcast.model.network import Network, screen_embeddings
 
 
 @dataclass(frozen=True, slots=True, eq=False)
 class LiveEncoding:
     embeddings: Floats  # [N, E]
-    head_inputs: HeadInputs
+    inputs: Inputs
 
 
 class LiveInputCache:
-    """The newest live inputs. Readings change once an interval, and weights at every step."""
+    """The newest live inputs, which outlast many forecasters."""
 
     def __init__(self) -> None:
-        self._entry: tuple[object, EncoderInputs, HeadInputs] | None = None
+        self._entry: tuple[object, Inputs] | None = None
 
-    def get_inputs(
-        self, history: History, origin: int, hidden_s: int
-    ) -> tuple[EncoderInputs, HeadInputs]:
-        key = (history, history.version, origin, hidden_s)
+    def get_inputs(self, history: History, origin: int) -> Inputs:
+        key = (history, history.version, origin)
         entry = self._entry  # read once, because another thread may replace it
         if entry is None or entry[0] != key:
-            hidden_bins = np.array([-(-hidden_s // history.grid.bin_s)])
-            window = history.read_window(np.array([origin]), hidden_bins * history.grid.bin_s)
-            entry = (key, build_encoder_inputs(window), build_head_inputs(window, hidden_bins))
-            self._entry = entry
-        return entry[1:]
+            entry = self._entry = key, build_inputs(history.read_window(np.array([origin])))
+        return entry[1]
 
 
 class Forecaster:
@@ -48,25 +38,33 @@ class Forecaster:
     ) -> None:
         self._network = network
         self._weights = network.layout.create_views(weights.copy())
+        self._attention = network.compute_attention(self._weights)
         self._neighbor_weights = neighbor_weights[:, None].copy()
         self._cache = cache
+        self._encoding: LiveEncoding | None = None
 
-    def encode_live(self, history: History, origin: int, hidden_s: int = 0) -> LiveEncoding:
-        """Encode the readings before origin. The own forecast ignores the last hidden_s of them."""
-        encoder_inputs, head_inputs = self._cache.get_inputs(history, origin, hidden_s)
-        embeddings, _ = self._network.encoder.forward(self._weights, encoder_inputs)
-        return LiveEncoding(embeddings[:, 0], head_inputs)
+    def encode_live(self, history: History, origin: int) -> LiveEncoding:
+        """Encode the readings before origin."""
+        inputs, encoding = self._cache.get_inputs(history, origin), self._encoding
+        if encoding is None or encoding.inputs is not inputs:
+            embeddings, _ = self._network.encoder.forward(
+                self._weights, inputs.features, inputs.active
+            )
+            encoding = self._encoding = LiveEncoding(embeddings[:, 0], inputs)
+        return encoding
 
     def predict(
         self, encoding: LiveEncoding, neighbor_embeddings: Floats, neighbor_mask: Booleans
     ) -> Floats:
         """Return the forecasts [D, 3], given neighbor_embeddings [N, E] and neighbor_mask [N]."""
-        inputs = encoding.head_inputs
-        embeddings, mask = self._network.screen_embeddings(
-            neighbor_embeddings[:, None], neighbor_mask[:, None]
+        inputs = encoding.inputs
+        embeddings, mask = screen_embeddings(neighbor_embeddings[:, None], neighbor_mask[:, None])
+        prediction = self._network.forward(
+            self._weights,
+            self._attention,
+            inputs.features,
+            embeddings,
+            mask * self._neighbor_weights,
         )
-        corrections, _ = self._network.head.forward(
-            self._weights, inputs.features, embeddings, mask * self._neighbor_weights
-        )
-        forecasts: Floats = np.fmax(inputs.baseline + inputs.unit * corrections, 0)
+        forecasts: Floats = np.fmax(inputs.baseline + inputs.unit * prediction.joint, 0)
         return forecasts[:, 0].T.copy()

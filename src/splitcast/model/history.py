@@ -14,7 +14,8 @@ from splitcast.region.manifest import RegionParameters
 from splitcast.region.readings import ReadingBlock
 
 PAST_BINS = 12
-COVARIATE_BINS = 3
+ANALOG_PAST_BINS = 6
+COVARIATE_BINS = 2
 COVARIATE_SAMPLE_COUNT = 499
 STALE_AFTER_S = 900
 WARM_UP_DAYS = 1.5
@@ -28,9 +29,10 @@ class Window:
     values: Floats  # [L, B, D] bin means, 0 if missing
     validity: Floats  # [L, B, D] fraction of each bin's readings that are usable
     covariates: Floats  # [COVARIATE_BINS, B, covariate, D] code minus its mean, 0 if missing
-    past_profiles: Floats  # [profile, L, B, D] typical and recent
-    future_profiles: Floats  # [profile, 3, B, D]
-    has_profile: Booleans  # [B, D]; if false, both profiles are the detector's mean
+    profile: Floats  # [3 + L, B, D] at the horizons, then in the past bins
+    has_profile: Booleans  # [B, D]; if false, the profile is the detector's mean
+    analogs: Floats  # [3 + ANALOG_PAST_BINS, lag, B, D] the same bins of other days, or NaN
+    analog_similarity: Floats  # [lag, B]
     trends: Floats  # [trend, B, D] mean deviation from the profile over several hours
     day_fractions: Floats  # [B] local time of day
     weekdays: Integers  # [B]
@@ -65,6 +67,10 @@ class History:
         self._buffer = ReadingBuffer(parameters, len(detector_ids))
         self._profile = Profile(self.grid, parameters.history_days, len(detector_ids))
         self._covariate_means: Floats = np.zeros((len(COVARIATES), len(detector_ids)), np.float32)
+        self._row_offsets = (
+            -1 - np.arange(PAST_BINS * self.grid.rows_per_bin).reshape(PAST_BINS, -1).T[:, :, None]
+        )
+        self._bin_offsets = np.concatenate([self.grid.label_bins, -1 - np.arange(PAST_BINS)])
         self._refreshed_version = 0
         self._lock = threading.Lock()
 
@@ -122,7 +128,7 @@ class History:
             )
         present = np.isfinite(targets)
         newest = targets[present.argmax(axis=0), np.arange(targets.shape[1])]
-        expected_total = profiles[0, :PAST_BINS, 0].min(axis=0) * present.sum(axis=0)
+        expected_total = profiles[-PAST_BINS:, 0].min(axis=0) * present.sum(axis=0)
         only_zeros = has_profile[0] & ~(np.abs(targets) > 0).any(axis=0)
         masks = {
             "stale": ~present[: max(2, STALE_AFTER_S // interval_s)].any(axis=0),
@@ -135,17 +141,21 @@ class History:
             if mask.any()
         }
 
-    def read_window(self, origins: Integers, hidden_s: Integers) -> Window:
-        """Return the model's inputs at origins. Only the trends exclude the last hidden_s."""
+    def read_window(self, origins: Integers, hidden_s: Integers | int = 0) -> Window:
+        """Return the window at origins [B], without the readings of the last hidden_s [B]."""
         grid = self.grid
-        ages = np.arange(PAST_BINS * grid.rows_per_bin).reshape(PAST_BINS, -1).T
-        rows = origins // grid.interval_s - 1 - ages[:, :, None]  # [rows_per_bin, L, B]
+        rows = origins // grid.interval_s + self._row_offsets  # [rows_per_bin, L, B]
+        rows[rows >= (origins - hidden_s) // grid.interval_s] = -1
         local_times = grid.convert_to_local(origins)
         with self._lock:
             self._refresh_statistics()
             targets = self._buffer.read_targets(rows)
             codes = self._buffer.read_covariates(rows[:, :COVARIATE_BINS])
             profiles, has_profile = self._read_profiles(local_times)
+            analogs, analog_similarity = self._profile.read_analog_days(
+                (local_times + grid.bin_s // 2) // grid.bin_s,
+                self._bin_offsets[: len(grid.label_bins) + ANALOG_PAST_BINS],
+            )
             trends = self._profile.read_trends((local_times - hidden_s) // grid.bin_s)
             mean, scale, code_means = self._profile.mean, self._profile.scale, self._covariate_means
         values, counts = average_usable(targets)
@@ -155,9 +165,10 @@ class History:
             values=values,
             validity=counts / grid.rows_per_bin,
             covariates=code_totals / (code_counts + np.float32(1e-20)),
-            past_profiles=profiles[:, :PAST_BINS],
-            future_profiles=profiles[:, PAST_BINS:],
+            profile=profiles,
             has_profile=has_profile,
+            analogs=analogs,
+            analog_similarity=analog_similarity,
             trends=trends,
             day_fractions=(local_times % DAY_S / DAY_S).astype(np.float32),
             weekdays=grid.get_weekdays(local_times // DAY_S),
@@ -174,20 +185,18 @@ class History:
         return self._read_targets(first_rows + self.grid.label_rows[:, :, None])
 
     def _read_profiles(self, local_times: Integers) -> tuple[Floats, Booleans]:
-        """Return the finite profiles [profile, L + 3, B, D] and has_profile [B, D]."""
+        """Return the finite profile [3 + L, B, D] and has_profile [B, D]."""
         bins, remainders_s = np.divmod(local_times, self.grid.bin_s)
-        offsets = np.concatenate([-1 - np.arange(PAST_BINS), self.grid.label_bins])
-        profiles = self._profile.read_profiles(bins, offsets)
-        if remainders_s.any():
-            steps = self._profile.read_profiles(bins, offsets + 1)
+        profiles = self._profile.read_profiles(bins, self._bin_offsets)
+        if self.grid.rows_per_bin > 1:  # interpolate, because an origin may lie inside a bin
+            steps = self._profile.read_profiles(bins + 1, self._bin_offsets)
             steps -= profiles
             steps *= (remainders_s / self.grid.bin_s).astype(np.float32)[:, None]
             profiles += steps
-        missing = np.isnan(profiles.sum(axis=1))
-        if missing.any():
-            np.copyto(profiles[0], self._profile.mean, where=missing[0])
-            np.copyto(profiles[1], profiles[0], where=missing[1])
-        return profiles, ~missing[0]
+        has_profile = np.isfinite(profiles.sum(axis=0))
+        if not has_profile.all():
+            np.copyto(profiles, self._profile.mean, where=~has_profile)
+        return profiles, has_profile
 
     def _update_profile(self, rows: range) -> None:
         """Rewrite the local-time bins that overlap rows."""

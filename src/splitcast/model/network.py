@@ -1,15 +1,44 @@
-"""One site's share of the split network, without its weights."""
+"""One site's share of the split network, without its weights.
+
+own features -> encoder -> embeddings for the neighbors
+own features -> head -> local correction to the baseline
+own features, head state, neighbors' embeddings -> fusion -> joint correction
+"""
+
+from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.model.arrays import Booleans, Floats, replace_nan
+from splitcast.model.arrays import Booleans, Floats
 from splitcast.model.config import ModelConfig
-from splitcast.model.encoder import Encoder
-from splitcast.model.head import Head
-from splitcast.model.parameters import ParameterLayout
+from splitcast.model.encoder import EMBEDDING_LIMIT, Encoder
+from splitcast.model.fusion import Fusion, FusionActivations
+from splitcast.model.head import Head, HeadActivations
+from splitcast.model.parameters import ParameterLayout, Tensors
 from splitcast.model.road_graph import RoadGraph
 from splitcast.protocol.messages import EMBEDDING_SIZE
 from splitcast.region.manifest import Manifest
+
+
+class Attention(NamedTuple):
+    detectors: Floats
+    slots: Floats
+
+
+class Prediction(NamedTuple):
+    local: Floats  # [3, B, D] correction to the baseline without neighbors
+    joint: Floats  # [3, B, D] and with them
+    head_activations: HeadActivations
+    fusion_activations: FusionActivations
+
+
+def screen_embeddings(embeddings: Floats, mask: Booleans) -> tuple[Floats, Booleans]:
+    """Mask and zero the rows of embeddings [N, B, E] that are empty or that no encoder can emit."""
+    magnitudes = np.abs(embeddings).max(axis=2)
+    mask = mask & (magnitudes > 0) & (magnitudes < 1.05 * EMBEDDING_LIMIT)  # quantization margin
+    embeddings = embeddings.copy()
+    embeddings[~mask] = 0
+    return embeddings, mask
 
 
 class Network:
@@ -20,16 +49,51 @@ class Network:
         slot_count = EMBEDDING_SIZE // config.slot_channels
         graph = RoadGraph(manifest, site_id, config.group_size, slot_count)
         self.encoder = Encoder(graph, config)
-        self.head = Head(graph, config)
+        own_prior, slot_prior = graph.build_attention_priors()
+        self.head = Head(own_prior, config)
+        self.fusion = Fusion(slot_prior, config)
         self.layout = ParameterLayout(
-            self.encoder.specs | self.head.specs,
+            self.head.specs | self.encoder.specs | self.fusion.specs,
             {"detector": site.detectors, "neighbor": site.neighbors},
         )
-        self._embedding_limit = config.embedding_limit
 
-    def screen_embeddings(self, embeddings: Floats, mask: Booleans) -> tuple[Floats, Booleans]:
-        """Bound embeddings [N, B, E]; remove the empty and implausible rows from mask [N, B]."""
-        limit = self._embedding_limit
-        magnitudes = np.abs(embeddings).sum(axis=2)
-        usable = mask & (magnitudes > 0) & (magnitudes < limit * EMBEDDING_SIZE)
-        return replace_nan(embeddings.clip(-limit, limit)), usable
+    def compute_attention(self, weights: Tensors) -> Attention:
+        return Attention(
+            self.head.compute_attention(weights), self.fusion.compute_attention(weights)
+        )
+
+    def forward(
+        self,
+        weights: Tensors,
+        attention: Attention,
+        features: Floats,
+        embeddings: Floats,
+        presence: Floats,
+    ) -> Prediction:
+        """presence [N, B] weights each neighbor's embedding, from 0 (masked) to 1."""
+        local, head_activations = self.head.forward(weights, attention.detectors, features)
+        difference, fusion_activations = self.fusion.forward(
+            weights, attention.slots, features, head_activations.hidden, embeddings, presence
+        )
+        return Prediction(local, local + difference, head_activations, fusion_activations)
+
+    def backward(
+        self,
+        local_gradient: Floats,
+        joint_gradient: Floats,
+        weights: Tensors,
+        saved: Prediction,
+        gradients: Tensors,
+    ) -> Floats:
+        """Store the parameter gradients; return that of the neighbors' embeddings [N, B, E]."""
+        state_gradient, embedding_gradient = self.fusion.backward(
+            joint_gradient, weights, saved.fusion_activations, gradients
+        )
+        self.head.backward(
+            local_gradient + joint_gradient,
+            state_gradient,
+            weights,
+            saved.head_activations,
+            gradients,
+        )
+        return embedding_gradient

@@ -1,7 +1,7 @@
 """Named views of one flat parameter vector, so that the optimizer needs few NumPy calls."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -31,6 +31,11 @@ class ParameterLayout:
 
     def create_views(self, vector: Floats) -> Tensors:
         return {name: vector[span].reshape(shape) for name, (span, shape) in self._regions.items()}
+
+    def get_span(self, names: Iterable[str]) -> slice:
+        """Return the part of the vector that holds the consecutive parameters names."""
+        spans = [self._regions[name][0] for name in names]
+        return slice(spans[0].start, spans[-1].stop)
 
     def create_initial_vector(self, generator: np.random.Generator) -> Floats:
         vector = generator.standard_normal(self.size, np.float32)

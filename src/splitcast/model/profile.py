@@ -5,21 +5,22 @@ import math
 import numpy as np
 
 from splitcast.model.arrays import Floats, Integers, replace_nan
+from splitcast.model.layers import apply_linear
 from splitcast.model.time_grid import SATURDAY, TimeGrid
 
 SMOOTHING_KERNEL = np.array([1, 2, 3, 2, 1], np.float32)
 SAME_WEEKDAY_WEIGHT = 2.0
 OTHER_WEEKEND_DAY_WEIGHT = 0.3
 OTHER_DAY_TYPE_WEIGHT = 0.005
-RECENT_DAILY_DECAY = 0.5
+DAILY_DECAY = 0.97
 TREND_BLOCKS = (3, 20)
+ANALOG_LAG_DAYS = np.array([1, 7, 14, 21])
 
 
 def compute_day_weights(weekdays: Integers) -> Floats:
-    """Return [profile, day, source day]: the weight of each source day in each day's profiles.
+    """Return [day, source day]: the weight of each source day in each day's profile.
 
-    The typical profile uses every other day, and the recent profile only the preceding days.
-    Neither uses the day itself, whose readings are the labels.
+    A profile never uses its own day, whose readings are the labels.
     """
     is_weekend = weekdays >= SATURDAY
     similarity = np.select(
@@ -32,8 +33,9 @@ def compute_day_weights(weekdays: Integers) -> Floats:
         1.0,
     )
     ages = np.subtract.outer(np.arange(len(weekdays)), np.arange(len(weekdays)))
-    recency = RECENT_DAILY_DECAY ** np.clip(ages, 0, 30)
-    return np.array([similarity * (ages != 0), similarity * recency * (ages > 0)], np.float32)
+    similarity *= DAILY_DECAY ** np.abs(ages)
+    np.fill_diagonal(similarity, 0)
+    return similarity.astype(np.float32)
 
 
 class Profile:
@@ -47,14 +49,17 @@ class Profile:
         self._grid = grid
         self._day_count = history_days + 2
         self._first_day = -self._day_count
+        self._first_observed_day = 0  # index into the stored days
         self._blocks_per_day = math.gcd(24, grid.bins_per_day)
         self._bins_per_block = grid.bins_per_day // self._blocks_per_day
         shape = (self._day_count, grid.bins_per_day, detector_count)
         self._means = np.full(shape, np.nan, np.float32)
-        self._profiles = np.full((2, *shape), np.nan, np.float32)
-        self._day_weights: Floats = np.zeros((2, self._day_count, self._day_count), np.float32)
+        self._profiles = np.full(shape, np.nan, np.float32)
+        self._day_weights: Floats = np.zeros((self._day_count, self._day_count), np.float32)
         # Per block, the sums of: valid bins, value, squared value, deviation from the profile.
         self._sums = np.zeros((4, shape[0], self._blocks_per_day, detector_count), np.float32)
+        lengths = np.array(TREND_BLOCKS, np.float32)[:, None]
+        self._trend_weights = (np.arange(lengths.max()) < lengths) / lengths / self._bins_per_block
         self._outdated_blocks: set[int] = set()
         self.mean: Floats = np.zeros(detector_count, np.float32)
         self.scale: Floats = np.ones(detector_count, np.float32)
@@ -76,7 +81,9 @@ class Profile:
             return
         while self._outdated_blocks:
             self._refresh_block(self._outdated_blocks.pop())
-        counts, totals, squares = self._sums[:3].sum(axis=1).sum(axis=1)
+        daily_sums = np.ones(self._blocks_per_day, np.float32) @ self._sums[:3]
+        self._first_observed_day = int(daily_sums[0].any(axis=1).argmax())
+        counts, totals, squares = daily_sums.sum(axis=1)
         self.observed_days = counts / self._grid.bins_per_day
         site_mean = totals.sum() / max(counts.sum(), 1)
         self.mean = np.where(counts > 0, totals / np.maximum(counts, 1), site_mean)
@@ -84,20 +91,35 @@ class Profile:
         self.scale = np.maximum((spread + spread.mean()) / 2, max(0.1 * site_mean, 1e-3))
 
     def read_profiles(self, bins: Integers, offsets: Integers) -> Floats:
-        """Return [profile, len(offsets), len(bins), D], NaN where no other day has readings."""
-        profiles = self._profiles.reshape(2, -1, len(self.mean))
-        indices = bins - self._first_day * self._grid.bins_per_day
-        # During a feed outage of over a day, use the same weekday of the last stored week.
-        week = 7 * self._grid.bins_per_day
-        indices += np.minimum((profiles.shape[1] - 1 - offsets.max() - indices) // week, 0) * week
-        return profiles.take((indices + offsets[:, None]) % profiles.shape[1], axis=1)
+        """Return [*offsets.shape, B, D], NaN where no other day has readings."""
+        profiles = self._profiles.reshape(-1, len(self.mean))
+        indices = offsets[..., None] + (bins - self._first_day * self._grid.bins_per_day)
+        if indices.max() >= len(profiles):
+            # During a feed outage of over a day, use the same weekday of the last stored week.
+            week = 7 * self._grid.bins_per_day
+            indices += np.minimum((len(profiles) - 1 - indices) // week, 0) * week
+        return profiles.take(indices % len(profiles), axis=0)
+
+    def read_analog_days(self, bins: Integers, offsets: Integers) -> tuple[Floats, Floats]:
+        """Return other days' means [len(offsets), lag, B, D] and their similarity [lag, B].
+
+        A lag that reaches before the first reading is replaced by a later day of that weekday.
+        """
+        bins_per_day, last_day = self._grid.bins_per_day, self._day_count - 1
+        days, columns = np.divmod(bins - self._first_day * bins_per_day, bins_per_day)
+        sources = days - ANALOG_LAG_DAYS[:, None]
+        sources += (sources < self._first_observed_day) * (ANALOG_LAG_DAYS[-1] + 7)
+        sources[(sources < 0) | (sources > last_day)] = last_day  # tomorrow has no readings
+        indices = sources * bins_per_day + columns + offsets[:, None, None]
+        means = self._means.reshape(-1, len(self.mean)).take(indices, axis=0, mode="clip")
+        return means, self._day_weights[np.minimum(np.abs(days), last_day), sources]
 
     def read_trends(self, bins: Integers) -> Floats:
         """Return [trend, len(bins), D]: the mean deviation in the complete blocks before bins."""
         deviations = self._sums[3].reshape(-1, len(self.mean))
         blocks = bins // self._bins_per_block - self._first_day * self._blocks_per_day
         recent = deviations.take(blocks - 1 - np.arange(max(TREND_BLOCKS))[:, None], 0, mode="clip")
-        return np.array([recent[:n].sum(axis=0) / (n * self._bins_per_block) for n in TREND_BLOCKS])
+        return apply_linear(self._trend_weights, recent)
 
     def _advance(self, first_day: int) -> None:
         shift = first_day - self._first_day
@@ -123,8 +145,8 @@ class Profile:
             for term in (replace_nan(means), valid)
         )
         with np.errstate(invalid="ignore"):
-            profiles = (totals / weights).reshape(2, self._day_count, width, -1)
-        self._profiles[:, :, start:stop] = profiles
+            profiles = (totals / weights).reshape(self._day_count, width, -1)
+        self._profiles[:, start:stop] = profiles
         means, valid = means[:, margin : margin + width], valid[:, margin : margin + width]
-        terms = (valid, means, means * means, replace_nan((means - profiles[0]) * valid))
+        terms = (valid, means, means * means, replace_nan((means - profiles) * valid))
         self._sums[:, :, block] = [np.ones(width, np.float32) @ term for term in terms]

@@ -1,24 +1,28 @@
 """A site's trainable model: batches in, gradients for the neighbors out."""
 
-from dataclasses import astuple, dataclass
+import hashlib
+from dataclasses import dataclass
 
 import numpy as np
 import orjson
 import xxhash
 
+from splitcast.errors import StorageError
 from splitcast.model.arrays import Booleans, Floats, Integers, replace_nan
 from splitcast.model.config import ModelConfig
 from splitcast.model.encoder import EncoderActivations
-from splitcast.model.features import HeadInputs, build_encoder_inputs, build_head_inputs
+from splitcast.model.features import build_inputs
 from splitcast.model.forecaster import Forecaster, LiveInputCache
 from splitcast.model.history import History
-from splitcast.model.network import Network
-from splitcast.model.optimizer import Optimizer
+from splitcast.model.network import Network, screen_embeddings
+from splitcast.model.optimizer import Optimizer, ParameterGroup
 from splitcast.model.parameters import ParameterLayout
 from splitcast.model.time_grid import HOUR_S
 from splitcast.model.update_budget import UpdateBudget
 from splitcast.region.manifest import Manifest
 
+STATE_VERSION = 1
+HEAD, ENCODER, FUSION = range(3)  # parameter groups
 MAX_LATE_S = 900
 MAX_OUTAGE_S = 8 * HOUR_S
 
@@ -29,8 +33,9 @@ class EncodedBatch:
 
     embeddings: Floats  # [N, B, E]
     encoder_activations: EncoderActivations
-    head_inputs: HeadInputs
-    labels: Floats  # [3, B, D] NaN if unknown
+    features: Floats  # [F, B, D] with the simulated feed faults
+    targets: Floats  # [3, B, D] the correction that gives the label, NaN if unknown
+    unit: Floats  # [D] of a correction
     retained_neighbors: Booleans  # [N, B] false where dropout masks a neighbor
 
 
@@ -47,35 +52,49 @@ class SiteModel:
         self._config = config
         self._neighbor_ids = manifest.sites[site_id].neighbors
         self._seed = xxhash.xxh3_64_intdigest(f"{manifest.parameters.seed}:{site_id}".encode())
-        self._network = Network(manifest, site_id, config)
-        layout = self._network.layout
+        self._network = network = Network(manifest, site_id, config)
+        layout = network.layout
         vector = layout.create_initial_vector(np.random.default_rng(self._seed))
-        self._optimizer = Optimizer(vector, config)
+        groups = [
+            ParameterGroup(layout.get_span(network.head.specs), config.weight_decay),
+            ParameterGroup(layout.get_span(network.encoder.specs), config.split_weight_decay),
+            ParameterGroup(layout.get_span(network.fusion.specs), config.split_weight_decay),
+        ]
+        self._optimizer = Optimizer(vector, groups, config)
+        self._budget = UpdateBudget(len(groups), config)
         self._weights = layout.create_views(vector)
         self._gradient = np.zeros_like(vector)
         self._gradients = layout.create_views(self._gradient)
-        self._budget = UpdateBudget()
-        self._neighbor_weights = np.ones(len(self._neighbor_ids), np.float32)
+        self._axis_ids = np.frombuffer(orjson.dumps(layout.axis_ids), np.uint8)
+        self._neighbor_weights = np.zeros(len(self._neighbor_ids), np.float32)
+        self._presence_counts = np.zeros(len(self._neighbor_ids), np.float32)
         self._live_inputs = LiveInputCache()
+        self._forecaster: Forecaster | None = None
 
     def encode_batch(self, history: History, batch_step: int, origins: Integers) -> EncodedBatch:
-        """Embed the samples at origins. Simulated feed faults affect the head's inputs only."""
-        config, bin_s = self._config, history.grid.bin_s
-        self._budget.add_data(config, history.get_observed_days(), history.latest_timestamp or 0)
-        generator = np.random.default_rng([self._seed, batch_step % 2**64])
-        draws = generator.random((3 + len(self._neighbor_ids), len(origins)))
-        is_late, is_outage = draws[0] < config.late_fraction, draws[0] > 1 - config.outage_fraction
-        hidden_s = draws[1] * (is_late * MAX_LATE_S + is_outage * MAX_OUTAGE_S)
-        hidden_bins = np.ceil(hidden_s / bin_s).astype(np.int64)
-        retained = (draws[2] >= config.fallback_fraction) & (draws[3:] >= config.neighbor_dropout)
-
-        window = history.read_window(origins, hidden_bins * bin_s)
-        embeddings, activations = self._network.encoder.forward(
-            self._weights, build_encoder_inputs(window)
+        """Embed the samples at origins. Simulated feed faults do not affect the embeddings."""
+        self._budget.add_data(history.get_observed_days(), history.latest_timestamp or 0)
+        row_count = len(origins)
+        hidden_s, retained_neighbors = self._draw_faults(batch_step, row_count)
+        # A faulty row is read twice: complete for the encoder, then with readings hidden.
+        [faulty_rows] = hidden_s.nonzero()
+        window = history.read_window(
+            np.concatenate([origins, origins[faulty_rows]]),
+            np.concatenate([np.zeros(row_count, np.int64), hidden_s[faulty_rows]]),
         )
-        head_inputs = build_head_inputs(window, hidden_bins)
-        labels = history.get_training_labels(origins)
-        return EncodedBatch(embeddings, activations, head_inputs, labels, retained)
+        inputs = build_inputs(window)
+        embeddings, activations = self._network.encoder.forward(
+            self._weights, inputs.features[:, :row_count], inputs.active[:row_count]
+        )
+        rows = np.arange(row_count)
+        rows[faulty_rows] = np.arange(row_count, row_count + len(faulty_rows))
+        targets = (
+            history.get_training_labels(origins) - inputs.baseline.take(rows, 1)
+        ) / inputs.unit
+        features = inputs.features.take(rows, 1)
+        return EncodedBatch(
+            embeddings, activations, features, targets, inputs.unit, retained_neighbors
+        )
 
     def train_batch(
         self,
@@ -84,60 +103,116 @@ class SiteModel:
         neighbor_mask: Booleans,
         returned_gradients: list[tuple[EncodedBatch, Floats]],
     ) -> TrainResult:
-        """Make one update: the head from batch's loss, the encoder from returned_gradients."""
-        network, inputs = self._network, batch.head_inputs
-        embeddings, mask = network.screen_embeddings(neighbor_embeddings, neighbor_mask)
+        """Make one update: the encoder from returned_gradients, the rest from batch's loss.
+
+        The loss is the absolute error of the local forecast plus that of the joint forecast.
+        """
+        network, weights = self._network, self._weights
+        embeddings, mask = screen_embeddings(neighbor_embeddings, neighbor_mask)
         presence = (mask & batch.retained_neighbors) * self._neighbor_weights[:, None]
-        corrections, activations = network.head.forward(
-            self._weights, inputs.features, embeddings, presence
+        prediction = network.forward(
+            weights, network.compute_attention(weights), batch.features, embeddings, presence
         )
-        errors = inputs.baseline + inputs.unit * corrections - batch.labels  # [3, B, D]
-        label_count = np.count_nonzero(np.isfinite(errors))
-        loss = float(np.abs(replace_nan(errors)).sum() / max(label_count, 1))
-        loss_gradient = np.sign(errors) * (inputs.unit / (inputs.unit.mean() * errors.size))
+        local_errors, joint_errors = (
+            prediction.local - batch.targets,
+            prediction.joint - batch.targets,
+        )
+        has_label = np.isfinite(batch.targets)
+        label_count = int(np.count_nonzero(has_label))
+        normalizer = float(batch.unit.sum()) * has_label[..., 0].size
+        label_weights = has_label * (batch.unit / normalizer)
+        local_gradient = np.copysign(label_weights, local_errors)
+        joint_gradient = np.copysign(label_weights, joint_errors)
+        loss = (
+            float(np.vdot(joint_gradient, replace_nan(joint_errors)))
+            * normalizer
+            / max(label_count, 1)
+        )
 
         self._gradient.fill(0)
-        gradients = network.head.backward(
-            loss_gradient, self._weights, activations, self._gradients
+        joint_gradient *= self._config.joint_loss_weight
+        gradients = network.backward(
+            local_gradient, joint_gradient, weights, prediction, self._gradients
         )
         for stashed, gradient in returned_gradients:
             network.encoder.backward(
                 self._clip_gradient(gradient), stashed.encoder_activations, self._gradients
             )
-        self._optimizer.apply_gradient(self._gradient, self._budget.spend_update(self._config))
-        ramp = mask.any(axis=1) / np.float32(self._config.neighbor_ramp_updates)
-        np.minimum(self._neighbor_weights + ramp, 1, out=self._neighbor_weights)
-        return TrainResult(loss, gradients)
+        self._update_weights(label_count > 0, bool(returned_gradients), mask.any(axis=1))
+        return TrainResult(float(loss), gradients)
 
     def reset_neighbor(self, neighbor_id: str) -> None:
         """Treat neighbor_id as absent, then restore its weight while its new encoder trains."""
         self._neighbor_weights[self._neighbor_ids.index(neighbor_id)] = 0
+        self._forecaster = None
 
     def create_forecaster(self) -> Forecaster:
-        return Forecaster(
-            self._network, self._optimizer.average, self._neighbor_weights, self._live_inputs
-        )
+        """Return the same object until the serving weights change."""
+        if self._forecaster is None:
+            self._forecaster = Forecaster(
+                self._network, self._optimizer.average, self._neighbor_weights, self._live_inputs
+            )
+        return self._forecaster
 
     def get_state(self) -> dict[str, Floats]:
         """Return flat arrays for a checkpoint. The next update overwrites them."""
         return {
             **self._get_vectors(),
-            "axis_ids": np.frombuffer(orjson.dumps(self._network.layout.axis_ids), np.uint8),
+            "axis_ids": self._axis_ids,
             "neighbor_weights": self._neighbor_weights,
-            "update_count": np.array([self._optimizer.update_count]),
-            "update_budget": np.array(astuple(self._budget), np.float64),
+            "counters": np.array(
+                [STATE_VERSION, self._optimizer.update_count, *self._budget.get_state()]
+            ),
         }
 
     def load_state(self, state: dict[str, Floats]) -> None:
         """Copy state. Detectors and neighbors that it lacks keep their initial parameters."""
+        version, update_count, *budget_state = state["counters"].tolist()
+        if version != STATE_VERSION:
+            raise StorageError(f"saved model has version {version:.0f}; expected {STATE_VERSION}")
         layout = self._network.layout
         saved_layout = ParameterLayout(layout.specs, orjson.loads(state["axis_ids"].tobytes()))
         for name, vector in self._get_vectors().items():
             layout.copy_matching(saved_layout, state[name], vector)
         saved = dict(zip(saved_layout.axis_ids["neighbor"], state["neighbor_weights"], strict=True))
         self._neighbor_weights[:] = [saved.get(neighbor, 0) for neighbor in self._neighbor_ids]
-        self._optimizer.update_count = int(state["update_count"][0])
-        self._budget = UpdateBudget(*state["update_budget"].tolist())
+        self._optimizer.update_count = int(update_count)
+        self._budget.load_state(budget_state)
+        self._presence_counts.fill(0)
+        self._forecaster = None
+
+    def _draw_faults(self, batch_step: int, row_count: int) -> tuple[Integers, Booleans]:
+        """Return the seconds of own readings to hide [B] and the neighbors to retain [N, B]."""
+        config = self._config
+        digest = hashlib.shake_128(f"{self._seed}:{batch_step}".encode())
+        byte_count = (2 + len(self._neighbor_ids)) * row_count
+        draws = np.frombuffer(digest.digest(byte_count), np.uint8).reshape(-1, row_count) / 256
+        is_late, is_outage = draws[0] < config.late_fraction, draws[0] >= 1 - config.outage_fraction
+        hidden_s = draws[1] * (is_late * MAX_LATE_S + is_outage * MAX_OUTAGE_S)
+        return hidden_s.astype(np.int64), draws[2:] >= config.neighbor_dropout
+
+    def _update_weights(self, has_labels: bool, has_returns: bool, present: Booleans) -> None:
+        has_gradient = {
+            HEAD: has_labels,
+            ENCODER: has_returns,
+            FUSION: has_labels and present.any(),
+        }
+        fractions = [
+            self._budget.spend_update(group) if is_trained else 0.0
+            for group, is_trained in has_gradient.items()
+        ]
+        self._presence_counts += present
+        if self._optimizer.apply_gradient(self._gradient, fractions):
+            self._ramp_neighbors()
+            self._forecaster = None
+
+    def _ramp_neighbors(self) -> None:
+        """Raise the weights of new neighbors, and credit the updates that adapt to them."""
+        ramp_updates = self._config.neighbor_ramp_updates
+        increments = np.minimum(self._presence_counts / ramp_updates, 1 - self._neighbor_weights)
+        self._neighbor_weights += increments
+        self._presence_counts.fill(0)
+        self._budget.add_updates((ENCODER, FUSION), float(increments.max(initial=0)) * ramp_updates)
 
     def _get_vectors(self) -> dict[str, Floats]:
         optimizer = self._optimizer

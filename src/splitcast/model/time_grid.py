@@ -1,6 +1,7 @@
 """The region's time resolution and local calendar."""
 
 from datetime import date, datetime
+from functools import lru_cache
 from zoneinfo import ZoneInfo
 
 import numpy as np
@@ -13,6 +14,12 @@ DAY_S = 86400
 LABEL_S = 300
 SATURDAY, SUNDAY = 5, 6
 _EPOCH = date(1970, 1, 1)
+
+
+@lru_cache(maxsize=2048)
+def _get_offset_s(zone: ZoneInfo, hour: int) -> int:
+    offset = datetime.fromtimestamp(hour * HOUR_S, zone).utcoffset()
+    return int(offset.total_seconds()) if offset else 0
 
 
 class TimeGrid:
@@ -33,9 +40,7 @@ class TimeGrid:
 
     def convert_to_local(self, timestamps: Integers) -> Integers:
         """Return the local wall-clock time of Unix timestamps, in seconds since 1970."""
-        offsets = (datetime.fromtimestamp(t, self._zone).utcoffset() for t in timestamps.tolist())
-        offsets_s = [offset.total_seconds() if offset else 0 for offset in offsets]
-        return timestamps + np.array(offsets_s, np.int64)
+        return np.array([t + _get_offset_s(self._zone, t // HOUR_S) for t in timestamps.tolist()])
 
     def get_weekdays(self, days: Integers) -> Integers:
         """Return 0 (Monday) to 6 for local day numbers. A holiday counts as a Sunday."""

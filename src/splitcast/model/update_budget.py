@@ -6,31 +6,42 @@ spends its fraction of the full rate. The sum of the learning rates is therefore
 the data seen, whatever the step rate.
 """
 
-from dataclasses import dataclass
+from collections.abc import Sequence
 
 from splitcast.model.config import ModelConfig
 from splitcast.model.time_grid import DAY_S
 
 
-@dataclass(slots=True)
 class UpdateBudget:
-    remaining_updates: float = 0.0
-    observed_days: float = 0.0
-    latest_timestamp: float = 0.0
+    """One budget per parameter group, so that a group keeps its own while it has no gradient."""
 
-    def add_data(self, config: ModelConfig, observed_days: float, latest_timestamp: int) -> None:
+    def __init__(self, group_count: int, config: ModelConfig) -> None:
+        self._config = config
+        self._observed_days = 0.0
+        self._latest_timestamp = 0.0
+        self._remaining = [0.0] * group_count
+
+    def add_data(self, observed_days: float, latest_timestamp: int) -> None:
         """Credit new readings: imports raise observed_days, a feed raises latest_timestamp."""
-        elapsed_days = (latest_timestamp - self.latest_timestamp) / DAY_S
-        new_days = max(observed_days - self.observed_days, min(elapsed_days, 1.0), 0.0)
-        self.remaining_updates = min(
-            self.remaining_updates + new_days * config.updates_per_data_day,
-            observed_days * config.updates_per_data_day,
-        )
-        self.observed_days = observed_days
-        self.latest_timestamp = latest_timestamp
+        elapsed_days = (latest_timestamp - self._latest_timestamp) / DAY_S
+        new_days = max(observed_days - self._observed_days, min(elapsed_days, 1.0), 0.0)
+        self._observed_days, self._latest_timestamp = observed_days, latest_timestamp
+        self.add_updates(range(len(self._remaining)), new_days * self._config.updates_per_data_day)
 
-    def spend_update(self, config: ModelConfig) -> float:
-        """Return the fraction of the full learning rate for the next update."""
-        fraction = min(1.0, self.remaining_updates / config.annealing_updates)
-        self.remaining_updates -= fraction
+    def add_updates(self, groups: Sequence[int], update_count: float) -> None:
+        """Credit groups with update_count, up to the budget of the whole history window."""
+        limit = self._observed_days * self._config.updates_per_data_day
+        for group in groups:
+            self._remaining[group] = min(self._remaining[group] + update_count, limit)
+
+    def spend_update(self, group: int) -> float:
+        """Return the fraction of the full learning rate for the next update of group."""
+        fraction = min(1.0, self._remaining[group] / self._config.annealing_updates)
+        self._remaining[group] -= fraction
         return fraction
+
+    def get_state(self) -> list[float]:
+        return [self._observed_days, self._latest_timestamp, *self._remaining]
+
+    def load_state(self, state: Sequence[float]) -> None:
+        self._observed_days, self._latest_timestamp, *self._remaining = state

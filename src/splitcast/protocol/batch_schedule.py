@@ -1,6 +1,7 @@
 """The training samples of a batch, which every site derives without negotiation."""
 
 import hashlib
+import struct
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,7 +10,7 @@ from splitcast.protocol.messages import BATCH_SIZE
 from splitcast.region.manifest import HORIZONS_MIN, RegionParameters
 
 # Each row draws one of these window lengths, capped at history_days. Short ones favor recent data.
-WINDOW_DAYS = np.array([1, 2, 7, np.inf, np.inf, np.inf])
+WINDOW_DAYS = (2, 7, 28, 28, 366, 366, 366, 366)
 
 
 def get_batch_origins(
@@ -22,9 +23,10 @@ def get_batch_origins(
     """
     interval_s = parameters.interval_s
     digest = hashlib.shake_128(f"{parameters.seed}:{batch_step}".encode()).digest(8 * BATCH_SIZE)
-    choices, residues = np.frombuffer(digest, "<u4").astype(np.int64).reshape(2, BATCH_SIZE)
-    window_days = np.minimum(WINDOW_DAYS, parameters.history_days).astype(np.int64)
-    windows = (window_days * 86400 // interval_s).take(choices % len(window_days))
+    windows = [min(days, parameters.history_days) * 86400 // interval_s for days in WINDOW_DAYS]
     newest = (origin - 60 * max(HORIZONS_MIN)) // interval_s
-    origins: NDArray[np.int64] = (newest - (newest - residues) % windows) * interval_s
-    return origins
+    origins = [
+        (newest - (newest - residue) % windows[choice % len(windows)]) * interval_s
+        for choice, residue in struct.iter_unpack("<II", digest)
+    ]
+    return np.array(origins, np.int64)
