@@ -22,6 +22,7 @@ class ModelConfig:
     average_decay: float = 0.998  # per update, of the serving weights
     average_interval: int = 8  # updates between two changes of the serving weights
     updates_per_data_day: float = 400.0  # full-rate updates that one day of readings allows
+    full_budget_days: float = 14.0  # with less history, that number shrinks in proportion
     annealing_updates: float = 3000.0  # the learning rate falls once fewer than this remain
 
     # Simulated faults, as fractions of the training rows

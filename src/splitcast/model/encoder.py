@@ -45,9 +45,10 @@ class Encoder:
         }
 
     def forward(
-        self, weights: Tensors, features: Floats, active: Floats
+        self, weights: Tensors, features: Floats, activity: Floats
     ) -> tuple[Floats, EncoderActivations]:
         """Return the embeddings [N, B, E]. Untrained, they are the pooled profile deviations."""
+        active = activity[0]
         row_count = len(active)
         features = features[:ENCODER_FEATURE_COUNT].copy()
         hidden = layers.apply_relu(layers.apply_linear(weights["encoder_input"], features))
@@ -55,9 +56,11 @@ class Encoder:
         values = np.tanh((values + features[: self._channels]) / EMBEDDING_LIMIT) * active
         slope = active - values * values
         values *= EMBEDDING_LIMIT
-        # A group with fewer than group_size active detectors sends zeros.
-        counts = active @ self._membership  # [B, G]
-        group_weights = (counts >= self._group_size) / np.maximum(counts, 1)
+        # A group sends zeros unless group_size members are active, and as many have a reading in
+        # each newest bin that any has. Otherwise its changes would be those of a single detector.
+        counts = activity @ self._membership  # [3, B, G]
+        is_pooled = ((counts == 0) | (counts >= self._group_size)).all(axis=0)
+        group_weights = is_pooled / np.maximum(counts[0], 1)
         slots = (values @ self._membership * group_weights) @ self._slot_pooling  # [C, B, N * S]
         slots = slots.reshape(self._channels, row_count, self._neighbor_count, self._slot_count)
         embeddings = slots.transpose(2, 1, 0, 3).reshape(-1, row_count, EMBEDDING_SIZE)

@@ -34,7 +34,9 @@ class Inputs:
     """The forecast is baseline + unit * the network's output."""
 
     features: Floats  # [FEATURE_COUNT, B, D]
-    active: Floats  # [B, D] 1 if the detector has a profile and a nonzero reading in the window
+    # [3, B, D] 1 if the detector is active: it has a profile and a nonzero reading in the window.
+    # The other two rows also require a reading in the newest bin, and in the bin before it.
+    activity: Floats
     baseline: Floats  # [3, B, D]
     unit: Floats  # [D]
 
@@ -81,8 +83,10 @@ def build_inputs(window: Window) -> Inputs:
     angles = _HARMONICS * window.day_fractions
     calendar = [np.sin(angles), np.cos(angles), window.weekdays == _FLAGGED_WEEKDAYS]
     features[ENCODER_FEATURE_COUNT:] = np.concatenate(calendar)[:, :, None]
-    active = (window.has_profile & (window.values.sum(axis=0) > 0)).astype(np.float32)
-    return Inputs(features, active, future_profile + change, unit)
+    activity = np.empty((3, *newest.shape), np.float32)
+    activity[:] = window.has_profile & (window.values.sum(axis=0) > 0)
+    activity[1:] *= validity[:2] > 0
+    return Inputs(features, activity, future_profile + change, unit)
 
 
 def _match_analogs(window: Window, deviations: Floats, unit: Floats) -> tuple[Floats, Floats]:

@@ -48,7 +48,7 @@ class Forecaster:
         inputs, encoding = self._cache.get_inputs(history, origin), self._encoding
         if encoding is None or encoding.inputs is not inputs:
             embeddings, _ = self._network.encoder.forward(
-                self._weights, inputs.features, inputs.active
+                self._weights, inputs.features, inputs.activity
             )
             encoding = self._encoding = LiveEncoding(embeddings[:, 0], inputs)
         return encoding

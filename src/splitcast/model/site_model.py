@@ -84,7 +84,7 @@ class SiteModel:
         )
         inputs = build_inputs(window)
         embeddings, activations = self._network.encoder.forward(
-            self._weights, inputs.features[:, :row_count], inputs.active[:row_count]
+            self._weights, inputs.features[:, :row_count], inputs.activity[:, :row_count]
         )
         rows = np.arange(row_count)
         rows[faulty_rows] = np.arange(row_count, row_count + len(faulty_rows))
@@ -138,7 +138,7 @@ class SiteModel:
             network.encoder.backward(
                 self._clip_gradient(gradient), stashed.encoder_activations, self._gradients
             )
-        self._update_weights(label_count > 0, bool(returned_gradients), mask.any(axis=1))
+        self._update_weights(label_count > 0, bool(returned_gradients), mask)
         return TrainResult(float(loss), gradients)
 
     def reset_neighbor(self, neighbor_id: str) -> None:
@@ -191,17 +191,17 @@ class SiteModel:
         hidden_s = draws[1] * (is_late * MAX_LATE_S + is_outage * MAX_OUTAGE_S)
         return hidden_s.astype(np.int64), draws[2:] >= config.neighbor_dropout
 
-    def _update_weights(self, has_labels: bool, has_returns: bool, present: Booleans) -> None:
+    def _update_weights(self, has_labels: bool, has_returns: bool, mask: Booleans) -> None:
         has_gradient = {
             HEAD: has_labels,
             ENCODER: has_returns,
-            FUSION: has_labels and present.any(),
+            FUSION: has_labels and mask.any(),
         }
         fractions = [
             self._budget.spend_update(group) if is_trained else 0.0
             for group, is_trained in has_gradient.items()
         ]
-        self._presence_counts += present
+        self._presence_counts += mask.any(axis=1)
         if self._optimizer.apply_gradient(self._gradient, fractions):
             self._ramp_neighbors()
             self._forecaster = None

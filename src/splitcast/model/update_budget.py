@@ -26,11 +26,11 @@ class UpdateBudget:
         elapsed_days = (latest_timestamp - self._latest_timestamp) / DAY_S
         new_days = max(observed_days - self._observed_days, min(elapsed_days, 1.0), 0.0)
         self._observed_days, self._latest_timestamp = observed_days, latest_timestamp
-        self.add_updates(range(len(self._remaining)), new_days * self._config.updates_per_data_day)
+        self.add_updates(range(len(self._remaining)), new_days * self._get_daily_updates())
 
     def add_updates(self, groups: Sequence[int], update_count: float) -> None:
         """Credit groups with update_count, up to the budget of the whole history window."""
-        limit = self._observed_days * self._config.updates_per_data_day
+        limit = self._observed_days * self._get_daily_updates()
         for group in groups:
             self._remaining[group] = min(self._remaining[group] + update_count, limit)
 
@@ -45,3 +45,7 @@ class UpdateBudget:
 
     def load_state(self, state: Sequence[float]) -> None:
         self._observed_days, self._latest_timestamp, *self._remaining = state
+
+    def _get_daily_updates(self) -> float:
+        history_fraction = min(1.0, self._observed_days / self._config.full_budget_days)
+        return history_fraction * self._config.updates_per_data_day
