@@ -65,6 +65,8 @@ def measure_recovery(timeline: Timeline, site_id: str, end: float) -> list[float
 
 
 def list_untrained_edges(site: SiteTimeline, start: float, end: float) -> list[tuple[str, str]]:
+    if site.was_state_lost(start, end):  # the audit log of the window is gone
+        return []
     steps = set(site.responses["step"][(site.sent_at > start) & (site.received_at < end)].tolist())
     senders = {
         neighbor_id

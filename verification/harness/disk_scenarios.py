@@ -66,7 +66,7 @@ def erase_disks(deployment: Deployment, duration_s: float) -> None:
             deployment.add_result("P5", description, site, status != 503 and f"status {status}")
 
 
-def corrupt_disks(deployment: Deployment, duration_s: float) -> None:
+def corrupt_disks(deployment: Deployment, timeout_s: float) -> None:
     """Flip a bit in each checkpoint page. After the site's report, remove the store and restart."""
     _, sites = select_disk_sites(deployment.region)
     with deployment.restart_sites("empty_disk", sites):
@@ -76,7 +76,7 @@ def corrupt_disks(deployment: Deployment, duration_s: float) -> None:
             for offset in range(PAGE_SIZE // 2, len(content), PAGE_SIZE):
                 content[offset] ^= 1
             path.write_bytes(content)
-            problem = check_corruption_report(deployment, site, duration_s)
+            problem = check_corruption_report(deployment, site, timeout_s)
             problem = problem or (path.read_bytes() != content and f"{path} was changed")
             deployment.add_result("P1", "a corrupt store is reported and kept", site, problem)
             shutil.rmtree(path.parent)

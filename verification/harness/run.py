@@ -5,6 +5,7 @@ import sys
 import time
 import urllib.request
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import asdict, dataclass
 from pathlib import Path
@@ -95,7 +96,7 @@ def run_clients(deployment: Deployment, options: RunOptions) -> Iterator[None]:
         log = stack.enter_context((record / "feed.log").open("wb"))
         feed = start_process(*SPLITCAST, "feed", options.directory / "region", stderr=log)
         stack.callback(stack.enter_context(feed).kill)
-        period_s = max(0.5, options.site_count / PROBE_RATE)
+        period_s = max(1.0, options.site_count / PROBE_RATE)
         stack.enter_context(observe_region(region, record, period_s))
         stack.enter_context(generate_load(region, workload, record))
         yield
@@ -151,8 +152,8 @@ def run_harness(options: RunOptions) -> dict:
     region, record = create_region(options), options.directory / "record"
     write_region(record, region)
     with deploy_region(region, record, options) as deployment:
-        for site in region.sites:
-            plant_markers(site, region.interval_s)
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(lambda site: plant_markers(site, region.interval_s), region.sites))
         with run_clients(deployment, options):
             run_scenarios(deployment, options)
         check_site_output(deployment)

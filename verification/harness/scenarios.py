@@ -73,7 +73,7 @@ def degrade_network(deployment: Deployment, duration_s: float) -> None:
 SCENARIOS = {
     "no-fault": Scenario(run_without_fault, 30),
     "old-disk": Scenario(disk_scenarios.roll_back_disks, 15),
-    "corrupt-disk": Scenario(disk_scenarios.corrupt_disks, 10),
+    "corrupt-disk": Scenario(disk_scenarios.corrupt_disks, 120),
     "pause-hub": Scenario(partial(pause_sites, select_hub), 60),
     "pause-tenth": Scenario(partial(pause_sites, select_tenth), 60),
     "kill-hub": Scenario(partial(kill_sites, select_hub), 0),

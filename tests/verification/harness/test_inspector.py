@@ -33,7 +33,7 @@ class Endpoint:
 
     def encrypt_plaintext(self, plaintext: bytes) -> list[bytes]:
         self.tls.write(plaintext)
-        return [self.build_packet(part) for part in iter(lambda: self.outgoing.read(1448), b"")]
+        return [self.build_packet(part) for part in iter(lambda: self.outgoing.read(500), b"")]
 
 
 @pytest.fixture
@@ -71,11 +71,13 @@ def list_violations(inspector: PacketInspector, packets: list[bytes]) -> list[st
 
 def test_reordered_and_retransmitted_segments_are_all_counted_but_decrypted_once(session):
     inspector, client, _ = session
-    first, second = client.encrypt_plaintext(FRAME)
-    packets = [second, first, first, second]
+    first, *others = client.encrypt_plaintext(FRAME)
+    packets = [*others, first, first, *others]
     assert list_violations(inspector, packets) == []
     assert inspector.findings[1].checked_count == 3  # two hellos and the frame
-    assert list(inspector.packets["a"][1::2][-4:]) == [len(packet) + 14 for packet in packets]
+    assert list(inspector.packets["a"][1::2][-len(packets) :]) == [
+        len(packet) + 14 for packet in packets
+    ]
 
 
 def test_markers_inside_a_valid_frame_are_found(session):
