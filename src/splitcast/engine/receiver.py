@@ -43,9 +43,10 @@ class FrameReceiver:
     def receive_frame(self, neighbor_id: str, frame: Frame, arrival: Instant) -> bool:
         neighbor = self._neighbors[neighbor_id]
         own_time = self._clock.get_time(arrival.monotonic)
-        # A limit relative to own_time would let repeated jumps take the region out of the range
-        # that a restarted site accepts.
-        time_limit = max(arrival.wall - self._parameters.created_at, 0.0) + MAX_JUMP_S
+        # If MAX_JUMP_S counted from own_time, repeated jumps would take the region out of the
+        # range that a restarted site accepts.
+        region_age_s = max(arrival.wall - self._parameters.created_at, 0.0)
+        time_limit = max(region_age_s + MAX_JUMP_S, own_time + MAX_UNCONFIRMED_JUMP_S)
         if not 0 <= frame.region_time <= time_limit:
             neighbor.is_clock_ignored = True
             self._drop_counts["frame_time_out_of_range"] += 1

@@ -42,6 +42,8 @@ class FrameCorrupter:
                 self._sent_frames[recipient_id].append(frame)
                 candidates = self._sent_frames[recipient_id][-self._generator.choice((3, 30)) :]
                 messages = self._generator.choice(candidates).messages
+            case _:
+                return data
         return encode_frame(replace(frame, messages=messages))
 
     def resize_frame(self, data: bytes) -> bytes:

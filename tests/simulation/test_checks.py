@@ -1,0 +1,166 @@
+"""Each check must catch an engine with a deliberate bug."""
+
+import dataclasses
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from splitcast.engine import engine, publisher, recovery, stash, trainer
+from splitcast.engine.engine import Engine
+from splitcast.engine.neighbor import Neighbor
+from splitcast.engine.publisher import ForecastPublisher
+from splitcast.engine.receiver import FrameReceiver
+from splitcast.protocol import budget
+from splitcast.simulation.digest_model import DigestForecaster, DigestModel
+from splitcast.simulation.schedule import Fault, FaultKind, Schedule
+from splitcast.simulation.simulator import run_schedule
+
+
+def create_schedule(kind=None, magnitude=0.0, end=9.0, **fields):
+    faults = (Fault(kind, (0,), 5.0, end, magnitude),) if kind else ()
+    return Schedule(0, 3, faults, digest_model=True, **fields)
+
+
+def create_isolated_restart(kind):
+    faults = (Fault(kind, (0,), 5.0, 6.0), Fault(FaultKind.PARTITION, (0,), 5.0, 9.0))
+    return Schedule(0, 3, faults, digest_model=True)
+
+
+def patch_constant(module, name, value):
+    return lambda monkeypatch: monkeypatch.setattr(module, name, value)
+
+
+def patch_function(owner, name):
+    """Turn `function(original, *arguments)` into a patch of `owner.name`."""
+    original = getattr(owner, name)
+    return lambda function: patch_constant(owner, name, lambda *items: function(original, *items))
+
+
+@patch_function(DigestModel, "load_state")
+def ignore_saved_weights(original, self, state):
+    return None
+
+
+@patch_function(stash.Stash, "take_gradients")
+def keep_applied_gradients(original, self, step):
+    repeated = getattr(self, "taken", [])
+    self.taken = original(self, step)
+    return repeated + self.taken
+
+
+@patch_function(Neighbor, "accept_frame")
+def accept_replays(original, self, *arguments):
+    self.reset_replay_filter()
+    return original(self, *arguments)
+
+
+@patch_function(ForecastPublisher, "prepare_publication")
+def tag_with_own_step(original, self, step, forecaster, messages, now):
+    messages = [message and replace(message, step=step) for message in messages]
+    return original(self, step, forecaster, messages, now)
+
+
+@patch_function(ForecastPublisher, "publish")
+def never_expire_forecasts(original, self, publication):
+    original(self, dataclasses.replace(publication, expiry_region_time=math.inf))
+
+
+@patch_function(ForecastPublisher, "prepare_publication")
+def publish_before_commit(original, self, *arguments):
+    publication = original(self, *arguments)
+    self.publish(publication)
+    return publication
+
+
+@patch_function(recovery.Recovery, "try_complete")
+def skip_catching_up(original, self, now):
+    self.is_complete = True
+    return True
+
+
+@patch_function(Engine, "run_step")
+def wait_for_neighbors(original, self, now, window):
+    if self.checkpoint.step and any(
+        now.monotonic - item.arrival > 2 for item in self.neighbors.values()
+    ):
+        self._last_slot += 1
+        return None
+    return original(self, now, window)
+
+
+@patch_function(trainer.SplitTrainer, "_encode_batch")
+def embed_other_samples(original, self, batch_step, origin):
+    entry = original(self, batch_step, origin - 86400 * ("s000" in self._neighbors))
+    entry.origin = origin
+    return entry
+
+
+@patch_function(DigestForecaster, "predict")
+def pass_embeddings_through(original, self, encoding, embeddings, mask):
+    return original(self, encoding, embeddings, mask) + abs(embeddings).max()
+
+
+@patch_function(stash.Stash, "accept_gradient")
+def starve_one_edge(original, self, neighbor_id, message):
+    if neighbor_id != "s002":
+        original(self, neighbor_id, message)
+
+
+@patch_function(FrameReceiver, "_is_trusted")
+def ignore_neighbor_clocks(original, self, *arguments):
+    return False
+
+
+CASES = [
+    ("P1", "did not resume", ignore_saved_weights, create_schedule(FaultKind.CRASH)),
+    ("P1", "did not resume", ignore_saved_weights, create_schedule(FaultKind.FULL_DISK, 1)),
+    ("P2", "twice", keep_applied_gradients, create_schedule()),
+    ("P2", "other weights", accept_replays, create_schedule(FaultKind.REPLAY, 15)),
+    ("P3", "than tagged", tag_with_own_step, create_schedule()),
+    (
+        "P4",
+        "at 4 steps",
+        patch_constant(publisher, "MAX_STALENESS", 4),
+        create_schedule(FaultKind.PARTITION),
+    ),
+    ("P4", "used s00", never_expire_forecasts, create_schedule(FaultKind.SLOW_DISK, 60)),
+    (
+        "P4",
+        "applied gradient",
+        patch_constant(stash, "MAX_STALENESS", 5),
+        create_schedule(FaultKind.PAUSE, end=7.0),
+    ),
+    ("P5", "unsaved step", publish_before_commit, create_schedule()),
+    ("P5", "before catching up", skip_catching_up, create_isolated_restart(FaultKind.EMPTY_DISK)),
+    ("P5", "after step", skip_catching_up, create_isolated_restart(FaultKind.OLD_DISK)),
+    (
+        "P7",
+        "sent",
+        patch_constant(engine, "TokenBucket", lambda rate, now: budget.TokenBucket(2 * rate, now)),
+        create_schedule(budget_bytes_per_s=5000),
+    ),
+    ("P8", "saved no update", wait_for_neighbors, create_schedule(FaultKind.PAUSE)),
+    ("alignment", "other samples", embed_other_samples, create_schedule()),
+    (
+        "values",
+        "served values",
+        pass_embeddings_through,
+        create_schedule(FaultKind.HUGE_VALUES, 1e3),
+    ),
+    ("liveness", "no gradient from ['s002']", starve_one_edge, create_schedule()),
+    (
+        "liveness",
+        "not joint",
+        ignore_neighbor_clocks,
+        create_schedule(FaultKind.MONOTONIC_JUMP, 30),
+    ),
+]
+
+
+@pytest.mark.parametrize(("check", "detail", "apply_bug", "schedule"), CASES)
+def test_check_catches_broken_engine(monkeypatch, check, detail, apply_bug, schedule):
+    assert run_schedule(schedule).violation is None
+    apply_bug(monkeypatch)
+    violation = run_schedule(schedule).violation
+    assert violation is not None and violation.startswith(check) and detail in violation

@@ -1,0 +1,101 @@
+from dataclasses import replace
+
+import pytest
+from click.testing import CliRunner
+
+from splitcast.cli.simulate import run_simulation
+from splitcast.simulation.schedule import (
+    RESTART_KINDS,
+    CrashPoint,
+    Fault,
+    FaultKind,
+    Schedule,
+    generate_schedule,
+)
+from splitcast.simulation.simulator import Simulator, run_schedule
+
+
+def create_simulator(site_count, *faults, **fields):
+    return Simulator(Schedule(0, site_count, faults, **{"digest_model": True} | fields))
+
+
+def read_served_steps(simulator, time):
+    simulator.run_until(time)
+    return [site.request_forecast().step for site in simulator.sites.values()]
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_random_schedule_violates_no_promise(seed):
+    outcome = run_schedule(generate_schedule(seed, digest_model=seed >= 3))
+    assert outcome.violation is None
+    assert min(outcome.counts[name] for name in ("updates", "gradients", "forecasts")) > 0
+
+
+def test_quick_seeds_cover_every_fault_and_crash_point():
+    faults = [fault for seed in range(40) for fault in generate_schedule(seed).faults]
+    assert {fault.kind for fault in faults} == set(FaultKind)
+    assert {fault.crash_point for fault in faults if fault.kind in RESTART_KINDS} == set(CrashPoint)
+
+
+def test_seed_determines_every_saved_step():
+    schedule = generate_schedule(5, digest_model=True)
+    simulators = [Simulator(item) for item in (schedule, schedule, replace(schedule, seed=6))]
+    for simulator in simulators:
+        simulator.run_to_completion()
+    first, second, other = (simulator.sites["s000"].steps.saved_steps for simulator in simulators)
+    assert first == second != other
+
+
+def test_duplicates_and_replays_leave_production_weights_bit_identical():
+    copies = [
+        Fault(FaultKind.DUPLICATION, (0, 1, 2), 0, 12),
+        Fault(FaultKind.REPLAY, (0, 1, 2), 0, 12, 4.0),
+    ]
+    states, replay_counts = [], []
+    for faults in ([], copies):
+        crash = Fault(FaultKind.CRASH, (1,), 5, 6)
+        simulator = create_simulator(3, crash, *faults, digest_model=False)
+        simulator.run_until(12)
+        states.append([site.engine.checkpoint.model_state for site in simulator.sites.values()])
+        replay_counts.append(simulator.sites["s000"].engine.drop_counts["frame_replayed"])
+    assert states[0] == states[1]
+    assert replay_counts[0] == 0 and replay_counts[1] > 50
+
+
+@pytest.mark.parametrize("crash_point", CrashPoint)
+def test_whole_region_recovers_from_power_loss(crash_point):
+    simulator = create_simulator(3, Fault(FaultKind.CRASH, (0, 1, 2), 5, 8, 0, crash_point))
+    assert max(read_served_steps(simulator, 4.99)) < min(read_served_steps(simulator, 13))
+    simulator.run_to_completion()
+
+
+@pytest.mark.parametrize("kind", RESTART_KINDS)
+def test_restart_does_not_move_the_region_clock(kind):
+    simulator = create_simulator(3, Fault(kind, (0,), 5, 6))
+    expected_steps = [step + 20 for step in read_served_steps(simulator, 4)]
+    assert read_served_steps(simulator, 14) == pytest.approx(expected_steps, abs=1)
+
+
+@pytest.mark.parametrize("rate", [1.05, 2.0, 10.0])
+def test_fast_clock_does_not_drive_the_region(rate):
+    simulator = create_simulator(3, Fault(FaultKind.CLOCK_RATE, (0,), 5, 60, rate))
+    before, after = read_served_steps(simulator, 20), read_served_steps(simulator, 60)
+    assert after == pytest.approx([before[0] + 80 * rate, before[1] + 80, before[2] + 80], abs=1)
+    simulator.run_to_completion()
+
+
+@pytest.mark.parametrize("budget", [50_000, 5000])
+def test_every_edge_of_a_degree_25_hub_trains(budget):
+    simulator = create_simulator(27, uneven=True, budget_bytes_per_s=budget, latency_s=0.05)
+    assert max(len(site.neighbor_ids) for site in simulator.sites.values()) == 25
+    simulator.run_to_completion()
+    for site in simulator.sites.values():
+        assert set(site.engine.checkpoint.gradient_counts) == set(site.neighbor_ids)
+
+
+def test_command_prints_faults_and_totals():
+    arguments = ["--schedules", "2", "--workers", "1", "--digest-model", "--show-faults"]
+    result = CliRunner().invoke(run_simulation, arguments)
+    assert result.exit_code == 0
+    assert f"seed 1: {generate_schedule(1).faults[0]}" in result.stdout
+    assert "schedules: 2\nviolations: 0\n" in result.stdout
