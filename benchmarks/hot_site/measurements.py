@@ -102,8 +102,8 @@ def measure_wrk(testbed: Testbed, server: ClusterSite, duration_s: int) -> dict:
 
 
 def measure_overload(testbed: Testbed, server: ClusterSite, workload: Workload) -> dict:
-    """Recovery ends with the last window in which a separate client's p99 exceeds the limit."""
-    probe = Workload(rate=2000, duration_s=600, connection_count=32, process_count=1)
+    """Recovery ends with the last window in which a separate client exceeds the latency limit."""
+    probe = Workload(rate=1000, duration_s=600, connection_count=256, process_count=1)
     with tempfile.TemporaryDirectory() as directory:
         with generate_load(select_server(testbed, server), probe, Path(directory)):
             workload = replace(workload, start_at=time.time() + 4)
@@ -113,15 +113,19 @@ def measure_overload(testbed: Testbed, server: ClusterSite, workload: Workload) 
     latencies = np.where((rows["status"] == 200) & (rows["defects"] == 0), rows["latency_us"], 1e9)
     after_us = rows["scheduled_us"] - (workload.start_at + workload.duration_s) * 1e6
     windows = after_us // RECOVERY_WINDOW_US
-    slow_windows = [
-        window + 1
-        for window in range(OBSERVATION_S * 10**6 // RECOVERY_WINDOW_US)
-        if np.percentile(latencies[windows == window], 99) > LATENCY_LIMIT_US
-    ]
-    is_overloaded = (after_us < 0) & (after_us > -workload.duration_s * 1e6)
+    for percentile in (50, 99):
+        slow_windows = [
+            window + 1
+            for window in range(OBSERVATION_S * 10**6 // RECOVERY_WINDOW_US)
+            if np.percentile(latencies[windows == window], percentile) > LATENCY_LIMIT_US
+        ]
+        result[f"p{percentile}_recovery_s"] = (
+            max(slow_windows, default=0) * RECOVERY_WINDOW_US / 1e6
+        )
+    is_before = after_us < -workload.duration_s * 1e6
     return result | {
-        "probe_p99_ms": np.percentile(latencies[is_overloaded], 99) / 1000,
-        "recovery_s": max(slow_windows, default=0) * RECOVERY_WINDOW_US / 1e6,
+        "probe_p99_before_ms": np.percentile(latencies[is_before], 99) / 1000,
+        "probe_p99_during_ms": np.percentile(latencies[~is_before & (after_us < 0)], 99) / 1000,
     }
 
 

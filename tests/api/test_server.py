@@ -27,7 +27,7 @@ def test_reload_never_disables_https(start_api, caplog):
     api = start_api(https=True)
     api.backend.configuration.api_tls_files[1].write_text("invalid key")
     api.reload_server()
-    assert "cannot load the HTTPS certificate" in caplog.text
+    assert "cannot load the HTTPS certificate" in caplog.records[0].cause
     api.backend.update_settings(https="never")
     api.reload_server()
     assert api.send_request(encode_request()).status == 200

@@ -1,6 +1,8 @@
 """Measure the DESIGNS of site_designs.py alternately. Needs aiohttp and uvicorn for those two."""
 
+import subprocess
 import sys
+import time
 from pathlib import Path
 
 import click
@@ -14,6 +16,7 @@ from benchmarks.hot_site.measurements import (
     print_result,
 )
 from benchmarks.hot_site.servers import create_testbed
+from tests.support.cluster import send_request
 
 
 def read_cpu_us(pid):
@@ -46,8 +49,24 @@ def measure_cpu(testbed, server, rate):
     }
 
 
+def measure_accept(testbed, server):
+    """Time a request on a new connection 1 s after 2,000 saturating clients began to connect."""
+    before = read_cpu_us(server.pid)[0]
+    measure_load(testbed, server, build_workload(rate=2000, duration_s=2, churn_fraction=1))
+    churn_us = (read_cpu_us(server.pid)[0] - before) / 4000
+    command = ["wrk", "-t2", "-c2000", "-d8", f"{server.url}/v1/forecast"]
+    command += ["-H", f"Authorization: Bearer {server.read_token}"]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as load:
+        time.sleep(1)
+        start = time.monotonic()
+        send_request(server, "/healthz")
+        elapsed_s = time.monotonic() - start
+        load.terminate()
+    return {"new_connection_s": elapsed_s, "cpu_us_per_connection": churn_us}
+
+
 @click.command(help=__doc__)
-@click.argument("measurement", type=click.Choice(["capacity", "cpu", "memory"]))
+@click.argument("measurement", type=click.Choice(["capacity", "cpu", "accept", "memory"]))
 @click.argument("designs", nargs=-1)
 @click.option("--https", is_flag=True)
 @click.option("--repeats", default=3)
@@ -63,6 +82,8 @@ def main(measurement, designs, https, repeats, rate):
                     print_result(design, measure_capacity(testbed, server))
                 elif measurement == "cpu":
                     print_result(design, measure_cpu(testbed, server, rate))
+                elif measurement == "accept":
+                    print_result(design, measure_accept(testbed, server))
                 else:
                     print_result(design, measure_connection_memory(server, 3000, request))
 

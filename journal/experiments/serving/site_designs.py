@@ -101,7 +101,7 @@ class LoopTlsServer(server.ApiServer):
     """Uses uvloop's TLS transport."""
 
     async def start(self):
-        self._listener = await asyncio.get_running_loop().create_server(
+        self.listener = await asyncio.get_running_loop().create_server(
             lambda: connection.HttpConnection(self._router, self._limiter),
             "127.0.0.1",
             self._backend.configuration.settings.api_port,
@@ -110,7 +110,18 @@ class LoopTlsServer(server.ApiServer):
         )
 
 
+class LoopAcceptServer(server.ApiServer):
+    """Lets libuv accept, one connection per loop iteration."""
+
+    async def start(self):
+        port = self._backend.configuration.settings.api_port
+        self.listener = await asyncio.get_running_loop().create_server(
+            self._create_connection, "127.0.0.1", port, backlog=4096
+        )
+
+
 DESIGNS = {
+    "loop_accept": LoopAcceptServer,
     "shipped": server.ApiServer,
     "aiohttp": AiohttpServer,
     "uvicorn": UvicornServer,

@@ -9,7 +9,7 @@ from typing import Protocol
 
 MAX_CONNECTIONS = 10_000
 MAX_TLS_CONNECTIONS = 4_000
-RESERVED_DESCRIPTORS = 512  # for peers, stores and configuration files
+RESERVED_DESCRIPTORS = 512  # for peers, stores and connections that were just accepted
 FIRST_REQUEST_GRACE_S = 1.0
 EVICTION_FRACTION = 1 / 64  # evicting in batches amortizes the sort
 

@@ -1,21 +1,15 @@
-"""The listening socket and the life cycle of the HTTP API."""
+"""The life cycle of the HTTP API."""
 
-import asyncio
 import logging
-import socket
 import ssl
 
 from splitcast.api.backend import SiteBackend
 from splitcast.api.connection import HttpConnection, HttpsConnection
 from splitcast.api.limits import ApiCounters, ApiLimits, ConnectionLimiter
+from splitcast.api.listener import Listener
 from splitcast.api.router import Router
 from splitcast.api.tls import create_server_context
 from splitcast.errors import InputError
-
-LISTEN_BACKLOG = 4096
-# Accepted sockets inherit this size, which Linux doubles. It disables autotuning, under which
-# the kernel buffers several megabytes for each client that does not read.
-SOCKET_BUFFER_BYTES = 64 * 1024
 
 logger = logging.getLogger(__name__)
 
@@ -30,23 +24,12 @@ class ApiServer:
         self._router = Router(backend, self.counters, limits.job_timeout_s)
         self._limiter = ConnectionLimiter(limits, self.counters)
         self._tls_context = self._load_tls_context()
-        self._listener: asyncio.Server | None = None
+        self._listener: Listener | None = None
 
     async def start(self) -> None:
         settings = self._backend.configuration.settings
         try:
-            self._listener = await asyncio.get_running_loop().create_server(
-                self._create_connection,
-                settings.api_host,
-                settings.api_port,
-                backlog=LISTEN_BACKLOG,
-                start_serving=False,
-            )
-            for listener in self._listener.sockets:
-                listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_BYTES)
-                listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, SOCKET_BUFFER_BYTES)
-                listener.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-            await self._listener.start_serving()
+            self._listener = Listener(settings.api_host, settings.api_port, self._create_connection)
         except OSError as error:
             raise InputError(
                 f"cannot listen on api_host {settings.api_host}, api_port {settings.api_port}: "
@@ -60,12 +43,11 @@ class ApiServer:
             # The listen address changes only on restart, so HTTPS must stay on until then.
             self._tls_context = self._load_tls_context() or self._tls_context
         except InputError as error:
-            logger.error("the previous HTTPS settings remain in use: %s", error)
+            logger.error("the previous HTTPS settings remain in use", extra={"cause": str(error)})
 
     async def stop(self) -> None:
         if self._listener is not None:
-            self._listener.close()
-        await asyncio.sleep(0)  # runs connection_made of connections that were just accepted
+            await self._listener.close()
         self._limiter.abort_connections()
         self._router.stop_workers()
 
