@@ -6,12 +6,12 @@ from splitcast.protocol.clock import ClockMonitor, RegionClock, compute_phase
 from tests.support.frames import create_frame
 
 
-def observe_clock(read_monotonic, read_region_time=None, max_delay_s=0.0):
-    """Return (is_fast, is_erratic) after each frame of 120 s."""
+def observe_clock(read_monotonic, read_region_time=None, max_delay_s=0.0, period_s=0.5):
+    """Return (is_fast, is_erratic) after each of 240 frames."""
     generator = random.Random(0)
     monitor, verdicts = ClockMonitor(create_frame(), 0.0), []
     for index in range(1, 241):
-        time = index / 2
+        time = index * period_s
         region_time = (read_region_time or read_monotonic)(time)
         frame = create_frame(monotonic=read_monotonic(time), region_time=region_time)
         monitor.observe_frame(frame, time + generator.uniform(0, max_delay_s))
@@ -51,6 +51,10 @@ def test_fast_clock_is_detected_within_15_s_and_trusted_again_after_repair(rate)
     verdicts = observe_clock(lambda time: time + (rate - 1) * min(time, 60))
     assert set(verdicts[30:120]) == {(True, False)}
     assert set(verdicts[152:]) == {(False, False)}
+
+
+def test_fast_clock_is_detected_from_sparse_frames():
+    assert set(observe_clock(lambda time: 2 * time, period_s=5.0)[5:]) == {(True, False)}
 
 
 def test_one_jump_is_trusted_but_repeated_jumps_are_erratic():

@@ -93,6 +93,15 @@ def test_every_edge_of_a_degree_25_hub_trains(budget):
         assert set(site.engine.checkpoint.gradient_counts) == set(site.neighbor_ids)
 
 
+def test_huge_values_have_the_effect_of_a_missing_neighbor():
+    forecasts = []
+    for kind in (FaultKind.HUGE_VALUES, FaultKind.ONE_WAY_PARTITION):
+        simulator = create_simulator(2, Fault(kind, (0,), 15, 20, 1e7), digest_model=False)
+        simulator.run_until(19)
+        forecasts.append(simulator.sites["s001"].request_forecast().values)
+    assert forecasts[0] == pytest.approx(forecasts[1], rel=0.01)
+
+
 def test_command_prints_faults_and_totals():
     arguments = ["--schedules", "2", "--workers", "1", "--digest-model", "--show-faults"]
     result = CliRunner().invoke(run_simulation, arguments)

@@ -60,7 +60,7 @@ class _GainLimit:
 
     def add_gain(self, gain_s: float, elapsed_s: float) -> bool:
         """Return whether the limit is exceeded. It clears RATE_WINDOW_S after the last gain."""
-        level_s = self._level_s + min(gain_s, self._max_gain_s) - self._leak_rate * elapsed_s
+        level_s = self._level_s + min(gain_s - self._leak_rate * elapsed_s, self._max_gain_s)
         self._level_s = min(max(level_s, 0.0), self._limit_s + self._leak_rate * RATE_WINDOW_S)
         return self._level_s > self._limit_s
 
