@@ -112,7 +112,10 @@ def build_fault_report(timeline: Timeline, parts: list[Fault]) -> FaultReport:
         affected_requests=summarize_requests(ends),
         affected_write_statuses=dict(Counter(write.status for write in writes)),
         update_fractions={
-            site_id: get_update_fraction(timeline.sites[site_id], start, window_end, period_s)
+            site_id: min(
+                get_update_fraction(timeline.sites[site_id], start, time, period_s)
+                for time in (max(end, start + RECOVERY_WINDOW_S), window_end)
+            )
             for site_id in sorted(healthy)
         },
         serving_delay_s=serving_delay_s,

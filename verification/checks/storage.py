@@ -120,9 +120,10 @@ CHECKS = (
 
 def check_storage(timeline: Timeline) -> Iterator[Finding]:
     sites = timeline.sites.values()
-    coverage = Finding("record", "each site has responses, status polls and collected evidence")
+    coverage = Finding("record", "each site has responses, polls, acknowledgments and an audit log")
     for site in sites:
-        is_complete = len(site.responses) and site.polls and site.evidence
+        has_acknowledgment = any(write.acknowledged for write in site.writes)
+        is_complete = len(site.responses) and site.polls and site.saved_steps and has_acknowledgment
         coverage.add_results(site.site.site_id, ["incomplete record"], [not is_complete])
     yield coverage
     for promise, description, check_site in CHECKS:
