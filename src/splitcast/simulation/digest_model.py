@@ -39,7 +39,7 @@ class DigestForecaster(Forecaster):
         self._site = site
         self._digest = digest
 
-    def encode_live(self, history: History, origin: int, hidden_s: int = 0) -> LiveEncoding:
+    def encode_live(self, history: History, origin: int) -> LiveEncoding:
         values = _derive_values(self._digest + origin, len(self._site.neighbors), 1)
         return cast(LiveEncoding, _Encoding(values[:, 0]))
 

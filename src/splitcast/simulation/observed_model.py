@@ -52,8 +52,8 @@ class ObservedForecaster(Forecaster):
         self._state_digest = digest
         self._predictions = predictions
 
-    def encode_live(self, history: History, origin: int, hidden_s: int = 0) -> LiveEncoding:
-        return self._source.encode_live(history, origin, hidden_s)
+    def encode_live(self, history: History, origin: int) -> LiveEncoding:
+        return self._source.encode_live(history, origin)
 
     def predict(
         self, encoding: LiveEncoding, neighbor_embeddings: Floats, neighbor_mask: Booleans
