@@ -22,6 +22,7 @@ from splitcast.cluster.inventory import (
 )
 from splitcast.cluster.site_process import SiteProcess, find_site_processes
 from splitcast.errors import InputError
+from splitcast.protocol.clock import compute_phase
 from splitcast.region.site_configuration import get_configuration_version, load_site_configuration
 
 LOG_DIRECTORY = "logs"
@@ -77,7 +78,11 @@ class Supervisor:
         self._sites = []
         descriptions = build_inventory(directory, host)
         running = find_site_processes()
-        for description, cpu in zip(descriptions, cycle([*cpus] or [None])):
+        # Sites whose steps are adjacent in time get different CPUs.
+        site_ids = sorted((description.site_id for description in descriptions), key=compute_phase)
+        site_cpus = dict(zip(site_ids, cycle(cpus)))
+        for description in descriptions:
+            cpu = site_cpus.get(description.site_id)
             path = Path(description.directory)
             log_path = directory / LOG_DIRECTORY / f"{description.site_id}.log"
             process = SiteProcess(path, log_path, cpu, running.get(path))

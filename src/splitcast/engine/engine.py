@@ -130,7 +130,7 @@ class Engine:
     def run_step(self, now: Instant, window: SendWindow | None = None) -> PendingStep | None:
         """Run the newest due step and return what to commit. `window` defaults to no limit."""
         assert self._pending is None, "the previous step was neither confirmed nor aborted"
-        is_recovered = self.recovery.try_complete(now)
+        is_recovered = self.recovery.try_complete(now, len(self.neighbors))
         step = self.clock.get_step(now.monotonic, self._phase)
         if step <= self._last_slot:
             return None

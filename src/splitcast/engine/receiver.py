@@ -62,7 +62,7 @@ class FrameReceiver:
             neighbor.clock_offset = max(neighbor.clock_offset, offset)
             neighbor.is_clock_ignored = not self._is_trusted(monitor, arrival.monotonic)
             if not neighbor.is_clock_ignored:
-                self._follow_clock(frame, arrival.monotonic, time_limit)
+                self._follow_clock(neighbor_id, frame, arrival.monotonic, time_limit)
 
         clock_step = self._clock.get_step(arrival.monotonic)
         for message in frame.messages:
@@ -87,7 +87,9 @@ class FrameReceiver:
         ]
         return all(verdicts) and len(verdicts) >= min(2, len(self._neighbors))
 
-    def _follow_clock(self, frame: Frame, monotonic: float, time_limit: float) -> None:
+    def _follow_clock(
+        self, neighbor_id: str, frame: Frame, monotonic: float, time_limit: float
+    ) -> None:
         self._clock.advance_to(frame.region_time, monotonic)
         if self._recovery.is_complete or frame.receiver_incarnation != self._stash.incarnation:
             return
@@ -95,7 +97,8 @@ class FrameReceiver:
         previous_time = frame.receiver_step * self._clock.step_period_s
         if previous_time <= time_limit:
             self._clock.advance_to(previous_time, monotonic)
-            self._recovery.is_caught_up |= frame.serving
+            if frame.serving:
+                self._recovery.answered_neighbor_ids.add(neighbor_id)
 
     def _buffer_message(
         self, neighbor_id: str, message: Message, clock_step: int, wall: float

@@ -18,13 +18,17 @@ class Recovery:
         self._saved_wall_time = checkpoint.wall_time
         self._provenance = provenance
         self.start_time = now.monotonic
-        self.is_caught_up = False  # set when a serving neighbor's current time has been adopted
+        self.answered_neighbor_ids: set[str] = set()  # serving neighbors whose time was adopted
         self.is_complete = False
 
-    def try_complete(self, now: Instant) -> bool:
-        if self.is_complete or now.monotonic < self.start_time + LISTEN_DURATION_S:
+    def try_complete(self, now: Instant, neighbor_count: int) -> bool:
+        is_listening = (
+            len(self.answered_neighbor_ids) < max(neighbor_count, 1)
+            and now.monotonic < self.start_time + LISTEN_DURATION_S
+        )
+        if self.is_complete or is_listening:
             return self.is_complete
-        if not self.is_caught_up:
+        if not self.answered_neighbor_ids:
             if self._needs_neighbor():
                 return False
             downtime_s = min(max(now.wall - self._saved_wall_time, 0.0), MAX_ESTIMATED_DOWNTIME_S)
@@ -34,7 +38,7 @@ class Recovery:
         return True
 
     def describe_wait(self) -> str:
-        if self._needs_neighbor() and not self.is_caught_up:
+        if self._needs_neighbor() and not self.answered_neighbor_ids:
             return f"recovering: state was {self._provenance}; waiting for a serving neighbor"
         return "recovering: listening for neighbor clocks"
 

@@ -26,7 +26,7 @@ def build_status(engine: Engine, now: Instant) -> SiteStatus:
         serving=forecast is not None,
         problems=_list_problems(engine, neighbors),
         mode=forecast.mode if forecast else None,
-        step=forecast.step if forecast else checkpoint.step,
+        step=checkpoint.step,
         clock_step=clock_step,
         update_count=checkpoint.update_count,
         gradients_applied=sum(checkpoint.gradient_counts.values()),
@@ -47,7 +47,7 @@ def _classify_neighbor(
     message = neighbor.live_message
     if engine.has_wall_clock_skew(neighbor):
         return "wall_clock_skew"
-    if message and engine.publisher.is_usable(message, clock_step, clock_step, origin):
+    if message and engine.publisher.is_usable(message, engine.checkpoint.step, clock_step, origin):
         return "fresh"
     if neighbor.is_clock_ignored:
         return "clock_ignored"

@@ -5,6 +5,7 @@ is ahead. It never moves backward.
 """
 
 import math
+import string
 from typing import NamedTuple
 
 import xxhash
@@ -45,8 +46,13 @@ class RegionClock:
 
 
 def compute_phase(site_id: str) -> float:
-    """Return the fraction of a slot at which `site_id` runs its step."""
-    return xxhash.xxh3_64_intdigest(site_id.encode()) % 9973 / 10000
+    """Return the fraction of a slot at which `site_id` runs its step.
+
+    Ids that end in consecutive numbers are spread evenly, by multiples of the golden ratio.
+    """
+    prefix = site_id.rstrip(string.digits)
+    number = int(site_id.removeprefix(prefix) or 0)
+    return (xxhash.xxh3_64_intdigest(prefix.encode()) + number * 6765) % 10946 / 11000
 
 
 class _GainLimit:

@@ -24,6 +24,11 @@ class RegionParameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     history_days: int = 28  # training window
 
 
+def get_default_history_days(interval_s: int) -> int:
+    """A longer window lowers the error, but minute readings fit a site's memory for 28 days."""
+    return 56 if interval_s >= 300 else 28
+
+
 class SiteEntry(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     detectors: tuple[str, ...]
     neighbors: tuple[str, ...]

@@ -5,8 +5,10 @@ import time
 from datetime import date
 from typing import Any
 
+from msgspec.structs import replace
+
 from splitcast.errors import InputError
-from splitcast.region.manifest import RegionParameters
+from splitcast.region.manifest import RegionParameters, get_default_history_days
 from splitcast.region.manifest_file import validate_parameters
 
 FIRST_HOLIDAY_YEAR = 2000  # recorded readings may be replayed
@@ -20,6 +22,9 @@ def create_parameters(**fields: Any) -> RegionParameters:
         created_at=int(time.time()),
         **{name: value for name, value in fields.items() if value is not None},
     )
+    if fields.get("history_days") is None:
+        history_days = get_default_history_days(parameters.interval_s)
+        parameters = replace(parameters, history_days=history_days)
     validate_parameters(parameters)
     return parameters
 

@@ -1,10 +1,17 @@
 """Structured logs: one JSON object per line on standard error."""
 
 import logging
+import os
+import queue
+import sys
+import threading
+from contextlib import suppress
 from datetime import UTC, datetime
 
 import orjson
 
+MAX_QUEUED_LINES = 1000
+CLOSE_TIMEOUT_S = 1.0
 _STANDARD_FIELDS = frozenset(vars(logging.makeLogRecord({})))
 
 
@@ -21,8 +28,32 @@ class JsonFormatter(logging.Formatter):
         return orjson.dumps(entry, default=str).decode()
 
 
+class BackgroundHandler(logging.Handler):
+    """Writes on its own thread and drops lines, so a stalled or full log disk blocks nobody."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._lines: queue.Queue[bytes] = queue.Queue(MAX_QUEUED_LINES)
+        self._writer = threading.Thread(target=self._write_lines, name="log", daemon=True)
+        self._writer.start()
+
+    def emit(self, record: logging.LogRecord) -> None:
+        with suppress(queue.Full):
+            self._lines.put_nowait(f"{self.format(record)}\n".encode())
+
+    def close(self) -> None:
+        with suppress(queue.Full):
+            self._lines.put_nowait(b"")
+            self._writer.join(CLOSE_TIMEOUT_S)
+        super().close()
+
+    def _write_lines(self) -> None:
+        while line := self._lines.get():
+            with suppress(OSError):
+                os.write(sys.stderr.fileno(), line)
+
+
 def configure_logging() -> None:
-    handler = logging.StreamHandler()
+    handler = BackgroundHandler()
     handler.setFormatter(JsonFormatter())
     logging.basicConfig(level=logging.INFO, handlers=[handler])
-    logging.raiseExceptions = False  # a full log disk must not affect the site

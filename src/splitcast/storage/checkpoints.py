@@ -1,19 +1,37 @@
-"""The last saved step and a bounded audit log, written in one durable transaction (P1)."""
+"""The last saved step and a bounded audit log, written in one durable transaction (P1).
+
+Each model array has its own key, so that a step rewrites only the arrays that it changed.
+"""
 
 from pathlib import Path
 from typing import TypeVar
 
+import lmdb
 import msgspec
+from msgspec.structs import replace
 
-from splitcast.engine.checkpoint import AuditRecord, PendingStep, Provenance, SavedState
+from splitcast.engine.checkpoint import (
+    AuditRecord,
+    Checkpoint,
+    PackedArray,
+    PendingStep,
+    Provenance,
+    SavedState,
+)
 from splitcast.errors import CorruptStoreError, StorageError
-from splitcast.storage.environment import Environment, add_checksum, verify_checksum
+from splitcast.storage.environment import (
+    Environment,
+    add_checksum,
+    compute_checksum,
+    verify_checksum,
+)
 
 CHECKPOINT_FORMAT_VERSION = 1
 AUDIT_RECORD_LIMIT = 3600
 MAP_SIZE = 1 << 30
 STATE_KEY = b"state"
 AUDIT_PREFIX = b"audit:"
+ARRAY_PREFIX = b"model:"
 
 Record = TypeVar("Record")
 
@@ -22,27 +40,34 @@ class CheckpointStore:
     def __init__(self, state_directory: Path) -> None:
         self.directory = state_directory / "checkpoints"
         self.environment = Environment(self.directory, MAP_SIZE)
+        self._saved_arrays: dict[str, PackedArray] = {}
 
     def load(self) -> SavedState:
         with self.environment.begin_read() as transaction:
             value = transaction.get(STATE_KEY)
             if value is not None:
-                return self._decode_value(value, SavedState)
+                return self._read_arrays(transaction, self._decode_value(value, SavedState))
             if transaction.id() > 0:
                 raise CorruptStoreError(f"store {self.directory} is corrupt: no saved state")
         return SavedState(Provenance.LOST)
 
     def save(self, pending: PendingStep) -> None:
         update_count = pending.checkpoint.update_count
-        state = _encode_value(SavedState(Provenance.SAVED, pending.checkpoint))
+        arrays = pending.checkpoint.model_state
+        # A failed commit may or may not have been stored, so the next one writes every array.
+        saved_arrays, self._saved_arrays = self._saved_arrays, {}
         with self.environment.begin_write() as transaction:
-            transaction.put(STATE_KEY, state)
+            transaction.put(STATE_KEY, _encode_state(Provenance.SAVED, pending.checkpoint))
+            for name, array in arrays.items():
+                if array != saved_arrays.get(name):
+                    transaction.put(ARRAY_PREFIX + name.encode(), array.data)
             transaction.put(_get_audit_key(update_count), _encode_value(pending.audit_record))
             if update_count > AUDIT_RECORD_LIMIT:
                 transaction.delete(_get_audit_key(update_count - AUDIT_RECORD_LIMIT))
+        self._saved_arrays = arrays
 
     def set_provenance(self, provenance: Provenance) -> None:
-        state = _encode_value(SavedState(provenance, self.load().checkpoint))
+        state = _encode_state(provenance, self.load().checkpoint)
         with self.environment.begin_write() as transaction:
             transaction.put(STATE_KEY, state)
 
@@ -52,11 +77,22 @@ class CheckpointStore:
     def read_audit_records(self) -> list[AuditRecord]:
         """Return the records of the last AUDIT_RECORD_LIMIT saved steps, oldest first."""
         with self.environment.begin_read() as transaction:
-            values = [value for key, value in transaction.cursor() if key != STATE_KEY]
+            values = [
+                value for key, value in transaction.cursor() if bytes(key).startswith(AUDIT_PREFIX)
+            ]
         return [self._decode_value(value, AuditRecord) for value in values]
 
     def close(self) -> None:
         self.environment.close()
+
+    def _read_arrays(self, transaction: lmdb.Transaction, state: SavedState) -> SavedState:
+        if state.checkpoint is None:
+            return state
+        arrays = {}
+        for name, array in state.checkpoint.model_state.items():
+            data = transaction.get(ARRAY_PREFIX + name.encode()) or b""
+            arrays[name] = replace(array, data=verify_checksum(array.data + data, self.directory))
+        return replace(state, checkpoint=replace(state.checkpoint, model_state=arrays))
 
     def _decode_value(self, value: bytes | memoryview, record_type: type[Record]) -> Record:
         payload = verify_checksum(value, self.directory)
@@ -76,6 +112,17 @@ def initialize_checkpoints(state_directory: Path) -> None:
             store.set_provenance(Provenance.NEW)
     finally:
         store.close()
+
+
+def _encode_state(provenance: Provenance, checkpoint: Checkpoint | None) -> bytes:
+    """Encode the state with each array's checksum in place of its data."""
+    if checkpoint:
+        checksums = {
+            name: replace(array, data=compute_checksum(array.data))
+            for name, array in checkpoint.model_state.items()
+        }
+        checkpoint = replace(checkpoint, model_state=checksums)
+    return _encode_value(SavedState(provenance, checkpoint))
 
 
 def _encode_value(record: msgspec.Struct) -> bytes:

@@ -123,13 +123,17 @@ def verify_structure(directory: Path) -> None:
         raise CorruptStoreError(f"store {directory} is corrupt: {problems[0]}")
 
 
+def compute_checksum(payload: bytes) -> bytes:
+    return xxhash.xxh3_64_digest(payload)
+
+
 def add_checksum(payload: bytes) -> bytes:
-    return xxhash.xxh3_64_digest(payload) + payload
+    return compute_checksum(payload) + payload
 
 
 def verify_checksum(value: bytes | memoryview, directory: Path) -> bytes:
     payload = bytes(value[CHECKSUM_SIZE:])
-    if xxhash.xxh3_64_digest(payload) != value[:CHECKSUM_SIZE]:
+    if compute_checksum(payload) != value[:CHECKSUM_SIZE]:
         raise CorruptStoreError(f"store {directory} is corrupt: checksum mismatch")
     return payload
 
@@ -150,7 +154,10 @@ def _open_handle(directory: Path, map_size: int) -> lmdb.Environment:
         _create_missing_files(directory)
     if not data_path.stat().st_size:  # LMDB would silently start an empty store in it
         raise CorruptStoreError(f"store {directory} is corrupt: {DATA_FILE} is empty")
-    handle = lmdb.open(str(directory), map_size=map_size, mode=0o600, readahead=False)
+    # py-lmdb renews a spare transaction with the GIL held, which a stalled disk would then keep.
+    handle = lmdb.open(
+        str(directory), map_size=map_size, mode=0o600, max_spare_txns=0, readahead=False
+    )
     try:
         if (handle.info()["last_pgno"] + 1) * handle.stat()["psize"] > data_path.stat().st_size:
             _verify_short_file(handle, directory)

@@ -63,7 +63,7 @@ class PeerNetwork:
         """Pass all received frames to the engine, and return what may be sent in this step."""
         step_period_s = self._engine.parameters.step_period_s
         monotonic = read_monotonic()
-        writable_ids = []
+        writable_ids, throttled_ids = [], []
         byte_limit = self._engine.bucket.burst
         for edge in self.edges.values():
             if edge.connection:
@@ -75,7 +75,9 @@ class PeerNetwork:
                 byte_limit -= edge.connection.unacknowledged_bytes
             elif edge.is_frame_due(monotonic, step_period_s):
                 writable_ids.append(edge.neighbor_id)
-        return SendWindow(writable_ids, byte_limit)
+            else:
+                throttled_ids.append(edge.neighbor_id)
+        return SendWindow(writable_ids, byte_limit, throttled_ids)
 
     def send_frames(self, frames: dict[str, bytes]) -> None:
         monotonic = read_monotonic()
