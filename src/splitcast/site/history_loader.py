@@ -20,11 +20,8 @@ class HistoryLoader:
         self._lock = threading.Lock()
         self.load_changes()
 
-    def load_changes(self, blocking: bool = True) -> None:
-        """Without `blocking`, return at once if another thread is loading."""
-        if not self._lock.acquire(blocking):
-            return
-        try:
+    def load_changes(self) -> None:
+        with self._lock:
             version = self._store.get_version()
             if version == self._loaded_version:
                 return
@@ -32,8 +29,6 @@ class HistoryLoader:
             for block in self._store.read_blocks(max(start, 0), self._loaded_version):
                 self.history.add_readings(block)
             self._loaded_version = version
-        finally:
-            self._lock.release()
 
     def delete_expired(self, retention_days: int, wall: float) -> None:
         """Age is relative to the newest reading too, so that a wrong clock deletes nothing."""

@@ -46,7 +46,7 @@ async def _serve_site(site: Site) -> None:
 
     trainer = threading.Thread(target=run_trainer, name="trainer", daemon=True)
     trainer.start()
-    threading.Thread(target=site.run_retention, name="retention", daemon=True).start()
+    threading.Thread(target=site.maintain_readings, name="readings", daemon=True).start()
     logger.info("site started", extra={"site_id": site.configuration.site_id})
     await stop_requested.wait()
     site.is_stopping = True

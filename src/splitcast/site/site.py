@@ -1,5 +1,6 @@
 """A running site: the trainer thread's loop, live reconfiguration and the API's backend."""
 
+import itertools
 import logging
 import time
 from collections.abc import Callable, Iterator
@@ -22,7 +23,8 @@ from splitcast.storage.readings import ReadingStore
 from splitcast.transport.network import open_listener
 from splitcast.transport.system_clock import read_monotonic
 
-RETENTION_INTERVAL_S = 3600.0
+IMPORT_POLL_INTERVAL_S = 1.0
+POLLS_PER_DELETION = 3600
 MAX_LIVE_READING_AGE_S = 7 * 86400  # older posted readings count as imported and are never deleted
 
 logger = logging.getLogger(__name__)
@@ -35,7 +37,9 @@ class Site:
         self._startup_settings = _get_startup_settings(configuration)
         self._checkpoints = CheckpointStore(configuration.state_directory)
         self._readings = ReadingStore(
-            configuration.state_directory, configuration.manifest.parameters.interval_s
+            configuration.state_directory,
+            configuration.manifest.parameters.interval_s,
+            exclusive_reads=True,
         )
         self._listener = open_listener(configuration.settings)
         self._runtime = self._create_runtime(configuration)
@@ -75,19 +79,19 @@ class Site:
                 with self._report_problem("configuration is not fully applied"):
                     self._reload_configuration()
                 on_reconfigured()
-            with self._report_problem("reading store failed"):
-                self._runtime.loader.load_changes(blocking=False)
             self._runtime.run_step()
             if self._runtime.engine.publisher.snapshot:
                 self._publisher = self._runtime.engine.publisher
 
-    def run_retention(self) -> None:
-        """Delete expired readings periodically. This can wait for an import's write lock."""
-        while True:
-            time.sleep(RETENTION_INTERVAL_S)
-            with self._report_problem("deleting expired readings failed"):
-                retention_days = self.configuration.settings.retention_days
-                self._runtime.loader.delete_expired(retention_days, time.time())
+    def maintain_readings(self) -> None:
+        """Load imports and delete expired readings. Both can wait for an import's write lock."""
+        for poll_count in itertools.count(1):
+            time.sleep(IMPORT_POLL_INTERVAL_S)
+            with self._report_problem("reading store failed"):
+                self._runtime.loader.load_changes()
+                if poll_count % POLLS_PER_DELETION == 0:
+                    retention_days = self.configuration.settings.retention_days
+                    self._runtime.loader.delete_expired(retention_days, time.time())
 
     def _create_runtime(self, configuration: SiteConfiguration) -> SiteRuntime:
         runtime = SiteRuntime(configuration, self._checkpoints, self._readings, self._listener)

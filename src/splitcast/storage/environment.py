@@ -8,7 +8,7 @@ import os
 import tempfile
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from pathlib import Path
 
 import lmdb
@@ -34,11 +34,16 @@ class Environment:
 
     `map_size` reserves address space, not disk space. All processes pass the same size, so none
     has to follow a map that another one has grown.
+
+    py-lmdb starts a read-only transaction by writing to the mapped lock file with the GIL held, so
+    a stalled disk stops every thread. With `exclusive_reads`, reads use write transactions, which
+    release the GIL but wait for other writers.
     """
 
-    def __init__(self, directory: Path, map_size: int) -> None:
+    def __init__(self, directory: Path, map_size: int, exclusive_reads: bool = False) -> None:
         self._directory = directory
         self._map_size = map_size
+        self._exclusive_reads = exclusive_reads
         # Two locks, so that a commit on a stalled disk does not block readers.
         self._read_lock = threading.Lock()
         self._write_lock = threading.Lock()
@@ -46,8 +51,11 @@ class Environment:
         with _translate_errors(directory):
             self._handle = _open_handle(directory, map_size)
 
+    def begin_read(self) -> AbstractContextManager[lmdb.Transaction]:
+        return self.begin_write() if self._exclusive_reads else self._begin_snapshot()
+
     @contextmanager
-    def begin_read(self) -> Iterator[lmdb.Transaction]:
+    def _begin_snapshot(self) -> Iterator[lmdb.Transaction]:
         with (
             self._read_lock,
             _translate_errors(self._directory),
@@ -154,10 +162,7 @@ def _open_handle(directory: Path, map_size: int) -> lmdb.Environment:
         _create_missing_files(directory)
     if not data_path.stat().st_size:  # LMDB would silently start an empty store in it
         raise CorruptStoreError(f"store {directory} is corrupt: {DATA_FILE} is empty")
-    # py-lmdb renews a spare transaction with the GIL held, which a stalled disk would then keep.
-    handle = lmdb.open(
-        str(directory), map_size=map_size, mode=0o600, max_spare_txns=0, readahead=False
-    )
+    handle = lmdb.open(str(directory), map_size=map_size, mode=0o600, readahead=False)
     try:
         if (handle.info()["last_pgno"] + 1) * handle.stat()["psize"] > data_path.stat().st_size:
             _verify_short_file(handle, directory)

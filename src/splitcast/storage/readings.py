@@ -59,11 +59,13 @@ class Chunk(Struct, array_like=True):
 class ReadingStore:
     """Thread-safe. Several processes may open the same store, each of them once."""
 
-    def __init__(self, state_directory: Path, interval_s: int) -> None:
+    def __init__(
+        self, state_directory: Path, interval_s: int, exclusive_reads: bool = False
+    ) -> None:
         self._directory = state_directory / "readings"
         self._interval_s = interval_s
         self._chunk_span_s = interval_s * CHUNK_INTERVALS
-        self.environment = Environment(self._directory, MAP_SIZE)
+        self.environment = Environment(self._directory, MAP_SIZE, exclusive_reads)
         try:
             self.get_version()  # validates the metadata
         except StorageError:
