@@ -2,6 +2,7 @@
 
 import hashlib
 import ipaddress
+import os
 import ssl
 from collections.abc import Hashable
 from dataclasses import dataclass
@@ -154,7 +155,7 @@ def get_configuration_version(directory: Path) -> Hashable:
     versions = []
     for name in CONFIGURATION_FILES:
         try:
-            status = (directory / name).stat()
+            status = os.stat(f"{directory}/{name}")  # runs on every step, and pathlib is slower
         except OSError:
             continue
         versions.append((name, status.st_ino, status.st_ctime_ns, status.st_size))
