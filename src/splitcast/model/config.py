@@ -8,22 +8,23 @@ class ModelConfig:
     # Network
     width: int = 32
     hidden_width: int = 48
-    encoder_width: int = 16
+    encoder_width: int = 8
     fusion_width: int = 32
     attention_rank: int = 8
     slot_channels: int = 2
     group_size: int = 3  # fewest active detectors that a transmitted value pools
 
     # Optimizer
-    learning_rate: float = 4e-3
-    weight_decay: float = 0.2  # of the head
-    split_weight_decay: float = 0.06  # of the encoder and the fusion layer
+    learning_rate: float = 3e-3
+    weight_decay: float = 0.14  # of the head
+    split_weight_decay: float = 0.03  # of the encoder and the fusion layer
     joint_loss_weight: float = 1.0  # the local loss has weight 1
-    average_decay: float = 0.998  # per update, of the serving weights
-    average_interval: int = 8  # updates between two changes of the serving weights
-    updates_per_data_day: float = 400.0  # full-rate updates that one day of readings allows
+    average_decay: float = 0.999  # per update, of the serving weights
+    average_interval: int = 16  # updates between two changes of the serving weights
+    attention_interval: int = 8  # updates for which training reuses the attention matrices
+    updates_per_data_day: float = 800.0  # full-rate updates that one day of readings allows
     full_budget_days: float = 14.0  # with less history, that number shrinks in proportion
-    annealing_updates: float = 3000.0  # the learning rate falls once fewer than this remain
+    annealing_updates: float = 5000.0  # the learning rate falls once fewer than this remain
 
     # Simulated faults, as fractions of the training rows
     neighbor_dropout: float = 0.1  # a neighbor is masked

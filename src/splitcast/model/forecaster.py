@@ -31,7 +31,7 @@ class LiveInputCache:
 
 
 class Forecaster:
-    """Usable from any thread."""
+    """Usable from any thread. Each method caches its last result, as most steps repeat it."""
 
     def __init__(
         self, network: Network, weights: Floats, neighbor_weights: Floats, cache: LiveInputCache
@@ -42,6 +42,7 @@ class Forecaster:
         self._neighbor_weights = neighbor_weights[:, None].copy()
         self._cache = cache
         self._encoding: LiveEncoding | None = None
+        self._last_prediction: tuple[object, Floats] | None = None
 
     def encode_live(self, history: History, origin: int) -> LiveEncoding:
         """Encode the readings before origin."""
@@ -57,7 +58,16 @@ class Forecaster:
         self, encoding: LiveEncoding, neighbor_embeddings: Floats, neighbor_mask: Booleans
     ) -> Floats:
         """Return the forecasts [D, 3], given neighbor_embeddings [N, E] and neighbor_mask [N]."""
-        inputs = encoding.inputs
+        key = (encoding, neighbor_embeddings.tobytes(), neighbor_mask.tobytes())
+        entry = self._last_prediction
+        if entry is None or entry[0] != key:
+            forecasts = self._compute_forecasts(encoding.inputs, neighbor_embeddings, neighbor_mask)
+            entry = self._last_prediction = key, forecasts
+        return entry[1].copy()
+
+    def _compute_forecasts(
+        self, inputs: Inputs, neighbor_embeddings: Floats, neighbor_mask: Booleans
+    ) -> Floats:
         embeddings, mask = screen_embeddings(neighbor_embeddings[:, None], neighbor_mask[:, None])
         prediction = self._network.forward(
             self._weights,
@@ -67,4 +77,4 @@ class Forecaster:
             mask * self._neighbor_weights,
         )
         forecasts: Floats = np.fmax(inputs.baseline + inputs.unit * prediction.joint, 0)
-        return forecasts[:, 0].T.copy()
+        return forecasts[:, 0].T

@@ -24,8 +24,10 @@ STUCK_AT_ZERO_EXPECTED_TOTAL = 100
 
 @dataclass(frozen=True, slots=True)
 class Window:
-    """All that the model may know at B origins, in the readings' unit. Bins are newest first."""
+    """The readings around B origins, in their own unit. Past bins are newest first."""
 
+    labels: Floats  # [3, B, D] 0 if missing or stuck
+    has_label: Booleans  # [3, B, D]
     values: Floats  # [L, B, D] bin means, 0 if missing
     validity: Floats  # [L, B, D] fraction of each bin's readings that are usable
     covariates: Floats  # [COVARIATE_BINS, B, covariate, D] code minus its mean, 0 if missing
@@ -42,9 +44,9 @@ class Window:
 
 def average_usable(targets: Floats) -> tuple[Floats, Floats]:
     """Return the mean (0 if none) and the count of the usable readings along axis 0."""
-    counts = (targets >= 0).sum(axis=0, dtype=np.uint16).astype(np.float32)
-    totals = np.fmax(targets, np.zeros_like(counts)).sum(axis=0)
-    return totals / (counts + np.float32(1e-20)), counts
+    counts = (targets >= 0).astype(np.float32).sum(axis=0)
+    totals = np.fmax(targets, np.zeros(counts.shape, np.float32)).sum(axis=0)
+    return totals / (counts + 1e-20), counts
 
 
 def average_or_nan(targets: Floats) -> Floats:
@@ -67,9 +69,8 @@ class History:
         self._buffer = ReadingBuffer(parameters, len(detector_ids))
         self._profile = Profile(self.grid, parameters.history_days, len(detector_ids))
         self._covariate_means: Floats = np.zeros((len(COVARIATES), len(detector_ids)), np.float32)
-        self._row_offsets = (
-            -1 - np.arange(PAST_BINS * self.grid.rows_per_bin).reshape(PAST_BINS, -1).T[:, :, None]
-        )
+        past_rows = -1 - np.arange(PAST_BINS * self.grid.rows_per_bin).reshape(PAST_BINS, -1).T
+        self._row_offsets = np.hstack([self.grid.label_rows, past_rows])[:, :, None]
         self._bin_offsets = np.concatenate([self.grid.label_bins, -1 - np.arange(PAST_BINS)])
         self._refreshed_version = 0
         self._lock = threading.Lock()
@@ -103,11 +104,9 @@ class History:
 
     def get_labels(self, origins: Integers) -> Floats:
         """Return [len(origins), D, 3]: the actual value at each horizon, NaN if unknown."""
-        return average_or_nan(np.abs(self._read_label_rows(origins))).transpose(1, 2, 0)
-
-    def get_training_labels(self, origins: Integers) -> Floats:
-        """Return [3, len(origins), D]: the labels without stuck readings."""
-        return average_or_nan(self._read_label_rows(origins))
+        first_rows = np.asarray(origins, np.int64) // self.grid.interval_s
+        targets = self._read_targets(first_rows + self.grid.label_rows[:, :, None])
+        return average_or_nan(np.abs(targets)).transpose(1, 2, 0)
 
     def get_observed_days(self) -> float:
         """Return the days of usable readings of the detector that has the most."""
@@ -144,13 +143,14 @@ class History:
     def read_window(self, origins: Integers, hidden_s: Integers | int = 0) -> Window:
         """Return the window at origins [B], without the readings of the last hidden_s [B]."""
         grid = self.grid
-        rows = origins // grid.interval_s + self._row_offsets  # [rows_per_bin, L, B]
-        rows[rows >= (origins - hidden_s) // grid.interval_s] = -1
+        rows = origins // grid.interval_s + self._row_offsets  # [rows_per_bin, 3 + L, B]
+        past_rows = rows[:, -PAST_BINS:]
+        past_rows[past_rows >= (origins - hidden_s) // grid.interval_s] = -1
         local_times = grid.convert_to_local(origins)
         with self._lock:
             self._refresh_statistics()
             targets = self._buffer.read_targets(rows)
-            codes = self._buffer.read_covariates(rows[:, :COVARIATE_BINS])
+            codes = self._buffer.read_covariates(past_rows[:, :COVARIATE_BINS])
             profiles, has_profile = self._read_profiles(local_times)
             analogs, analog_similarity = self._profile.read_analog_days(
                 (local_times + grid.bin_s // 2) // grid.bin_s,
@@ -159,12 +159,14 @@ class History:
             trends = self._profile.read_trends((local_times - hidden_s) // grid.bin_s)
             mean, scale, code_means = self._profile.mean, self._profile.scale, self._covariate_means
         values, counts = average_usable(targets)
-        code_counts = (codes > 0).sum(axis=0, dtype=np.uint16).astype(np.float32)
-        code_totals = codes.sum(axis=0, dtype=np.float32) - code_counts * code_means
+        code_counts = (codes > 0).astype(np.float32).sum(axis=0)
+        code_totals = codes.astype(np.float32).sum(axis=0) - code_counts * code_means
         return Window(
-            values=values,
-            validity=counts / grid.rows_per_bin,
-            covariates=code_totals / (code_counts + np.float32(1e-20)),
+            labels=values[:-PAST_BINS],
+            has_label=counts[:-PAST_BINS] > 0,
+            values=values[-PAST_BINS:],
+            validity=counts[-PAST_BINS:] / grid.rows_per_bin,
+            covariates=code_totals / (code_counts + 1e-20),
             profile=profiles,
             has_profile=has_profile,
             analogs=analogs,
@@ -179,10 +181,6 @@ class History:
     def _read_targets(self, rows: Integers) -> Floats:
         with self._lock:
             return self._buffer.read_targets(rows)
-
-    def _read_label_rows(self, origins: Integers) -> Floats:
-        first_rows = np.asarray(origins, np.int64) // self.grid.interval_s
-        return self._read_targets(first_rows + self.grid.label_rows[:, :, None])
 
     def _read_profiles(self, local_times: Integers) -> tuple[Floats, Booleans]:
         """Return the finite profile [3 + L, B, D] and has_profile [B, D]."""

@@ -13,14 +13,16 @@ SAME_WEEKDAY_WEIGHT = 2.0
 OTHER_WEEKEND_DAY_WEIGHT = 0.3
 OTHER_DAY_TYPE_WEIGHT = 0.005
 DAILY_DECAY = 0.97
-TREND_BLOCKS = (3, 20)
+TREND_BLOCKS = (3, 24)
 ANALOG_LAG_DAYS = np.array([1, 7, 14, 21])
+_TREND_AGES = 1 + np.arange(max(TREND_BLOCKS))[:, None]
 
 
 def compute_day_weights(weekdays: Integers) -> Floats:
-    """Return [day, source day]: the weight of each source day in each day's profile.
+    """Return [2, day, source day]: the weight of each source day in each day's two profiles.
 
-    A profile never uses its own day, whose readings are the labels.
+    The first uses every day but its own, whose readings are the labels. The second, for trends,
+    uses only earlier days: a trend reaches into yesterday, whose first profile contains today.
     """
     is_weekend = weekdays >= SATURDAY
     similarity = np.select(
@@ -35,7 +37,7 @@ def compute_day_weights(weekdays: Integers) -> Floats:
     ages = np.subtract.outer(np.arange(len(weekdays)), np.arange(len(weekdays)))
     similarity *= DAILY_DECAY ** np.abs(ages)
     np.fill_diagonal(similarity, 0)
-    return similarity.astype(np.float32)
+    return np.array([similarity, np.tril(similarity)], np.float32)
 
 
 class Profile:
@@ -55,7 +57,7 @@ class Profile:
         shape = (self._day_count, grid.bins_per_day, detector_count)
         self._means = np.full(shape, np.nan, np.float32)
         self._profiles = np.full(shape, np.nan, np.float32)
-        self._day_weights: Floats = np.zeros((self._day_count, self._day_count), np.float32)
+        self._day_weights: Floats = np.zeros((2, self._day_count, self._day_count), np.float32)
         # Per block, the sums of: valid bins, value, squared value, deviation from the profile.
         self._sums = np.zeros((4, shape[0], self._blocks_per_day, detector_count), np.float32)
         lengths = np.array(TREND_BLOCKS, np.float32)[:, None]
@@ -112,13 +114,13 @@ class Profile:
         sources[(sources < 0) | (sources > last_day)] = last_day  # tomorrow has no readings
         indices = sources * bins_per_day + columns + offsets[:, None, None]
         means = self._means.reshape(-1, len(self.mean)).take(indices, axis=0, mode="clip")
-        return means, self._day_weights[np.minimum(np.abs(days), last_day), sources]
+        return means, self._day_weights[0, np.minimum(np.abs(days), last_day), sources]
 
     def read_trends(self, bins: Integers) -> Floats:
         """Return [trend, len(bins), D]: the mean deviation in the complete blocks before bins."""
         deviations = self._sums[3].reshape(-1, len(self.mean))
         blocks = bins // self._bins_per_block - self._first_day * self._blocks_per_day
-        recent = deviations.take(blocks - 1 - np.arange(max(TREND_BLOCKS))[:, None], 0, mode="clip")
+        recent = deviations.take(blocks - _TREND_AGES, 0, mode="clip")
         return apply_linear(self._trend_weights, recent)
 
     def _advance(self, first_day: int) -> None:
@@ -145,8 +147,8 @@ class Profile:
             for term in (replace_nan(means), valid)
         )
         with np.errstate(invalid="ignore"):
-            profiles = (totals / weights).reshape(self._day_count, width, -1)
+            profiles, earlier = (totals / weights).reshape(2, self._day_count, width, -1)
         self._profiles[:, start:stop] = profiles
         means, valid = means[:, margin : margin + width], valid[:, margin : margin + width]
-        terms = (valid, means, means * means, replace_nan((means - profiles) * valid))
+        terms = (valid, means, means * means, replace_nan((means - earlier) * valid))
         self._sums[:, :, block] = [np.ones(width, np.float32) @ term for term in terms]

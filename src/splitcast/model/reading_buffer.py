@@ -35,8 +35,9 @@ class ReadingBuffer:
         self.latest_row = -1
         self._target = parameters.target
         self._stuck_rows = max(STUCK_WINDOW_MIN_ROWS, STUCK_WINDOW_S // parameters.interval_s)
-        self._targets = np.full((self.capacity, detector_count), np.nan, np.float32)
-        self._covariates = np.zeros((self.capacity, len(COVARIATES), detector_count), np.uint8)
+        # The extra last row stays missing, and is read for every row outside the window.
+        self._targets = np.full((self.capacity + 1, detector_count), np.nan, np.float32)
+        self._covariates = np.zeros((self.capacity + 1, len(COVARIATES), detector_count), np.uint8)
 
     def write(self, rows: Integers, values: dict[Quantity, Floats]) -> range:
         """Merge values [len(rows), D] and return the rows whose targets may have changed."""
@@ -59,16 +60,16 @@ class ReadingBuffer:
 
     def read_targets(self, rows: Integers) -> Floats:
         """Return [*rows.shape, D]: NaN if missing, negated if stuck."""
-        return self._read_rows(self._targets, rows, np.nan)
+        return self._read_rows(self._targets, rows)
 
     def read_covariates(self, rows: Integers) -> NDArray[np.uint8]:
         """Return the codes [*rows.shape, covariate, D]: 0 if missing."""
-        return self._read_rows(self._covariates, rows, 0)
+        return self._read_rows(self._covariates, rows)
 
-    def _read_rows(self, ring: NDArray[Any], rows: Integers, missing: float) -> NDArray[Any]:
-        values = ring.take(rows % self.capacity, axis=0)
-        values[(rows > self.latest_row) | (rows <= self.latest_row - self.capacity)] = missing
-        return values
+    def _read_rows(self, ring: NDArray[Any], rows: Integers) -> NDArray[Any]:
+        indices = rows % self.capacity
+        indices[(self.latest_row - rows) // self.capacity != 0] = self.capacity
+        return ring.take(indices, axis=0)
 
     def _advance(self, row: int) -> None:
         reused = np.arange(max(self.latest_row, row - self.capacity) + 1, row + 1) % self.capacity

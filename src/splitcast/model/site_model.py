@@ -8,7 +8,7 @@ import orjson
 import xxhash
 
 from splitcast.errors import StorageError
-from splitcast.model.arrays import Booleans, Floats, Integers, replace_nan
+from splitcast.model.arrays import Booleans, Floats, Integers
 from splitcast.model.config import ModelConfig
 from splitcast.model.encoder import EncoderActivations
 from splitcast.model.features import build_inputs
@@ -34,7 +34,8 @@ class EncodedBatch:
     embeddings: Floats  # [N, B, E]
     encoder_activations: EncoderActivations
     features: Floats  # [F, B, D] with the simulated feed faults
-    targets: Floats  # [3, B, D] the correction that gives the label, NaN if unknown
+    targets: Floats  # [3, B, D] the correction that gives the label
+    has_label: Booleans  # [3, B, D]
     unit: Floats  # [D] of a correction
     retained_neighbors: Booleans  # [N, B] false where dropout masks a neighbor
 
@@ -62,7 +63,9 @@ class SiteModel:
         ]
         self._optimizer = Optimizer(vector, groups, config)
         self._budget = UpdateBudget(len(groups), config)
+        self._credited_data: tuple[History, int] | None = None
         self._weights = layout.create_views(vector)
+        self._attention = network.compute_attention(self._weights)
         self._gradient = np.zeros_like(vector)
         self._gradients = layout.create_views(self._gradient)
         self._axis_ids = np.frombuffer(orjson.dumps(layout.axis_ids), np.uint8)
@@ -73,7 +76,9 @@ class SiteModel:
 
     def encode_batch(self, history: History, batch_step: int, origins: Integers) -> EncodedBatch:
         """Embed the samples at origins. Simulated feed faults do not affect the embeddings."""
-        self._budget.add_data(history.get_observed_days(), history.latest_timestamp or 0)
+        if self._credited_data != (history, history.version):
+            self._credited_data = (history, history.version)
+            self._budget.add_data(history.get_observed_days(), history.latest_timestamp or 0)
         row_count = len(origins)
         hidden_s, retained_neighbors = self._draw_faults(batch_step, row_count)
         # A faulty row is read twice: complete for the encoder, then with readings hidden.
@@ -88,12 +93,11 @@ class SiteModel:
         )
         rows = np.arange(row_count)
         rows[faulty_rows] = np.arange(row_count, row_count + len(faulty_rows))
-        targets = (
-            history.get_training_labels(origins) - inputs.baseline.take(rows, 1)
-        ) / inputs.unit
+        targets = (window.labels[:, :row_count] - inputs.baseline.take(rows, 1)) / inputs.unit
+        has_label = window.has_label[:, :row_count]
         features = inputs.features.take(rows, 1)
         return EncodedBatch(
-            embeddings, activations, features, targets, inputs.unit, retained_neighbors
+            embeddings, activations, features, targets, has_label, inputs.unit, retained_neighbors
         )
 
     def train_batch(
@@ -110,24 +114,19 @@ class SiteModel:
         network, weights = self._network, self._weights
         embeddings, mask = screen_embeddings(neighbor_embeddings, neighbor_mask)
         presence = (mask & batch.retained_neighbors) * self._neighbor_weights[:, None]
-        prediction = network.forward(
-            weights, network.compute_attention(weights), batch.features, embeddings, presence
-        )
+        if self._optimizer.update_count % self._config.attention_interval == 0:
+            self._attention = network.compute_attention(weights)
+        prediction = network.forward(weights, self._attention, batch.features, embeddings, presence)
         local_errors, joint_errors = (
             prediction.local - batch.targets,
             prediction.joint - batch.targets,
         )
-        has_label = np.isfinite(batch.targets)
-        label_count = int(np.count_nonzero(has_label))
-        normalizer = float(batch.unit.sum()) * has_label[..., 0].size
-        label_weights = has_label * (batch.unit / normalizer)
+        label_count = int(np.count_nonzero(batch.has_label))
+        normalizer = float(batch.unit.sum()) * batch.targets[..., 0].size
+        label_weights = batch.has_label * (batch.unit / normalizer)
         local_gradient = np.copysign(label_weights, local_errors)
         joint_gradient = np.copysign(label_weights, joint_errors)
-        loss = (
-            float(np.vdot(joint_gradient, replace_nan(joint_errors)))
-            * normalizer
-            / max(label_count, 1)
-        )
+        loss = float(np.vdot(joint_gradient, joint_errors)) * normalizer / max(label_count, 1)
 
         self._gradient.fill(0)
         joint_gradient *= self._config.joint_loss_weight
@@ -139,7 +138,7 @@ class SiteModel:
                 self._clip_gradient(gradient), stashed.encoder_activations, self._gradients
             )
         self._update_weights(label_count > 0, bool(returned_gradients), mask)
-        return TrainResult(float(loss), gradients)
+        return TrainResult(loss, gradients)
 
     def reset_neighbor(self, neighbor_id: str) -> None:
         """Treat neighbor_id as absent, then restore its weight while its new encoder trains."""
@@ -176,8 +175,10 @@ class SiteModel:
             layout.copy_matching(saved_layout, state[name], vector)
         saved = dict(zip(saved_layout.axis_ids["neighbor"], state["neighbor_weights"], strict=True))
         self._neighbor_weights[:] = [saved.get(neighbor, 0) for neighbor in self._neighbor_ids]
-        self._optimizer.update_count = int(update_count)
+        self._optimizer.resume(int(update_count))
         self._budget.load_state(budget_state)
+        self._credited_data = None
+        self._attention = self._network.compute_attention(self._weights)
         self._presence_counts.fill(0)
         self._forecaster = None
 
@@ -215,13 +216,7 @@ class SiteModel:
         self._budget.add_updates((ENCODER, FUSION), float(increments.max(initial=0)) * ramp_updates)
 
     def _get_vectors(self) -> dict[str, Floats]:
-        optimizer = self._optimizer
-        return {
-            "weights": optimizer.weights,
-            "serving_weights": optimizer.average,
-            "momentum": optimizer.momentum,
-            "variance": optimizer.variance,
-        }
+        return {"weights": self._optimizer.weights, "serving_weights": self._optimizer.average}
 
     def _clip_gradient(self, gradient: Floats) -> Floats:
         """Limit the norm of each neighbor's part of gradient [N, B, E]."""

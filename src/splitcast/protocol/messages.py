@@ -14,7 +14,7 @@ from msgspec import Struct
 from splitcast.region.manifest import RegionParameters
 
 WIRE_VERSION = 1
-BATCH_SIZE = 16
+BATCH_SIZE = 8
 EMBEDDING_SIZE = 32
 ROW_SIZE = EMBEDDING_SIZE + 2  # int8 values, then a bfloat16 scale
 PIPELINE_DEPTH = 2  # a training embedding with tag s belongs to batch s + PIPELINE_DEPTH

@@ -1,0 +1,99 @@
+"""A road whose detectors are dealt among sites, with readings and a lockstep trainer."""
+
+from itertools import pairwise
+
+import numpy as np
+
+from splitcast.model.config import ModelConfig
+from splitcast.model.history import History
+from splitcast.model.site_model import SiteModel
+from splitcast.protocol.batch_schedule import get_batch_origins
+from splitcast.region.manifest import Link, Manifest, RegionParameters, SiteEntry
+from splitcast.region.readings import ReadingBlock
+
+DAY_S = 86400
+MONDAY = 1_704_067_200  # 2024-01-01T00:00:00Z
+NOON = MONDAY + 10 * DAY_S + DAY_S // 2  # a Thursday
+
+
+def create_parameters(**fields):
+    defaults = {"region_id": "test", "seed": 1, "created_at": 0, "interval_s": 300}
+    return RegionParameters(**defaults | {"history_days": 7} | fields)
+
+
+def create_manifest(detector_counts, **fields):
+    """Every site of detector_counts (site id -> count) is a neighbor of every other."""
+    sites = {
+        site_id: SiteEntry(
+            detectors=tuple(f"{site_id}{index:03}" for index in range(count)),
+            neighbors=tuple(other for other in detector_counts if other != site_id),
+        )
+        for site_id, count in detector_counts.items()
+    }
+    detectors = [name for site in sites.values() for name in site.detectors]
+    road = sorted(detectors, key=lambda name: int(name[-3:]) // 3)
+    links = tuple(Link(*pair, 500.0) for pair in pairwise(road))
+    return Manifest(parameters=create_parameters(**fields), sites=sites, links=links)
+
+
+def add_flows(history, end, flows):
+    """Add flows [time, detector] as the readings that precede end."""
+    flows = np.asarray(flows, np.float32).reshape(len(flows), -1)
+    timestamps = end + history.parameters.interval_s * np.arange(-len(flows), 0)
+    history.add_readings(ReadingBlock(timestamps, history.detector_ids, {"flow": flows}))
+
+
+def generate_flows(detector_count, day_count=7, interval_s=300, mean=100, seed=0):
+    """Poisson counts around a daily cycle and a slow fluctuation that all sites share."""
+    days = np.arange(day_count * DAY_S // interval_s) * interval_s / DAY_S
+    noise = np.random.default_rng(99).standard_normal(24 * 30)
+    fluctuation = np.interp(days * 6, np.arange(len(noise)), noise.clip(-3, 3))
+    rates = mean * (1 + 0.5 * np.cos(2 * np.pi * days)) * (1 + 0.2 * fluctuation)
+    counts = np.random.default_rng(seed).poisson(rates[:, None], (len(days), detector_count))
+    return counts.astype(np.float32)
+
+
+class LockstepRegion:
+    """Sites that exchange embeddings without delay or quantization."""
+
+    def __init__(self, detector_counts, config=None, **fields):
+        self.manifest = manifest = create_manifest(detector_counts, **fields)
+        self.models, self.histories = {}, {}
+        for seed, (site_id, site) in enumerate(manifest.sites.items()):
+            self.models[site_id] = SiteModel(manifest, site_id, config or ModelConfig())
+            self.histories[site_id] = History(manifest.parameters, site.detectors)
+            flows = generate_flows(
+                len(site.detectors), 7, manifest.parameters.interval_s, seed=seed
+            )
+            add_flows(self.histories[site_id], NOON, flows)
+
+    def route_messages(self, outgoing, site_id):
+        sites = self.manifest.sites
+        rows = [outgoing[n][sites[n].neighbors.index(site_id)] for n in sites[site_id].neighbors]
+        return np.array(rows, np.float32).reshape(outgoing[site_id].shape)
+
+    def encode_batch(self, site_id, step=0):
+        origins = get_batch_origins(self.manifest.parameters, step, NOON)
+        return self.models[site_id].encode_batch(self.histories[site_id], step, origins)
+
+    def train_steps(self, step_count):
+        returned = {site_id: [] for site_id in self.models}
+        for step in range(step_count):
+            batches = {site_id: self.encode_batch(site_id, step) for site_id in self.models}
+            embeddings = {site_id: batch.embeddings for site_id, batch in batches.items()}
+            gradients = {}
+            for site_id, model in self.models.items():
+                received = self.route_messages(embeddings, site_id)
+                mask = np.ones(received.shape[:2], bool)
+                result = model.train_batch(batches[site_id], received, mask, returned[site_id])
+                gradients[site_id] = result.gradients
+            returned = {s: [(batches[s], self.route_messages(gradients, s))] for s in self.models}
+
+    def predict_site(self, site_id, origin=NOON, use_neighbors=True):
+        encodings = {
+            name: model.create_forecaster().encode_live(self.histories[name], origin)
+            for name, model in self.models.items()
+        }
+        received = self.route_messages({s: e.embeddings for s, e in encodings.items()}, site_id)
+        mask = np.full(len(received), use_neighbors)
+        return self.models[site_id].create_forecaster().predict(encodings[site_id], received, mask)

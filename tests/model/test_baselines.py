@@ -1,0 +1,48 @@
+from datetime import datetime
+from zoneinfo import ZoneInfo
+
+import numpy as np
+import pytest
+from numpy.testing import assert_allclose
+
+from splitcast.model.baselines import predict_persistence, predict_profile
+from splitcast.model.history import History
+from tests.model.support import DAY_S, MONDAY, NOON, add_flows, create_parameters
+
+
+def add_jitter(flows):
+    """Alternate around flows, so that constant stretches do not count as stuck."""
+    return flows + 0.01 * (np.arange(len(flows)) % 2)
+
+
+def test_without_a_profile_both_baselines_repeat_the_newest_reading():
+    history = History(create_parameters(), "a")
+    add_flows(history, NOON - 600, [10, 30])
+    assert predict_persistence(history, NOON).tolist() == [[30, 30, 30]]
+    assert predict_profile(history, NOON).tolist() == [[30, 30, 30]]
+
+
+@pytest.mark.parametrize(
+    ("holidays", "days_ahead", "expected"),
+    [((), 0, 100), (("2024-01-11",), 0, 20), ((), 31, 20), ((), 32, 100)],
+)
+def test_profile_follows_the_day_type(holidays, days_ahead, expected):
+    history = History(create_parameters(holidays=holidays, history_days=28), "a")
+    weekdays = (np.arange(MONDAY, NOON, 300) - MONDAY) // DAY_S % 7
+    add_flows(history, NOON, add_jitter(np.where(weekdays < 5, 100, 20)))
+    assert_allclose(predict_profile(history, NOON + days_ahead * DAY_S), expected, atol=12)
+
+
+def test_profile_follows_local_time_across_a_daylight_saving_change():
+    zone = ZoneInfo("Europe/Amsterdam")
+    origin = int(datetime(2024, 4, 2, 8, tzinfo=zone).timestamp())
+    times = [datetime.fromtimestamp(t, zone) for t in range(origin - 7 * DAY_S, origin, 300)]
+    history = History(create_parameters(time_zone=zone.key), "a")
+    add_flows(history, origin, [60 * time.hour + time.minute for time in times])
+    assert_allclose(predict_profile(history, origin), [[490, 505, 535]], rtol=1e-5)
+
+
+def test_profile_is_interpolated_for_an_origin_inside_a_bin():
+    history = History(create_parameters(interval_s=60), "a")
+    add_flows(history, NOON, np.arange(NOON - 3 * DAY_S, NOON, 60) % DAY_S // 60)
+    assert_allclose(predict_profile(history, NOON + 120), [[734, 749, 779]], rtol=1e-5)

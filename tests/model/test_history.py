@@ -1,0 +1,94 @@
+import numpy as np
+import pytest
+from numpy.testing import assert_allclose, assert_array_equal
+
+from splitcast.model.features import build_inputs
+from splitcast.model.history import History
+from splitcast.region.readings import ReadingBlock
+from tests.model.support import DAY_S, NOON, add_flows, create_parameters, generate_flows
+
+
+@pytest.mark.parametrize(
+    ("interval_s", "expected"), [(60, [12, 27, 57]), (300, [2, 5, 11]), (900, [0, 1, 3])]
+)
+def test_label_is_the_mean_of_the_five_minutes_before_the_horizon(interval_s, expected):
+    history = History(create_parameters(interval_s=interval_s), ["a"])
+    add_flows(history, NOON + 3600, np.arange(3600 // interval_s))
+    labels = history.get_labels(np.array([NOON, NOON + 3600]))
+    assert labels[0].tolist() == [expected]
+    assert np.isnan(labels[1]).all()
+
+
+def test_correction_replaces_a_value_and_nan_does_not():
+    history = History(create_parameters(), ["a", "b"])
+    add_flows(history, NOON, [[1, 2]])
+    flows = np.array([[9, 0, np.nan]], np.float32)
+    history.add_readings(ReadingBlock(np.array([NOON - 300]), ("x", "b", "a"), {"flow": flows}))
+    assert history.get_values(NOON - 300, NOON).tolist() == [[1, 0]]
+    assert (history.version, history.latest_timestamp) == (2, NOON - 300)
+
+
+def test_rows_before_the_window_are_dropped():
+    history = History(create_parameters(history_days=2), ["a"])
+    add_flows(history, NOON, [1, 2])
+    add_flows(history, NOON + 2 * DAY_S, [3])
+    add_flows(history, NOON, [4, 5])
+    values = history.get_values(NOON - 600, NOON + 3 * DAY_S)
+    assert values[np.isfinite(values)].tolist() == [3]
+
+
+def test_inputs_do_not_depend_on_the_order_of_arrival():
+    flows = generate_flows(3, day_count=4)
+    flows[-60:-10, 0] = 7
+    flows[np.random.default_rng(0).random(flows.shape) < 0.02] = np.nan
+    bulk, shuffled = (History(create_parameters(), "abc") for _ in range(2))
+    add_flows(bulk, NOON, flows)
+    for start in 9 * np.random.default_rng(0).permutation(len(flows) // 9):
+        add_flows(shuffled, NOON - 300 * (len(flows) - start - 9), flows[start : start + 9])
+        shuffled.get_observed_days()  # refreshes the profile
+    origins = NOON - 3600 * np.arange(90)
+    actual, expected = (build_inputs(x.read_window(origins)).features for x in (shuffled, bulk))
+    assert_allclose(actual, expected, atol=1e-5)
+
+
+@pytest.mark.parametrize("hidden_s", [0, 600, 6 * 3600])
+def test_window_excludes_labels_and_hidden_readings(hidden_s):
+    history = History(create_parameters(), "abc")
+    add_flows(history, NOON + DAY_S, generate_flows(3))
+    before = history.read_window(np.array([NOON]), hidden_s)
+    add_flows(history, NOON + 3600, 5 * generate_flows(3)[: (hidden_s + 3600) // 300])
+    after = history.read_window(np.array([NOON]), hidden_s)
+    for name in ("values", "profile", "analogs", "trends"):
+        assert_array_equal(getattr(after, name), getattr(before, name), err_msg=name)
+
+
+def test_stuck_readings_are_flagged_and_excluded_until_corrected():
+    history = History(create_parameters(), "ab")
+    flows = generate_flows(2)
+    add_flows(history, NOON, flows)
+    add_flows(history, NOON, [[42, np.nan]] * 24)
+    origins = np.array([NOON - 3600])
+    assert history.get_detector_flags(NOON) == {"stuck": ["a"]}
+    assert history.get_labels(origins)[0, 0].tolist() == [42, 42, 42]
+    assert history.read_window(origins).has_label[:, 0].tolist() == [[False, True]] * 3
+    assert history.read_window(origins).validity.sum(axis=0).tolist() == [[0, 12]]
+    add_flows(history, NOON, flows[-24:])
+    assert history.get_detector_flags(NOON) == {}
+    assert history.read_window(origins).has_label.all()
+
+
+@pytest.mark.parametrize(("mean", "expected_flags"), [(0.3, {}), (100, {"stuck": ["a"]})])
+def test_zeros_are_labels_and_flagged_only_where_traffic_is_expected(mean, expected_flags):
+    history = History(create_parameters(), "a")
+    add_flows(history, NOON, generate_flows(1, mean=mean))
+    add_flows(history, NOON, [0] * 24)
+    assert history.get_detector_flags(NOON) == expected_flags
+    assert history.read_window(np.array([NOON - 3600])).has_label.all()
+
+
+def test_new_and_silent_detectors_are_flagged():
+    history = History(create_parameters(), "abc")
+    flows = generate_flows(3)
+    flows[:-100, 0] = flows[-4:, 1] = np.nan
+    add_flows(history, NOON, flows)
+    assert history.get_detector_flags(NOON) == {"warming_up": ["a"], "stale": ["b"]}

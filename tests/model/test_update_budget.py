@@ -1,0 +1,30 @@
+import pytest
+
+from splitcast.model.config import ModelConfig
+from splitcast.model.update_budget import UpdateBudget
+from tests.model.support import NOON
+
+CONFIG = ModelConfig(updates_per_data_day=100, full_budget_days=10, annealing_updates=10)
+
+
+def spend_updates(budget, update_count, group=0):
+    return sum(budget.spend_update(group) for _ in range(update_count))
+
+
+@pytest.mark.parametrize(("observed_days", "expected"), [(0, 0), (2, 40), (20, 2000)])
+def test_history_limits_the_total_learning_rate_of_each_group(observed_days, expected):
+    budget = UpdateBudget(2, CONFIG)
+    budget.add_data(observed_days, NOON)
+    assert [spend_updates(budget, 5000, group) for group in (0, 1)] == pytest.approx([expected] * 2)
+
+
+@pytest.mark.parametrize("updates_per_hour", [200, 7200])
+def test_a_day_of_readings_allows_the_same_total_at_any_step_rate(updates_per_hour):
+    budget = UpdateBudget(1, CONFIG)
+    budget.add_data(20, NOON)
+    spend_updates(budget, 5000)
+    total = 0
+    for hour in range(1, 25):
+        budget.add_data(20, NOON + 3600 * hour)
+        total += spend_updates(budget, updates_per_hour)
+    assert total == pytest.approx(100)
