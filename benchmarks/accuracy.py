@@ -60,10 +60,10 @@ def load_scores(results_directory, name, ownership):
     return by_variant
 
 
-def describe_mae(scores, variant):
+def describe_mae(scores, variant, slice_name):
     if not scores[variant]:
         return ""
-    totals = [item.sum_sites(variant, "all") for item in scores[variant].values()]
+    totals = [item.sum_sites(variant, slice_name) for item in scores[variant].values()]
     mae = reduce(add, totals).compute_mae()
     by_seed = ", ".join(f"{item.compute_mae().mean():.3f}" for item in totals)
     return f"{' / '.join(map(format_number, mae))}, **{format_number(mae.mean())}** ({by_seed})"
@@ -113,6 +113,8 @@ def main(data_directory, results_directory, report_only):
     with ThreadPoolExecutor(len(os.sched_getaffinity(0)) // CORES_PER_RUN + 1) as executor:
         list(executor.map(lambda path: execute_run(data_directory, path), pending))
 
+    rows = [(name, "all") for name in VARIANTS]
+    rows += [(name, key) for key in SLICES[1:] for name in ("joint", "local", "frozen")]
     comparisons = [("joint", "local", name) for name in (*SLICES, "worst site")]
     comparisons += [(*pair, "all") for pair in COMPARISONS[1:]]
     comparisons += [("pooled", "local", "sudden_change"), ("joint", "no_gradient", "feed_outage")]
@@ -120,7 +122,10 @@ def main(data_directory, results_directory, report_only):
         results = [load_scores(results_directory, name, ownership) for name in TARGETS]
         print_table(
             f"{ownership}: MAE per horizon, **mean** (per seed)",
-            {f"`{name}`": [describe_mae(scores, name) for scores in results] for name in VARIANTS},
+            {
+                "`{}`: {}".format(*key): [describe_mae(item, *key) for item in results]
+                for key in rows
+            },
         )
         print_table(
             f"{ownership}: gain in percent [95% interval] (per horizon)",

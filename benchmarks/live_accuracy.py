@@ -2,7 +2,7 @@
 
     python benchmarks/live_accuracy.py DATA/PEMS04/interleaved DATA/PEMS04/readings.npz
 
-The region is created from the 28 days before the last 20% of the readings. After the initial
+The region is created from the days before the last 20% of the readings. After the initial
 training, each interval is posted to every site, and its forecast is fetched just before the next
 one is posted. A backtest of the same schedule follows. Exits with 1 if a check fails.
 """

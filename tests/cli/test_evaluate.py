@@ -21,7 +21,7 @@ def test_json_has_every_variant_and_slice(tmp_path):
     variants = report["variants"]
     assert ",".join(variants) == "joint,local,no_gradient,fallback,pooled,profile,persistence"
     for slices in variants.values():
-        assert ",".join(slices) == "all,boundary,sudden_change,feed_late,feed_outage"
+        assert ",".join(slices) == "all,boundary,sudden_change,feed_late,feed_outage,not_repeated"
         assert (np.array(list(slices.values())) > 0).all()
     flow = np.load(path)["flow"][95:]  # from the last reading before the first scored origin
     expected = [np.abs(flow[lag:] - flow[:-lag]).mean() for lag in (3, 6, 12)]

@@ -23,8 +23,17 @@ def test_each_slice_selects_its_labels_and_condition(tmp_path):
         "sudden_change": 1,
         "feed_late": 30,
         "feed_outage": 300,
+        "not_repeated": 3,
     }
     assert totals["sudden_change"].label_counts[:, 0].sum() == 0.05 * 600
+
+
+def test_copies_of_the_previous_week_are_excluded_from_not_repeated(tmp_path):
+    manifest, dataset = create_inputs(tmp_path, hours=8 * 24)
+    dataset.target_values[:] = np.arange(8 * 96)[:, None]
+    dataset.target_values[:, 0] %= 7 * 96
+    totals = LabelSet(manifest, dataset, range(700, 750)).score_site("a", np.zeros((50, 3, 3, 3)))
+    assert [totals[name].label_counts[:, 0].sum() for name in ("all", "not_repeated")] == [150, 100]
 
 
 def test_span_without_readings_is_rejected(tmp_path):

@@ -10,8 +10,8 @@ from splitcast.evaluation.schedule import Schedule
 from splitcast.evaluation.site_runner import RunOptions, SimulatedSite, generate_pauses
 from tests.support.backtest import create_inputs
 
-SCHEDULE = Schedule(training_row_count=150, scored_rows=range(150, 190), initial_updates=20)
-UPDATE_COUNT = 20 + 39 * 6
+SCHEDULE = Schedule(150, scored_rows=range(150, 190), initial_updates=20, updates_per_hour=8)
+UPDATE_COUNT = 20 + 39 * 2
 
 
 @pytest.fixture
@@ -19,8 +19,8 @@ def inputs(tmp_path):
     return create_inputs(tmp_path)
 
 
-def run_sites(manifest, dataset, core_count=1, **options):
-    jobs = plan_jobs("run", manifest, Backtest(manifest, dataset, SCHEDULE), RunOptions(**options))
+def run_sites(manifest, dataset, schedule=SCHEDULE, core_count=1, **options):
+    jobs = plan_jobs("run", manifest, Backtest(manifest, dataset, schedule), RunOptions(**options))
     return {name: result for _, name, result in run_jobs(jobs, lambda fraction: None, core_count)}
 
 
@@ -31,13 +31,14 @@ def test_predictions_are_identical_for_any_core_count(inputs):
         assert (result.update_count, result.gradient_count) == (UPDATE_COUNT, UPDATE_COUNT - 3)
 
 
-def test_a_reading_changes_no_forecast_before_its_interval_ends(inputs):
-    manifest, dataset = inputs
-    original = run_sites(manifest, dataset)
-    dataset.target_values[170:, :3] += 25
-    for site_id, changed in run_sites(manifest, dataset).items():
+def test_a_reading_changes_no_forecast_before_its_interval_ends(tmp_path):
+    manifest, dataset = create_inputs(tmp_path, hours=16 * 24)
+    schedule = Schedule(1450, range(1450, 1490), initial_updates=20, updates_per_hour=8)
+    original = run_sites(manifest, dataset, schedule)
+    dataset.target_values[1470:, :3] += 25
+    for site_id, changed in run_sites(manifest, dataset, schedule).items():
         differs = (changed.served != original[site_id].served).any(axis=(1, 2, 3))
-        assert SCHEDULE.scored_rows[differs.argmax()] == 171
+        assert schedule.scored_rows[differs.argmax()] == 1471
 
 
 def test_isolated_site_is_independent_of_its_neighbor(inputs):

@@ -17,7 +17,13 @@ from splitcast.evaluation.scores import LabelSet, Scores
 from splitcast.evaluation.site_runner import RunOptions, count_rounds, run_site
 from splitcast.ingest.files import infer_interval, read_readings_file
 from splitcast.model.config import ModelConfig
-from splitcast.region.manifest import Manifest, Quantity, RegionParameters, SiteEntry
+from splitcast.region.manifest import (
+    Manifest,
+    Quantity,
+    RegionParameters,
+    SiteEntry,
+    get_default_history_days,
+)
 from splitcast.region.manifest_file import validate_parameters
 from splitcast.region.topology import build_manifest, extract_site_manifests, read_topology
 
@@ -63,6 +69,7 @@ def load_inputs(
         time_zone=time_zone,
         target=target,
         replay=True,
+        history_days=get_default_history_days(interval_s),
     )
     validate_parameters(parameters)
     manifest = build_manifest(topology, parameters)

@@ -32,6 +32,7 @@ from splitcast.region.manifest import HORIZONS_MIN, Manifest
 
 REPORT_VERSION = 1
 MIN_DAYS = 3
+TRAINED_DAYS = 28
 ATTACKED_DAYS = 7
 MIN_COVERAGE = 0.5  # detectors with fewer of their readings present are not scored
 HARMONIC_COUNT = 12
@@ -52,9 +53,9 @@ def measure_leakage(
     report_progress: ProgressCallback = lambda fraction: None,
     case_names: tuple[str, ...] = tuple(CASES),
 ) -> dict[str, Any]:
-    """Train each case on the first window of `dataset`, and attack its last ATTACKED_DAYS."""
+    """Train each case on the first TRAINED_DAYS of `dataset`, and attack the last ATTACKED_DAYS."""
     day_rows = DAY_S // dataset.parameters.interval_s
-    day_count = min(dataset.row_count // day_rows, dataset.parameters.history_days)
+    day_count = min(dataset.row_count // day_rows, TRAINED_DAYS)
     if day_count < MIN_DAYS:
         raise InputError(f"the readings cover {day_count} full days; leakage needs {MIN_DAYS}")
     row_count = day_count * day_rows

@@ -27,7 +27,7 @@ SiteProgram = Callable[[], Generator[Frames, Frames, Any]]
 ProgressCallback = Callable[[float], None]  # receives the completed fraction
 
 _CONTEXT = multiprocessing.get_context("forkserver")
-_CONTEXT.set_forkserver_preload(["splitcast.evaluation.site_runner"])
+_CONTEXT.set_forkserver_preload(["splitcast.evaluation.backtest"])
 
 
 @dataclass(frozen=True)

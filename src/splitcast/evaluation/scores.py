@@ -8,13 +8,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.errors import InputError
-from splitcast.evaluation.dataset import Dataset
+from splitcast.evaluation.dataset import DAY_S, Dataset
 from splitcast.evaluation.feeds import HIDDEN_S
 from splitcast.evaluation.metrics import ErrorTotals, choose_block_rows, sum_errors
 from splitcast.evaluation.site_runner import Predictions
 from splitcast.region.manifest import Manifest
 
-SLICES = ("all", "boundary", "sudden_change", "feed_late", "feed_outage")
+SLICES = ("all", "boundary", "sudden_change", "feed_late", "feed_outage", "not_repeated")
 SUDDEN_CHANGE_FRACTION = 0.05
 
 
@@ -45,6 +45,7 @@ class LabelSet:
         if not self._is_known.any(axis=(0, 1)).all():
             raise InputError(f"the scored span has no {dataset.parameters.target} readings")
         self._is_boundary = np.isin(dataset.detector_ids, _find_boundary_detectors(manifest))
+        self._is_repeated = _find_repeated_labels(dataset, scored_rows)
         self._is_sudden = np.zeros_like(self._is_known)
 
     def mark_sudden_changes(self, extrapolations: dict[str, NDArray[np.float32]]) -> None:
@@ -64,6 +65,7 @@ class LabelSet:
         masks = {
             "boundary": is_known & self._is_boundary[columns, None],
             "sudden_change": self._is_sudden[:, columns],
+            "not_repeated": is_known & ~self._is_repeated[:, columns],
         }
         return {
             name: sum_errors(
@@ -71,6 +73,21 @@ class LabelSet:
             )
             for name in SLICES
         }
+
+
+def _find_repeated_labels(dataset: Dataset, scored_rows: range) -> NDArray[np.bool_]:
+    """Mark the labels that, like those of the previous origin, equal the labels of a week earlier.
+
+    Some publishers fill gaps with such copies. A model can learn that, which flatters its error.
+    """
+    week_rows = 7 * DAY_S // dataset.parameters.interval_s
+    labels = dataset.compute_labels(
+        range(max(scored_rows.start - week_rows - 1, 0), scored_rows.stop)
+    )
+    is_equal = labels[week_rows:] == labels[:-week_rows]
+    is_repeated = np.zeros(labels.shape, np.bool_)
+    is_repeated[week_rows + 1 :] = is_equal[1:] & is_equal[:-1]
+    return is_repeated[-len(scored_rows) :]
 
 
 def _find_boundary_detectors(manifest: Manifest) -> list[str]:

@@ -13,6 +13,8 @@ from splitcast.evaluation.metrics import Gain
 from splitcast.evaluation.scores import SLICES
 from splitcast.region.manifest import HORIZONS_MIN
 
+GAIN_SLICES = SLICES[:5]  # as many as fit 80 columns
+
 
 def build_tables(report: dict[str, Any]) -> Iterator[Table]:
     yield create_table(
@@ -30,9 +32,12 @@ def build_tables(report: dict[str, Any]) -> Iterator[Table]:
     if report["gains"]:
         yield create_table(
             f"Gain in percent of the control's MAE, with its {level}",
-            ["comparison", *SLICES],
+            ["comparison", *GAIN_SLICES],
             [
-                [name.replace("_vs_", " vs\n"), *(format_gain(gains[key], "\n") for key in SLICES)]
+                [
+                    name.replace("_vs_", " vs\n"),
+                    *(format_gain(gains[key], "\n") for key in GAIN_SLICES),
+                ]
                 for name, gains in report["gains"].items()
             ],
         )
