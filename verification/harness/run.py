@@ -74,6 +74,8 @@ def deploy_region(region: Region, record: Path, options: RunOptions) -> Iterator
                 volumes[site.site_id] = stack.enter_context(Volume(Path(site.directory, "state")))
         cpus = options.site_cpus or ",".join(map(str, os.sched_getaffinity(0)))
         processes = stack.enter_context(SiteProcesses(record, network, cpus, options.source))
+        for site in select_disk_sites(region)[0]:  # a disk fault must hit the log too
+            processes.get_log_path(site).symlink_to(Path(site.directory, "state", "site.log"))
         processes.start_sites(region.sites)
         deployment = Deployment(region, record, processes, network, volumes)
         if pending := deployment.wait_until_serving(SERVING_TIMEOUT_S):

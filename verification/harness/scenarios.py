@@ -22,6 +22,12 @@ def select_hub(deployment: Deployment) -> list[Site]:
     return [max(deployment.region.sites, key=lambda site: len(site.neighbors))]
 
 
+def select_from_hub(deployment: Deployment) -> list[Site]:
+    """The hub and all higher ids, which leaves out exactly the neighbors that connect to it."""
+    sites = deployment.region.sites
+    return sites[sites.index(select_hub(deployment)[0]) :]
+
+
 def select_tenth(deployment: Deployment) -> list[Site]:
     region = deployment.region
     return select_sites(region, len(region.sites) // 10, deployment.scenario_name)
@@ -88,6 +94,9 @@ SCENARIOS = {
         partial(partition_sites, select_half, one_way=True), 30, needs_root=True
     ),
     "partition-hub": Scenario(partial(partition_sites, select_hub), 4, needs_root=True),
+    "one-way-hub": Scenario(
+        partial(partition_sites, select_from_hub, one_way=True), 30, needs_root=True
+    ),
     "slow-network": Scenario(degrade_network, 60, needs_root=True),
     "empty-disk": Scenario(disk_scenarios.erase_disks, 10, needs_root=True),
 }
