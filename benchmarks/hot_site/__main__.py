@@ -14,7 +14,7 @@ from benchmarks.hot_site.servers import Testbed, create_testbed
 from splitcast.cluster.inventory import ClusterSite
 from tests.support.cluster import send_request
 
-SATURATION_FACTOR = 1.5  # offered load relative to the closed-loop capacity
+SATURATION_FACTOR = 2.5  # offered load relative to the closed-loop capacity
 OVERLOAD_FACTOR = 3
 
 repeats_option = click.option("--repeats", "repeat_count", default=3, show_default=True)

@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import tempfile
 import time
 from pathlib import Path
 
@@ -14,8 +15,10 @@ from benchmarks.hot_site.measurements import (
     measure_load,
     measure_wrk,
     print_result,
+    select_server,
 )
 from benchmarks.hot_site.servers import create_testbed
+from benchmarks.load_generator.runner import generate_load
 from tests.support.cluster import send_request
 
 
@@ -37,15 +40,20 @@ def measure_capacity(testbed, server):
 
 def measure_cpu(testbed, server, rate):
     workload = build_workload(
-        rate=rate, duration_s=6, subset_fraction=0.5, connection_count=8, process_count=1
+        rate=rate, duration_s=4, subset_fraction=0.5, connection_count=8, process_count=1
     )
-    before = read_cpu_us(server.pid)
-    result = measure_load(testbed, server, workload)
-    after = read_cpu_us(server.pid)
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        generate_load(select_server(testbed, server), workload, Path(directory)) as load,
+    ):
+        time.sleep(0.02)  # the server is still accepting the connections
+        before = read_cpu_us(server.pid)
+        time.sleep(workload.duration_s - 0.04)
+        after = read_cpu_us(server.pid)
+        request_count = load.wait_for_summary()["request_count"]
     return {
-        "serving_us_per_request": (after[0] - before[0]) / (6 * result["offered_per_s"]),
-        "trainer_us_per_s": (after[1] - before[1]) / 6,
-        "p99_ms": result["p99_ms"],
+        "serving_us_per_request": (after[0] - before[0]) / request_count,
+        "trainer_us_per_s": (after[1] - before[1]) / workload.duration_s,
     }
 
 
@@ -76,8 +84,12 @@ def main(measurement, designs, https, repeats, rate):
     with create_testbed(https) as testbed:
         token = testbed.site.read_token
         request = f"GET /v1/forecast HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n".encode()
+        body = b""  # `nginx` repeats the preceding design's whole-site body, for subsets too
         for design in designs * repeats:
-            with testbed.run_site([sys.executable, script, design]) as server:
+            command = [sys.executable, script, design]
+            context = testbed.run_nginx(body) if design == "nginx" else testbed.run_site(command)
+            with context as server:
+                body = send_request(server, "/v1/forecast").body
                 if measurement == "capacity":
                     print_result(design, measure_capacity(testbed, server))
                 elif measurement == "cpu":
@@ -85,7 +97,7 @@ def main(measurement, designs, https, repeats, rate):
                 elif measurement == "accept":
                     print_result(design, measure_accept(testbed, server))
                 else:
-                    print_result(design, measure_connection_memory(server, 3000, request))
+                    print_result(design, measure_connection_memory(server, 1000, request))
 
 
 if __name__ == "__main__":
