@@ -18,7 +18,9 @@ def main():
     parts = {
         "nothing": lambda: None,
         "encoder": lambda: encoder.encode_response(forecasts.pop(), WHOLE_SITE_QUERY),
-        "round + orjson": lambda: orjson.dumps(values.copy().round(2), option=orjson.OPT_SERIALIZE_NUMPY),
+        "round + orjson": lambda: orjson.dumps(
+            values.copy().round(2), option=orjson.OPT_SERIALIZE_NUMPY
+        ),
         "%-format": lambda: template % tuple(values.ravel().tolist()),
         "strftime": lambda: time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(1704699060)),
     }
