@@ -13,7 +13,7 @@ HELLO_SIZE = 10
 FRAME_HEADER = struct.Struct("<BBQQ40x")
 MESSAGE_HEADER_SIZE = 24  # step, origin, incarnation
 ROW_SIZE = 32 + 2  # int8 values and a bfloat16 scale
-ROW_COUNTS = (1, 16, 16)  # live embedding, gradient, training embedding: one flag bit each
+ROW_COUNTS = (1, 8, 8)  # live embedding, gradient, training embedding: one flag bit each
 FLAG_LIMIT = 16  # the fourth bit tells whether the sender is serving
 
 
