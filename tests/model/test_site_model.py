@@ -66,6 +66,13 @@ def test_neighbor_without_a_profile_gives_the_fallback(region, row_count):
     assert_array_equal(region.predict_site("a"), region.predict_site("a", use_neighbors=False))
 
 
+def test_neighbor_with_a_much_shorter_history_is_ignored(region):
+    add_flows(clear_history(region, "b"), NOON, generate_flows(9)[-400:])
+    region.train_steps(96)
+    assert_array_equal(region.predict_site("a"), region.predict_site("a", use_neighbors=False))
+    assert region.models["b"].get_state()["neighbor_weights"].tolist() == [1]
+
+
 def test_site_without_history_serves_zeros_and_then_its_recent_readings():
     region = LockstepRegion({"a": 2})
     history = clear_history(region, "a")

@@ -15,16 +15,16 @@ class ModelConfig:
     group_size: int = 3  # fewest active detectors that a transmitted value pools
 
     # Optimizer
-    learning_rate: float = 3e-3
-    weight_decay: float = 0.14  # of the head
-    split_weight_decay: float = 0.03  # of the encoder and the fusion layer
+    learning_rate: float = 2e-3
+    weight_decay: float = 0.1  # of the head
+    split_weight_decay: float = 0.025  # of the encoder and the fusion layer
     joint_loss_weight: float = 1.0  # the local loss has weight 1
     average_decay: float = 0.999  # per update, of the serving weights
     average_interval: int = 16  # updates between two changes of the serving weights
     attention_interval: int = 8  # updates for which training reuses the attention matrices
-    updates_per_data_day: float = 800.0  # full-rate updates that one day of readings allows
-    full_budget_days: float = 14.0  # with less history, that number shrinks in proportion
-    annealing_updates: float = 5000.0  # the learning rate falls once fewer than this remain
+    updates_per_data_day: float = 700.0  # full-rate updates that one day of readings allows
+    full_budget_days: float = 10.0  # with less history, that number shrinks in proportion
+    annealing_updates: float = 4000.0  # the learning rate falls once fewer than this remain
 
     # Simulated faults, as fractions of the training rows
     neighbor_dropout: float = 0.1  # a neighbor is masked
@@ -34,3 +34,4 @@ class ModelConfig:
     # Limits on a neighbor's influence
     returned_gradient_limit: float = 0.1  # L2 norm per neighbor and batch
     neighbor_ramp_updates: int = 500  # updates until a new or reset neighbor has full weight
+    min_neighbor_coverage: float = 0.4  # of the own labeled rows; below it the weight falls to 0

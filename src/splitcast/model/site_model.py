@@ -14,6 +14,7 @@ from splitcast.model.encoder import EncoderActivations
 from splitcast.model.features import build_inputs
 from splitcast.model.forecaster import Forecaster, LiveInputCache
 from splitcast.model.history import History
+from splitcast.model.neighbor_weights import NeighborWeights
 from splitcast.model.network import Network, screen_embeddings
 from splitcast.model.optimizer import Optimizer, ParameterGroup
 from splitcast.model.parameters import ParameterLayout
@@ -69,8 +70,7 @@ class SiteModel:
         self._gradient = np.zeros_like(vector)
         self._gradients = layout.create_views(self._gradient)
         self._axis_ids = np.frombuffer(orjson.dumps(layout.axis_ids), np.uint8)
-        self._neighbor_weights = np.zeros(len(self._neighbor_ids), np.float32)
-        self._presence_counts = np.zeros(len(self._neighbor_ids), np.float32)
+        self._neighbor_weights = NeighborWeights(len(self._neighbor_ids), config)
         self._live_inputs = LiveInputCache()
         self._forecaster: Forecaster | None = None
 
@@ -113,7 +113,7 @@ class SiteModel:
         """
         network, weights = self._network, self._weights
         embeddings, mask = screen_embeddings(neighbor_embeddings, neighbor_mask)
-        presence = (mask & batch.retained_neighbors) * self._neighbor_weights[:, None]
+        presence = (mask & batch.retained_neighbors) * self._neighbor_weights.values[:, None]
         if self._optimizer.update_count % self._config.attention_interval == 0:
             self._attention = network.compute_attention(weights)
         prediction = network.forward(weights, self._attention, batch.features, embeddings, presence)
@@ -137,19 +137,30 @@ class SiteModel:
             network.encoder.backward(
                 self._clip_gradient(gradient), stashed.encoder_activations, self._gradients
             )
-        self._update_weights(label_count > 0, bool(returned_gradients), mask)
+        self._neighbor_weights.record_rows(neighbor_mask & batch.has_label[0].any(axis=1), mask)
+        self._update_weights(
+            {
+                HEAD: label_count > 0,
+                ENCODER: any(np.count_nonzero(gradient) for _, gradient in returned_gradients),
+                FUSION: bool(label_count and np.count_nonzero(presence)),
+            }
+        )
         return TrainResult(loss, gradients)
 
     def reset_neighbor(self, neighbor_id: str) -> None:
         """Treat neighbor_id as absent, then restore its weight while its new encoder trains."""
-        self._neighbor_weights[self._neighbor_ids.index(neighbor_id)] = 0
+        self._neighbor_weights.values[self._neighbor_ids.index(neighbor_id)] = 0
+        self._budget.add_updates((ENCODER, FUSION), self._config.neighbor_ramp_updates)
         self._forecaster = None
 
     def create_forecaster(self) -> Forecaster:
         """Return the same object until the serving weights change."""
         if self._forecaster is None:
             self._forecaster = Forecaster(
-                self._network, self._optimizer.average, self._neighbor_weights, self._live_inputs
+                self._network,
+                self._optimizer.average,
+                self._neighbor_weights.values,
+                self._live_inputs,
             )
         return self._forecaster
 
@@ -158,7 +169,7 @@ class SiteModel:
         return {
             **self._get_vectors(),
             "axis_ids": self._axis_ids,
-            "neighbor_weights": self._neighbor_weights,
+            "neighbor_weights": self._neighbor_weights.values,
             "counters": np.array(
                 [STATE_VERSION, self._optimizer.update_count, *self._budget.get_state()]
             ),
@@ -174,12 +185,15 @@ class SiteModel:
         for name, vector in self._get_vectors().items():
             layout.copy_matching(saved_layout, state[name], vector)
         saved = dict(zip(saved_layout.axis_ids["neighbor"], state["neighbor_weights"], strict=True))
-        self._neighbor_weights[:] = [saved.get(neighbor, 0) for neighbor in self._neighbor_ids]
         self._optimizer.resume(int(update_count))
         self._budget.load_state(budget_state)
         self._credited_data = None
         self._attention = self._network.compute_attention(self._weights)
-        self._presence_counts.fill(0)
+        for index, neighbor_id in enumerate(self._neighbor_ids):
+            if neighbor_id in saved:
+                self._neighbor_weights.values[index] = saved[neighbor_id]
+            else:
+                self.reset_neighbor(neighbor_id)
         self._forecaster = None
 
     def _draw_faults(self, batch_step: int, row_count: int) -> tuple[Integers, Booleans]:
@@ -192,28 +206,14 @@ class SiteModel:
         hidden_s = draws[1] * (is_late * MAX_LATE_S + is_outage * MAX_OUTAGE_S)
         return hidden_s.astype(np.int64), draws[2:] >= config.neighbor_dropout
 
-    def _update_weights(self, has_labels: bool, has_returns: bool, mask: Booleans) -> None:
-        has_gradient = {
-            HEAD: has_labels,
-            ENCODER: has_returns,
-            FUSION: has_labels and mask.any(),
-        }
+    def _update_weights(self, has_gradient: dict[int, bool]) -> None:
         fractions = [
-            self._budget.spend_update(group) if is_trained else 0.0
-            for group, is_trained in has_gradient.items()
+            self._budget.spend_update(group) if has_gradient[group] else 0.0
+            for group in (HEAD, ENCODER, FUSION)
         ]
-        self._presence_counts += mask.any(axis=1)
         if self._optimizer.apply_gradient(self._gradient, fractions):
-            self._ramp_neighbors()
+            self._neighbor_weights.update_values()
             self._forecaster = None
-
-    def _ramp_neighbors(self) -> None:
-        """Raise the weights of new neighbors, and credit the updates that adapt to them."""
-        ramp_updates = self._config.neighbor_ramp_updates
-        increments = np.minimum(self._presence_counts / ramp_updates, 1 - self._neighbor_weights)
-        self._neighbor_weights += increments
-        self._presence_counts.fill(0)
-        self._budget.add_updates((ENCODER, FUSION), float(increments.max(initial=0)) * ramp_updates)
 
     def _get_vectors(self) -> dict[str, Floats]:
         return {"weights": self._optimizer.weights, "serving_weights": self._optimizer.average}
