@@ -44,7 +44,7 @@ def check_changed_record(directory, change_site, faults=()):
         site = SiteRecord(site_id, site_index)
         if site_id == "a":
             change_site(site)
-        site.requests.tofile(directory / f"requests-{site_id}-0.bin")
+        site.requests.tofile(directory / f"requests-0-{site_index}.bin")
         record.append_events(directory, [*site.polls, *site.writes])
         evidence = SiteEvidence(site_id, get_time(200), site.saved_steps, site.readings)
         record.write_site_evidence(directory, evidence)
@@ -106,6 +106,22 @@ def change_acknowledged_reading(site):
 )
 def test_defect_violates_exactly_its_promise(tmp_path, change_site, expected):
     assert check_changed_record(tmp_path, change_site)["violated_promises"] == expected
+
+
+@pytest.mark.parametrize(
+    ("second_machine", "defects", "expected"),
+    [(False, 0, ["P5"]), (True, 0, []), (True, record.Defect.STEP_BACKWARD, ["P5"])],
+)
+def test_clock_skew_is_allowed_only_across_machines(tmp_path, second_machine, defects, expected):
+    def serve_previous_step_20_ms_later(site):
+        site.requests["scheduled_us"][50] = site.requests["scheduled_us"][49] + 20_000
+        site.requests["step"][50] = 49
+        site.requests["defects"][50] = defects
+
+    if second_machine:
+        (tmp_path / "requests-1-0.bin").touch()
+    result = check_changed_record(tmp_path, serve_previous_step_20_ms_later)
+    assert result["violated_promises"] == expected
 
 
 def test_concurrent_requests_may_complete_out_of_step_order(tmp_path):

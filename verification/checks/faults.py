@@ -54,7 +54,7 @@ def get_update_fraction(site: SiteTimeline, start: float, end: float, period_s: 
 def measure_recovery(timeline: Timeline, site_id: str, end: float) -> list[float]:
     """Return the seconds from end until the site served, served a new step, and was joint."""
     site, region = timeline.sites[site_id], timeline.region
-    is_later = site.sent_at >= end
+    is_later = site.sent_at >= end + site.clock_skew_s
     steps = site.responses["step"]
     new_step = max(
         steps[site.received_at < end].max(initial=0) + 1,

@@ -5,13 +5,11 @@ from collections.abc import Iterator
 import numpy as np
 
 from verification.checks.findings import Finding
-from verification.checks.timeline import SiteTimeline, Timeline
+from verification.checks.timeline import CLOCK_TOLERANCE_S, SiteTimeline, Timeline
 from verification.record import NEIGHBOR_UNUSED, Defect
 from verification.region import Region
 
 MAX_STALENESS = 3
-# How far the wall clocks of the client and site machines may differ.
-CLOCK_TOLERANCE_S = 0.1
 SHAPE_DEFECTS = Defect.MALFORMED | Defect.WRONG_SITE | Defect.WRONG_DETECTORS | Defect.INVALID_VALUE
 DEFECT_CHECKS = (
     ("P3", "response has its tags and finite values for the requested detectors", SHAPE_DEFECTS),
@@ -24,12 +22,14 @@ DEFECT_CHECKS = (
 def get_earlier_maximum(site: SiteTimeline, values: np.ndarray) -> np.ndarray:
     """Per response, return the maximum of values over those received before it was requested."""
     running_maximum = np.concatenate([[-np.inf], np.maximum.accumulate(values)])
-    return running_maximum[np.searchsorted(site.received_at, site.sent_at)]
+    return running_maximum[np.searchsorted(site.received_at, site.sent_at - site.clock_skew_s)]
 
 
 def find_backward_steps(site: SiteTimeline, region: Region) -> np.ndarray:
+    """Order requests exactly within a generator process, and by their times across processes."""
     steps = site.responses["step"]
-    return steps < get_earlier_maximum(site, steps)
+    is_flagged = site.responses["defects"] & Defect.STEP_BACKWARD != 0
+    return is_flagged | (steps < get_earlier_maximum(site, steps))
 
 
 def find_expired_tags(site: SiteTimeline, region: Region) -> np.ndarray:

@@ -11,6 +11,7 @@ from verification import record
 from verification.record import Fault, ReadingWrite, SiteEvidence, StatusPoll
 from verification.region import Region, Site
 
+CLOCK_TOLERANCE_S = 0.1  # how far the wall clocks of two machines may differ
 STATE_LOSS_KINDS = ("old_disk", "empty_disk")
 RESTART_KINDS = ("kill", "power_loss", *STATE_LOSS_KINDS)
 
@@ -23,6 +24,7 @@ class SiteTimeline:
     writes: list[ReadingWrite]
     faults: list[Fault]
     evidence: SiteEvidence | None
+    clock_skew_s: float  # between the times of any two responses; 0 for one generator machine
 
     @property
     def saved_steps(self) -> list[record.SavedStep]:
@@ -68,6 +70,7 @@ def load_timeline(directory: Path) -> Timeline:
             groups[event.site_id].append(event)
     order = np.argsort(requests["site_index"], kind="stable")
     bounds = np.searchsorted(requests["site_index"][order], np.arange(1, len(region.sites)))
+    machines = {path.stem.rpartition("-")[0] for path in directory.glob("requests-*.bin")}
     sites = {}
     for site, indexes in zip(region.sites, np.split(order, bounds), strict=True):
         rows = requests.take(indexes)
@@ -80,5 +83,6 @@ def load_timeline(directory: Path) -> Timeline:
             writes=writes[site.site_id],
             faults=[fault for fault in faults if site.site_id in fault.site_ids],
             evidence=evidence.get(site.site_id),
+            clock_skew_s=CLOCK_TOLERANCE_S if len(machines) > 1 else 0.0,
         )
     return Timeline(region, requests, faults, sites)
