@@ -1,6 +1,7 @@
 """The site process: the API on the main thread's event loop, and one trainer thread."""
 
 import asyncio
+import gc
 import logging
 import signal
 import threading
@@ -12,6 +13,7 @@ from splitcast.api.server import ApiServer
 from splitcast.errors import SplitcastError
 from splitcast.site.logs import configure_logging
 from splitcast.site.site import Site
+from splitcast.site.tuning import configure_allocator, prioritize_serving_thread
 from splitcast.storage.lock import lock_site_directory
 
 # Stopping is always safe, so a trainer that a stalled disk blocks is not awaited for long.
@@ -22,9 +24,12 @@ logger = logging.getLogger(__name__)
 
 def run_site_process(directory: Path) -> None:
     """Run the site in `directory` until SIGINT or SIGTERM."""
+    configure_allocator()
     configure_logging()
     with lock_site_directory(directory):
-        uvloop.run(_serve_site(Site(directory)))
+        site = Site(directory)
+        gc.freeze()  # a full collection of the imported modules would pause serving
+        uvloop.run(_serve_site(site))
 
 
 async def _serve_site(site: Site) -> None:
@@ -47,6 +52,7 @@ async def _serve_site(site: Site) -> None:
     trainer = threading.Thread(target=run_trainer, name="trainer", daemon=True)
     trainer.start()
     threading.Thread(target=site.maintain_readings, name="readings", daemon=True).start()
+    prioritize_serving_thread()
     logger.info("site started", extra={"site_id": site.configuration.site_id})
     await stop_requested.wait()
     site.is_stopping = True

@@ -1,0 +1,38 @@
+"""Allocator and scheduler settings of a site process. journal/process-tuning.md has their gains.
+
+A C library or kernel without one of these features ignores it.
+"""
+
+import ctypes
+import os
+import struct
+import sys
+
+M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
+SCHED_SETATTR_NUMBERS = {"x86_64": 314, "aarch64": 274}
+# Since Linux 6.12, a thread that wakes up preempts one that has a longer time slice.
+SERVER_SLICE_NS = 100_000
+SCHED_FLAG_RESET_ON_FORK = 1  # threads started later get the default time slice
+GIL_SWITCH_INTERVAL_S = 0.001
+
+_libc = ctypes.CDLL(None)
+
+
+def configure_allocator() -> None:
+    """Keep a step's temporary arrays in the heap, instead of faulting them in on every step."""
+    if hasattr(_libc, "mallopt"):
+        _libc.mallopt(M_ARENA_MAX, 1)
+        _libc.mallopt(M_MMAP_THRESHOLD, 2 << 20)
+        _libc.mallopt(M_TRIM_THRESHOLD, 8 << 20)
+
+
+def prioritize_serving_thread() -> None:
+    """Let the calling thread preempt trainers. Its share of the CPU does not change."""
+    sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
+    if number := SCHED_SETATTR_NUMBERS.get(os.uname().machine):
+        layout = struct.Struct("IIQi4xQ16x")  # struct sched_attr
+        policy, nice = os.sched_getscheduler(0), os.nice(0)
+        attributes = layout.pack(
+            layout.size, policy, SCHED_FLAG_RESET_ON_FORK, nice, SERVER_SLICE_NS
+        )
+        _libc.syscall(number, 0, attributes, 0)
