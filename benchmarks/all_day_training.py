@@ -19,7 +19,7 @@ from splitcast.evaluation.schedule import Schedule
 from splitcast.evaluation.tables import format_gain
 
 # (updates before the first scored forecast, updates per hour of readings)
-SHORTER_SCHEDULES = [(500, 24), (2000, 24), (8000, 24), (2000, 240)]
+SHORTER_SCHEDULES = [(500, 24), (3000, 48), (12_000, 48), (2000, 240)]
 BASELINES = ("profile", "persistence")
 LIVE_SCHEDULE = (600, 7200)  # scored from 5 minutes after the start
 

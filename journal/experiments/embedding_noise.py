@@ -19,9 +19,9 @@ NOISE_TABLE *= float(os.environ["NOISE"])
 forward_without_noise = Encoder.forward
 
 
-def forward_with_noise(self, weights, inputs):
-    embeddings, activations = forward_without_noise(self, weights, inputs)
-    indices = inputs.features[0].sum(axis=1).view(np.uint32) % len(NOISE_TABLE)
+def forward_with_noise(self, weights, features, activity):
+    embeddings, activations = forward_without_noise(self, weights, features, activity)
+    indices = features[0].sum(axis=1).view(np.uint32) % len(NOISE_TABLE)
     is_used = embeddings != 0
     counts = is_used.sum(axis=2, keepdims=True, dtype=np.float32).clip(1)
     magnitudes = np.sqrt((embeddings**2).sum(axis=2, keepdims=True) / counts)

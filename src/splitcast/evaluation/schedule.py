@@ -8,8 +8,8 @@ from splitcast.evaluation.dataset import DAY_S, HOUR_S, Dataset
 
 Span = Literal["middle", "last"]
 
-DEFAULT_INITIAL_UPDATES = 8000
-DEFAULT_UPDATES_PER_HOUR = 24
+DEFAULT_INITIAL_UPDATES = 12_000
+DEFAULT_UPDATES_PER_HOUR = 48
 # A new reading reaches a site's live embedding in one step, and its neighbors' forecasts in two.
 MIN_UPDATES_PER_INTERVAL = 2
 

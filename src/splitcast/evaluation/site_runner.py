@@ -28,7 +28,7 @@ from splitcast.protocol.messages import MessageKind, decode_frames
 from splitcast.protocol.quantization import dequantize_payloads, quantize_rows
 from splitcast.region.manifest import Manifest
 
-FAILURE_ROUND_COUNT = 24  # one hour of 5-minute readings at the default schedule
+FAILURE_ROUND_COUNT = 48  # one hour of 5-minute readings at the default schedule
 ROUND_PHASE = 0.999  # later than the phase of any site
 
 Predictions = NDArray[np.float32]  # [origin, condition, detector, horizon]
