@@ -1,22 +1,32 @@
 """Process-level options for a region of colocated sites. See journal/process-tuning.md.
 
-Usage, at the tag `baseline`: process_tuning.py REGION_DIRECTORY CPU,CPU OPTION,OPTION
+Usage: process_tuning.py REGION_DIRECTORY CPU,CPU OPTION,OPTION
+To measure malloc, arena, freeze, slice or switch, check out 478ff64: later sites apply them.
 """
 
+import asyncio
 import ctypes
 import gc
 import glob
+import multiprocessing
 import os
+import select
 import signal
 import struct
 import subprocess
 import sys
 import tempfile
 import time
+from collections import deque
 from pathlib import Path
+from types import SimpleNamespace
 
+from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site import process
+from splitcast.site.runtime import SiteRuntime
 from splitcast.site.site import Site
+from splitcast.transport.network import PeerNetwork
+from splitcast.transport.system_clock import read_monotonic
 
 LIBC = ctypes.CDLL(None)
 
@@ -24,6 +34,50 @@ LIBC = ctypes.CDLL(None)
 def set_scheduling(policy=0, nice=0, slice_ns=0):
     attributes = struct.pack("IIQiIQQQ", 48, policy, 0, nice, 0, slice_ns, 0, 0)
     assert LIBC.syscall(314, 0, attributes, 0) == 0
+
+
+def read_frames_on_arrival(network, deadline):
+    edges = {edge.connection.socket: edge for edge in network.edges.values() if edge.connection}
+    selector = network._connector._selector
+    if len(edges) < len(network.edges):
+        network._connector.poll(deadline)
+        return
+    for ready in select.select([selector, *edges], [], [], max(deadline - read_monotonic(), 0))[0]:
+        if ready is selector:
+            network._connector.poll(0)
+            return
+        network._read_edge(edges[ready], edges[ready].connection)
+
+
+def run_trainer_in_own_process(directory):
+    """A lower bound on that design's cost: the server neither expires inputs nor ingests."""
+    process.configure_allocator()
+    gc.freeze()
+    receiver, sender = multiprocessing.Pipe(duplex=False)
+    if os.fork() == 0:
+        receiver.close()
+        site, run_step = Site(directory), SiteRuntime.run_step
+
+        def run_and_send_step(runtime):
+            run_step(runtime)
+            sender.send(site.get_forecast())
+
+        SiteRuntime.run_step = run_and_send_step
+        site.run_trainer(lambda: None)
+    forecasts = deque([None], maxlen=1)
+    backend = SimpleNamespace(
+        configuration=load_site_configuration(directory),
+        get_forecast=lambda: forecasts[0],
+        get_status=lambda: SimpleNamespace(problems=[]),
+    )
+
+    async def serve_forecasts():
+        asyncio.get_running_loop().add_reader(receiver, lambda: forecasts.append(receiver.recv()))
+        await process.ApiServer(backend).start()
+        process.prioritize_serving_thread()
+        await asyncio.Event().wait()
+
+    process.uvloop.run(serve_forecasts())
 
 
 def run_site(directory, cpus, options):
@@ -37,6 +91,10 @@ def run_site(directory, cpus, options):
         sys.setswitchinterval(0.0002)
     if "slice" in options:
         set_scheduling(slice_ns=100_000)
+    if "wakeup" in options:
+        PeerNetwork.poll_connections = read_frames_on_arrival
+    if "process" in options:
+        run_trainer_in_own_process(Path(directory))
     run_trainer = Site.run_trainer
 
     def run_tuned_trainer(site, callback):
@@ -54,10 +112,15 @@ def run_site(directory, cpus, options):
     os._exit(0)
 
 
+def list_site_pids(pid):
+    return [pid, *Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
+
+
 def read_counters(pids):
     totals = [time.time(), 0.0, 0.0, 0.0]
     for pid in pids:
-        for path in glob.glob(f"/proc/{pid}/task/*/schedstat"):
+        patterns = [f"/proc/{member}/task/*/schedstat" for member in list_site_pids(pid)]
+        for path in [path for pattern in patterns for path in glob.glob(pattern)]:
             index = 1 if f"task/{pid}/" in path else 2
             totals[index] += int(Path(path).read_text().split()[0]) / 1e9
         totals[3] += int(Path(f"/proc/{pid}/stat").read_text().split()[9])
@@ -116,7 +179,10 @@ def measure_region(region, pids, options, start_time):
         time.sleep(10)
         elapsed, server, trainer, faults = map(float.__sub__, read_counters(pids), before)
         latency = generator.communicate()[0].splitlines()[-1]
-    pss = Path(f"/proc/{pids[55]}/smaps_rollup").read_text().split("Pss:")[1].split()[0]
+    pss = sum(
+        int(Path(f"/proc/{pid}/smaps_rollup").read_text().split("Pss:")[1].split()[0])
+        for pid in list_site_pids(pids[55])
+    )
     update_count = 2 * len(sites) * elapsed
     print(
         f"{','.join(options)}: joint {joint_s:.0f} s, {1e3 * trainer / update_count:.2f} ms/slot, "

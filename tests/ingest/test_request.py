@@ -109,3 +109,8 @@ def test_mutated_input_gives_a_reply_or_an_input_error(body):
         orjson.dumps(parsed.get_reply())
         assert all(0 <= flow <= 6000 for flow in get_cells(parsed.block).values())
         assert all(time % 60 == 0 and time <= NOW for time in parsed.block.timestamps)
+
+
+def test_json_with_too_many_rows_is_refused_before_decoding():
+    with pytest.raises(InputError, match="too many JSON values"):
+        parse_body('{"readings":[' + "{}," * 250_000, "application/json")

@@ -13,12 +13,21 @@ from splitcast.ingest.samples import MAX_QUOTED_LENGTH, Samples, TextIndex
 from splitcast.ingest.timestamps import resolve_timestamps
 from splitcast.region.manifest import Quantity
 
+CELLS_PER_CONTAINER = 4
 
-def parse_json(stream: IO[bytes], source: str, options: ParseOptions) -> Samples:
+
+def parse_json(
+    stream: IO[bytes], source: str, options: ParseOptions, max_cell_count: float
+) -> Samples:
+    content = stream.read()
+    # Checked before decoding, which holds the GIL and expands `{}` to over 60 bytes.
+    container_count = content.count(b"{") + content.count(b"[")
+    if content.count(b",") + CELLS_PER_CONTAINER * container_count > max_cell_count:
+        raise InputError(f"{source} has too many JSON values; split it into smaller requests")
     # Unlike orjson and msgspec, the standard parser accepts NaN and 1e999, so one such value
     # rejects only its row.
     try:
-        document = json.load(stream)
+        document = json.loads(content)
     except (ValueError, RecursionError) as error:
         raise InputError(f"{source} is not valid JSON: {error}") from error
     if not isinstance(document, dict) or not isinstance(document.get("readings"), list):

@@ -65,7 +65,7 @@ class ReadingsParser:
         """Parse a seekable stream. Raises InputError if it is unusable as a whole."""
         head = _peek_head(stream)
         if is_json := is_json or head.startswith((b"{", b"[{")):
-            samples = parse_json(stream, source, self._options)
+            samples = parse_json(stream, source, self._options, self._max_cell_count)
             samples.periods = self._interval_s
         elif source.lower().endswith(".npz"):
             from splitcast.ingest.npz_format import parse_npz
