@@ -39,7 +39,9 @@ def parse_scenario(text: str) -> tuple[str, float]:
 @click.option("--history-days", default=28)
 @click.option("--base-port", default=7100)
 @click.option("--settle", "settle_s", default=11.0, help="Fault-free seconds around each fault.")
-@click.option("--site-cpus", metavar="LIST", help="CPUs of the sites, as for taskset.")
+@click.option(
+    "--client-cpus", "client_cpu_count", default=0, help="Number of CPUs that no site may use."
+)
 @click.option(
     "--source",
     type=click.Path(exists=True, resolve_path=True, path_type=Path),

@@ -45,7 +45,7 @@ class RunOptions:
     history_days: int
     base_port: int
     settle_s: float
-    site_cpus: str | None
+    client_cpu_count: int
     source: Path | None
     has_namespaces: bool
 
@@ -64,15 +64,26 @@ def create_region(options: RunOptions) -> Region:
 
 
 @contextmanager
+def reserve_cpus(count: int) -> Iterator[str]:
+    """Confine this thread and its children to count CPUs, if not 0. Yield the list of the rest."""
+    cpus = sorted(os.sched_getaffinity(0))
+    if count >= len(cpus):
+        raise ValueError(f"--client-cpus is {count}, but only {len(cpus)} CPUs are available")
+    os.sched_setaffinity(0, cpus[:count] or cpus)
+    yield ",".join(map(str, cpus[count:]))
+    os.sched_setaffinity(0, cpus)
+
+
+@contextmanager
 def deploy_region(region: Region, record: Path, options: RunOptions) -> Iterator[Deployment]:
     with ExitStack() as stack:
+        cpus = stack.enter_context(reserve_cpus(options.client_cpu_count))
         network, volumes = None, {}
         if options.has_namespaces:
             network = Network([site.site_id for site in region.sites])
             stack.enter_context(run_service(capture.__name__, record, record / KEY_LOG_FILE))
             for site in select_disk_sites(region)[0]:
                 volumes[site.site_id] = stack.enter_context(Volume(Path(site.directory, "state")))
-        cpus = options.site_cpus or ",".join(map(str, os.sched_getaffinity(0)))
         processes = stack.enter_context(SiteProcesses(record, network, cpus, options.source))
         for site in select_disk_sites(region)[0]:  # a disk fault must hit the log too
             processes.get_log_path(site).symlink_to(Path(site.directory, "state", "site.log"))
