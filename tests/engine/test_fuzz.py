@@ -2,21 +2,32 @@
 
 import os
 import random
+from itertools import accumulate
 
 import numpy as np
 import pytest
 
 from splitcast.engine.checkpoint import Provenance, SavedState
 from splitcast.engine.report import build_status
-from splitcast.protocol.messages import ProtocolError, decode_frames, encode_frame
+from splitcast.protocol.messages import (
+    HEADER_SIZE,
+    MESSAGE_SIZES,
+    ProtocolError,
+    decode_frames,
+    encode_frame,
+)
 from tests.support.engine import FIRST, INCARNATION, SECOND, START_WALL, EngineDriver
 from tests.support.frames import GRADIENT, LIVE, TRAINING, create_frame, create_message
 
 SEED_COUNT = int(os.environ.get("SPLITCAST_FUZZ_SEEDS", "4"))
 STEP_COUNT = 50
 INPUTS_PER_STEP = 40
-MAX_FRAME_SIZE = 2340
-FIELD_OFFSETS = (*range(2, 82, 8), *range(116, 140, 8), *range(1228, 1252, 8))
+MAX_FRAME_SIZE = HEADER_SIZE + sum(MESSAGE_SIZES.values())
+MESSAGE_OFFSETS = list(accumulate(MESSAGE_SIZES.values(), initial=HEADER_SIZE))[:-1]
+FIELD_OFFSETS = (
+    *range(2, HEADER_SIZE, 8),
+    *(start + 8 * index for start in MESSAGE_OFFSETS for index in range(3)),
+)
 
 
 def mutate_frame(data, generator):

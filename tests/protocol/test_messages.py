@@ -41,7 +41,7 @@ def test_frames_round_trip_in_any_chunk_size(frames, chunk_size):
 
 
 @pytest.mark.parametrize(
-    ("kinds", "size"), [((), 58), ((LIVE,), 116), ((LIVE, GRADIENT, TRAINING), 2340)]
+    ("kinds", "size"), [((), 58), ((LIVE,), 116), ((LIVE, GRADIENT, TRAINING), 708)]
 )
 def test_frame_size_depends_only_on_the_kinds(kinds, size):
     messages = tuple(create_message(kind, 5) for kind in kinds)

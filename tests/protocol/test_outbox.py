@@ -5,8 +5,8 @@ from collections import Counter
 import pytest
 
 from splitcast.protocol.budget import FRAME_OVERHEAD
-from splitcast.protocol.messages import MessageKind, encode_frame
-from splitcast.protocol.outbox import Outbox, SendWindow
+from splitcast.protocol.messages import MESSAGE_SIZES, MessageKind, encode_frame
+from splitcast.protocol.outbox import EMPTY_FRAME_COST, Outbox, SendWindow
 from tests.support.frames import GRADIENT, LIVE, TRAINING, create_frame, create_message
 
 NEIGHBOR_IDS = [f"s{index}" for index in range(25)]
@@ -63,10 +63,12 @@ def test_selection_never_exceeds_the_byte_limit():
 
 
 def test_hub_sends_every_live_embedding_and_rotates_training_traffic():
-    outbox, counts = Outbox(20_000, Counter()), Counter()
+    byte_limit = 25 * (EMPTY_FRAME_COST + MESSAGE_SIZES[LIVE]) + 11 * MESSAGE_SIZES[GRADIENT]
+    outbox, counts = Outbox(byte_limit, Counter()), Counter()
+    window = SendWindow(NEIGHBOR_IDS, byte_limit)
     for step in range(1, 101):
         offer_all_kinds(outbox, step, NEIGHBOR_IDS)
-        for key, messages in outbox.select_messages(step, SendWindow(NEIGHBOR_IDS, 20_000)).items():
+        for key, messages in outbox.select_messages(step, window).items():
             counts.update((key, message.kind) for message in messages)
     assert {counts[key, LIVE] for key in NEIGHBOR_IDS} == {100}
     training_counts = [counts[key, kind] for key in NEIGHBOR_IDS for kind in (GRADIENT, TRAINING)]

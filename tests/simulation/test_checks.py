@@ -74,7 +74,7 @@ def publish_before_commit(original, self, *arguments):
 
 
 @patch_function(recovery.Recovery, "try_complete")
-def skip_catching_up(original, self, now):
+def skip_catching_up(original, self, *arguments):
     self.is_complete = True
     return True
 
@@ -138,7 +138,7 @@ CASES = [
         "P7",
         "sent",
         patch_constant(engine, "TokenBucket", lambda rate, now: budget.TokenBucket(2 * rate, now)),
-        create_schedule(budget_bytes_per_s=5000),
+        Schedule(0, 6, budget_bytes_per_s=5000, digest_model=True),
     ),
     ("P8", "saved no update", wait_for_neighbors, create_schedule(FaultKind.PAUSE)),
     ("alignment", "other samples", embed_other_samples, create_schedule()),
