@@ -11,7 +11,7 @@ from splitcast.protocol.budget import SEGMENT_OVERHEAD
 READ_SIZE = 65536
 MAX_HANDSHAKE_BYTES = 16384
 IPV6_EXTRA_OVERHEAD = 20
-# tcpi_unacked, last_data_recv, bytes_acked, segs_out, notsent_bytes and bytes_retrans
+# tcpi_unacked, last_data_recv, bytes_acked, segs_out, notsent_bytes, bytes_retrans (Linux 4.19)
 _TCP_INFO = struct.Struct("=24xI24xI64xQ8xI4xI60xQ")
 
 
@@ -20,6 +20,8 @@ class Connection:
         tcp_socket.setblocking(False)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, READ_SIZE)
+        # Otherwise a colocated site cannot listen on the port that this socket got as its source.
+        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         # Closing resets the connection, so the kernel never retransmits unmetered data afterward.
         tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         self.socket = tcp_socket

@@ -30,7 +30,8 @@ class Edge:
     last_receive_time: float = 0.0
     last_send_time: float = 0.0
     next_dial_time: float = 0.0
-    _address: Address | None = None
+    _addresses: tuple[Address, ...] = ()
+    _attempt_count: int = 0
     _resolver: threading.Thread | None = None
 
     def record_failure(self, state: ConnectionState, error: str, monotonic: float) -> None:
@@ -43,13 +44,15 @@ class Edge:
         return max(elapsed_steps, 1) >= self.frame_interval
 
     def get_address(self) -> Address | None:
-        """Return the last known address. A host name is resolved again in the background (P8)."""
+        """Return the next known address. A host name is resolved again in the background (P8)."""
         if not self._resolve_address(socket.AI_NUMERICHOST) and not (
             self._resolver and self._resolver.is_alive()
         ):
             self._resolver = threading.Thread(target=self._resolve_address, args=(0,), daemon=True)
             self._resolver.start()
-        return self._address
+        self._attempt_count += 1
+        addresses = self._addresses  # the resolver thread replaces the attribute
+        return addresses[self._attempt_count % len(addresses)] if addresses else None
 
     def _resolve_address(self, flags: int) -> bool:
         try:
@@ -58,6 +61,5 @@ class Edge:
             )
         except OSError:
             return False
-        family, _, _, _, address = random.choice(results)
-        self._address = family, address
+        self._addresses = tuple(sorted((family, address) for family, *_, address in results))
         return True

@@ -9,6 +9,7 @@ import selectors
 import socket
 import ssl
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from enum import Enum, auto
 
@@ -137,8 +138,13 @@ class Connector:
             edge.record_failure("unreachable", str(error), monotonic)
             return
         edge.next_dial_time = math.inf
-        self._prepay_bytes(self._add_attempt(tcp_socket, edge), DIAL_COST)
-        tcp_socket.connect_ex(resolved[1])
+        attempt = self._add_attempt(tcp_socket, edge)
+        self._prepay_bytes(attempt, DIAL_COST)
+        try:
+            with suppress(BlockingIOError):
+                tcp_socket.connect(resolved[1])
+        except OSError as error:  # SO_ERROR does not report an immediate failure, such as no route
+            self._fail_attempt(attempt, error)
 
     def _accept(self) -> None:
         try:

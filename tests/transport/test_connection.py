@@ -1,0 +1,55 @@
+import socket
+import ssl
+from contextlib import ExitStack
+
+import pytest
+
+from splitcast.protocol.budget import SEGMENT_OVERHEAD, TLS_RECORD_OVERHEAD
+from splitcast.region.site_configuration import load_site_configuration
+from splitcast.transport.connection import Connection
+from splitcast.transport.identity import TlsIdentity
+from tests.support.cluster import wait_until
+from tests.support.readings import create_sites
+
+
+@pytest.fixture(scope="module")
+def contexts(tmp_path_factory) -> tuple[ssl.SSLContext, ssl.SSLContext]:
+    sites = create_sites(tmp_path_factory.mktemp("transport"))
+    north, south = (load_site_configuration(sites / name) for name in ("north", "south"))
+    return (
+        TlsIdentity(north.identity_path, north.peers).client_context,
+        TlsIdentity(south.identity_path, south.peers).server_context,
+    )
+
+
+@pytest.fixture
+def connections(contexts):
+    with socket.create_server(("127.0.0.1", 0)) as listener, ExitStack() as stack:
+        client = Connection(stack.enter_context(socket.socket()))
+        client.socket.connect_ex(listener.getsockname())
+        server = Connection(stack.enter_context(listener.accept()[0]))
+        client.start_tls(contexts[0], server_side=False)
+        server.start_tls(contexts[1], server_side=True)
+        wait_until(lambda: all([client.continue_handshake(), server.continue_handshake()]))
+        yield client, server
+
+
+def test_source_port_of_an_outbound_connection_stays_available_to_listeners(connections):
+    client, _ = connections
+    with socket.create_server(client.socket.getsockname()) as listener:
+        assert listener.getsockname() == client.socket.getsockname()
+
+
+def test_traffic_includes_the_tls_and_tcp_overhead(connections):
+    client, server = connections
+    client.measure_traffic()
+    client.send(bytes(700))
+    assert client.measure_traffic() == 700 + TLS_RECORD_OVERHEAD + SEGMENT_OVERHEAD
+    assert wait_until(lambda: server.receive() or server.buffer) == bytes(700)
+
+
+def test_no_plaintext_remains_buffered_in_tls(connections):
+    client, server = connections
+    payload = bytes(range(256)) * 80  # a full TLS record and a partial one
+    client.send(payload)
+    wait_until(lambda: server.receive() or server.buffer == payload)
