@@ -6,6 +6,8 @@ BIN := .venv/bin
 install: .venv/installed
 
 .venv/installed: pyproject.toml requirements.lock
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) or sys.platform != "linux")' || \
+		{ echo "splitcast needs Linux and Python 3.11+; select one with PYTHON=python3.11" >&2; exit 1; }
 	$(PYTHON) -m venv .venv
 	$(BIN)/python -m pip install --quiet --requirement requirements.lock
 	$(BIN)/python -m pip install --quiet --no-deps --editable .
@@ -15,8 +17,9 @@ install: .venv/installed
 demo: install
 	$(BIN)/splitcast demo
 
+# Two workers per usable core, since the end-to-end tests mostly wait for steps.
 test: install
-	$(BIN)/pytest --numprocesses auto --maxprocesses 8 --dist loadfile
+	$(BIN)/pytest -ra --numprocesses $$((2 * $$(nproc))) --maxprocesses 8 --dist loadfile
 
 lint: install
 	$(BIN)/ruff check .

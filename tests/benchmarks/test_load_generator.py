@@ -2,7 +2,6 @@
 
 import json
 import socket
-import subprocess
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import count
@@ -12,6 +11,7 @@ import numpy as np
 import pytest
 
 from benchmarks.load_generator.runner import Workload, generate_load, get_site_weights
+from tests.support.compiler import requires_compiler
 from verification.record import NEIGHBOR_UNUSED, Defect, Failure, read_requests
 from verification.region import Region, Site
 
@@ -73,9 +73,6 @@ class ScriptedServer(ThreadingHTTPServer):
 
 @pytest.fixture(scope="module")
 def requests_by_site(tmp_path_factory):
-    probe = "echo '#include <sys/epoll.h>\n#include <openssl/ssl.h>' | c++ -std=c++20 -E -x c++ -"
-    if subprocess.run(probe, shell=True, capture_output=True).returncode:
-        pytest.skip("the load generator needs Linux, a C++20 compiler and the OpenSSL headers")
     directory = tmp_path_factory.mktemp("record")
     with (
         ScriptedServer(("127.0.0.1", 0), ScriptedHandler) as server,
@@ -100,12 +97,14 @@ def requests_by_site(tmp_path_factory):
 
 
 @pytest.mark.parametrize("site_id", CASES)
+@requires_compiler
 def test_response_has_exactly_the_expected_defect(requests_by_site, site_id):
     requests = requests_by_site[site_id]
     assert set(requests["status"]) == {200}
     assert np.bitwise_or.reduce(requests["defects"]) == CASES[site_id][0]
 
 
+@requires_compiler
 def test_tags_are_recorded(requests_by_site):
     requests = requests_by_site["correct"]
     assert set(requests["step"]) == {100}
@@ -114,6 +113,7 @@ def test_tags_are_recorded(requests_by_site):
     assert set(requests["detector_count"]) == {0, 1, 2, 3}
 
 
+@requires_compiler
 def test_requests_to_dead_sites_are_recorded_as_failures(requests_by_site):
     assert set(requests_by_site["closed"]["status"]) == {Failure.UNREACHABLE}
     assert set(requests_by_site["silent"]["status"]) == {Failure.TIMEOUT}

@@ -1,7 +1,6 @@
 """A short run of the fault harness. Without root it runs on loopback, with fewer faults."""
 
 import json
-import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -9,12 +8,13 @@ from pathlib import Path
 import pytest
 
 from tests.support.cluster import reserve_ports
+from tests.support.compiler import requires_compiler
 from verification.harness.commands import can_create_namespaces
 
 SITE_COUNT = 4
 SCENARIOS = ["old-disk=1", "pause-hub=2.5", "failing-disk=2.5", "partition=2.5", "power-loss=0"]
 
-pytestmark = pytest.mark.skipif(not shutil.which("c++"), reason="the load generator needs c++")
+pytestmark = requires_compiler
 
 
 @pytest.fixture(scope="module")

@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import pytest
 
-from verification.harness.commands import run_command
+from splitcast.region.certificates import generate_peer_identity
 from verification.harness.inspector import ACK, SYN, PacketInspector
 from verification.harness.markers import MARKER_FLOWS
 from verification.harness.network import FIRST_SITE_ADDRESS
@@ -39,8 +39,9 @@ class Endpoint:
 @pytest.fixture
 def session(tmp_path) -> tuple[PacketInspector, Endpoint, Endpoint]:
     key, certificate, key_log = (tmp_path / name for name in ("key", "certificate", "key_log"))
-    options = ["-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test"]
-    run_command("openssl", "req", *options, "-keyout", key, "-out", certificate)
+    identity = generate_peer_identity()
+    key.write_text(identity.key_pem)
+    certificate.write_text(identity.certificate_pem)
     contexts = [ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)]
     for context in contexts:
         context.check_hostname, context.keylog_filename = False, key_log
