@@ -1,22 +1,18 @@
 """Measure the disk writes and peer traffic of the running sites of a region directory (Linux)."""
 
 import argparse
-import json
 import time
-import urllib.request
 from pathlib import Path
 
 import psutil
 
+from splitcast.cluster.api_client import request_json
 from splitcast.cluster.inventory import ClusterSite, read_inventory
 
 
 def read_counters(site: ClusterSite) -> tuple[float, int, int, int]:
     """Return (monotonic time, update count, bytes written to disk, peer bytes sent)."""
-    headers = {"Authorization": f"Bearer {site.read_token}"}
-    request = urllib.request.Request(f"{site.url}/v1/status", headers=headers)
-    with urllib.request.urlopen(request, context=site.create_tls_context()) as response:
-        status = json.load(response)
+    status = request_json(site, "/v1/status")
     written_bytes = psutil.Process(site.pid).io_counters().write_bytes
     return time.monotonic(), status["update_count"], written_bytes, status["peer_bytes_sent"]
 

@@ -15,3 +15,9 @@ class StorageError(SplitcastError):
 
 class CorruptStoreError(StorageError):
     """A store failed its integrity check. Its files are left unchanged."""
+
+    remedy = "run `splitcast site restore`, or move that store away to start without its content"
+
+
+class StoreRemovedError(SplitcastError):
+    """An open store was deleted or replaced. Unlike after a StorageError, no retry can succeed."""

@@ -3,8 +3,17 @@ import shutil
 import signal
 import time
 
+import pytest
+
 from splitcast.ingest.timestamps import format_timestamp
-from tests.support.cluster import run_cluster, run_command, send_request, start_command, wait_until
+from tests.support.cluster import (
+    create_region,
+    run_cluster,
+    run_command,
+    send_request,
+    start_command,
+    wait_until,
+)
 from tests.support.readings import START, create_sites
 
 HEADER = "timestamp,detector_id,flow,speed,occupancy\n"
@@ -47,3 +56,35 @@ def test_online_import_and_backup_then_restore_of_a_lost_disk(tmp_path):
             assert wait_until(lambda: cluster.get_forecast("north"))["step"] > last_step
             exported = run_command("site", "export", site).stdout
             assert exported == f"{HEADER}{first},a,5,,\n{second},b,7,,\n"
+
+
+@pytest.mark.parametrize(("options", "unit"), [((), "unspecified"), (("--unit", "mph"), "mph")])
+def test_speed_is_served_in_the_unit_of_the_readings(tmp_path, options, unit):
+    (tmp_path / "detectors.csv").write_text("detector_id,site_id\na,north\nb,north\n")
+    (tmp_path / "links.csv").write_text("from_detector,to_detector\na,b\n")
+    path = tmp_path / "speed.csv"
+    path.write_text(f"timestamp,detector_id,speed\n{START},a,65\n{START + 60},a,65\n")
+    inputs = ("--topology", tmp_path, "--readings", path, "--target", "speed", "--replay")
+    with run_cluster(create_region(tmp_path / "region", *inputs, *options)) as cluster:
+        forecast = wait_until(lambda: cluster.get_forecast("north"))
+    assert forecast["unit"] == unit
+    assert forecast["forecasts"]["a"] == pytest.approx([65] * 3, abs=1)
+
+
+def test_site_restarts_after_its_state_is_deleted(tmp_path):
+    site = create_sites(tmp_path) / "north"
+    with run_cluster(tmp_path / "region") as cluster:
+        cluster.wait_until_joint()
+        previous = cluster.get_status("north")
+        shutil.rmtree(site / "state")
+        wait_until(lambda: cluster.get_status("north")["model_id"] != previous["model_id"])
+        assert wait_until(lambda: cluster.get_forecast("north"))["step"] > previous["step"]
+
+
+def test_corrupt_store_is_reported_with_a_remedy(tmp_path):
+    site = create_sites(tmp_path) / "north"
+    (site / "state/checkpoints/data.mdb").write_bytes(b"\xff" * 20_000)
+    for command in ("run", "doctor"):
+        result = run_command("site", command, site, check=False)
+        output = result.stdout + result.stderr
+        assert result.returncode == 1 and "is corrupt" in output and "site restore" in output

@@ -113,3 +113,26 @@ def test_unusable_table_names_the_cause(body, message):
 def test_request_with_too_many_cells_is_refused_before_padding():
     with pytest.raises(InputError, match="more than 1,000,000 cells"):
         parse_body("time,a" + ",x" * 2000 + "\n1" * 100_000)
+
+
+@pytest.mark.parametrize("bad_row", [f'{START},b,"4', f'"{START},b,4', "01/02/2024 08:00,b,4"])
+def test_unclosed_quote_or_ambiguous_date_rejects_only_its_row(bad_row):
+    parsed = parse_body(LONG.replace(HEADER, f"{HEADER}{bad_row}\n"))
+    assert get_cells(parsed.block) == EXPECTED
+    assert list(get_causes(parsed)) == [2]
+
+
+@pytest.mark.parametrize(
+    ("column", "expected"),
+    [("speed", 60), ("speed_mph", 60), ("Speed (km/h)", 37.282), ("speed_kph", 37.282)],
+)
+def test_stated_unit_is_converted_to_that_of_the_region(column, expected):
+    parameters = create_parameters(target="speed", unit="mph")
+    parsed = parse_body(f"timestamp,detector_id,{column}\n{START},a,60\n", parameters=parameters)
+    assert get_cells(parsed.block, quantity="speed") == {(0, "a"): pytest.approx(expected, 1e-4)}
+
+
+def test_stated_unit_is_not_mixed_with_readings_of_an_unspecified_unit():
+    parameters = create_parameters(target="speed", unit="unspecified")
+    with pytest.raises(InputError, match="cannot convert mph"):
+        parse_body(f"timestamp,detector_id,speed_mph\n{START},a,60\n", parameters=parameters)

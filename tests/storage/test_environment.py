@@ -8,7 +8,7 @@ from contextlib import closing, contextmanager
 import psutil
 import pytest
 
-from splitcast.errors import CorruptStoreError, StorageError
+from splitcast.errors import CorruptStoreError, StorageError, StoreRemovedError
 from splitcast.storage.environment import Environment
 from tests.support.cluster import wait_until
 
@@ -22,8 +22,6 @@ if sys.argv[2] == "write":
 print("ready", flush=True)
 sys.stdin.read()
 """
-
-requires_linux = pytest.mark.skipif(sys.platform != "linux", reason="needs Linux")
 
 
 @pytest.fixture
@@ -73,7 +71,6 @@ def test_killed_reader_does_not_grow_the_file(environment, tmp_path):
     assert (tmp_path / "data.mdb").stat().st_size < 12 * len(VALUE)
 
 
-@requires_linux
 def test_killed_writer_releases_a_waiting_writer(environment, tmp_path):
     with ThreadPoolExecutor(1) as executor:
         with hold_transaction_until_killed(tmp_path, "write"):
@@ -98,7 +95,6 @@ def test_write_succeeds_again_after_the_file_could_not_grow(environment, tmp_pat
     assert get_value(environment) == VALUE * 2
 
 
-@requires_linux
 def test_write_succeeds_again_after_a_failed_meta_page_write(environment, tmp_path):
     [meta_file] = [
         file
@@ -114,7 +110,6 @@ def test_write_succeeds_again_after_a_failed_meta_page_write(environment, tmp_pa
     assert get_value(environment) == b"saved"
 
 
-@requires_linux
 def test_unmap_pages_empties_the_resident_set(environment, tmp_path):
     def get_resident_bytes():
         maps = psutil.Process().memory_maps()
@@ -124,3 +119,14 @@ def test_unmap_pages_empties_the_resident_set(environment, tmp_path):
     assert get_resident_bytes() >= len(VALUE)
     environment.unmap_pages()
     assert get_resident_bytes() == 0
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_commit_to_an_unlinked_file_is_not_confirmed(environment, tmp_path, is_replaced):
+    data_path = tmp_path / "data.mdb"
+    content = data_path.read_bytes()
+    data_path.unlink()
+    if is_replaced:
+        data_path.write_bytes(content)
+    with pytest.raises(StoreRemovedError):
+        put_value(environment, b"lost")

@@ -13,13 +13,12 @@ import orjson
 from splitcast.api.responses import build_response_template
 from splitcast.engine.forecast import Forecast
 from splitcast.errors import InputError
-from splitcast.region.manifest import HORIZONS_MIN
+from splitcast.region.manifest import HORIZONS_MIN, UNITS
 
 # The percent-encoded `detectors` parameter (None selects all), and the horizons in minutes.
 ForecastQuery = tuple[bytes | None, tuple[int, ...]]
 WHOLE_SITE_QUERY: ForecastQuery = (None, HORIZONS_MIN)
 
-_UNITS = {"flow": "vehicles/interval", "speed": "km/h", "occupancy": "fraction"}
 _DECIMALS = {"flow": 2, "speed": 2, "occupancy": 4}
 _HORIZONS_BY_TEXT = {str(horizon): horizon for horizon in HORIZONS_MIN}
 _RESPONSE_TEMPLATE = build_response_template()
@@ -67,7 +66,8 @@ def _format_time(timestamp: int | None) -> str | None:
 class ForecastEncoder:
     """Encodes responses, and caches the fragments of the most recent Forecast by identity."""
 
-    def __init__(self) -> None:
+    def __init__(self, unit: str = UNITS["flow"][0]) -> None:
+        self._unit = unit
         self._forecast: Forecast | None = None
         self._whole_site_response = b""
         # horizons -> (the JSON before the flags, one '"id":[1,2,3' entry per detector)
@@ -124,7 +124,7 @@ class ForecastEncoder:
                 "missing_neighbors": forecast.missing_neighbors,
                 "origin": _format_time(forecast.origin),
                 "latest_reading": _format_time(forecast.latest_reading),
-                "unit": _UNITS[forecast.target],
+                "unit": self._unit,
                 "interval_s": forecast.interval_s,
                 "horizons_min": horizons,
             }

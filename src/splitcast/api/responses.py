@@ -4,7 +4,7 @@ import json
 import logging
 from http import HTTPStatus
 
-from splitcast.errors import InputError, SplitcastError, StorageError
+from splitcast.errors import InputError, SplitcastError, StorageError, StoreRemovedError
 
 JSON_CONTENT_TYPE = b"application/json"
 RETRY_HEADER = b"Retry-After: 1\r\n"
@@ -49,7 +49,7 @@ def encode_error_response(error: BaseException) -> bytes:
         status, headers = error.status, error.headers
     elif isinstance(error, InputError):
         status = HTTPStatus.BAD_REQUEST
-    elif isinstance(error, StorageError):
+    elif isinstance(error, StorageError | StoreRemovedError):
         status, headers = HTTPStatus.INSUFFICIENT_STORAGE, RETRY_HEADER
     else:
         logger.error("request handler failed", exc_info=error)

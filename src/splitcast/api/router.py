@@ -44,7 +44,6 @@ class Router:
     def __init__(self, backend: SiteBackend, counters: ApiCounters, job_timeout_s: float) -> None:
         self.counters = counters
         self._backend = backend
-        self._encoder = ForecastEncoder()
         # Header blocks of forecast requests that were parsed and authorized. A client repeats
         # its block byte for byte, so both are then redundant (journal/serving-fast-path.md).
         self._header_blocks: set[bytes] = set()
@@ -62,10 +61,12 @@ class Router:
             b"/openapi.json": Route(self._get_openapi_document, None),
             b"/": self._static_route,
         }
-        self.reload_tokens()
+        self.reload_configuration()
 
-    def reload_tokens(self) -> None:
-        settings = self._backend.configuration.settings
+    def reload_configuration(self) -> None:
+        configuration = self._backend.configuration
+        settings = configuration.settings
+        self._encoder = ForecastEncoder(configuration.manifest.parameters.unit)
         self._verifier = TokenVerifier(settings.read_tokens, settings.write_tokens)
         self._header_blocks.clear()
 

@@ -38,7 +38,7 @@ class ApiServer:
 
     def reload(self) -> None:
         """Apply the current tokens to all connections, and the certificate to new connections."""
-        self._router.reload_tokens()
+        self._router.reload_configuration()
         try:
             # The listen address changes only on restart, so HTTPS must stay on until then.
             self._tls_context = self._load_tls_context() or self._tls_context

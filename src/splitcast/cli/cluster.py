@@ -14,8 +14,6 @@ from splitcast.cluster.supervisor import Supervisor
 
 
 def parse_cpu_list(text: str) -> list[int]:
-    if not hasattr(os, "sched_setaffinity"):
-        raise ValueError("this operating system cannot pin processes")
     if not re.fullmatch(r"\d+(-\d+)?(,\d+(-\d+)?)*", text):
         raise ValueError(f"{text!r} is not a CPU list such as 0-3,8")
     cpu_count = os.cpu_count() or 1

@@ -45,7 +45,9 @@ def feed_readings(
     parameters, sites = manifest.parameters, read_inventory(directory)
     interval_s = parameters.interval_s
     if readings:
-        block = read_readings_file(readings, parameters.time_zone)
+        block = read_readings_file(
+            readings, parameters.time_zone, {parameters.target: parameters.unit}
+        )
         if unknown_ids := find_unknown_detectors(manifest, block):
             logging.warning("skipping %d unknown detectors: %s", len(unknown_ids), unknown_ids[:5])
         first = start.replace(tzinfo=UTC).timestamp() if start else block.timestamps[0]

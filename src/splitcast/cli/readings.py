@@ -66,9 +66,15 @@ def _create_choice(literal: object) -> click.Choice[str]:
     help="Period of one row.  [default: the spacing of the rows]",
 )
 @click.option("--flow-unit", type=_create_choice(options.FlowUnit), help="Stored per interval.")
-@click.option("--speed-unit", type=_create_choice(options.SpeedUnit), help="Stored in km/h.")
 @click.option(
-    "--occupancy-unit", type=_create_choice(options.OccupancyUnit), help="Stored as a fraction."
+    "--speed-unit",
+    type=_create_choice(options.SpeedUnit),
+    help="Stored in the region's unit, by default km/h.",
+)
+@click.option(
+    "--occupancy-unit",
+    type=_create_choice(options.OccupancyUnit),
+    help="Stored in the region's unit, by default a fraction.",
 )
 @click.option(
     "--decimal-mark", type=_create_choice(options.DecimalMark), help="For numbers such as 1,200."

@@ -31,7 +31,7 @@ from splitcast.cluster.provisioning import (
 )
 from splitcast.errors import InputError
 from splitcast.ingest.files import infer_interval, read_readings_file
-from splitcast.region.manifest import Manifest, Quantity
+from splitcast.region.manifest import UNITS, UNSPECIFIED_UNIT, Manifest, Quantity
 from splitcast.region.manifest_file import write_manifest
 from splitcast.region.parameters import create_parameters, list_public_holidays
 from splitcast.region.topology import build_manifest, read_topology
@@ -56,7 +56,16 @@ PARAMETER_OPTIONS = (
         type=click.Choice(get_args(Quantity)),
         help="Quantity to forecast.  [default: flow]",
     ),
-    click.Option(["--history-days"], type=int, help="Training window in days.  [default: 28]"),
+    click.Option(
+        ["--unit"],
+        help="Unit of a speed or occupancy target: km/h, mph, m/s, fraction or percent.  "
+        "[default: km/h or fraction; unspecified with --readings]",
+    ),
+    click.Option(
+        ["--history-days"],
+        type=int,
+        help="Training window in days.  [default: 28; 56 for intervals of 300 s or more]",
+    ),
     click.Option(
         ["--step-period", "step_period_s"], type=float, help="Seconds per step.  [default: 0.5]"
     ),
@@ -99,6 +108,10 @@ def create_region(directory: Path, **options: Any) -> None:
     )
     fields = {option.name: options[option.name] for option in PARAMETER_OPTIONS if option.name}
     fields["synthetic"] = not (options["topology"] or options["readings"])
+    if fields["synthetic"] and fields["target"] not in (None, "flow"):
+        raise click.UsageError("--sites generates only flow; another --target needs --topology")
+    if options["readings"] and UNSPECIFIED_UNIT in UNITS[fields["target"] or "flow"]:
+        fields["unit"] = fields["unit"] or UNSPECIFIED_UNIT
     parameters = create_parameters(**fields)
     if options["topology"]:
         topology = read_topology(options["topology"])
@@ -106,12 +119,10 @@ def create_region(directory: Path, **options: Any) -> None:
         topology = generate_topology(
             options["sites"], parameters.seed, options["detectors_per_site"], options["uneven"]
         )
-    block = (
-        read_readings_file(options["readings"], parameters.time_zone)
-        if options["readings"]
-        else None
-    )
-    if block is not None:
+    block = None
+    if options["readings"]:
+        stored_units = {parameters.target: parameters.unit}
+        block = read_readings_file(options["readings"], parameters.time_zone, stored_units)
         parameters = create_parameters(**fields | {"interval_s": infer_interval(block)})
     manifest = build_manifest(topology, parameters)
     if block is not None and (unknown_ids := find_unknown_detectors(manifest, block)):

@@ -5,24 +5,27 @@ from pathlib import Path
 
 import click
 
+from splitcast.cli.options import EXISTING_DIRECTORY
 from splitcast.engine.checkpoint import Provenance
+from splitcast.errors import CorruptStoreError
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site.process import run_site_process
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.lock import lock_site_directory
 
-SITE_DIRECTORY = click.Path(exists=True, file_okay=False, path_type=Path)
-
 
 @click.command()
-@click.argument("site_directory", type=SITE_DIRECTORY)
+@click.argument("site_directory", type=EXISTING_DIRECTORY)
 def run_site(site_directory: Path) -> None:
     """Run one site in the foreground until SIGINT or SIGTERM."""
-    run_site_process(site_directory)
+    try:
+        run_site_process(site_directory)
+    except CorruptStoreError as error:
+        raise click.ClickException(f"{error}; {error.remedy}") from error
 
 
 @click.command()
-@click.argument("site_directory", type=SITE_DIRECTORY)
+@click.argument("site_directory", type=EXISTING_DIRECTORY)
 def force_recovery(site_directory: Path) -> None:
     """Let a stopped site with lost or restored state start without a serving neighbor.
 

@@ -11,7 +11,7 @@ import numpy as np
 import psutil
 from msgspec import Struct
 
-from splitcast.cluster.feeder import request_json
+from splitcast.cluster.api_client import request_json
 from splitcast.cluster.inventory import ClusterSite
 from splitcast.cluster.site_process import SiteProcess
 from splitcast.region.manifest import Manifest

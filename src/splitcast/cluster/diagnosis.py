@@ -1,6 +1,5 @@
 """The checks of `site doctor`. Each failed check names a cause and a remedy."""
 
-import http.client
 import shutil
 import socket
 import ssl
@@ -8,12 +7,12 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
-from urllib.parse import urlsplit
 
 import msgspec
 
+from splitcast.cluster.api_client import send_request
 from splitcast.engine.status import SiteStatus
-from splitcast.errors import InputError
+from splitcast.errors import CorruptStoreError, InputError, StorageError
 from splitcast.protocol.messages import HELLO_SIZE, ProtocolError, compute_edge_digest, decode_hello
 from splitcast.region.approval import review_manifest
 from splitcast.region.site_configuration import (
@@ -24,6 +23,9 @@ from splitcast.region.site_configuration import (
     format_address,
     get_api_url,
 )
+from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.environment import DATA_FILE
+from splitcast.storage.readings import ReadingStore
 from splitcast.transport.handshake import classify_error
 from splitcast.transport.identity import TlsIdentity
 
@@ -55,10 +57,11 @@ def diagnose_site(configuration: SiteConfiguration) -> list[Finding]:
     try:
         status = _fetch_status(configuration)
         findings += _check_status(status, url)
-    except (OSError, http.client.HTTPException, msgspec.MsgspecError) as error:
+    except (OSError, msgspec.MsgspecError) as error:
         status = None
         detail = f"{url}: {error}; is `splitcast site run` running?"
         findings.append(Finding("site", False, "unreachable", detail))
+        findings.append(_check_stores(configuration))
     neighbor_ids = configuration.manifest.sites[configuration.site_id].neighbors
     with ThreadPoolExecutor(len(neighbor_ids) or 1) as executor:
         findings += executor.map(partial(diagnose_neighbor, configuration, status), neighbor_ids)
@@ -110,6 +113,25 @@ def _check_directory(configuration: SiteConfiguration) -> Iterator[Finding]:
     yield Finding("disk", has_space, cause, f"{free_bytes / 1e9:.1f} GB free")
 
 
+def _check_stores(configuration: SiteConfiguration) -> Finding:
+    directory = configuration.state_directory
+    interval_s = configuration.manifest.parameters.interval_s
+    step = interval_count = 0
+    try:  # opening an absent store would create it
+        if (directory / "checkpoints" / DATA_FILE).exists():
+            with closing(CheckpointStore(directory)) as checkpoints:
+                checkpoint = checkpoints.load().checkpoint
+                step = checkpoint.step if checkpoint else 0
+        if (directory / "readings" / DATA_FILE).exists():
+            with closing(ReadingStore(directory, interval_s)) as readings:
+                interval_count = sum(len(block.timestamps) for block in readings.read_blocks())
+    except CorruptStoreError as error:
+        return Finding("state", False, "corrupt", f"{error}; {error.remedy}")
+    except (StorageError, OSError) as error:
+        return Finding("state", False, "unreadable", str(error))
+    return Finding("state", True, "intact", f"step {step}, {interval_count} intervals of readings")
+
+
 def _check_status(status: SiteStatus, url: str) -> Iterator[Finding]:
     yield Finding(
         "site", status.serving, status.mode or "not_serving", f"step {status.step}, {url}"
@@ -126,20 +148,15 @@ def _check_status(status: SiteStatus, url: str) -> Iterator[Finding]:
 
 
 def _fetch_status(configuration: SiteConfiguration) -> SiteStatus:
-    address = urlsplit(get_api_url(configuration.settings)).netloc
-    connection = http.client.HTTPConnection(address, timeout=PROBE_TIMEOUT_S)
+    context = None
     if tls_files := configuration.api_tls_files:
         context = ssl.create_default_context(cafile=tls_files[0])
         context.check_hostname = False  # the site's own certificate is pinned
         context.verify_flags = ssl.VERIFY_X509_PARTIAL_CHAIN
-        connection = http.client.HTTPSConnection(address, timeout=PROBE_TIMEOUT_S, context=context)
+    url = get_api_url(configuration.settings)
     token = next(iter(configuration.settings.read_tokens), "")
-    with closing(connection):
-        connection.request("GET", "/v1/status", headers={"Authorization": f"Bearer {token}"})
-        response = connection.getresponse()
-        if response.status != 200:
-            raise http.client.HTTPException(f"/v1/status answered {response.status}")
-        return msgspec.json.decode(response.read(), type=SiteStatus)
+    content = send_request(url, "/v1/status", token, context, PROBE_TIMEOUT_S)
+    return msgspec.json.decode(content, type=SiteStatus)
 
 
 def _probe_neighbor(configuration: SiteConfiguration, neighbor_id: str) -> None:

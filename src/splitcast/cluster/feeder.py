@@ -1,24 +1,21 @@
 """Sends readings to running sites through the public API, one thread per site."""
 
-import http.client
 import logging
 import threading
 import time
 from collections.abc import Callable
-from contextlib import closing
 from dataclasses import dataclass
 from typing import IO, Any
-from urllib.parse import urlsplit
 
 import numpy as np
 import orjson
 from numpy.typing import NDArray
 
+from splitcast.cluster.api_client import request_json
 from splitcast.cluster.inventory import ClusterSite
 from splitcast.region.readings import ReadingBlock
 from splitcast.simulation.traffic import MAX_LATE_S, SiteTraffic
 
-REQUEST_TIMEOUT_S = 10.0
 RETRY_DELAY_S = 1.0
 MAX_INTERVALS_PER_REQUEST = 30
 
@@ -27,33 +24,6 @@ Reading = dict[str, Any]
 ReadingSource = Callable[[int, int], list[Reading]]
 
 logger = logging.getLogger(__name__)
-
-
-def request_json(
-    site: ClusterSite, path: str, body: object = None, timeout_s: float = REQUEST_TIMEOUT_S
-) -> Any:
-    """GET `path`, or POST `body` to it. Raise OSError unless the site answers 200."""
-    address = urlsplit(site.url).netloc
-    connection = (
-        http.client.HTTPSConnection(address, timeout=timeout_s, context=site.create_tls_context())
-        if site.ca_file
-        else http.client.HTTPConnection(address, timeout=timeout_s)
-    )
-    token = site.read_token if body is None else site.write_token
-    headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-    try:
-        with closing(connection):
-            if body is None:
-                connection.request("GET", path, headers=headers)
-            else:
-                connection.request("POST", path, orjson.dumps(body), headers)
-            response = connection.getresponse()
-            content = response.read()
-    except http.client.HTTPException as error:
-        raise OSError(repr(error)) from error
-    if response.status != 200:
-        raise OSError(f"HTTP {response.status}: {content[:300].decode(errors='replace')}")
-    return orjson.loads(content)
 
 
 @dataclass(frozen=True)

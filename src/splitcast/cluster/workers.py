@@ -9,14 +9,8 @@ MIN_TASKS_PER_PROCESS = 8  # starting a process costs about as much as one task
 
 
 def create_worker_pool(task_count: int) -> Executor:
-    worker_count = WORKERS_PER_CPU * count_usable_cpus()
+    worker_count = WORKERS_PER_CPU * len(os.sched_getaffinity(0))
     process_count = min(worker_count, task_count // MIN_TASKS_PER_PROCESS)
     if process_count < 2:
         return ThreadPoolExecutor(worker_count)
     return ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn"))
-
-
-def count_usable_cpus() -> int:
-    if hasattr(os, "sched_getaffinity"):
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1

@@ -124,6 +124,8 @@ def _iterate_batches(
                 lines.append(line)
                 if line.count('"') % 2:
                     break
+            else:
+                _escape_unclosed_quote(lines, table.delimiter)
         if (line_number + len(lines)) * len(table.header) > max_cell_count:
             raise InputError(
                 f"{table.source} has more than {max_cell_count:,} cells (rows x columns); "
@@ -134,6 +136,14 @@ def _iterate_batches(
             yield batch
         line_number += len(lines)
         lines = []
+
+
+def _escape_unclosed_quote(lines: list[str], delimiter: str) -> None:
+    """Make the quote a part of its cell, so that the cell does not absorb the following rows."""
+    index = max(index for index, line in enumerate(lines) if line.count('"') % 2)
+    prefix, _, cell = lines[index].rstrip().rpartition('"')
+    if prefix.rstrip(" ")[-1:] in ("", delimiter):
+        lines[index] = f'{prefix}"""{cell}"\n'
 
 
 def _split_lines(lines: list[str], table: Table, layout: Layout) -> Batch:

@@ -32,8 +32,12 @@ ROLE_PATTERNS = {
 }
 UNIT_PATTERNS: dict[Quantity, dict[str, str]] = {
     "flow": {"veh/h": r"(^|_)(h|hr|hour|vph)(_|$)"},
-    "speed": {"mph": r"(^|_)(mph|mi_h)(_|$)", "m/s": r"_(m_s|mps)(_|$)"},
-    "occupancy": {"percent": r"_(pct|percent)(_|$)"},
+    "speed": {
+        "mph": r"(^|_)(mph|mi_h)(_|$)",
+        "m/s": r"_(m_s|mps)(_|$)",
+        "km/h": r"_(km_h|kmh|kmph|kph)(_|$)",
+    },
+    "occupancy": {"percent": r"_(pct|percent)(_|$)", "fraction": r"_fraction(_|$)"},
 }
 SUBDIVISION_PATTERN = re.compile(r"(lane|direction|(vehicle_)?class)(_id|_no|_number)?")
 PERIOD_PATTERN = r"(?:^|_)(?:([1-9]\d{0,2})_?)?(?:(min|mins|minutes?)|s|sec|seconds)$"

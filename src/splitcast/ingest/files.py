@@ -4,7 +4,7 @@ import gzip
 import logging
 import time
 import zlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import IO, cast
@@ -17,6 +17,7 @@ from splitcast.ingest.options import ParseOptions
 from splitcast.ingest.parser import ReadingsParser, infer_spacing
 from splitcast.ingest.report import ParsedReadings
 from splitcast.ingest.validation import find_invalid_values
+from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingBlock
 
 logger = logging.getLogger(__name__)
@@ -44,12 +45,16 @@ def parse_files(
             yield parser.parse_stream(stream, str(path))
 
 
-def read_readings_file(path: Path, time_zone: str = "UTC") -> ReadingBlock:
+def read_readings_file(
+    path: Path, time_zone: str = "UTC", stored_units: Mapping[Quantity, str] | None = None
+) -> ReadingBlock:
     """Read every detector at the file's own interval, and log what is rejected."""
     if path.suffix.lower() == ".npz":
         block, problems = _read_matrices(path)
     else:
-        parser = ReadingsParser(ParseOptions(time_zone=time_zone), time.time())
+        parser = ReadingsParser(
+            ParseOptions(time_zone=time_zone), time.time(), stored_units=stored_units
+        )
         [parsed] = parse_files(parser, [path])
         block, problems = parsed.block, parsed.describe_rejections()
     if not (len(block.timestamps) and block.detector_ids):

@@ -5,7 +5,7 @@ The XML and .npz modules are imported on first use, since most running sites nev
 
 import codecs
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import IO, TYPE_CHECKING
 
 import msgspec
@@ -19,7 +19,7 @@ from splitcast.ingest.json_format import parse_json
 from splitcast.ingest.options import MAX_PERIOD_S, ParseOptions
 from splitcast.ingest.report import ParsedReadings
 from splitcast.ingest.samples import Samples
-from splitcast.region.manifest import RegionParameters
+from splitcast.region.manifest import Quantity, RegionParameters
 
 if TYPE_CHECKING:
     from splitcast.ingest.xml_formats import SiteTable
@@ -30,7 +30,10 @@ ZIP_SIGNATURE = b"PK\x03\x04"
 
 
 class ReadingsParser:
-    """Without `parameters` and `detector_ids`, the input decides the interval and the detectors."""
+    """Without `parameters` and `detector_ids`, the input decides the interval and the detectors.
+
+    `stored_units` then replaces the unit of `parameters`.
+    """
 
     def __init__(
         self,
@@ -39,6 +42,7 @@ class ReadingsParser:
         parameters: RegionParameters | None = None,
         detector_ids: Sequence[str] | None = None,
         max_cell_count: float = math.inf,
+        stored_units: Mapping[Quantity, str] | None = None,
     ) -> None:
         self._options = msgspec.structs.replace(
             options,
@@ -48,6 +52,9 @@ class ReadingsParser:
         self._now = now
         self._max_cell_count = max_cell_count
         self._interval_s = parameters.interval_s if parameters else None
+        self._stored_units = (
+            {parameters.target: parameters.unit} if parameters else stored_units or {}
+        )
         self._detector_ids = detector_ids
         self._site_table: SiteTable = {}
 
@@ -100,7 +107,9 @@ class ReadingsParser:
         else:
             periods = aggregation.infer_periods(samples, order, interval_s)
         validation.reject_misaligned(samples, periods, interval_s)
-        ignored_counts = validation.clean_values(samples, periods, target, self._options)
+        ignored_counts = validation.clean_values(
+            samples, periods, target, self._options, self._stored_units
+        )
 
         order = order[samples.is_valid[order]]
         valid_count = len(order)

@@ -85,8 +85,10 @@ def _infer_date_order(texts: Sequence[str]) -> DateOrder | None:
             is_month_first = first <= 12 < second <= 31
             examples.setdefault("dmy" if is_day_first else "mdy" if is_month_first else None, text)
     orders = [order for order in examples if order]
-    if not examples or len(orders) == 1:
-        return orders[0] if orders else None
+    if len(orders) == 1:
+        return orders[0]
+    if not examples or 2 * sum(1 for text in texts if YEAR_LAST_PATTERN.match(text)) <= len(texts):
+        return None  # ambiguous dates are the exception, and only their rows are rejected
     problem = (
         f"{quote_text(examples['dmy'])} is day first but {quote_text(examples['mdy'])} is not"
         if orders

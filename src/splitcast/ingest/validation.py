@@ -1,19 +1,20 @@
 """Checks samples against the site and the clock, and converts them to the stored units."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
 
+from splitcast.errors import InputError
 from splitcast.ingest.options import ParseOptions, format_option
 from splitcast.ingest.samples import Samples, quote_text
 from splitcast.ingest.timestamps import format_timestamp
-from splitcast.region.manifest import Quantity
+from splitcast.region.manifest import UNITS, UNSPECIFIED_UNIT, Quantity
 
 # Far above any road, so that only corrupt values are rejected. Flow is in vehicles per second.
 MAXIMUM_VALUES: dict[Quantity, int] = {"flow": 100, "speed": 250, "occupancy": 100}
 ERROR_CODES = (9999.0, 32767.0, 65535.0, 99999.0)
-UNIT_FACTORS = {"mph": 1.609344, "m/s": 3.6, "percent": 0.01}
+UNIT_FACTORS = {"mph": 1.609344, "m/s": 3.6, "percent": 0.01}  # to the default unit
 
 
 def reject_unknown_detectors(samples: Samples, detector_ids: Collection[str]) -> list[str]:
@@ -67,7 +68,11 @@ def reject_misaligned(samples: Samples, periods: NDArray[np.int32], interval_s: 
 
 
 def clean_values(
-    samples: Samples, periods: NDArray[np.int32], target: Quantity, options: ParseOptions
+    samples: Samples,
+    periods: NDArray[np.int32],
+    target: Quantity,
+    options: ParseOptions,
+    stored_units: Mapping[Quantity, str],
 ) -> dict[Quantity, int]:
     """Convert units, and reject the samples whose `target` value is invalid or that have no value.
 
@@ -77,11 +82,9 @@ def clean_values(
     has_value = np.zeros(len(periods), np.bool_)
     for quantity, raw_values in samples.values.items():
         unit = samples.units.get(quantity) or getattr(options, f"{quantity}_unit")
-        values = raw_values
-        if unit == "veh/h" or unit in UNIT_FACTORS:
-            factor = periods / 3600 if unit == "veh/h" else np.float64(UNIT_FACTORS[unit])
-            with np.errstate(over="ignore"):
-                values = (raw_values * factor).astype(np.float32)
+        values = _convert_unit(
+            raw_values, unit, stored_units.get(quantity, UNITS[quantity][0]), periods
+        )
         masks = find_invalid_values(quantity, raw_values, values, periods, options.error_codes)
         for cause, mask in masks.items() if quantity == target else ():
             _reject_values(samples, mask, cause, quantity)
@@ -114,6 +117,21 @@ def find_invalid_values(
         "negative": values < 0,
         "too_large": values > MAXIMUM_VALUES[quantity] * (periods if quantity == "flow" else 1),
     }
+
+
+def _convert_unit(
+    values: NDArray[np.float32], unit: str | None, stored_unit: str, periods: NDArray[np.int32]
+) -> NDArray[np.float32]:
+    if unit is None or unit == stored_unit:
+        return values
+    if stored_unit == UNSPECIFIED_UNIT:
+        raise InputError(
+            f"cannot convert {unit} to the region's unit, which is {UNSPECIFIED_UNIT}; pass --unit "
+            "to `region create`, or set unit in region.toml to that of the stored readings"
+        )
+    ratio = np.float64(UNIT_FACTORS.get(unit, 1) / UNIT_FACTORS.get(stored_unit, 1))
+    with np.errstate(over="ignore"):
+        return (values * (periods / 3600 if unit == "veh/h" else ratio)).astype(np.float32)
 
 
 def _reject_values(

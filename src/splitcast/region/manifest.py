@@ -3,11 +3,20 @@
 from typing import Literal
 
 from msgspec import Struct
+from msgspec.structs import force_setattr
 
 MANIFEST_VERSION = 1
 HORIZONS_MIN = (15, 30, 60)
 
 Quantity = Literal["flow", "speed", "occupancy"]
+
+UNSPECIFIED_UNIT = "unspecified"  # whatever unit the readings have
+# The first unit of a quantity is its default.
+UNITS: dict[Quantity, tuple[str, ...]] = {
+    "flow": ("vehicles/interval",),
+    "speed": ("km/h", "mph", "m/s", UNSPECIFIED_UNIT),
+    "occupancy": ("fraction", "percent", UNSPECIFIED_UNIT),
+}
 
 
 class RegionParameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -18,10 +27,14 @@ class RegionParameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     time_zone: str = "UTC"
     holidays: tuple[str, ...] = ()  # ISO dates in time_zone
     target: Quantity = "flow"
+    unit: str = ""  # of the target, as stored and served; "" selects its default
     replay: bool = False
     synthetic: bool = False  # generated topology and readings
     step_period_s: float = 0.5
     history_days: int = 28  # training window
+
+    def __post_init__(self) -> None:
+        force_setattr(self, "unit", self.unit or UNITS[self.target][0])
 
 
 def get_default_history_days(interval_s: int) -> int:

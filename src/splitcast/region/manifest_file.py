@@ -9,7 +9,7 @@ from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 from splitcast.errors import InputError
 from splitcast.region.files import read_toml, write_toml
-from splitcast.region.manifest import MANIFEST_VERSION, Manifest, RegionParameters, SiteEntry
+from splitcast.region.manifest import MANIFEST_VERSION, UNITS, Manifest, RegionParameters, SiteEntry
 
 MANIFEST_FILE = "region.toml"
 INTERVALS_S = (10, 15, 20, 30, 60, 100, 150, 300, 450, 900)
@@ -58,6 +58,11 @@ def validate_parameters(parameters: RegionParameters) -> None:
         raise InputError(
             f"interval_s is {parameters.interval_s}; expected one of {INTERVALS_S}, "
             "which align with the 5-minute labels and the 15-minute horizon"
+        )
+    if parameters.unit not in UNITS[parameters.target]:
+        raise InputError(
+            f"unit is {parameters.unit!r}; expected one of {UNITS[parameters.target]} "
+            f"for target {parameters.target}"
         )
     for name, minimum, maximum in (
         ("step_period_s", 0.01, 86_400),

@@ -14,7 +14,7 @@ from pathlib import Path
 import lmdb
 import xxhash
 
-from splitcast.errors import CorruptStoreError, StorageError
+from splitcast.errors import CorruptStoreError, StorageError, StoreRemovedError
 from splitcast.region.files import sync_directory
 
 DATA_FILE = "data.mdb"
@@ -42,6 +42,7 @@ class Environment:
 
     def __init__(self, directory: Path, map_size: int, exclusive_reads: bool = False) -> None:
         self._directory = directory
+        self._data_path = directory / DATA_FILE
         self._map_size = map_size
         self._exclusive_reads = exclusive_reads
         # Two locks, so that a commit on a stalled disk does not block readers.
@@ -50,6 +51,7 @@ class Environment:
         self._needs_reopen = False
         with _translate_errors(directory):
             self._handle = _open_handle(directory, map_size)
+            self._data_stat = self._data_path.stat()
 
     def begin_read(self) -> AbstractContextManager[lmdb.Transaction]:
         return self.begin_write() if self._exclusive_reads else self._begin_snapshot()
@@ -76,6 +78,7 @@ class Environment:
             except lmdb.Error:
                 self._close_if_unusable()
                 raise
+            self._check_data_path()
 
     def unmap_pages(self) -> None:
         """Replace the memory map, so that pages read once do not stay in the resident set.
@@ -108,6 +111,15 @@ class Environment:
             self._handle = _open_handle(self._directory, self._map_size)
             self._needs_reopen = False
         return self._handle
+
+    def _check_data_path(self) -> None:
+        """A commit to an unlinked file succeeds, and is lost when the process ends."""
+        with suppress(FileNotFoundError):
+            if os.path.samestat(self._data_path.stat(), self._data_stat):
+                return
+        raise StoreRemovedError(
+            f"store {self._directory} was deleted or replaced while in use; restart the site"
+        )
 
     def _close_if_unusable(self) -> None:
         """After a failed write of a meta page, LMDB refuses all transactions on that handle."""

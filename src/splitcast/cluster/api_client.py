@@ -1,0 +1,53 @@
+"""JSON requests to a site's HTTP API. Proxy settings of the environment do not apply."""
+
+import http.client
+import ssl
+from contextlib import closing
+from typing import Any
+from urllib.parse import urlsplit
+
+import orjson
+
+from splitcast.cluster.inventory import ClusterSite
+
+REQUEST_TIMEOUT_S = 10.0
+
+
+def request_json(
+    site: ClusterSite, path: str, body: object = None, timeout_s: float = REQUEST_TIMEOUT_S
+) -> Any:
+    """Call `send_request` with the address and credentials of `site`, and decode the reply."""
+    token = site.read_token if body is None else site.write_token
+    context = site.create_tls_context()
+    return orjson.loads(send_request(site.url, path, token, context, timeout_s, body))
+
+
+def send_request(
+    url: str,
+    path: str,
+    token: str,
+    context: ssl.SSLContext | None,
+    timeout_s: float,
+    body: object = None,
+) -> bytes:
+    """GET `path`, or POST `body` to it. Raise OSError unless the site answers 200."""
+    address = urlsplit(url).netloc
+    connection = (
+        http.client.HTTPSConnection(address, timeout=timeout_s, context=context)
+        if context
+        else http.client.HTTPConnection(address, timeout=timeout_s)
+    )
+    headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+    try:
+        with closing(connection):
+            if body is None:
+                connection.request("GET", path, headers=headers)
+            else:
+                connection.request("POST", path, orjson.dumps(body), headers)
+            response = connection.getresponse()
+            content = response.read()
+    except http.client.HTTPException as error:
+        raise OSError(repr(error)) from error
+    if response.status != 200:
+        raise OSError(f"HTTP {response.status}: {content[:300].decode(errors='replace')}")
+    return content
