@@ -1,0 +1,47 @@
+# Checking the promises on real machines
+
+## Problem
+
+The simulator and the one-machine harness cannot show what happens when a machine loses its page cache, when
+four sites restart on one slow core, or when clients have their own clocks. The check had to see every
+response at 20,000 requests/s, and be written without using the product's code.
+
+## Design
+
+| Decision | Chosen | Alternative, and why not |
+|---|---|---|
+| Generator language | C++ with epoll and OpenSSL, no other dependency | wrk-style tools do not check bodies or keep per-site order. Not built. |
+| Record | 64 bytes per request, with each neighbor's lag | Whole bodies are up to 2 KB, over 15 GB per run. The lags are enough to look up every tag in the neighbor's audit log. |
+| Staleness | Against the site's step and against a lower bound of the region clock | The step alone passes a site that wakes from a pause and serves a frozen snapshot. |
+| P9 | One probe reading per site and second, each in its own cell, with a fractional value | The feed writes once a minute, so a power loss would rarely follow an acknowledgment closely. |
+| P1, P5 | Served steps are looked up in the audit log after the run. The disk is capped at 20 IOPS for 8 s before the power loss of 10%. | Step order alone proves little: steps follow the clock, so they rise even if every checkpoint is lost. |
+| P7 | A packet socket on each machine, filtered to the peer ports | Polled counters miss short connections and cannot give exact sliding windows. |
+
+## Wrong guesses about the test
+
+- **One 8-core generator machine is enough.** At 20,000 requests/s it measured p50 19.6 ms. Ten 2-core
+  machines at 2,000 each measured 2.5-3.7 ms (one of them 7.7) against the same sites. The machines' network
+  is tunneled in user space, and the one client machine was the queue.
+- **Times from several machines can be compared.** The first check reported 83,598 backward steps. None was
+  seen within one generator process, and each was within 37 ms of the first sight of the next step on
+  another machine: clock skew. The check is now exact within a process and on one machine, and allows 100 ms
+  only across machines. The change was reviewed independently.
+- **A full disk makes writes fail.** LMDB reuses its free pages, so all 1,608 probe writes succeeded and only
+  2 of 40 sites suspended training. The fault now takes the last blocks repeatedly and posts new history.
+- **The tail is the product's.** A bare TCP round trip between these machines has p99 9-12 ms. nginx
+  returning the same bytes over the same TLS is therefore measured beside the sites. In the first run p99
+  was 13.2 ms against nginx's 12.9 with uniform traffic, and 145 against 60 with Zipf traffic. On the hottest
+  machine the tunnel took 41% of the core, steal 24% and the hot site's serving thread 21%.
+- A review of the checker found two lenient checks, both tightened: the update rate was averaged over the
+  fault and its recovery, and a record without any acknowledged reading passed P9.
+
+## What the first runs found in the product
+
+A 12-site rehearsal, then 400 sites on 100 machines at `ce36f3f`.
+
+| Finding | Evidence | Cause |
+|---|---|---|
+| A stalled disk stopped serving | 37,542 of 59,255 requests failed under `fsfreeze` | An LMDB read transaction writes to the mapped `lock.mdb`, and that page fault blocked while the GIL was held. Logging was synchronous too. |
+| Resumed sites were unreachable | 7-12 s after a 60 s pause, 23 s on one machine | Probably a TLS handshake for each abandoned connection in the accept backlog |
+| Slow restart | Serving after 8.0 s (median) and 11.7 s (worst); target 5 s | Four sites import and load history on one core, and then listened for a fixed 2 s |
+| `/v1/status` mixed two steps | 25 of 324,386 poll pairs | `step` and the counters were read at different times |
