@@ -62,6 +62,17 @@ def test_window_excludes_labels_and_hidden_readings(hidden_s):
         assert_array_equal(getattr(after, name), getattr(before, name), err_msg=name)
 
 
+def test_simulated_outage_gives_the_window_of_a_real_one():
+    flows = generate_flows(3, day_count=5)
+    complete, interrupted = (History(create_parameters(), "abc") for _ in range(2))
+    add_flows(complete, NOON, flows)
+    add_flows(interrupted, NOON - 6 * 3600, flows[:-72])
+    simulated = complete.read_window(np.array([NOON]), 6 * 3600)
+    real = interrupted.read_window(np.array([NOON]))
+    for name in ("values", "profile", "analogs", "trends"):
+        assert_array_equal(getattr(real, name), getattr(simulated, name), err_msg=name)
+
+
 def test_stuck_readings_are_flagged_and_excluded_until_corrected():
     history = History(create_parameters(), "ab")
     flows = generate_flows(2)

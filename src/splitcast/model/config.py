@@ -34,4 +34,4 @@ class ModelConfig:
     # Limits on a neighbor's influence
     returned_gradient_limit: float = 0.1  # L2 norm per neighbor and batch
     neighbor_ramp_updates: int = 500  # updates until a new or reset neighbor has full weight
-    min_neighbor_coverage: float = 0.4  # of the own labeled rows; below it the weight falls to 0
+    min_neighbor_coverage: float = 0.65  # of the own labeled rows; below it the weight falls to 0

@@ -156,7 +156,11 @@ class History:
                 (local_times + grid.bin_s // 2) // grid.bin_s,
                 self._bin_offsets[: len(grid.label_bins) + ANALOG_PAST_BINS],
             )
-            trends = self._profile.read_trends((local_times - hidden_s) // grid.bin_s)
+            # Trends end where the readings do, in a real outage as in a simulated one.
+            silent_s = np.maximum(
+                hidden_s, origins - (self._buffer.latest_row + 1) * grid.interval_s
+            )
+            trends = self._profile.read_trends((local_times - silent_s) // grid.bin_s)
             mean, scale, code_means = self._profile.mean, self._profile.scale, self._covariate_means
         values, counts = average_usable(targets)
         code_counts = (codes > 0).astype(np.float32).sum(axis=0)

@@ -26,7 +26,8 @@ class NeighborWeights:
         """Apply the recorded batches. An unreachable neighbor keeps its weight."""
         received_counts, usable_counts = np.sum(self._row_masks, axis=(0, 3))
         coverage = usable_counts / np.maximum(received_counts, 1)
-        directions = np.minimum(coverage / self._config.min_neighbor_coverage - 1, 1)
+        threshold = self._config.min_neighbor_coverage
+        directions = (coverage - threshold) / (1 - threshold)
         step = len(self._row_masks) / self._config.neighbor_ramp_updates
         self.values[:] = (self.values + step * directions * (received_counts > 0)).clip(0, 1)
         self._row_masks.clear()
