@@ -9,11 +9,7 @@ from splitcast.region.manifest import SiteEntry
 
 class TlsIdentity:
     def __init__(self, identity_path: Path, peers: dict[str, SiteEntry]) -> None:
-        self.neighbor_ids = {
-            ssl.PEM_cert_to_DER_cert(certificate.strip()): neighbor_id
-            for neighbor_id, peer in peers.items()
-            for certificate in peer.certificates
-        }
+        self.pin_certificates(peers)
         try:
             self.client_context = self._create_context(ssl.PROTOCOL_TLS_CLIENT, identity_path)
             self.server_context = self._create_context(ssl.PROTOCOL_TLS_SERVER, identity_path)
@@ -22,6 +18,13 @@ class TlsIdentity:
                 f"cannot load {identity_path} or a neighbor certificate: {error}"
             ) from error
         self.server_context.num_tickets = 0  # a resumed session would skip the certificate check
+
+    def pin_certificates(self, peers: dict[str, SiteEntry]) -> None:
+        self.neighbor_ids = {
+            ssl.PEM_cert_to_DER_cert(certificate.strip()): neighbor_id
+            for neighbor_id, peer in peers.items()
+            for certificate in peer.certificates
+        }
 
     def _create_context(self, protocol: int, identity_path: Path) -> ssl.SSLContext:
         context = ssl.SSLContext(protocol)

@@ -54,6 +54,8 @@ class PeerNetwork:
         """Apply changed peers and certificates. Unchanged edges keep their connections."""
         self._connector.cancel_attempts()
         self._update_edges(configuration)
+        # A revocation must apply even if the new TLS contexts cannot be created.
+        self._connector.identity.pin_certificates(configuration.peers)
         self._connector.identity = TlsIdentity(configuration.identity_path, configuration.peers)
 
     def poll_connections(self, deadline: float) -> None:
