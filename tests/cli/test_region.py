@@ -19,6 +19,7 @@ RECORDED = "--topology . --readings readings.npz"
 def invoke(command, options):
     result = CliRunner().invoke(command, f"{REGION} {options}", catch_exceptions=False)
     assert result.exit_code == 0, result.output
+    return result.output
 
 
 def read_blocks(site_directory):
@@ -49,6 +50,18 @@ def test_each_site_receives_only_its_own_readings():
     assert (parameters.interval_s, parameters.replay) == (300, True)
     assert "2026-04-27" in parameters.holidays
     assert list(configuration.peers) == ["b"]
+
+
+def test_mismatched_detectors_and_outdated_readings_are_reported():
+    output = invoke(create_region, RECORDED)
+    assert "are skipped: ['other']" in output
+    assert "have no readings: ['c1']" in output
+    assert "--replay" in output
+
+
+def test_synthetic_region_forecasts_only_flow():
+    result = CliRunner().invoke(create_region, f"{REGION} --sites 2 --target speed")
+    assert result.exit_code == 2 and "generates only flow" in result.output
 
 
 def test_synthetic_history_never_overwrites_recorded_readings():

@@ -33,7 +33,9 @@ from splitcast.errors import InputError
 from splitcast.ingest.files import infer_interval, read_readings_file
 from splitcast.region.manifest import UNITS, UNSPECIFIED_UNIT, Manifest, Quantity
 from splitcast.region.manifest_file import write_manifest
+from splitcast.region.membership import get_detector_owners
 from splitcast.region.parameters import create_parameters, list_public_holidays
+from splitcast.region.readings import ReadingBlock
 from splitcast.region.topology import build_manifest, read_topology
 from splitcast.simulation.topology import generate_topology
 
@@ -125,11 +127,8 @@ def create_region(directory: Path, **options: Any) -> None:
         block = read_readings_file(options["readings"], parameters.time_zone, stored_units)
         parameters = create_parameters(**fields | {"interval_s": infer_interval(block)})
     manifest = build_manifest(topology, parameters)
-    if block is not None and (unknown_ids := find_unknown_detectors(manifest, block)):
-        click.echo(
-            f"Skipping {len(unknown_ids)} detectors not in the topology: {unknown_ids[:5]}",
-            err=True,
-        )
+    if block is not None:
+        _report_history_gaps(manifest, block)
     site_directories = [directory / SITES_DIRECTORY / site_id for site_id in manifest.sites]
     with create_region_directory(directory):
         provision_sites(directory, manifest, deployment)
@@ -159,6 +158,25 @@ def initialize_region(manifest_path: Path, **fields: Any) -> None:
         manifest_path, Manifest(parameters=create_parameters(**fields), sites={}, links=())
     )
     click.echo(f"Add each operator's card: splitcast region add {manifest_path} CARD")
+
+
+def _report_history_gaps(manifest: Manifest, block: ReadingBlock) -> None:
+    unknown_ids = find_unknown_detectors(manifest, block)
+    absent_ids = sorted(get_detector_owners(manifest).keys() - set(block.detector_ids))
+    for detector_ids, problem in (
+        (unknown_ids, "are not in the topology and are skipped"),
+        (absent_ids, "of the topology have no readings"),
+    ):
+        if detector_ids:
+            click.echo(f"{len(detector_ids)} detectors {problem}: {detector_ids[:5]}", err=True)
+    parameters = manifest.parameters
+    age_days = (parameters.created_at - int(block.timestamps[-1])) // 86_400
+    if age_days >= parameters.history_days and not parameters.replay:
+        click.echo(
+            f"The newest reading is {age_days} days old, and forecasts are for the present. "
+            "To forecast from the newest reading, create the region with --replay.",
+            err=True,
+        )
 
 
 def _generate_with_progress(site_directories: Sequence[Path]) -> None:
