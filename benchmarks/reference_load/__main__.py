@@ -30,7 +30,6 @@ from splitcast.cli.cluster import parse_cpu_list
 @click.option(
     "--client-cpus", type=parse_cpu_list, metavar="LIST", help="Default: the last quarter."
 )
-@click.option("--pin/--no-pin", default=True, help="Pin each site to one CPU of --site-cpus.")
 @click.option("--warmup", "warmup_s", default=10.0, help="Seconds for the feed to catch up.")
 @click.option("--idle", "idle_s", default=10.0, help="Seconds measured without requests.")
 @click.option("--record", "record_directory", type=Path, help="New directory for the record.")
@@ -43,7 +42,6 @@ def main(
     https,
     site_cpus,
     client_cpus,
-    pin,
     warmup_s,
     idle_s,
     record_directory,
@@ -72,7 +70,6 @@ def main(
                 directory, options, site_cpus + client_cpus, log_path
             )
         arguments = ["cluster", "up", directory, "--no-restart"]
-        arguments += ["--cpus", ",".join(map(str, site_cpus))] if pin else []
         supervisor = stack.enter_context(run_splitcast(arguments, site_cpus, log_path))
         region, figures["all_joint_s"] = wait_until_joint(directory, supervisor, log_path)
         feed = stack.enter_context(run_splitcast(["feed", directory], client_cpus, log_path))

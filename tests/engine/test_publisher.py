@@ -29,6 +29,8 @@ def test_forecast_is_cached_until_a_reading_or_the_origin_changes(driver):
     first = driver.get_forecast()
     assert driver.get_forecast() is first
     driver.add_readings(START_WALL - 600, START_WALL)
+    assert driver.get_forecast() is first  # left to the next step, for at most 1 s
+    driver.advance_time(1.0)
     second = driver.get_forecast()
     assert (second.step, second.latest_reading) == (first.step, START_WALL - 60)
     assert not np.array_equal(first.values, second.values)

@@ -33,7 +33,7 @@ def parse_cpu_list(text: str) -> list[int]:
     "--cpus",
     type=parse_cpu_list,
     metavar="LIST",
-    help="Pin each site to one of these CPUs, such as 0-3,8.",
+    help="Pin the sites to this set of CPUs, such as 0-3,8.",
 )
 def start_cluster(
     directory: Path, host: str | None, no_restart: bool, cpus: list[int] | None
@@ -46,7 +46,9 @@ def start_cluster(
         stop_signals.append(signal.SIGHUP)
     for signal_number in stop_signals:
         signal.signal(signal_number, lambda number, _: received_signals.append(number))
-    Supervisor(directory, host, not no_restart, cpus or []).run(lambda: bool(received_signals))
+    if cpus:
+        os.sched_setaffinity(0, cpus)
+    Supervisor(directory, host, not no_restart).run(lambda: bool(received_signals))
 
 
 @click.command()

@@ -41,7 +41,7 @@ class DemoSite(threading.Thread):
         directory = Path(entry.directory)
         detector_ids = manifest.sites[entry.site_id].detectors
         self.entry = entry
-        self.process = SiteProcess(directory, directory / "site.log", cpu=None, adopted=None)
+        self.process = SiteProcess(directory, directory / "site.log", adopted=None)
         self.summary = SiteSummary("starting")
         self.coordinates = np.mean([manifest.coordinates[key] for key in detector_ids], 0).tolist()
         self.forecast_path = f"/v1/forecast?detectors={detector_ids[0]}"

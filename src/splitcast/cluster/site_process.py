@@ -25,12 +25,9 @@ def find_site_processes() -> dict[Path, psutil.Process]:
 
 
 class SiteProcess:
-    def __init__(
-        self, directory: Path, log_path: Path, cpu: int | None, adopted: psutil.Process | None
-    ) -> None:
+    def __init__(self, directory: Path, log_path: Path, adopted: psutil.Process | None) -> None:
         self.directory = directory
         self.log_path = log_path
-        self._cpu = cpu
         self._process: subprocess.Popen[bytes] | psutil.Process | None = adopted
 
     @property
@@ -39,7 +36,6 @@ class SiteProcess:
 
     def start(self) -> None:
         """Start the site in its own session and without pipes, so it outlives the supervisor."""
-        cpu = self._cpu
         with self.log_path.open("ab") as log_file:
             self._process = subprocess.Popen(
                 [sys.executable, *SITE_ARGUMENTS, str(self.directory)],
@@ -47,7 +43,6 @@ class SiteProcess:
                 stdout=log_file,
                 stderr=log_file,
                 start_new_session=True,
-                preexec_fn=None if cpu is None else lambda: os.sched_setaffinity(0, [cpu]),
             )
 
     def poll_exit(self) -> str | None:

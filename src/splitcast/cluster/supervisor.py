@@ -4,9 +4,8 @@ import fcntl
 import logging
 import signal
 import time
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass
-from itertools import cycle
 from pathlib import Path
 from typing import IO
 
@@ -22,7 +21,6 @@ from splitcast.cluster.inventory import (
 )
 from splitcast.cluster.site_process import SiteProcess, find_site_processes
 from splitcast.errors import InputError
-from splitcast.protocol.clock import compute_phase
 from splitcast.region.site_configuration import get_configuration_version, load_site_configuration
 
 LOG_DIRECTORY = "logs"
@@ -69,23 +67,17 @@ class SupervisedSite:
 
 
 class Supervisor:
-    def __init__(
-        self, directory: Path, host: str | None, restart: bool, cpus: Sequence[int]
-    ) -> None:
+    def __init__(self, directory: Path, host: str | None, restart: bool) -> None:
         self._directory = directory
         self._restart = restart
         self._written_inventory: list[ClusterSite] = []
         self._sites = []
         descriptions = build_inventory(directory, host)
         running = find_site_processes()
-        # Sites whose steps are adjacent in time get different CPUs.
-        site_ids = sorted((description.site_id for description in descriptions), key=compute_phase)
-        site_cpus = dict(zip(site_ids, cycle(cpus)))
         for description in descriptions:
-            cpu = site_cpus.get(description.site_id)
             path = Path(description.directory)
             log_path = directory / LOG_DIRECTORY / f"{description.site_id}.log"
-            process = SiteProcess(path, log_path, cpu, running.get(path))
+            process = SiteProcess(path, log_path, running.get(path))
             self._sites.append(
                 SupervisedSite(description, process, get_configuration_version(path))
             )

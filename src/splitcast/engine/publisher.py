@@ -19,6 +19,12 @@ from splitcast.protocol.messages import MAX_STALENESS, Message
 from splitcast.protocol.quantization import dequantize_payloads
 from splitcast.region.manifest import Manifest
 
+# Fraction of a step by which inputs expire early, since a neighbor's clock may be slightly ahead.
+EXPIRY_MARGIN = 0.4
+# For this long after a forecast is computed, new readings and a new origin are left to the next
+# step. Otherwise all colocated sites would recompute together at the start of each interval.
+REFRESH_DELAY_S = 1.0
+
 
 class Snapshot(NamedTuple):
     step: int
@@ -36,8 +42,7 @@ class Publication:
     forecast: Forecast
     history_version: int
     expiry_region_time: float
-    wall_start: float
-    wall_end: float
+    refresh_time: float  # monotonic
 
 
 class ForecastPublisher:
@@ -60,11 +65,14 @@ class ForecastPublisher:
         snapshot = self.snapshot
         if publication is None or snapshot is None:
             return None
+        has_current_readings = monotonic < publication.refresh_time or (
+            publication.history_version == self._history.version
+            and publication.forecast.origin == self.get_origin(wall)
+        )
         if not (
-            publication.snapshot is snapshot
-            and publication.history_version == self._history.version
+            has_current_readings
+            and publication.snapshot is snapshot
             and monotonic + self._clock.offset < publication.expiry_region_time
-            and publication.wall_start <= wall < publication.wall_end
         ):
             publication = self._publication = self._compute(snapshot, Instant(monotonic, wall))
         return publication.forecast
@@ -117,7 +125,7 @@ class ForecastPublisher:
         encoding, detector_flags = self._encode_readings(snapshot, origin, history_version)
 
         neighbor_ids = self._site.neighbors
-        clock_step = self._clock.get_step(now.monotonic)
+        clock_step = self._clock.get_step(now.monotonic, -EXPIRY_MARGIN)
         neighbor_steps = {
             neighbor_id: message.step
             for neighbor_id, message in zip(neighbor_ids, snapshot.live_messages, strict=True)
@@ -129,7 +137,6 @@ class ForecastPublisher:
         mode: Mode = "local_only" if not neighbor_steps else "partial" if missing else "joint"
         mask = np.array([name in neighbor_steps for name in neighbor_ids], np.bool_)
 
-        interval_s = self._parameters.interval_s
         forecast = Forecast(
             site_id=self._site_id,
             step=snapshot.step,
@@ -139,21 +146,22 @@ class ForecastPublisher:
             origin=origin,
             latest_reading=latest_reading,
             target=self._parameters.target,
-            interval_s=interval_s,
+            interval_s=self._parameters.interval_s,
             detector_ids=self._site.detectors,
             values=snapshot.forecaster.predict(encoding, snapshot.embeddings, mask),
             detector_flags=detector_flags,
         )
-        expiry_step = min(neighbor_steps.values(), default=math.inf) + MAX_STALENESS + 1
-        replay = self._parameters.replay
+        expiry_step = (
+            min(neighbor_steps.values(), default=math.inf) + MAX_STALENESS + 1 - EXPIRY_MARGIN
+        )
+        refresh_delay_s = 0.0 if self._parameters.replay else REFRESH_DELAY_S
         return Publication(
             snapshot,
             encoding,
             forecast,
             history_version,
             expiry_region_time=expiry_step * self._clock.step_period_s,
-            wall_start=-math.inf if replay else float(origin),
-            wall_end=math.inf if replay else float(origin + interval_s),
+            refresh_time=now.monotonic + refresh_delay_s,
         )
 
     def _encode_readings(

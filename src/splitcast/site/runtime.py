@@ -10,6 +10,7 @@ from splitcast.engine.report import build_status
 from splitcast.engine.scoring import ForecastScorer
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import StorageError
+from splitcast.protocol.clock import compute_phase
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.site.history_loader import HistoryLoader
 from splitcast.storage.checkpoints import CheckpointStore
@@ -46,6 +47,9 @@ class SiteRuntime:
         detector_ids = manifest.sites[settings.site_id].detectors
         self.loader = HistoryLoader(readings, manifest.parameters, detector_ids)
         self.scorer = ForecastScorer(self.loader.history)
+        # A live site scores mid-interval: its readings have arrived, and the ingest peak is over.
+        fraction = 0 if manifest.parameters.replay else 0.2 + 0.5 * compute_phase(settings.site_id)
+        self._scoring_offset_s = fraction * manifest.parameters.interval_s
         options = EngineOptions(
             strict_fallback=settings.fallback == "strict",
             budget_bytes_per_s=settings.peer_budget_bytes_per_s,
@@ -68,7 +72,9 @@ class SiteRuntime:
         if pending:
             self._commit_step(pending)
         self.network.send_frames(engine.take_frames(read_instant()))
-        if forecast := engine.publisher.get_forecast(*read_instant()):
+        now = read_instant()
+        is_scoring_due = now.wall % engine.parameters.interval_s >= self._scoring_offset_s
+        if is_scoring_due and (forecast := engine.publisher.get_forecast(*now)):
             self.scorer.record(forecast, engine.publisher.predict_fallback)
 
     def get_status(self) -> SiteStatus:
