@@ -55,11 +55,12 @@ def main():
     time_call(history.get_observed_days)
     model = time_call(SiteModel, manifest, site_id, ModelConfig())
     print(f"start-up {1000 * sum(map(sum, durations.values())):.0f} ms")
-    durations.clear()
 
     stash = deque(maxlen=6)
     origin = END
-    for step in range(arguments.steps):
+    for step in range(-1, arguments.steps):
+        if step == 0:
+            durations.clear()  # step -1 is the warm-up
         eviction_buffer += 1
         if step % STEPS_PER_READING == 0:
             time_call(history.add_readings, feed.popleft())
@@ -73,7 +74,9 @@ def main():
         state = time_call(model.get_state)
         forecaster = time_call(model.create_forecaster)
         encoding = time_call(forecaster.encode_live, history, origin)
-        time_call(forecaster.predict, encoding, encoding.embeddings, mask[:, 0])
+        # Each neighbor's live embedding changes once per average_interval, at a different step.
+        live_embeddings = encoding.embeddings / (1 + min(step % ModelConfig().average_interval, 5))
+        time_call(forecaster.predict, encoding, live_embeddings, mask[:, 0])
 
     for name, seconds in durations.items():
         print(f"{name:18} {1000 * sum(seconds) / arguments.steps:6.3f} ms/step")

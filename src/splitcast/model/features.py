@@ -12,6 +12,7 @@ from splitcast.model.time_grid import SATURDAY, SUNDAY
 FEATURE_COUNT = 42
 ENCODER_FEATURE_COUNT = 35  # all but the calendar
 DEVIATION_GAIN = 3.0  # deviations from the profile are about a third of a detector's spread
+COVARIATE_UNIT = 16  # one-byte codes per feature unit
 TREND_PERSISTENCE = 0.7
 ANALOG_MIN_DISTANCE = 0.05
 ANALOG_MIN_SIMILARITY = 0.1
@@ -61,6 +62,7 @@ def build_inputs(window: Window) -> Inputs:
     # The first features are the channels of an untrained embedding.
     features[0] = recent - TREND_PERSISTENCE * window.trends[-1]
     features[1] = newest - recent
+    # The shape of the window: lags, extremes and roughness.
     features[2:8] = apply_linear(_LAG_POOLING, deviations)
     features[8] = deviations.max(axis=0) - newest
     features[9] = deviations.min(axis=0) - newest
@@ -68,18 +70,20 @@ def build_inputs(window: Window) -> Inputs:
     features[11:13] = window.trends
     features[13:17] = analog[:4]
     features[17] = analog[3:].sum(axis=0) / ANALOG_PAST_BINS
+    # The profile's change to each horizon, its recent slope and its level.
     features[18:21] = future_profile - past_profile[0]
     features[21] = past_profile[0] - past_profile[5]
     features[22] = (past_profile[0] - window.mean) / DEVIATION_GAIN
     features[:23] /= unit
     features[23] = np.log(distance) / 2
+    # Data quality: all 0 for a healthy detector.
     features[24:27] = validity[:3] - 1
     features[27] = validity.sum(axis=0) / PAST_BINS - 1
     features[28] = no_profile
-    features[29:31] = window.covariates[:, :, 0] / 16
-    features[31:33] = window.covariates[:, :, 1] / 16
+    features[29:31] = window.covariates[:, :, 0] / COVARIATE_UNIT
+    features[31:33] = window.covariates[:, :, 1] / COVARIATE_UNIT
     features[33] = exactness
-    features[34] = 1
+    features[34] = 1  # bias
     angles = _HARMONICS * window.day_fractions
     calendar = [np.sin(angles), np.cos(angles), window.weekdays == _FLAGGED_WEEKDAYS]
     features[ENCODER_FEATURE_COUNT:] = np.concatenate(calendar)[:, :, None]

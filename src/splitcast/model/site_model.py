@@ -117,10 +117,8 @@ class SiteModel:
         if self._optimizer.update_count % self._config.attention_interval == 0:
             self._attention = network.compute_attention(weights)
         prediction = network.forward(weights, self._attention, batch.features, embeddings, presence)
-        local_errors, joint_errors = (
-            prediction.local - batch.targets,
-            prediction.joint - batch.targets,
-        )
+        local_errors = prediction.local - batch.targets
+        joint_errors = prediction.joint - batch.targets
         label_count = int(np.count_nonzero(batch.has_label))
         normalizer = float(batch.unit.sum()) * batch.targets[..., 0].size
         label_weights = batch.has_label * (batch.unit / normalizer)

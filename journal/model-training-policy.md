@@ -1,0 +1,59 @@
+# Training policy
+
+Harnesses and noise level: [model-inputs.md](model-inputs.md).
+
+## Problem
+
+A live site makes 172,800 updates per day of readings, and the model is limited by data: 2.5 times
+the updates gained only 0.3-0.4%. A schedule by step count cannot serve both the backtest and a
+site that runs for months.
+
+## The update budget
+
+Each day of readings adds 700 full-rate updates to a budget. An update runs at
+`min(1, budget / 4000)` of the learning rate and spends that fraction. An import gives a constant
+rate and then an exponential decay; a live feed gives about 0.4% of the full rate. The head, the
+encoder and the fusion stage have separate budgets, so a site that runs alone for its first day has
+not spent what it needs to learn its neighbors.
+
+Our first guess, a budget linear in the data, failed with short history. From 2 days of PEMS08,
+`benchmarks/all_day_training.py` gave 21.09 after 1,650 updates and 24.14 after 9,150. With two days,
+each is the other's profile, which the network learns. The daily allowance now shrinks with the
+history. MAE over the next 2 days, for two start days (loop, batch 16, learning rate 0.004):
+
+| Full-rate updates for the first 2 days | PEMS08 | METR-LA |
+|---|---|---|
+| 0 (the baseline) | 22.55, 16.42 | 4.77, 4.49 |
+| 29 | 20.60, 15.92 | 4.33, 4.10 |
+| 114 (shipped: 280 at half the learning rate) | 20.36, 15.61 | 4.01, 3.95 |
+| 800 (linear) | 21.15, 15.84 | 4.16, 4.15 |
+
+With that rule, 1,700, 9,200 and 30,600 actual updates gave 20.54, 20.39 and 20.52 for the first
+PEMS08 start day, and 16.05, 15.76 and 15.53 for the second.
+
+## Sampling
+
+We expected recent data to matter most. It overfits instead: moving from a third of the rows in the
+last 2 days to a tenth gained 0.9% on both PEMS08 and METR-LA. No recency at all cost 0.9% and 0.2%.
+Shipped: one row in eight from 2 days, one from 7, two from 28, four from the whole window.
+
+Doubling the loss weight of labels far from the baseline (`VARIANT=incidents` of
+`experiments/model_variants.py`; backtest, METR-LA) lowered the sudden-change error from 15.89 to
+15.32, and raised that slice's gain over local from 3.9% to 4.9%. It raised the overall error from
+2.860 to 2.883, so we rejected it.
+
+## Optimizer (loop, batch 8, about 27,000 updates)
+
+| | METR-LA | PEMS08 |
+|---|---|---|
+| Rate 0.003, decay 0.14, 800 updates per day | 2.881 | 12.71 |
+| Rate 0.0015 | 2.876 | 12.73 |
+| 350 updates per day | 2.875 | 12.72 |
+| Decay 0.06 | 2.867 | 12.77 |
+| Decay 0.25 | 2.900 | 12.76 |
+| Average decay 0.9997 instead of 0.999 | 2.882 | 12.74 |
+
+The optimum is flat. Shipped: rate 0.002, decay 0.1, 700 updates per day.
+
+Fewer simulated faults (5% late and 10% outage rows instead of 10% and 15%) gain 0.15% overall and
+lose 1.2-2.5% in an outage. Real feeds are often late, so we kept the higher shares.
