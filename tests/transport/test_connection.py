@@ -26,6 +26,7 @@ def contexts(tmp_path_factory) -> tuple[ssl.SSLContext, ssl.SSLContext]:
 def connections(contexts):
     with socket.create_server(("127.0.0.1", 0)) as listener, ExitStack() as stack:
         client = Connection(stack.enter_context(socket.socket()))
+        client.socket.bind(("127.0.0.1", 0))  # connect() may share a port with another program
         client.socket.connect_ex(listener.getsockname())
         server = Connection(stack.enter_context(listener.accept()[0]))
         client.start_tls(contexts[0], server_side=False)
