@@ -61,3 +61,13 @@ def test_replay_origin_is_the_newest_known_in_the_region():
         driver.deliver_live_embedding(FIRST, driver.step, origin)
         driver.run_steps()
         assert driver.get_forecast().origin == START_WALL - 300
+
+
+def test_input_expires_200_ms_before_it_is_four_steps_old(driver):
+    tag = driver.step
+    driver.deliver_live_embedding(FIRST, tag)
+    driver.run_steps()
+    driver.advance_time((tag + 4) * 0.5 - 0.201 - driver.get_region_time())
+    assert driver.get_forecast().neighbor_steps == {FIRST: tag}
+    driver.advance_time(0.002)
+    assert driver.get_forecast().neighbor_steps == {}
