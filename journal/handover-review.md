@@ -42,6 +42,7 @@ range; the default ports are below it.
 | `make demo` after installing | Table after 11 s, errors after 26 s |
 | `make test` as root, Python 3.11 | 768 passed in 126 and 133 s |
 | `make test` without root, compiler or browser, Python 3.13 | 736 passed and 28 skipped in 108 s, before the last 4 tests were added |
+| `make test` as root, Python 3.14, four cores | 769 passed in 83 s |
 | `.ci/run` with the Debian packages present | 200 s. Its `apt-get` branch was not run. |
 | Wheel on Python 3.11; git URL on Python 3.14 | PEMS08 under two supervisors is joint, applies gradients and serves the dashboard |
 
