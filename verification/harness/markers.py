@@ -23,8 +23,9 @@ TEXT_PATTERN = re.compile(rb"(?<!\d)(?:" + b"|".join(map(re.escape, TEXT_PREFIXE
 def build_binary_patterns() -> dict[bytes, str]:
     patterns = dict.fromkeys(TEXT_PREFIXES, "decimal text")
     for dtype in ("u1", "<i2", "<i4", "<i8", "<f2", ">f2", "<f4", ">f4"):
-        pair = np.array(MARKER_FLOWS).astype(dtype).tobytes()
-        patterns[pair * max(1, MIN_PATTERN_BYTES // len(pair))] = dtype
+        for flows in (MARKER_FLOWS, MARKER_FLOWS[::-1]):
+            pair = np.array(flows).astype(dtype).tobytes()
+            patterns[pair * max(1, MIN_PATTERN_BYTES // len(pair))] = dtype
     for flow in (*MARKER_FLOWS, *np.array(MARKER_FLOWS, np.float32)):
         patterns |= {np.array(flow, dtype).tobytes(): dtype for dtype in ("<f8", ">f8")}
     return patterns

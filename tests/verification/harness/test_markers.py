@@ -12,6 +12,11 @@ def test_run_of_readings_is_found_at_any_offset(dtype):
     assert find_marker_encoding(NOISE[:33] + readings + NOISE[:7]) == dtype
 
 
+@pytest.mark.parametrize("flows", [MARKER_FLOWS, MARKER_FLOWS[::-1]])
+def test_two_readings_are_found_in_either_order(flows):
+    assert find_marker_encoding(np.array(flows, "<f4").tobytes() + NOISE[:26]) == "<f4"
+
+
 def test_random_bytes_contain_no_marker():
     assert find_marker_encoding(NOISE) is None
 

@@ -1,0 +1,56 @@
+# Checking P6 and P7 from outside, on one machine
+
+**Problem.** A site's own byte counter and audit log cannot show that it keeps P6 and P7: a bug in the
+accounting is in both. Retransmissions, acknowledgments and resets come from the kernel.
+
+## Options
+
+| Question | Chosen | Not built, and why |
+|---|---|---|
+| Byte counts | `AF_PACKET` capture with kernel timestamps. It takes 0.3 core at 400 sites, decryption included | Polled nftables counters: a window is only as exact as the polling period |
+| Attribution | One namespace per site, MTU 1500, `gso_max_segs 1` | Loopback: all sites share one source address, and its 64 KB MTU hides headers |
+| Plaintext | Passive decryption with a TLS key log: every edge, during every fault | A TLS relay splits the TCP connection that P7 measures. A test neighbor sees one edge |
+| Delay | One TUN device and a queue; the kernel had no netem | wirefilter needs two processes per site |
+| Power loss | Copy the loop device's image, which lacks unsynced pages, and mount the copy | SIGKILL alone keeps the page cache, so it cannot expose a missing sync |
+
+## What it found
+
+- `/v1/status` combined the step of one checkpoint with the counters of the next: 7 of 6,607 polls. After
+  the fix, 0 of 89,941.
+- At 5 KB/s, some edges of a degree-25 hub never trained, as the simulator had predicted. After the fix all
+  trained within 60 s.
+- The largest 1 s window is at the onset of a partition, not at its heal: about 80 KB at a hub, against 63 KB
+  without a fault. The guess on paper was 90-100 KB from retransmissions; twelve onsets at varying phases
+  peaked at 79,452 bytes.
+- Another wrong guess: that unmetered SYN-ACKs would push a hub over 5 KB/s in a one-way partition. The
+  peak was 45,218 bytes in 10 s.
+- On a full ext4 volume 10 of 25 writes still succeeded, since LMDB overwrites free pages. `failing-disk`
+  exists so that every commit fails.
+
+## Faults of the harness itself
+
+- The marker search knew two float32 readings only in the order AB. The broken build that leaks exactly two
+  was caught in an even minute and missed in an odd one. Both orders are searched now.
+- The independent wire format twice lagged behind a smaller batch and flagged every training frame. In that
+  state the "extra header field" build counted as caught for the wrong reason, so all builds were run again.
+- A 10 s wait for the exit on a corrupt store expired on saturated cores before the site had logged anything.
+  No promise limits that time, and the wait is now 120 s.
+- One `fsfreeze` of one site passed on a build that was later shown to hang under it. The hang probably
+  depends on which call meets the frozen file system first, so one passing freeze is weak evidence.
+
+## 400 sites did not fit
+
+The VM shared its host (up to 30% steal time per core), and other jobs ran on it.
+
+| Attempt | Result without any fault |
+|---|---|
+| 400 sites, 12 cores, virtual disk, first model, no requests | 130-140 MB/s written; 80-83% of updates on two sampled sites |
+| 400 sites, tmpfs, lighter model, 20,000 requests/s, clients on the same 12 cores | p50 176 ms |
+| The same with 2 of the cores reserved for clients | p50 150-237 ms, 29% errors |
+| 200 sites on 6 cores, 10,000 requests/s | p50 4-12 ms, p99 92-2,179 ms |
+| 150 sites on 6 cores, 7,500 requests/s | p99 2,313 ms in the first 30 s; 4-5 ms between minute boundaries later in the run |
+
+At 150 sites the serving threads used 2.25 cores, the trainers 2.56, and ingest 0.53, which is mostly the
+harness's own probe writes. In a profile of one site, 58% of the serving thread's samples were in the socket
+write. Latency spiked at the top of each minute, when the feed posts to every site at once; whether the sites or
+the clients' two cores cause that was not separated. Timings at 400 sites need more machines.
