@@ -24,6 +24,7 @@ sites are joint and all edges train, instead of waiting out the 10 or 40 s timeo
 | Edges of a hub never trained at 5 KB/s | The hub asks for one frame in 5 steps, and gradients expire in 3, so the two phase-locked. A gradient sent at age 2 could also arrive too late | Gradients ignore the frame interval and leave by age 1 (measured together) | no gradient in 100 s on 11 of 24 inbound and 2 outbound edges | 1 to 3 on each |
 | A neighbor that adds 2e7 s to its region time took the region beyond the range that a site with lost state accepts | The one-year limit counted from the site's own time, which each jump raised | Count it from the region's wall-clock age; always accept 60 s above the own time | 15 years ahead after 90 s | one jump |
 | A fast clock was never detected from frames over 4 s apart (found by reading) | The gain per frame was capped before the leak was subtracted | Cap the difference | never | within 6 frames |
+| P5 in seed 20305: a rolled-back site served an old step | Its only serving neighbor remembered the right step, but sent it in frames with an out-of-range time | Adopt the remembered step whatever the sender's own clock | 1 violation in 3,000 schedules | 0 in the first 2,000, that seed included |
 
 Not fixed: a neighbor that always reports a region time 0.2 s or 3 s too high is ignored and trusted
 in turns, and speeds up the step numbers by 10% or 54%. No promise breaks and all edges train.

@@ -23,5 +23,5 @@ pause begins. A site is stalled if it made no update in the last second.
 The clock. A staleness bound of 3 only slows the cascade from one hop per step to one hop per four
 steps: the region still stops in about 30 s. Both blocking schedules resume within 2 s, so their
 whole cost is the outage. The clock's cost is that the paused site skips its 120 steps for good, and
-its neighbors train without it meanwhile. It also needs the checks against bad clocks, where three
-of the four bugs in [simulator.md](simulator.md) were.
+its neighbors train without it meanwhile. It also needs the checks against bad clocks, where most
+of the bugs in [simulator.md](simulator.md) were.

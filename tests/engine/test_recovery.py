@@ -43,3 +43,9 @@ def test_echoed_step_extrapolates_earlier_incarnations_only(driver):
     driver.advance_time(9.5)
     driver.deliver_frame(FIRST, incarnation=2, region_time=region_time + 50)
     assert driver.run_steps()[FIRST].receiver_step == int(2 * region_time) + 20
+
+
+def test_remembered_step_counts_although_the_neighbor_clock_is_out_of_range():
+    driver = EngineDriver()
+    assert not driver.deliver_frame(FIRST, region_time=1e9, receiver_step=5000)
+    assert 5000 < driver.start_serving().step <= 5010

@@ -47,6 +47,7 @@ class FrameReceiver:
         # range that a restarted site accepts.
         region_age_s = max(arrival.wall - self._parameters.created_at, 0.0)
         time_limit = max(region_age_s + MAX_JUMP_S, own_time + MAX_UNCONFIRMED_JUMP_S)
+        is_answer = self._adopt_previous_step(frame, arrival.monotonic, time_limit)
         if not 0 <= frame.region_time <= time_limit:
             neighbor.is_clock_ignored = True
             self._drop_counts["frame_time_out_of_range"] += 1
@@ -62,7 +63,9 @@ class FrameReceiver:
             neighbor.clock_offset = max(neighbor.clock_offset, offset)
             neighbor.is_clock_ignored = not self._is_trusted(monitor, arrival.monotonic)
             if not neighbor.is_clock_ignored:
-                self._follow_clock(neighbor_id, frame, arrival.monotonic, time_limit)
+                self._clock.advance_to(frame.region_time, arrival.monotonic)
+                if is_answer and frame.serving:
+                    self._recovery.answered_neighbor_ids.add(neighbor_id)
 
         clock_step = self._clock.get_step(arrival.monotonic)
         for message in frame.messages:
@@ -87,18 +90,18 @@ class FrameReceiver:
         ]
         return all(verdicts) and len(verdicts) >= min(2, len(self._neighbors))
 
-    def _follow_clock(
-        self, neighbor_id: str, frame: Frame, monotonic: float, time_limit: float
-    ) -> None:
-        self._clock.advance_to(frame.region_time, monotonic)
+    def _adopt_previous_step(self, frame: Frame, monotonic: float, time_limit: float) -> bool:
+        """During recovery, advance to the step that the sender remembers of earlier incarnations.
+
+        That step may be ahead of the sender's clock, and counts even if that clock is ignored.
+        """
         if self._recovery.is_complete or frame.receiver_incarnation != self._stash.incarnation:
-            return
-        # The previous incarnation may have run ahead of a neighbor that ignored its clock.
+            return False
         previous_time = frame.receiver_step * self._clock.step_period_s
-        if previous_time <= time_limit:
-            self._clock.advance_to(previous_time, monotonic)
-            if frame.serving:
-                self._recovery.answered_neighbor_ids.add(neighbor_id)
+        if previous_time > time_limit:
+            return False
+        self._clock.advance_to(previous_time, monotonic)
+        return True
 
     def _buffer_message(
         self, neighbor_id: str, message: Message, clock_step: int, wall: float
