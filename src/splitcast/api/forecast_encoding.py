@@ -72,6 +72,8 @@ class ForecastEncoder:
         self._whole_site_response = b""
         # horizons -> (the JSON before the flags, one '"id":[1,2,3' entry per detector)
         self._fragments: dict[tuple[int, ...], tuple[bytes, list[bytes]]] = {}
+        self._entries: dict[tuple[int, ...], list[bytes]] = {}
+        self._entries_key: object = None
         self._flagged_ids: dict[str, frozenset[str]] = {}
         self._detector_ids: tuple[str, ...] = ()
         self._entry_prefixes: list[bytes] = []
@@ -104,6 +106,11 @@ class ForecastEncoder:
         self._forecast = forecast
         self._whole_site_response = b""
         self._fragments.clear()
+        # Most steps change the tags, but not the values.
+        entries_key = forecast.detector_ids, forecast.target, forecast.values.tobytes()
+        if entries_key != self._entries_key:
+            self._entries_key = entries_key
+            self._entries.clear()
         self._flagged_ids = {flag: frozenset(ids) for flag, ids in forecast.detector_flags.items()}
         if forecast.detector_ids != self._detector_ids:
             self._detector_ids = ids = forecast.detector_ids
@@ -129,13 +136,18 @@ class ForecastEncoder:
                 "horizons_min": horizons,
             }
         )
+        if horizons not in self._entries:
+            self._entries[horizons] = self._format_entries(forecast, horizons)
+        self._fragments[horizons] = metadata[:-1], self._entries[horizons]
+        return self._fragments[horizons]
+
+    def _format_entries(self, forecast: Forecast, horizons: tuple[int, ...]) -> list[bytes]:
         values = forecast.values
         if horizons != HORIZONS_MIN:
             values = values[:, [HORIZONS_MIN.index(horizon) for horizon in horizons]]
         values = values.copy(order="C").round(_DECIMALS[forecast.target])
         rows = orjson.dumps(values, option=orjson.OPT_SERIALIZE_NUMPY)[2:-2].split(b"],[")
-        self._fragments[horizons] = metadata[:-1], list(map(add, self._entry_prefixes, rows))
-        return self._fragments[horizons]
+        return list(map(add, self._entry_prefixes, rows))
 
     def _find_indices(self, detectors: bytes) -> dict[int, None]:
         """Return the selected detector indices as an ordered set."""

@@ -15,13 +15,18 @@ ACCEPT_RETRY_DELAY_S = 1.0
 # Linux doubles this size. Setting it disables autotuning, under which the kernel buffers several
 # megabytes for each client that does not read.
 SOCKET_BUFFER_BYTES = 64 * 1024
+TCP_ESTABLISHED = 1
 
 logger = logging.getLogger(__name__)
 
 
+def _get_tcp_state(client: socket.socket) -> int:
+    return client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0]
+
+
 class Listener:
     def __init__(
-        self, host: str, port: int, create_protocol: Callable[[], asyncio.Protocol]
+        self, host: str, port: int, create_protocol: Callable[[], asyncio.Protocol], is_tls: bool
     ) -> None:
         family = socket.AF_INET6 if ":" in host else socket.AF_INET
         self._socket = socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG)
@@ -32,6 +37,7 @@ class Listener:
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._socket.setblocking(False)
         self._create_protocol = create_protocol
+        self._is_tls = is_tls
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task[None]] = set()
         self._start_accepting()
@@ -57,6 +63,11 @@ class Listener:
                 self._loop.remove_reader(self._socket.fileno())
                 self._loop.call_later(ACCEPT_RETRY_DELAY_S, self._start_accepting)
                 return
+            # After a pause the backlog is full of closed connections, which would each cost a
+            # TLS handshake before any live client is served.
+            if self._is_tls and _get_tcp_state(client) != TCP_ESTABLISHED:
+                client.close()
+                continue
             task = self._loop.create_task(self._attach_protocol(client))
             self._tasks.add(task)
             task.add_done_callback(self._tasks.discard)

@@ -29,7 +29,12 @@ class ApiServer:
     async def start(self) -> None:
         settings = self._backend.configuration.settings
         try:
-            self._listener = Listener(settings.api_host, settings.api_port, self._create_connection)
+            self._listener = Listener(
+                settings.api_host,
+                settings.api_port,
+                self._create_connection,
+                is_tls=self._tls_context is not None,
+            )
         except OSError as error:
             raise InputError(
                 f"cannot listen on api_host {settings.api_host}, api_port {settings.api_port}: "

@@ -33,19 +33,20 @@ from splitcast.engine.trainer import SplitTrainer, Update
 from splitcast.model.config import ModelConfig
 from splitcast.model.history import History
 from splitcast.model.site_model import SiteModel
-from splitcast.protocol.budget import DEFAULT_BUDGET_BYTES_PER_S, FRAME_OVERHEAD, TokenBucket
+from splitcast.protocol.budget import FRAME_OVERHEAD, TokenBucket
 from splitcast.protocol.clock import Instant, RegionClock, compute_phase
 from splitcast.protocol.messages import PIPELINE_DEPTH, Frame, Message, MessageKind, encode_frame
 from splitcast.protocol.outbox import Outbox, SendWindow, is_expired
 from splitcast.protocol.quantization import quantize_rows
 from splitcast.region.manifest import Manifest
+from splitcast.region.site_configuration import DEFAULT_PEER_BUDGET
 
 
 @dataclass(frozen=True)
 class EngineOptions:
     model: ModelConfig = field(default_factory=ModelConfig)
     strict_fallback: bool = False
-    budget_bytes_per_s: int = DEFAULT_BUDGET_BYTES_PER_S
+    budget_bytes_per_s: int = DEFAULT_PEER_BUDGET
     model_type: type[SiteModel] = SiteModel
 
 

@@ -23,7 +23,7 @@ from splitcast.region.manifest import Manifest
 EXPIRY_MARGIN = 0.4
 # For this long after a forecast is computed, new readings and a new origin are left to the next
 # step. Otherwise all colocated sites would recompute together at the start of each interval.
-REFRESH_DELAY_S = 1.0
+REFRESH_DELAY_S = 0.7
 
 
 class Snapshot(NamedTuple):

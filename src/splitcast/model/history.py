@@ -1,6 +1,7 @@
 """A site's bounded, thread-safe window of readings, and the samples that it yields."""
 
 import threading
+import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -72,7 +73,8 @@ class History:
         past_rows = -1 - np.arange(PAST_BINS * self.grid.rows_per_bin).reshape(PAST_BINS, -1).T
         self._row_offsets = np.hstack([self.grid.label_rows, past_rows])[:, :, None]
         self._bin_offsets = np.concatenate([self.grid.label_bins, -1 - np.arange(PAST_BINS)])
-        self._refreshed_version = 0
+        self._needs_refresh = False
+        self._refresh_offset = zlib.crc32("".join(detector_ids).encode())
         self._lock = threading.Lock()
 
     def add_readings(self, block: ReadingBlock) -> None:
@@ -91,8 +93,10 @@ class History:
         rows = block.timestamps[has_reading] // self.grid.interval_s
         aligned = {quantity: values[has_reading] for quantity, values in aligned.items()}
         with self._lock:
+            previous_row = self._buffer.latest_row
             if changed_rows := self._buffer.write(rows, aligned):
                 self._update_profile(changed_rows)
+                self._needs_refresh |= self._is_refresh_due(previous_row, int(rows.min()))
                 self.latest_timestamp = self._buffer.latest_row * self.grid.interval_s
                 self.version += 1
 
@@ -208,10 +212,22 @@ class History:
         means = average_or_nan(self._buffer.read_targets(bin_rows))
         self._profile.write(grid.convert_to_local(bins * grid.bin_s) // grid.bin_s, means)
 
+    def _is_refresh_due(self, previous_row: int, oldest_row: int) -> bool:
+        """A live feed refreshes the statistics once per bin, in a row that differs by site."""
+        rows_per_bin, offset = self.grid.rows_per_bin, self._refresh_offset
+        return (
+            rows_per_bin == 1
+            or self._profile.is_wholly_outdated()
+            or oldest_row < previous_row - STALE_AFTER_S // self.grid.interval_s
+            or (self._buffer.latest_row + offset) // rows_per_bin
+            > (previous_row + offset) // rows_per_bin
+            or bool(self._profile.observed_days.max() < WARM_UP_DAYS)
+        )
+
     def _refresh_statistics(self) -> None:
-        if self._refreshed_version == self.version:
+        if not self._needs_refresh:
             return
-        self._refreshed_version = self.version
+        self._needs_refresh = False
         self._profile.refresh()
         # A fixed sample of the ring keeps the means steady; the newest row covers a new site.
         capacity, latest_row = self._buffer.capacity, self._buffer.latest_row

@@ -77,6 +77,10 @@ class Profile:
         blocks = smoothed // self._bins_per_block % self._blocks_per_day
         self._outdated_blocks.update(blocks.ravel().tolist())
 
+    def is_wholly_outdated(self) -> bool:
+        """True after a new day has shifted the stored days."""
+        return len(self._outdated_blocks) == self._blocks_per_day
+
     def refresh(self) -> None:
         """Recompute what the writes since the last call invalidated."""
         if not self._outdated_blocks:

@@ -7,7 +7,6 @@ and retransmissions of at most one burst of unacknowledged data.
 
 import math
 
-DEFAULT_BUDGET_BYTES_PER_S = 50_000
 REFILL_FRACTION = 0.86
 BURST_FRACTION = 0.46
 ACKNOWLEDGMENT_FRACTION = 0.32

@@ -3,7 +3,7 @@
 from collections.abc import Collection
 
 from splitcast.engine.checkpoint import Provenance
-from splitcast.protocol.budget import DEFAULT_BUDGET_BYTES_PER_S
+from splitcast.region.site_configuration import DEFAULT_PEER_BUDGET
 from splitcast.simulation.region import PARAMETERS
 from splitcast.simulation.schedule import CLOCK_KINDS, FaultKind, Schedule
 from splitcast.simulation.site import SimulatedSite
@@ -53,7 +53,7 @@ def find_recovery_problem(site: SimulatedSite, schedule: Schedule, start_time: f
     if site.request_forecast() is None:
         return "does not serve"
     # A reduced budget need not fit a live embedding for every neighbor in every step.
-    has_full_budget = schedule.budget_bytes_per_s >= DEFAULT_BUDGET_BYTES_PER_S
+    has_full_budget = schedule.budget_bytes_per_s >= DEFAULT_PEER_BUDGET
     if has_full_budget and site.degraded_time >= start_time:
         return f"was not joint at {site.degraded_time:.2f} s"
     times = site.steps.gradient_times

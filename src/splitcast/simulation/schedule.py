@@ -4,8 +4,7 @@ import random
 from dataclasses import dataclass
 from enum import StrEnum, auto
 
-from splitcast.protocol.budget import DEFAULT_BUDGET_BYTES_PER_S
-from splitcast.region.site_configuration import MIN_PEER_BUDGET
+from splitcast.region.site_configuration import DEFAULT_PEER_BUDGET, MIN_PEER_BUDGET
 
 FAULT_PHASE_S = 20.0
 SITES_PER_FAULT = 4
@@ -102,7 +101,7 @@ class Schedule:
     faults: tuple[Fault, ...] = ()
     uneven: bool = False  # hubs of degree 25, leaves, and varying detector counts
     removed_edge_fraction: float = 0.0
-    budget_bytes_per_s: int = DEFAULT_BUDGET_BYTES_PER_S
+    budget_bytes_per_s: int = DEFAULT_PEER_BUDGET
     latency_s: float = 0.01  # maximum one-way delay without faults
     strict_fallback: bool = False
     digest_model: bool = False  # faster, but leaves forecast values untested: journal/simulator.md
@@ -130,7 +129,7 @@ def generate_schedule(
         faults=tuple(sorted(faults, key=lambda fault: fault.start)),
         uneven=site_count > 25 or generator.random() < 0.3,
         removed_edge_fraction=generator.choice((0.0, 0.5)) if site_count <= 25 else 0.0,
-        budget_bytes_per_s=MIN_PEER_BUDGET if is_constrained else DEFAULT_BUDGET_BYTES_PER_S,
+        budget_bytes_per_s=MIN_PEER_BUDGET if is_constrained else DEFAULT_PEER_BUDGET,
         latency_s=generator.choice((0.001, 0.02, 0.1)),
         strict_fallback=generator.random() < 0.2,
         digest_model=digest_model,

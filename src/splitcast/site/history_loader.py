@@ -3,10 +3,9 @@
 import threading
 
 from splitcast.model.history import History
+from splitcast.model.time_grid import DAY_S
 from splitcast.region.manifest import RegionParameters
 from splitcast.storage.readings import ReadingStore
-
-DAY_S = 86400
 
 
 class HistoryLoader:

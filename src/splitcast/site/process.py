@@ -1,10 +1,12 @@
-"""The site process: the API on the main thread's event loop, and one trainer thread."""
+"""The site process: the API on the main thread's event loop, and background threads."""
 
 import asyncio
 import gc
 import logging
 import signal
 import threading
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import uvloop
@@ -39,19 +41,24 @@ async def _serve_site(site: Site) -> None:
         loop.add_signal_handler(signal_number, stop_requested.set)
     server = ApiServer(site)
     await server.start()
-    failures: list[Exception] = []
+    failures: list[str] = []
 
-    def run_trainer() -> None:
-        try:
-            site.run_trainer(lambda: loop.call_soon_threadsafe(server.reload))
-        except Exception as error:
-            logger.exception("trainer failed")
-            failures.append(error)
-            loop.call_soon_threadsafe(stop_requested.set)
+    def start_thread(name: str, function: Callable[[], None]) -> threading.Thread:
+        def run_function() -> None:
+            try:
+                function()
+            except Exception as error:
+                logger.exception("%s thread failed", name)
+                failures.append(f"{name} thread failed: {error!r}")
+                loop.call_soon_threadsafe(stop_requested.set)
 
-    trainer = threading.Thread(target=run_trainer, name="trainer", daemon=True)
-    trainer.start()
-    threading.Thread(target=site.maintain_readings, name="readings", daemon=True).start()
+        thread = threading.Thread(target=run_function, name=name, daemon=True)
+        thread.start()
+        return thread
+
+    reload_server = partial(loop.call_soon_threadsafe, server.reload)
+    trainer = start_thread("trainer", partial(site.run_trainer, reload_server))
+    start_thread("readings", site.maintain_readings)
     prioritize_serving_thread()
     logger.info("site started", extra={"site_id": site.configuration.site_id})
     await stop_requested.wait()
@@ -59,5 +66,5 @@ async def _serve_site(site: Site) -> None:
     await server.stop()
     trainer.join(STOP_TIMEOUT_S)
     if failures:
-        raise SplitcastError(f"trainer failed: {failures[0]!r}")
+        raise SplitcastError(failures[0])
     logger.info("site stopped")

@@ -10,7 +10,7 @@ from typing import Any
 
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
-from splitcast.errors import InputError, SplitcastError
+from splitcast.errors import InputError, SplitcastError, StoreRemovedError
 from splitcast.region.readings import ReadingBlock
 from splitcast.region.site_configuration import (
     SiteConfiguration,
@@ -23,7 +23,7 @@ from splitcast.storage.readings import ReadingStore
 from splitcast.transport.network import open_listener
 from splitcast.transport.system_clock import read_monotonic
 
-IMPORT_POLL_INTERVAL_S = 1.0
+READING_POLL_INTERVAL_S = 1.0
 POLLS_PER_DELETION = 3600
 MAX_LIVE_READING_AGE_S = 7 * 86400  # older posted readings count as imported and are never deleted
 
@@ -44,16 +44,19 @@ class Site:
         self._listener = open_listener(configuration.settings)
         self._runtime = self._create_runtime(configuration)
         # After a reconfiguration the previous engine serves until the new one has saved a step.
-        self._publisher = self._runtime.engine.publisher
+        self._serving_runtime = self._runtime
         self._problems: dict[str, str] = {}
+        self._latest_posted_timestamp = 0
         self.is_stopping = False
 
     def get_forecast(self) -> Forecast | None:
-        return self._publisher.get_forecast(read_monotonic(), time.time())
+        return self._serving_runtime.engine.publisher.get_forecast(read_monotonic(), time.time())
 
     def get_status(self) -> SiteStatus:
         status = self._runtime.get_status()
         status.problems += list(self._problems.values())
+        if self._latest_posted_timestamp > (status.latest_reading or 0):
+            status.latest_reading = self._latest_posted_timestamp
         if forecast := self.get_forecast():
             status.serving, status.mode = True, forecast.mode
         return status
@@ -64,7 +67,12 @@ class Site:
     def store_readings(self, block: ReadingBlock) -> None:
         is_history = (block.timestamps < time.time() - MAX_LIVE_READING_AGE_S).any()
         self._readings.write(block, imported=bool(is_history))
-        self._runtime.loader.load_changes()
+        self._latest_posted_timestamp = int(
+            block.timestamps.max(initial=self._latest_posted_timestamp)
+        )
+        # Live readings wait for the next poll, which spreads the work of colocated sites.
+        if self.configuration.manifest.parameters.replay:
+            self._runtime.loader.load_changes()
 
     def run_trainer(self, on_reconfigured: Callable[[], object]) -> None:
         """Run steps until `is_stopping` is set."""
@@ -81,14 +89,15 @@ class Site:
                 on_reconfigured()
             self._runtime.run_step()
             if self._runtime.engine.publisher.snapshot:
-                self._publisher = self._runtime.engine.publisher
+                self._serving_runtime = self._runtime
 
     def maintain_readings(self) -> None:
-        """Load imports and delete expired readings. Both can wait for an import's write lock."""
+        """Load new readings and delete expired ones. Both can wait for an import's write lock."""
         for poll_count in itertools.count(1):
-            time.sleep(IMPORT_POLL_INTERVAL_S)
+            time.sleep(READING_POLL_INTERVAL_S)
             with self._report_problem("reading store failed"):
-                self._runtime.loader.load_changes()
+                for runtime in {self._serving_runtime, self._runtime}:
+                    runtime.loader.load_changes()
                 if poll_count % POLLS_PER_DELETION == 0:
                     retention_days = self.configuration.settings.retention_days
                     self._runtime.loader.delete_expired(retention_days, time.time())
@@ -114,6 +123,8 @@ class Site:
         """Show a failure in the status, and log it once, instead of stopping the site."""
         try:
             yield
+        except StoreRemovedError:
+            raise  # only a restart creates the store again
         except (SplitcastError, OSError) as error:
             problem = f"{summary}: {error}"
             if self._problems.get(summary) != problem:
