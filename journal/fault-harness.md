@@ -30,7 +30,8 @@ accounting is in both. Retransmissions, acknowledgments and resets come from the
 ## Faults of the harness itself
 
 - The marker search knew two float32 readings only in the order AB. The broken build that leaks exactly two
-  was caught in an even minute and missed in an odd one. Both orders are searched now.
+  was caught in an even minute and missed in an odd one. Both orders are searched now. The runs at e6f7f35
+  predate this, so they would have found two readings only in some minutes, and three or more always.
 - The independent wire format twice lagged behind a smaller batch and flagged every training frame. In that
   state the "extra header field" build counted as caught for the wrong reason, so all builds were run again.
 - A 10 s wait for the exit on a corrupt store expired on saturated cores before the site had logged anything.
@@ -54,3 +55,7 @@ At 150 sites the serving threads used 2.25 cores, the trainers 2.56, and ingest 
 harness's own probe writes. In a profile of one site, 58% of the serving thread's samples were in the socket
 write. Latency spiked at the top of each minute, when the feed posts to every site at once; whether the sites or
 the clients' two cores cause that was not separated. Timings at 400 sites need more machines.
+
+In the saturated 400-site run, the busiest site (about 3,000 requests/s offered) answered under one request
+per second within the 2 s timeout for 80 s. The cause is not established. One candidate: a client that times
+out reconnects, and the starved site spends its CPU share on requests that were already abandoned.
