@@ -31,6 +31,22 @@ history. MAE over the next 2 days, for two start days (loop, batch 16, learning 
 With that rule, 1,700, 9,200 and 30,600 actual updates gave 20.54, 20.39 and 20.52 for the first
 PEMS08 start day, and 16.05, 15.76 and 15.53 for the second.
 
+## At the true rate
+
+Commit 83a1d02 (batch 16, rate 0.004) missed the 1% limit. After 345,600 updates its error was 1.4%
+above the best of four shorter schedules from 28 days of history, and 1.5% from 2 days. We looked for
+the cause on the shipped configuration with a cheaper proxy (loop, two local PEMS08 sites, 28 days):
+
+| Updates before + during the 2 scored days | Default | Half the budget | Average decay 0.9999 |
+|---|---|---|---|
+| 2,000 + 11,500 | 12.254 | | |
+| 600 + 57,600 | 12.281 | 12.274 | 12.278 |
+| 35,000 + 20,000 | 12.327 | 12.293 | |
+
+The proxy loses only 0.2-0.6%, and neither remedy exceeds the noise, so we changed nothing. It has
+no neighbors and a sixth of the live rate, so it does not show that the limit holds; only
+`benchmarks/all_day_training.py` can.
+
 ## Sampling
 
 We expected recent data to matter most. It overfits instead: moving from a third of the rows in the
