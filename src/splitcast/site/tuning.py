@@ -13,7 +13,7 @@ SCHED_SETATTR_NUMBERS = {"x86_64": 314, "aarch64": 274}
 # Since Linux 6.12, a thread that wakes up preempts one that has a longer time slice.
 SERVER_SLICE_NS = 100_000
 SCHED_FLAG_RESET_ON_FORK = 1  # threads started later get the default time slice
-GIL_SWITCH_INTERVAL_S = 0.001
+GIL_SWITCH_INTERVAL_S = 0.005
 
 _libc = ctypes.CDLL(None)
 
