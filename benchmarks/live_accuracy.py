@@ -7,22 +7,20 @@ training, each interval is posted to every site, and its forecast is fetched jus
 one is posted. A backtest of the same schedule follows. Exits with 1 if a check fails.
 """
 
-import json
 import subprocess
 import sys
 import tempfile
 import time
 from collections import Counter
-from contextlib import closing, contextmanager
+from contextlib import contextmanager
 from datetime import datetime
-from http.client import HTTPConnection
 from pathlib import Path
-from urllib.parse import urlsplit
 
 import click
 import numpy as np
 
 from splitcast.cli.options import EXISTING_DIRECTORY, EXISTING_FILE
+from splitcast.cluster.api_client import request_json
 from splitcast.cluster.inventory import INVENTORY_FILE, read_inventory
 from splitcast.evaluation.backtest import Backtest, load_inputs, run_backtest
 from splitcast.evaluation.dataset import DAY_S, HOUR_S
@@ -36,18 +34,6 @@ BYTE_LIMITS = {1: 100_000, 10: 500_000}  # by window length in seconds
 MAX_BACKTEST_DIFFERENCE = 0.01
 
 
-def request_json(site, path, document=None):
-    body = None if document is None else json.dumps(document)
-    token = site.write_token if body else site.read_token
-    headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
-    with closing(HTTPConnection(urlsplit(site.url).netloc, timeout=20)) as connection:
-        connection.request("POST" if body else "GET", path, body, headers)
-        response = connection.getresponse()
-        if response.status >= 300:
-            raise ConnectionError(f"{site.site_id} {path}: {response.status} {response.read()}")
-        return json.load(response)
-
-
 def wait_until_joint(directory):
     deadline = time.monotonic() + START_TIMEOUT_S
     while time.monotonic() < deadline:
@@ -57,7 +43,7 @@ def wait_until_joint(directory):
             try:
                 if all(request_json(site, "/v1/forecast")["mode"] == "joint" for site in sites):
                     return sites
-            except ConnectionError:
+            except OSError:
                 continue
     raise TimeoutError(f"the sites were not joint after {START_TIMEOUT_S} s")
 

@@ -86,10 +86,11 @@ def run_backtest(
     labels = LabelSet(backtest.manifest, dataset, scored_rows)
     totals: dict[str, dict[str, dict[str, ErrorTotals]]] = {name: {} for name in variants}
 
+    baseline_names = totals.keys() & {"profile", "persistence"}
     baselines = {
         site_id: result
         for _, site_id, result in run_jobs(
-            _plan_baseline_jobs(backtest),
+            _plan_baseline_jobs(backtest, includes_late_feeds=bool(baseline_names)),
             lambda fraction: report_progress(fraction * BASELINE_PROGRESS_FRACTION),
             core_count,
         )
@@ -97,7 +98,7 @@ def run_backtest(
     labels.mark_sudden_changes({name: item.extrapolation for name, item in baselines.items()})
     while baselines:
         site_id, result = baselines.popitem()
-        for name in totals.keys() & {"profile", "persistence"}:
+        for name in baseline_names:
             totals[name][site_id] = labels.score_site(site_id, getattr(result, name))
 
     for name, site_id, result in run_jobs(
@@ -174,11 +175,11 @@ def _plan_variant_jobs(backtest: Backtest, variants: Sequence[str]) -> list[Job]
     ]
 
 
-def _plan_baseline_jobs(backtest: Backtest) -> list[Job]:
+def _plan_baseline_jobs(backtest: Backtest, includes_late_feeds: bool) -> list[Job]:
     scored_rows = backtest.schedule.scored_rows
     jobs = []
     for site_id, site in backtest.manifest.sites.items():
         site_dataset = backtest.dataset.select_detectors(site.detectors)
-        program = partial(run_baselines, site_dataset, scored_rows)
+        program = partial(run_baselines, site_dataset, scored_rows, includes_late_feeds)
         jobs.append(Job("baselines", {site_id: program}, {site_id: ()}, len(scored_rows), 1.0))
     return jobs

@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.evaluation.dataset import Dataset
-from splitcast.evaluation.feeds import create_feeds
+from splitcast.evaluation.feeds import Feed, create_feeds
 from splitcast.evaluation.parallel import Frames
 from splitcast.evaluation.site_runner import Predictions
 from splitcast.model.baselines import predict_persistence, predict_profile
@@ -23,10 +23,10 @@ class BaselineResult:
 
 
 def run_baselines(
-    dataset: Dataset, scored_rows: range
+    dataset: Dataset, scored_rows: range, includes_late_feeds: bool
 ) -> Generator[Frames, Frames, BaselineResult]:
-    """Run one round per origin, sending nothing."""
-    feeds = create_feeds(dataset)
+    """Run one round per origin, sending nothing. The extrapolation needs no late feed."""
+    feeds = create_feeds(dataset) if includes_late_feeds else [Feed(dataset)]
     profiles, persistences, extrapolations = [], [], []
     for row in scored_rows:
         origin = dataset.get_time(row)
