@@ -43,9 +43,11 @@ the cause on the shipped configuration with a cheaper proxy (loop, two local PEM
 | 600 + 57,600 | 12.281 | 12.274 | 12.278 |
 | 35,000 + 20,000 | 12.327 | 12.293 | |
 
-The proxy loses only 0.2-0.6%, and neither remedy exceeds the noise, so we changed nothing. It has
-no neighbors and a sixth of the live rate, so it does not show that the limit holds; only
-`benchmarks/all_day_training.py` can.
+The proxy loses only 0.2-0.6%, and neither remedy exceeds the noise, so we changed nothing. It
+understated the loss. **The shipped configuration (2316b0c) also misses**: from 28 days, 12.605 at
+the true rate against 12.445, which is 1.28% worse (95% interval 0.08 to 2.64). Over half of the
+difference falls in one of five time blocks. The proxy has no neighbors, so the next suspect is the
+weakly decayed fusion stage: try a larger `split_weight_decay` or half the budget in the true run.
 
 ## Sampling
 
