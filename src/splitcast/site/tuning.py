@@ -6,14 +6,12 @@ A C library or kernel without one of these features ignores it.
 import ctypes
 import os
 import struct
-import sys
 
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
 SCHED_SETATTR_NUMBERS = {"x86_64": 314, "aarch64": 274}
 # Since Linux 6.12, a thread that wakes up preempts one that has a longer time slice.
 SERVER_SLICE_NS = 100_000
 SCHED_FLAG_RESET_ON_FORK = 1  # threads started later get the default time slice
-GIL_SWITCH_INTERVAL_S = 0.005
 
 _libc = ctypes.CDLL(None)
 
@@ -28,7 +26,6 @@ def configure_allocator() -> None:
 
 def prioritize_serving_thread() -> None:
     """Let the calling thread preempt trainers. Its share of the CPU does not change."""
-    sys.setswitchinterval(GIL_SWITCH_INTERVAL_S)
     if number := SCHED_SETATTR_NUMBERS.get(os.uname().machine):
         layout = struct.Struct("IIQi4xQ16x")  # struct sched_attr
         policy, nice = os.sched_getscheduler(0), os.nice(0)
