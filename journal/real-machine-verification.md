@@ -45,3 +45,28 @@ A 12-site rehearsal, then 400 sites on 100 machines at `ce36f3f`.
 | Resumed sites were unreachable | 7-12 s after a 60 s pause, 23 s on one machine | Probably a TLS handshake for each abandoned connection in the accept backlog |
 | Slow restart | Serving after 8.0 s (median) and 11.7 s (worst); target 5 s | Four sites import and load history on one core, and then listened for a fixed 2 s |
 | `/v1/status` mixed two steps | 25 of 324,386 poll pairs | `step` and the counters were read at different times |
+
+## The same faults after the fixes
+
+`7020785`, with the same schedule, on other machines of the same type.
+
+| | `ce36f3f` | `7020785` | Fix |
+|---|---|---|---|
+| Failed requests on a stalled disk | 37,542 | 0 | No LMDB read transactions in the site; logging on its own thread |
+| Serving after a 60 s pause, slowest of 40 | 23.5 s | 1.3 s | Abandoned TLS connections are closed on accept. Locally, 1,200 of them had cost 3.2 s of CPU, which confirmed the cause. |
+| Serving after SIGKILL, 10% and full power loss | 9.9, 10.4, 11.7 s | 7.5, 7.9, 10.7 s | Recovery ends once all neighbors answer; a lighter model. Not measured separately. Still a miss. |
+| Inconsistent status replies | 25 | 0 | All counters come from one checkpoint |
+| Largest 10 s of peer traffic | 249,080 B | 149,794 B | The batch was halved |
+| p99 of healthy sites during the faults | 38-147 ms | 166-1,526 ms | **Worse** |
+
+## Open questions
+
+- Why the tail got worse is not established. It is set by three saturated machines, whose speed varies up
+  to twofold, and one commit gave 47 to 202 ms in consecutive runs. But the two commits were not alternated
+  on the same machines, so a regression is not excluded.
+- Hot sites lose goodput with very many TLS connections. With 10 generators (600 connections to the hottest
+  site), 40,000 Zipf requests/s had 1.6% errors at `ce36f3f`. With 30 generators (1,800 connections), 30,000
+  had 26% errors at `0f20dca` and 20% at `7020785`. The likely loop is timeout, reconnect, handshake, which
+  takes the CPU from established connections. A limit on the share of time spent on handshakes is untried.
+- At `0f20dca`, 100,000 uniform requests/s had 0.18% errors when run 10 s after an overload, and p99 83 ms.
+- Restart time is mostly imports and loading the history: about 4 s for four sites on one core at `ce36f3f`.
