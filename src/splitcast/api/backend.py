@@ -25,4 +25,4 @@ class SiteBackend(Protocol):
         """Return recent forecasts and actual values of one of the site's detectors."""
 
     def store_readings(self, block: ReadingBlock) -> None:
-        """Block until the readings are durable and visible, or raise StorageError."""
+        """Block until the readings are durable, or raise StorageError."""
