@@ -7,11 +7,10 @@ from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from splitcast.errors import InputError
+from splitcast.model.time_grid import DAY_S, HOUR_S
 from splitcast.region.manifest import HORIZONS_MIN, Manifest, Quantity, RegionParameters, SiteEntry
 from splitcast.region.readings import ReadingBlock
 
-HOUR_S = 3600
-DAY_S = 24 * HOUR_S
 LABEL_WINDOW_S = 300
 MIN_DURATION_S = 6 * HOUR_S  # the last 20% must be longer than the longest horizon
 MAX_INTERVALS_PER_ROW = 10

@@ -7,7 +7,7 @@ import numpy as np
 
 from splitcast.errors import InputError
 from splitcast.evaluation.backtest import Backtest, plan_jobs
-from splitcast.evaluation.dataset import DAY_S, Dataset
+from splitcast.evaluation.dataset import Dataset
 from splitcast.evaluation.leakage_cases import CASES, build_case, choose_edge
 from splitcast.evaluation.metrics import Floats
 from splitcast.evaluation.parallel import Frames, ProgressCallback, run_jobs
@@ -19,6 +19,7 @@ from splitcast.evaluation.reconstruction import (
 )
 from splitcast.evaluation.schedule import Schedule
 from splitcast.evaluation.site_runner import RunOptions, run_site
+from splitcast.model.time_grid import DAY_S
 from splitcast.protocol.batch_schedule import get_batch_origins
 from splitcast.protocol.messages import (
     BATCH_SIZE,

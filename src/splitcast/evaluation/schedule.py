@@ -4,7 +4,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Literal
 
-from splitcast.evaluation.dataset import DAY_S, HOUR_S, Dataset
+from splitcast.evaluation.dataset import Dataset
+from splitcast.model.time_grid import DAY_S, HOUR_S
 
 Span = Literal["middle", "last"]
 

@@ -8,10 +8,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.errors import InputError
-from splitcast.evaluation.dataset import DAY_S, Dataset
+from splitcast.evaluation.dataset import Dataset
 from splitcast.evaluation.feeds import HIDDEN_S
 from splitcast.evaluation.metrics import ErrorTotals, choose_block_rows, sum_errors
 from splitcast.evaluation.site_runner import Predictions
+from splitcast.model.time_grid import DAY_S
 from splitcast.region.manifest import Manifest
 
 SLICES = ("all", "boundary", "sudden_change", "feed_late", "feed_outage", "not_repeated")

@@ -11,6 +11,7 @@ from typing import Any
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import InputError, SplitcastError, StoreRemovedError
+from splitcast.model.time_grid import DAY_S
 from splitcast.region.readings import ReadingBlock
 from splitcast.region.site_configuration import (
     SiteConfiguration,
@@ -25,7 +26,7 @@ from splitcast.transport.system_clock import read_monotonic
 
 READING_POLL_INTERVAL_S = 1.0
 POLLS_PER_DELETION = 3600
-MAX_LIVE_READING_AGE_S = 7 * 86400  # older posted readings count as imported and are never deleted
+MAX_LIVE_READING_AGE_S = 7 * DAY_S  # older posted readings count as imported and are never deleted
 
 logger = logging.getLogger(__name__)
 
