@@ -28,7 +28,6 @@ MAX_CACHED_HEADER_BLOCKS = 128  # each at most MAX_FEED_BYTES long
 UNAVAILABLE_RESPONSE_TTL_S = 0.25  # its cause comes from the status, which is costly to build
 # The request parser accepts these bytes in a query, and passes them on unchanged.
 _QUERY_BYTES = f",-{digits}{ascii_letters}_.~%=&+:/".encode()
-_AMPERSAND = ord("&")
 
 Response = bytes | asyncio.Future[bytes]
 
@@ -47,7 +46,6 @@ class Router:
         # its block byte for byte, so both are then redundant (journal/serving-fast-path.md).
         self._header_blocks: set[bytes] = set()
         self._unavailable_response, self._unavailable_expiry = b"", 0.0
-        self._deferral_end_time = 0.0
         self._ingest_worker = BackgroundWorker("ingest", job_timeout_s)
         self._file_worker = BackgroundWorker("file-read", job_timeout_s)
         self._static_route = Route(self._get_static_file, None)
@@ -78,18 +76,16 @@ class Router:
     def answer_cached_request(self, data: bytes) -> bytes | None:
         """Return the response to a forecast request with a cached header block, or None."""
         line, _, header_block = data.partition(b" HTTP/1.1\r\n")
-        if header_block not in self._header_blocks:
+        prefix, _, query = line.partition(b"?")
+        if (
+            header_block not in self._header_blocks
+            or prefix != b"GET /v1/forecast"
+            or len(line) > MAX_FEED_BYTES
+            or query.strip(_QUERY_BYTES)
+        ):
             return None
         try:
-            detectors = horizons = None
-            if line != b"GET /v1/forecast":
-                prefix, _, detectors = line.partition(b"=")
-                if len(line) > MAX_FEED_BYTES or detectors.strip(_QUERY_BYTES):
-                    return None
-                if prefix != b"GET /v1/forecast?detectors" or _AMPERSAND in detectors:
-                    if prefix not in (b"GET /v1/forecast?detectors", b"GET /v1/forecast?horizons"):
-                        return None
-                    detectors, horizons = parse_forecast_query(line.partition(b"?")[2])
+            detectors, horizons = parse_forecast_query(query) if query else (None, None)
             if (forecast := self._backend.get_forecast()) is None:
                 self.counters.responses_by_status[503] += 1
                 return self._get_unavailable_response()
@@ -150,15 +146,12 @@ class Router:
         return self._encoder.encode_response(forecast, *query)
 
     def _post_readings(self, request: Request) -> Response:
-        job = partial(self._store_readings, request, monotonic())
+        job = partial(self._store_readings, request)
         return self._ingest_worker.submit_job(job, request.get_memory_bytes())
 
-    def _store_readings(self, request: Request, arrival_time: float) -> bytes:
+    def _store_readings(self, request: Request) -> bytes:
         """Runs on the ingest thread."""
-        # Queued requests share one deferral, since the sum of theirs can exceed the job timeout.
-        if arrival_time >= self._deferral_end_time:
-            self._backend.defer_ingest()
-            self._deferral_end_time = monotonic()
+        self._backend.defer_ingest()
         configuration = self._backend.configuration
         readings = parse_readings_request(
             bytes(request.body or b""),

@@ -54,8 +54,6 @@ class Site:
     def get_status(self) -> SiteStatus:
         status = self._runtime.get_status()
         status.problems += list(self._problems.values())
-        if forecast := self.get_forecast():
-            status.serving, status.mode = True, forecast.mode
         return status
 
     def get_series(self, detector_id: str) -> dict[str, Any]:
