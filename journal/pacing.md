@@ -52,7 +52,10 @@ first 6 s of an interval, which bounds the sum. A burst at another time is absor
 steps backing off.
 
 A second trap, found in review: each queued POST had its own deferral, so 23 of 32 parallel ones at
-a saturated site exceeded the 5 s job timeout. Queued requests now share one deferral.
+a saturated site exceeded the 5 s job timeout. In 0.2.0 queued requests shared one deferral.
+
+One rule later replaced both: the random deadline of 1.75 to 3.5 s counts from the start of the interval,
+not from the request. A feed that posts on time is treated as before, and no two deferrals can add up.
 
 ## Seven cores
 

@@ -84,10 +84,13 @@ API's code is a third of the cost, or under 1 of the region's 6 cores.
 
 | Attempt | Without, us | With, us |
 |---|---|---|
-| No regular expression or query parser for common requests; new tags reuse the formatted values (c6599e4, kept) | 136, 137, 148, 132, 126 | 130, 131, 141, 129, 123 |
+| No regular expression or query parser for common requests; new tags reuse the formatted values (c6599e4) | 136, 137, 148, 132, 126 | 130, 131, 141, 129, 123 |
 | Bind `get_forecast` once, which removes a delegating call | 151, 154, 141, 152, 148 | 151, 151, 146, 154, 152 |
 | Also bind `transport.write`, which removes another | the same | 151, 153, 144, 150, 151 |
 | An epoll loop in Python (serving-event-loop.md) | 131, 129, 144, 127, 118 | 125, 128, 140, 127, 120 |
+
+The first row's shortcut for `?detectors=` was later removed: it was a second query parser, and the
+whole row had gained only 5 us.
 
 The guess was 3 us per removed call; the gain was below the 2 us noise. Only fewer wake-ups would cut
 much. Sleeping 1 ms after each batch was computed and not built: at Zipf 0.99 it removes 5,500 of
