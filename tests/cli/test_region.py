@@ -54,6 +54,21 @@ def test_each_site_receives_only_its_own_readings():
     assert list(configuration.peers) == ["b"]
 
 
+@pytest.mark.parametrize(
+    "content",
+    [
+        "timestamp,a1\n1700000100,60\n1700000400,61\n",
+        "timestamp,detector_id,flow,speed\n1700000100,a1,-1,60\n1700000400,a1,5,61\n",
+    ],
+    ids=["wide", "invalid_flow"],
+)
+def test_csv_is_read_for_the_target_of_the_region(content):
+    Path("speeds.csv").write_text(content)
+    invoke(create_region, "--topology . --readings speeds.csv --target speed")
+    (block,) = read_blocks("region/sites/a")
+    assert block.values["speed"].tolist() == [[60], [61]]
+
+
 def test_mismatched_detectors_and_outdated_readings_are_reported():
     output = invoke(create_region, RECORDED)
     assert "are skipped: ['other']" in output

@@ -47,7 +47,7 @@ def feed_readings(
     interval_s = parameters.interval_s
     if readings:
         block = read_readings_file(
-            readings, parameters.time_zone, {parameters.target: parameters.unit}
+            readings, parameters.time_zone, parameters.target, parameters.unit
         )
         if len(block.timestamps) > 1 and (file_interval_s := infer_interval(block)) != interval_s:
             raise InputError(

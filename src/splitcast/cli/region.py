@@ -126,8 +126,9 @@ def create_region(directory: Path, **options: Any) -> None:
         )
     block = None
     if options["readings"]:
-        stored_units = {parameters.target: parameters.unit}
-        block = read_readings_file(options["readings"], parameters.time_zone, stored_units)
+        block = read_readings_file(
+            options["readings"], parameters.time_zone, parameters.target, parameters.unit
+        )
         parameters = create_parameters(**fields | {"interval_s": infer_interval(block)})
     manifest = build_manifest(topology, parameters)
     if block is not None:

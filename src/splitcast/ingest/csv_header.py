@@ -102,7 +102,7 @@ def find_layout(
     if quantity not in value_columns:
         raise InputError(
             f"{source} has no {quantity} column; name it with {format_option(f'{quantity}_column')}"
-            f", or select another quantity with {format_option('quantity')}"
+            f", or select another quantity with {format_option('quantity')} or with --target"
         )
     if options.detector is not None:
         if found["detector"] is not None:

@@ -4,7 +4,7 @@ import gzip
 import logging
 import time
 import zlib
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import IO, cast
@@ -46,15 +46,19 @@ def parse_files(
 
 
 def read_readings_file(
-    path: Path, time_zone: str = "UTC", stored_units: Mapping[Quantity, str] | None = None
+    path: Path, time_zone: str = "UTC", target: Quantity | None = None, unit: str | None = None
 ) -> ReadingBlock:
-    """Read every detector at the file's own interval, and log what is rejected."""
+    """Read every detector at the file's own interval, and log what is rejected.
+
+    `target` is the quantity of a wide CSV, and the one whose invalid values reject a row. It is
+    converted to `unit`.
+    """
     if path.suffix.lower() == ".npz":
         block, problems = _read_matrices(path)
     else:
-        parser = ReadingsParser(
-            ParseOptions(time_zone=time_zone), time.time(), stored_units=stored_units
-        )
+        options = ParseOptions(time_zone=time_zone, quantity=target)
+        stored_units = {target: unit} if target and unit else None
+        parser = ReadingsParser(options, time.time(), stored_units=stored_units)
         [parsed] = parse_files(parser, [path])
         block, problems = parsed.block, parsed.describe_rejections()
     if not block.values:
