@@ -24,6 +24,7 @@ from splitcast.ingest.csv_header import (
 )
 from splitcast.ingest.options import ParseOptions, format_option
 from splitcast.ingest.samples import MAX_QUOTED_LENGTH, Samples, TextIndex, quote_text
+from splitcast.ingest.size_limit import BYTES_PER_SAMPLE, check_stream_size
 from splitcast.ingest.timestamps import resolve_timestamps
 from splitcast.region.manifest import Quantity
 from splitcast.region.table import MAX_HEADER_LINE_NUMBER, Table, parse_number
@@ -102,6 +103,7 @@ def parse_csv(
     options: ParseOptions,
     detector_ids: Collection[str] | None,
     max_cell_count: float,
+    available_bytes: float,
 ) -> Samples:
     try:
         with io.TextIOWrapper(stream, encoding="utf-8-sig", newline="") as text:
@@ -112,6 +114,8 @@ def parse_csv(
                     "reading; `curl -d` removes line breaks, and `curl --data-binary` keeps them"
                 )
             table, layout = find_layout(head, source, options, detector_ids)
+            row_bytes = BYTES_PER_SAMPLE * layout.samples_per_row
+            check_stream_size(stream, source, (b"\n", b"\r"), row_bytes, available_bytes)
             return _parse_rows(
                 table, layout, _iterate_batches(table, layout, text, max_cell_count), options
             )
@@ -203,10 +207,9 @@ def _parse_rows(
         for quantity, numbers in values.items():
             numbers.fromlist(number_parser.parse_cells(cells[quantity], quantity, len(numbers)))
 
-    samples_per_row = len(column_detectors) or 1
     samples = Samples(
-        rows=np.asarray(line_numbers).repeat(samples_per_row),
-        timestamps=np.asarray(text_indexes).repeat(samples_per_row),
+        rows=np.asarray(line_numbers).repeat(layout.samples_per_row),
+        timestamps=np.asarray(text_indexes).repeat(layout.samples_per_row),
         detector_indexes=np.asarray(detector_indexes),
         detector_ids=tuple(detector_ids),
         values={quantity: np.asarray(numbers) for quantity, numbers in values.items()},

@@ -53,6 +53,10 @@ class Layout:
     detector_ids: list[str]  # of the value columns, if there is no detector_column
     is_wide: bool
 
+    @property
+    def samples_per_row(self) -> int:
+        return len(self.detector_ids) or 1
+
 
 def find_layout(
     head: str, source: str, options: ParseOptions, detector_ids: Collection[str] | None

@@ -16,6 +16,7 @@ from splitcast.ingest.npz_format import read_npz
 from splitcast.ingest.options import ParseOptions
 from splitcast.ingest.parser import ReadingsParser, infer_spacing
 from splitcast.ingest.report import ParsedReadings
+from splitcast.ingest.size_limit import get_available_memory
 from splitcast.ingest.validation import find_invalid_values
 from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingBlock
@@ -42,7 +43,7 @@ def parse_files(
         raise InputError("a DATEX II site table holds no readings; pass the measured data with it")
     for path in data_paths:
         with _open_stream(path, open_file) as stream:
-            yield parser.parse_stream(stream, str(path))
+            yield parser.parse_stream(stream, str(path), available_bytes=get_available_memory())
 
 
 def read_readings_file(

@@ -10,15 +10,22 @@ import numpy as np
 from splitcast.errors import InputError
 from splitcast.ingest.options import ParseOptions
 from splitcast.ingest.samples import MAX_QUOTED_LENGTH, Samples, TextIndex
+from splitcast.ingest.size_limit import check_stream_size
 from splitcast.ingest.timestamps import resolve_timestamps
 from splitcast.region.manifest import Quantity
 
 CELLS_PER_CONTAINER = 4
+BYTES_PER_OBJECT = 700  # its text, its dict and its sample
 
 
 def parse_json(
-    stream: IO[bytes], source: str, options: ParseOptions, max_cell_count: float
+    stream: IO[bytes],
+    source: str,
+    options: ParseOptions,
+    max_cell_count: float,
+    available_bytes: float,
 ) -> Samples:
+    check_stream_size(stream, source, (b"{",), BYTES_PER_OBJECT, available_bytes)
     content = stream.read()
     # Checked before decoding, which holds the GIL and expands `{}` to over 60 bytes.
     container_count = content.count(b"{") + content.count(b"[")

@@ -1,5 +1,6 @@
 """NumPy archives with `timestamps`, `detector_ids` and a [time, detector] array per quantity."""
 
+import math
 import zipfile
 import zlib
 from collections.abc import Collection
@@ -11,19 +12,21 @@ from numpy.typing import NDArray
 
 from splitcast.errors import InputError
 from splitcast.ingest.samples import Samples
+from splitcast.ingest.size_limit import BYTES_PER_SAMPLE, check_memory
 from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingBlock
 
 MAX_TIMESTAMP = 10**10
 
 
-def read_npz(stream: IO[bytes], source: str) -> ReadingBlock:
+def read_npz(stream: IO[bytes], source: str, available_bytes: float = math.inf) -> ReadingBlock:
     """Return the archive's arrays in time order, with the values not yet validated."""
     try:
         with NpzFile(stream, allow_pickle=False) as archive:
             _check_names(archive.files, source)
             times = _read_array(archive, "timestamps")
             detector_ids = _read_array(archive, "detector_ids").astype(str)
+            check_memory(source, times.size * detector_ids.size * BYTES_PER_SAMPLE, available_bytes)
             with np.errstate(over="ignore"):
                 values = {
                     quantity: _read_array(archive, quantity).astype(np.float32, copy=False)
@@ -50,8 +53,8 @@ def read_npz(stream: IO[bytes], source: str) -> ReadingBlock:
     return ReadingBlock(timestamps, tuple(detector_ids.tolist()), values)
 
 
-def parse_npz(stream: IO[bytes], source: str) -> Samples:
-    block = read_npz(stream, source)
+def parse_npz(stream: IO[bytes], source: str, available_bytes: float) -> Samples:
+    block = read_npz(stream, source, available_bytes)
     row_count, detector_count = len(block.timestamps), len(block.detector_ids)
     return Samples(
         rows=np.arange(row_count, dtype=np.int32).repeat(detector_count),

@@ -68,25 +68,38 @@ class ReadingsParser:
         self._site_table |= parse_site_table(stream, source)
         return True
 
-    def parse_stream(self, stream: IO[bytes], source: str, is_json: bool = False) -> ParsedReadings:
+    def parse_stream(
+        self,
+        stream: IO[bytes],
+        source: str,
+        is_json: bool = False,
+        available_bytes: float = math.inf,
+    ) -> ParsedReadings:
         """Parse a seekable stream. Raises InputError if it is unusable as a whole."""
         head = _peek_head(stream)
         if is_json := is_json or head.startswith((b"{", b"[{")):
-            samples = parse_json(stream, source, self._options, self._max_cell_count)
+            samples = parse_json(
+                stream, source, self._options, self._max_cell_count, available_bytes
+            )
             samples.periods = self._interval_s
         elif source.lower().endswith((".npz", ".npz.gz")):
             from splitcast.ingest.npz_format import parse_npz
 
-            samples = parse_npz(stream, source)
+            samples = parse_npz(stream, source, available_bytes)
         elif head.startswith(b"<"):
             from splitcast.ingest.xml_formats import parse_xml
 
-            samples = parse_xml(stream, source, self._options, self._site_table)
+            samples = parse_xml(stream, source, self._options, self._site_table, available_bytes)
         elif head.startswith(ZIP_SIGNATURE):
             raise InputError(f"{source} is a workbook or a ZIP archive; save it as CSV in UTF-8")
         else:
             samples = parse_csv(
-                stream, source, self._options, self._detector_ids, self._max_cell_count
+                stream,
+                source,
+                self._options,
+                self._detector_ids,
+                self._max_cell_count,
+                available_bytes,
             )
         return self._convert_samples(samples, source, is_json)
 

@@ -13,6 +13,7 @@ from defusedxml.ElementTree import iterparse
 from splitcast.errors import InputError
 from splitcast.ingest.options import MAX_PERIOD_S, ParseOptions, format_option
 from splitcast.ingest.samples import Samples, TextIndex, quote_text
+from splitcast.ingest.size_limit import BYTES_PER_SAMPLE, check_stream_size
 from splitcast.ingest.timestamps import (
     format_timestamp,
     load_time_zone,
@@ -21,6 +22,7 @@ from splitcast.ingest.timestamps import (
 )
 
 ALL_LANES = "allLanesCompleteCarriageway"
+RECORD_MARKERS = (b"measurementSiteReference ", b"nVehContrib")
 
 
 class Record(NamedTuple):
@@ -68,8 +70,13 @@ def parse_site_table(stream: IO[bytes], source: str) -> SiteTable:
 
 
 def parse_xml(
-    stream: IO[bytes], source: str, options: ParseOptions, site_table: SiteTable
+    stream: IO[bytes],
+    source: str,
+    options: ParseOptions,
+    site_table: SiteTable,
+    available_bytes: float,
 ) -> Samples:
+    check_stream_size(stream, source, RECORD_MARKERS, BYTES_PER_SAMPLE, available_bytes)
     timestamp_texts, detector_ids, errors = TextIndex(), TextIndex(), TextIndex({"": 0})
     integers, numbers = array("i"), array("f")
     start = None

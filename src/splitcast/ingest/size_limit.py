@@ -1,0 +1,66 @@
+"""Refuses a file that would not fit in memory, before it is parsed.
+
+Validation needs all samples of a file at once: see journal/import-memory.md.
+"""
+
+import math
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path, PurePosixPath
+from typing import IO
+
+from splitcast.errors import InputError
+
+BYTES_PER_SAMPLE = 120  # at the peak of validation
+SCAN_BLOCK_BYTES = 1 << 20
+CGROUP_MEMBERSHIP_PATH = Path("/proc/self/cgroup")
+CGROUP_DIRECTORY = Path("/sys/fs/cgroup")
+CGROUP_LIMIT_FILES = {"": "memory.max", "memory": "memory.limit_in_bytes"}  # cgroup v2 and v1
+
+
+def get_available_memory() -> int:
+    """Return the bytes that this process can still allocate, without swapping."""
+    import psutil  # a running site parses only requests
+
+    resident_bytes = psutil.Process().memory_info().rss
+    cgroup_bytes = (max(limit - resident_bytes, 0) for limit in _read_cgroup_limits())
+    return min([psutil.virtual_memory().available, *cgroup_bytes])
+
+
+def check_memory(source: str, required_bytes: int, available_bytes: float) -> None:
+    if required_bytes > available_bytes:
+        raise InputError(
+            f"{source} needs more than the {available_bytes / 2**20:,.0f} MiB of available memory; "
+            "split it by time, for example by month, and load each part with its own "
+            "`splitcast site import`"
+        )
+
+
+def check_stream_size(
+    stream: IO[bytes],
+    source: str,
+    markers: tuple[bytes, ...],
+    bytes_per_marker: int,
+    available_bytes: float,
+) -> None:
+    """Estimate the memory from the count of the most frequent of `markers`, one per record."""
+    if math.isinf(available_bytes):
+        return
+    position, marker_count = stream.tell(), 0
+    stream.seek(0)
+    while block := stream.read(SCAN_BLOCK_BYTES):
+        marker_count += max(map(block.count, markers))
+        check_memory(source, marker_count * bytes_per_marker, available_bytes)
+    stream.seek(position)
+
+
+def _read_cgroup_limits() -> Iterator[int]:
+    """Yield the memory limits of this process's cgroup and its ancestors, as in a container."""
+    with suppress(OSError):
+        for line in CGROUP_MEMBERSHIP_PATH.read_text().splitlines():
+            _, controllers, name = line.split(":", 2)
+            if file_name := CGROUP_LIMIT_FILES.get(controllers):
+                cgroup = PurePosixPath(name.lstrip("/"))
+                for path in (cgroup, *cgroup.parents):
+                    with suppress(OSError, ValueError):  # not mounted, or "max"
+                        yield int((CGROUP_DIRECTORY / controllers / path / file_name).read_text())
