@@ -3,7 +3,9 @@ BIN := .venv/bin
 
 .PHONY: install demo test lint lock
 
+# A service cannot write its own bytecode, so it is refreshed after every change of the source.
 install: .venv/installed
+	@$(BIN)/python -m compileall -q src
 
 .venv/installed: pyproject.toml requirements.lock
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) or sys.platform != "linux")' || \
@@ -11,7 +13,6 @@ install: .venv/installed
 	$(PYTHON) -m venv .venv
 	$(BIN)/python -m pip install --quiet --requirement requirements.lock
 	$(BIN)/python -m pip install --quiet --no-deps --editable .
-	$(BIN)/python -m compileall -q src
 	touch $@
 
 demo: install
