@@ -76,6 +76,21 @@ def test_chunked_body_with_expect_continue(api):
     assert client.send_request(chunks).parse_json()["accepted"] == 1
 
 
+def test_continue_is_not_sent_for_the_next_request(api):
+    client, request = api.connect(), encode_request()
+    post = encode_post(headers=["Expect: 100-continue"])
+    assert client.send_request(post + request[:10]).status == 200
+    assert client.send_request(request[10:]).status == 200
+
+
+def test_continue_is_not_sent_to_an_http_1_0_client(api):
+    request = encode_post(headers=["Expect: 100-continue"]).replace(b"HTTP/1.1", b"HTTP/1.0")
+    client = api.connect()
+    client.socket.sendall(request.removesuffix(READINGS_CSV))
+    assert api.send_request(encode_request()).status == 200  # the head has now been parsed
+    assert client.send_request(READINGS_CSV).status == 200
+
+
 def test_large_body_is_received_completely(api):
     rows = "".join(f"{1700000040 + 60 * index},a,5\n" for index in range(30_000))
     response = api.send_request(encode_post(f"timestamp,detector_id,flow\n{rows}".encode()))
@@ -106,6 +121,7 @@ def test_malformed_request_is_answered_after_earlier_requests(api):
         encode_request(headers=["Connection: close"]),
         encode_request().replace(b"HTTP/1.1", b"HTTP/1.0"),
         encode_request(headers=["Connection: keep-alive"]).replace(b"HTTP/1.1", b"HTTP/1.0"),
+        b"GET /healthz HTTP/1.0\r\nProxy-Connection: keep-alive\r\n\r\n",
     ],
 )
 def test_connection_closes_without_keep_alive(api, request_bytes):

@@ -39,6 +39,17 @@ def test_raw_bytes_are_set_only_for_exactly_one_request():
     assert parse_requests(request, 50)[0].raw_bytes == b""
 
 
+def test_header_values_have_no_trailing_whitespace():
+    [request] = parse_requests(encode_post(headers=["Content-Encoding: identity \t"]))
+    assert request.headers[b"content-encoding"] == b"identity"
+
+
+def test_target_that_parse_url_would_truncate_is_rejected():
+    with pytest.raises(HttpError) as raised:
+        parse_requests(encode_request("/v1/forecast?detectors=a" + ",b" * 2**15))
+    assert raised.value.status == 431
+
+
 @pytest.mark.parametrize(
     ("prefix", "repeated", "count", "expected_status"),
     [

@@ -30,7 +30,6 @@ MAX_OPERATIONS_PER_CALLBACK = 32  # parser calls and responses before other conn
 class HttpConnection(asyncio.Protocol):
     __slots__ = (
         "_error_response",
-        "_expects_continue",
         "_input",
         "_is_closing",
         "_is_idle",
@@ -52,7 +51,6 @@ class HttpConnection(asyncio.Protocol):
         self._parser: RequestParser | None = None  # created on first use
         self._input = b""  # received and not yet parsed
         self._error_response = b""  # sent after the responses to all earlier requests
-        self._expects_continue = False
         self._is_idle = True  # no transfer is registered with the limiter
         self._is_waiting = False  # for a background job or a scheduled callback
         self._is_write_paused = False
@@ -101,8 +99,8 @@ class HttpConnection(asyncio.Protocol):
                 self._answer_request(self._parser.requests.pop(0))
             elif self._error_response:
                 self._write_response(self._error_response, keep_alive=False)
-            elif self._expects_continue:
-                self._expects_continue = False
+            elif self._parser is not None and self._parser.expects_continue:
+                self._parser.expects_continue = False
                 self._write_data(b"HTTP/1.1 100 Continue\r\n\r\n")
             elif self._input:
                 self._parse_input()
@@ -129,13 +127,10 @@ class HttpConnection(asyncio.Protocol):
             self._parser.feed_data(data)
         except HttpError as error:
             self._error_response = encode_error_response(error)
-        if self._parser.is_idle:
-            self._expects_continue = False  # the client sent the body without waiting
 
     def _admit_body(self, request: Request) -> None:
         self._router.admit_body(request)
         self.is_authenticated = True
-        self._expects_continue = request.headers.get(b"expect", b"").lower() == b"100-continue"
 
     def _answer_request(self, request: Request) -> None:
         self.last_request_time = monotonic()
@@ -178,7 +173,7 @@ class HttpConnection(asyncio.Protocol):
 
     def _discard_input(self) -> None:
         self._is_closing = True
-        self._is_idle = self._expects_continue = False
+        self._is_idle = False
         self._input = self._error_response = b""
         if self._parser is not None:
             self._parser.close()

@@ -58,13 +58,22 @@ class RequestParser:
     admit_body is called before any byte of a body is buffered, and may raise HttpError.
     """
 
-    __slots__ = ("_admit_body", "_head_bytes", "_parser", "_request", "is_idle", "requests")
+    __slots__ = (
+        "_admit_body",
+        "_head_bytes",
+        "_parser",
+        "_request",
+        "expects_continue",
+        "is_idle",
+        "requests",
+    )
 
     _request: Request
 
     def __init__(self, admit_body: Callable[[Request], None]) -> None:
         self.requests: list[Request] = []
         self.is_idle = True  # False while a request is partially received
+        self.expects_continue = False  # the partial request's client waits before its body
         self._admit_body = admit_body
         self._head_bytes = 0  # fed since the last body fragment or complete request
         self._parser = httptools.HttpRequestParser(self)
@@ -87,11 +96,7 @@ class RequestParser:
                 raise HttpError(
                     HTTPStatus.BAD_REQUEST, f"malformed HTTP request: {error}"
                 ) from None
-        if self._head_bytes > MAX_HEAD_BYTES:
-            raise HttpError(
-                HTTPStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
-                f"the request line and headers exceed {MAX_HEAD_BYTES} bytes",
-            )
+        _check_head_size(self._head_bytes)
         if was_empty and self.is_idle and len(self.requests) == 1:
             self.requests[0].raw_bytes = data
 
@@ -113,15 +118,15 @@ class RequestParser:
     def on_header(self, name: bytes, value: bytes) -> None:
         name = name.lower()
         if name in _RETAINED_HEADERS and self._request.body is None:  # trailers are ignored
-            self._request.headers[name] = value
+            self._request.headers[name] = value.rstrip()  # llhttp strips only the start
 
     def on_headers_complete(self) -> None:
         request, parser = self._request, self._parser
         headers = request.headers
         request.method = parser.get_method()
-        request.keep_alive = parser.should_keep_alive() and (
-            b"connection" not in headers or parser.get_http_version() == "1.1"
-        )
+        request.keep_alive = parser.should_keep_alive() and parser.get_http_version() == "1.1"
+        # parse_url has 16-bit lengths, and some httptools versions silently truncate to them.
+        _check_head_size(len(request.method) + len(request.target))
         try:
             url = httptools.parse_url(request.target)
         except httptools.HttpParserInvalidURLError:
@@ -141,17 +146,19 @@ class RequestParser:
         if not self._parser.should_upgrade():
             self.requests.append(self._request)
             del self._request
-            self.is_idle = True
+            self.is_idle, self.expects_continue = True, False
             self._head_bytes = 0
 
     def _begin_body(self, request: Request) -> None:
         # llhttp has validated the digits, but permits more leading zeros than int() does.
-        content_length = int(request.headers.get(b"content-length", b"0").strip()[-20:])
+        content_length = int(request.headers.get(b"content-length", b"0")[-20:])
         has_body = content_length > 0 or b"transfer-encoding" in request.headers
         if has_body and not self._parser.should_upgrade():
             _check_body_size(content_length)
             self._admit_body(request)
             request.body = bytearray()
+            if request.headers.get(b"expect", b"").lower() == b"100-continue":
+                self.expects_continue = self._parser.get_http_version() == "1.1"
 
     def _decline_upgrade(self) -> bytes:
         """Reset the parser, and return the current head without its Upgrade header.
@@ -165,6 +172,14 @@ class RequestParser:
         headers = b"".join(b"%b: %b\r\n" % header for header in request.headers.items())
         self._parser = httptools.HttpRequestParser(self)
         return b"%b %b HTTP/%b\r\n%b\r\n" % (request.method, request.target, version, headers)
+
+
+def _check_head_size(byte_count: int) -> None:
+    if byte_count > MAX_HEAD_BYTES:
+        raise HttpError(
+            HTTPStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
+            f"the request line and headers exceed {MAX_HEAD_BYTES} bytes",
+        )
 
 
 def _check_body_size(byte_count: int) -> None:

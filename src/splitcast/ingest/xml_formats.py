@@ -74,7 +74,7 @@ def parse_xml(
     source: str,
     options: ParseOptions,
     site_table: SiteTable,
-    available_bytes: float,
+    available_bytes: float = math.inf,
 ) -> Samples:
     check_stream_size(stream, source, RECORD_MARKERS, BYTES_PER_SAMPLE, available_bytes)
     timestamp_texts, detector_ids, errors = TextIndex(), TextIndex(), TextIndex({"": 0})
