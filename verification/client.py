@@ -3,10 +3,10 @@
 import http.client
 import json
 import ssl
-import time
 from datetime import UTC, datetime
 from urllib.parse import urlsplit
 
+from verification.clock import get_time
 from verification.record import Failure, StatusPoll
 from verification.region import Site
 
@@ -47,12 +47,12 @@ class SiteClient:
             return int(failure), {"error": repr(error)}
 
     def poll_status(self) -> StatusPoll | None:
-        sent_at = time.time()
+        sent_at = get_time()
         status, reply = self.send_request("/v1/status")
         if status != 200:
             return None
         fields = ("step", "update_count", "gradients_applied", "peer_bytes_sent")
-        return StatusPoll(self.site.site_id, sent_at, time.time(), *(reply[key] for key in fields))
+        return StatusPoll(self.site.site_id, sent_at, get_time(), *(reply[key] for key in fields))
 
     def post_readings(self, detector_id: str, flows: dict[int, float]) -> tuple[int, dict]:
         """Write flows, keyed by Unix timestamp, for detector_id."""

@@ -5,7 +5,6 @@ import json
 import os
 import subprocess
 import sys
-import time
 from concurrent.futures import ProcessPoolExecutor
 from datetime import UTC, datetime
 from functools import partial
@@ -14,6 +13,7 @@ from pathlib import Path
 
 import click
 
+from verification.clock import get_time
 from verification.observer import get_probe_timestamps
 from verification.record import SavedStep, SiteEvidence, write_site_evidence
 from verification.region import Region, Site, load_region
@@ -50,9 +50,9 @@ def export_readings(site: Site, timestamps: range) -> list[tuple[str, int, float
     ]
 
 
-def collect_site(site: Site, timestamps: range, record_directory: Path) -> None:
+def collect_site(site: Site, timestamps: range, record_directory: Path, started_at: float) -> None:
     evidence = SiteEvidence(
-        site.site_id, time.time(), read_saved_steps(site), export_readings(site, timestamps)
+        site.site_id, started_at, read_saved_steps(site), export_readings(site, timestamps)
     )
     write_site_evidence(record_directory, evidence)
 
@@ -60,7 +60,10 @@ def collect_site(site: Site, timestamps: range, record_directory: Path) -> None:
 def collect_evidence(region: Region, record_directory: Path) -> None:
     """Call this after the clients have stopped, and before the bounded audit logs wrap."""
     collect = partial(
-        collect_site, timestamps=get_probe_timestamps(region), record_directory=record_directory
+        collect_site,
+        timestamps=get_probe_timestamps(region),
+        record_directory=record_directory,
+        started_at=get_time(),
     )
     with ProcessPoolExecutor(len(os.sched_getaffinity(0)), get_context("spawn")) as executor:
         list(executor.map(collect, region.sites))

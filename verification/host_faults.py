@@ -14,6 +14,7 @@ from pathlib import Path
 
 import click
 
+from verification.clock import get_time
 from verification.harness.commands import run_command
 from verification.harness.disk_scenarios import (
     backfill_until_refused,
@@ -114,7 +115,7 @@ def main(region_directory, record_directory, fault, site_ids, duration_s, name) 
     ]
     if not sites:
         return
-    start, problems = time.time(), []
+    start, problems = get_time(), []
     if fault == "full-disk":
         mount = get_dedicated_mount(region_directory, record_directory)
         problems = fill_disk(mount, region, sites, duration_s)
@@ -127,7 +128,7 @@ def main(region_directory, record_directory, fault, site_ids, duration_s, name) 
         kind=fault.replace("-", "_"),
         site_ids=[site.site_id for site in sites],
         start=start,
-        end=time.time(),
+        end=get_time(),
         snapshot_at=start if fault == "old-disk" else 0.0,
     )
     append_events(record_directory, [event], socket.gethostname())

@@ -15,6 +15,7 @@ from pathlib import Path
 import click
 
 from verification.client import SiteClient
+from verification.clock import get_time
 from verification.record import ReadingWrite, append_events, write_region
 from verification.region import Region, Site, load_region
 
@@ -27,13 +28,13 @@ def get_probe_timestamps(region: Region) -> range:
 
 def write_probe_reading(client: SiteClient, detector_id: str, timestamp: int) -> ReadingWrite:
     flow = random.randrange(5, 30) + random.choice((0.25, 0.5, 0.75))
-    sent_at = time.time()
+    sent_at = get_time()
     status, reply = client.post_readings(detector_id, {timestamp: flow})
     acknowledged = 200 <= status < 300 and reply["accepted"] == 1
     return ReadingWrite(
         site_id=client.site.site_id,
         sent_at=sent_at,
-        received_at=time.time(),
+        received_at=get_time(),
         detector_id=detector_id,
         timestamp=timestamp,
         flow=flow,

@@ -1,7 +1,8 @@
 """The record of a run: what clients sent and received, and which faults were injected.
 
 A record is a directory. Writers on several machines use different NAME suffixes, so records
-are merged by copying their files into one directory. All times are Unix times.
+are merged by copying their files into one directory. All times are Unix times, from
+verification.clock.
 
     region.json           the Region, without tokens
     requests-NAME-N.bin   one REQUEST_DTYPE row per forecast request (benchmarks.load_generator)

@@ -5,7 +5,6 @@ import json
 import os
 import socket
 import subprocess
-import time
 import zlib
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
@@ -15,6 +14,7 @@ from urllib.parse import quote, urlsplit
 
 import numpy as np
 
+from verification.clock import OFFSET_US
 from verification.record import write_region
 from verification.region import Region
 
@@ -60,12 +60,12 @@ def get_site_weights(site_count: int, workload: Workload) -> np.ndarray:
     return weights / weights.sum()
 
 
-def format_plan(region: Region, workload: Workload, record_path: Path, clock_offset_us: int) -> str:
+def format_plan(region: Region, workload: Workload, record_path: Path) -> str:
     """Return one process's share of workload in the format of read_plan in plan.hpp."""
     share = 1 / workload.process_count
     fields = [str(record_path), workload.rate * share, workload.duration_s, workload.start_at]
     fields += [workload.timeout_s, workload.subset_fraction, workload.churn_fraction]
-    fields += [workload.burst_size * share, workload.burst_window_s, clock_offset_us]
+    fields += [workload.burst_size * share, workload.burst_window_s, OFFSET_US]
     fields += [zlib.crc32(record_path.name.encode(), workload.seed), len(region.sites)]
     weights = get_site_weights(len(region.sites), workload)
     for site, weight in zip(region.sites, weights.tolist(), strict=True):
@@ -107,7 +107,6 @@ def generate_load(
     """Enter once requests are being sent. Leaving ends the run early, with a complete record."""
     executable = build_generator()
     write_region(record_directory, region)
-    clock_offset_us = (time.time_ns() - time.monotonic_ns()) // 1000
     with ExitStack() as stack:
         processes = []
         for index in range(workload.process_count):
@@ -119,7 +118,7 @@ def generate_load(
             stack.callback(process.wait)
             record_path = record_directory / f"requests-{workload.name}-{index}.bin"
             with process.stdin:
-                process.stdin.write(format_plan(region, workload, record_path, clock_offset_us))
+                process.stdin.write(format_plan(region, workload, record_path))
             processes.append(process)
         for process in processes:
             stack.callback(process.terminate)

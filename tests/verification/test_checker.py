@@ -207,6 +207,16 @@ def test_site_that_waits_for_a_paused_neighbor_violates_p8(tmp_path):
     assert check_changed_record(tmp_path, stop_training, [fault])["violated_promises"] == ["P8"]
 
 
+def test_failed_request_of_a_healthy_site_violates_p8_and_is_described(tmp_path):
+    def close_connection(site):
+        site.requests["status"][44] = record.Failure.CONNECTION_CLOSED
+
+    fault = Fault("pause", "pause", ["b"], get_time(40), get_time(60))
+    result = check_changed_record(tmp_path, close_connection, [fault])
+    assert result["violated_promises"] == ["P8"]
+    assert "a CONNECTION_CLOSED at 2.500 s after 1.0 ms" in format_result(result)
+
+
 def test_tail_without_the_busy_host_leaves_out_its_requests(tmp_path):
     def add_slow_requests(site):
         site.requests = site.requests.repeat(2)

@@ -9,7 +9,7 @@ import numpy as np
 from verification.checks.findings import Finding
 from verification.checks.timeline import RESTART_KINDS, SiteTimeline, Timeline
 from verification.latency import build_histogram, summarize_histogram
-from verification.record import MODES, Fault
+from verification.record import MODES, Failure, Fault
 
 RECOVERY_WINDOW_S = 10.0  # a fault's window includes this much time after its end
 MIN_UPDATE_FRACTION = 0.95
@@ -17,6 +17,7 @@ MAX_SERVING_DELAY_S = 5.0
 MAX_JOINT_DELAY_S = 10.0
 MAX_P99_MS = 10.0
 LATE_SEND_DELAY_US = 1000
+FAILURE_EXAMPLE_COUNT = 4
 NETWORK_KINDS = ("partition", "network", "reconfiguration")  # sites must serve and train
 DISK_KINDS = ("full_disk", "stalled_disk")  # the sites must keep serving
 
@@ -32,6 +33,7 @@ class FaultReport:
     end: float
     duration_s: float
     healthy_requests: dict[str, float]
+    healthy_failures: list[str]  # the first and last of healthy_requests without status 200
     late_fraction: float  # of healthy_requests: delayed by the generator or its busy connections
     light_host_requests: dict[str, float]  # healthy_requests without the busy hosts, if any
     affected_requests: dict[str, float]
@@ -82,6 +84,17 @@ def list_untrained_edges(site: SiteTimeline, start: float, end: float) -> list[t
     return [(sender, site.site.site_id) for sender in site.site.neighbors if sender not in senders]
 
 
+def describe_failures(timeline: Timeline, requests: np.ndarray, start: float) -> list[str]:
+    failures = np.sort(requests[requests["status"] != 200], order="scheduled_us")
+    names = {failure.value: failure.name for failure in Failure}
+    return [
+        f"{timeline.region.sites[row['site_index']].site_id} "
+        f"{names.get(row['status'], row['status'])} at {row['scheduled_us'] / 1e6 - start:.3f} s "
+        f"after {row['latency_us'] / 1000:.1f} ms"
+        for row in np.delete(failures, slice(FAILURE_EXAMPLE_COUNT, -FAILURE_EXAMPLE_COUNT))
+    ]
+
+
 def build_fault_report(
     timeline: Timeline, parts: list[Fault], busy_site_ids: set[str]
 ) -> FaultReport:
@@ -121,6 +134,7 @@ def build_fault_report(
         end=end,
         duration_s=round(end - start, 1),
         healthy_requests=summarize_histogram(build_histogram(healthy_requests)),
+        healthy_failures=describe_failures(timeline, healthy_requests, start),
         late_fraction=late_count / max(len(healthy_requests), 1),
         light_host_requests=summarize_histogram(build_histogram(light_host_requests)),
         affected_requests=summarize_histogram(build_histogram(select_requests(ends))),
@@ -175,7 +189,8 @@ def check_faults(reports: list[FaultReport]) -> Iterator[Finding]:
         name, healthy = report.name, report.healthy_requests
         fractions = list(report.update_fractions.items())
         training.add_results(name, fractions, [item[1] < MIN_UPDATE_FRACTION for item in fractions])
-        serving.add_results(name, [healthy], [healthy["error_count"] > 0])
+        failures = f"{healthy['error_count']:,} errors: {'; '.join(report.healthy_failures)}"
+        serving.add_results(name, [failures], [healthy["error_count"] > 0])
         tail.add_results(name, [healthy["p99_ms"]], [healthy["p99_ms"] > MAX_P99_MS])
         delay_s = max(report.training_delay_s, report.joint_delay_s)
         joint.add_results(name, [delay_s], [delay_s > MAX_JOINT_DELAY_S])

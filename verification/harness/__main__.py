@@ -79,6 +79,8 @@ def main(directory: Path, scenarios, **fields) -> None:
             "{}: the sites' CPUs had {idle:.1%} idle, {steal:.1%} steal".format(name, **fractions)
         )
     print(f"the generator submitted {result['generator']['late_fraction']:.2%} over 1 ms late")
+    if result["wall_clock_step_s"]:
+        print(f"the wall clock stepped by {result['wall_clock_step_s']} s during the run")
     print(format_result(result))
     if not has_namespaces:
         print(f"skipped: {', '.join(['the packet capture for P6 and P7', *skipped])}")

@@ -1,12 +1,13 @@
 """Utilization and steal time of the sites' CPUs, which show whether a timing is trustworthy."""
 
 import threading
-import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
 import numpy as np
 import psutil
+
+from verification.clock import get_time
 
 SAMPLE_PERIOD_S = 1.0
 
@@ -46,4 +47,4 @@ class CpuUsage:
     def _add_sample(self) -> None:
         times = psutil.cpu_times(percpu=True)
         rows = [(times[cpu].idle + times[cpu].iowait, times[cpu].steal) for cpu in self._cpus]
-        self._samples.append((time.time(), *np.mean(rows, axis=0)))
+        self._samples.append((get_time(), *np.mean(rows, axis=0)))

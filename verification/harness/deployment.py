@@ -10,6 +10,7 @@ from pathlib import Path
 
 from verification.checks.findings import Finding
 from verification.client import SiteClient
+from verification.clock import get_time
 from verification.harness.network import Network
 from verification.harness.processes import SiteProcesses
 from verification.harness.results import add_result
@@ -53,6 +54,7 @@ class Deployment:
     processes: SiteProcesses
     network: Network | None
     volumes: dict[str, Volume]
+    generator_pids: list[int] = field(default_factory=list)
     scenario_name: str = "start"
     findings: dict[str, Finding] = field(default_factory=dict)  # by description
 
@@ -86,7 +88,7 @@ class Deployment:
 
     @contextmanager
     def record_fault(self, kind: str, sites: list[Site]) -> Iterator[None]:
-        start = time.time()
+        start = get_time()
         yield
         self.append_fault(kind, sites, start)
 
@@ -94,7 +96,7 @@ class Deployment:
         self, kind: str, sites: list[Site], start: float, snapshot_at: float = 0.0
     ) -> None:
         site_ids = [site.site_id for site in sites]
-        fault = Fault(self.scenario_name, kind, site_ids, start, time.time(), snapshot_at)
+        fault = Fault(self.scenario_name, kind, site_ids, start, get_time(), snapshot_at)
         append_events(self.record_directory, [fault])
 
     @contextmanager
@@ -102,7 +104,7 @@ class Deployment:
         self, kind: str, sites: list[Site], snapshot_at: float = 0.0
     ) -> Iterator[None]:
         """SIGKILL sites, run the body, and start them. Each site's fault ends at its own start."""
-        start = snapshot_at or time.time()
+        start = snapshot_at or get_time()
         self.processes.kill_sites(sites)
         yield
         for site in sites:

@@ -9,6 +9,7 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager
 from pathlib import Path
 
 from verification.client import SiteClient
+from verification.clock import get_time
 from verification.harness.deployment import (
     Deployment,
     request_forecast,
@@ -68,7 +69,7 @@ def cut_power(deployment: Deployment, duration_s: float) -> None:
 def roll_back_disks(deployment: Deployment, duration_s: float) -> None:
     """Restart from a copy of the state that is duration_s old, without telling the site."""
     _, sites = select_disk_sites(deployment.region)
-    snapshot_at = time.time()
+    snapshot_at = get_time()
     for site in sites:
         copy_state(deployment.processes, site)
     time.sleep(duration_s)

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import tomli_w
 
+from verification.clock import get_time
 from verification.harness.commands import SPLITCAST, run_command
 from verification.harness.deployment import Deployment, select_disk_sites, select_sites
 from verification.harness.disk_scenarios import start_without_neighbors
@@ -41,13 +42,13 @@ def record_restrictions(
     deployment: Deployment, kind: str, pairs: list[tuple[Site, Site | None]], set_enabled
 ) -> Iterator[None]:
     """Call set_enabled(True) before the body and set_enabled(False) after it."""
-    requested_at = time.time()
+    requested_at = get_time()
     set_enabled(True)
-    start = time.time()
+    start = get_time()
     yield
-    end = time.time()
+    end = get_time()
     set_enabled(False)
-    times = (requested_at, start, end, time.time())
+    times = (requested_at, start, end, get_time())
     events = [
         Restriction(kind, site.site_id, neighbor and neighbor.site_id, *times)
         for site, neighbor in pairs
@@ -113,7 +114,7 @@ def restore_backups(deployment: Deployment, duration_s: float, keeps_directory: 
     """Back up running sites, restore them after duration_s, and cut them off for duration_s."""
     sites = select_operator_sites(deployment)
     backups = [Path(site.directory).parents[1] / f"{site.site_id}.zip" for site in sites]
-    snapshot_at = time.time()
+    snapshot_at = get_time()
     for site, backup in zip(sites, backups, strict=True):
         run_command(*SPLITCAST, "site", "backup", site.directory, backup)
     # Until the kill the sites count as healthy, so a backup that stalls them violates P8.
@@ -123,7 +124,7 @@ def restore_backups(deployment: Deployment, duration_s: float, keeps_directory: 
     deployment.scenario_name = name
     time.sleep(duration_s)
     deployment.record_statuses()  # the next poll of a restored site has the backup's count
-    start = time.time()
+    start = get_time()
     deployment.processes.kill_sites(sites)
     for site, backup in zip(sites, backups, strict=True):
         if not keeps_directory:

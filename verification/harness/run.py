@@ -17,6 +17,7 @@ from benchmarks.load_generator.runner import RunningLoad, Workload, generate_loa
 from verification.checker import check_record
 from verification.checks.faults import RECOVERY_WINDOW_S
 from verification.checks.findings import Finding
+from verification.clock import OFFSET_US, measure_offset_us
 from verification.collect import collect_evidence
 from verification.harness import capture
 from verification.harness.bandwidth import check_bandwidth
@@ -186,6 +187,7 @@ def run_harness(options: RunOptions) -> dict:
         with run_clients(deployment, options) as load, cpu_usage.collect_samples():
             for process, cpu in zip(load.processes, generator_cpus, strict=False):
                 os.sched_setaffinity(process.pid, [cpu])
+            deployment.generator_pids = [process.pid for process in load.processes]
             run_scenarios(deployment, options)
             for process in load.processes:
                 process.terminate()
@@ -195,6 +197,7 @@ def run_harness(options: RunOptions) -> dict:
     collect_evidence(region, record)
     result = build_result(record, list(deployment.findings.values()), options)
     result["generator"] = generator_summary
+    result["wall_clock_step_s"] = round((measure_offset_us() - OFFSET_US) / 1e6, 3)
     result["site_cpus"] = {
         fault["name"]: cpu_usage.get_fractions(fault["start"], fault["end"] + RECOVERY_WINDOW_S)
         for fault in result["faults"]

@@ -65,6 +65,17 @@ def pause_sites(select: Selector, deployment: Deployment, duration_s: float) -> 
         time.sleep(duration_s)
 
 
+def pause_machine(deployment: Deployment, duration_s: float) -> None:
+    """Pause the generators too. They resume first, and send their backlog to the waking sites."""
+    sites = deployment.region.sites
+    with (
+        deployment.record_fault("pause", sites),
+        deployment.processes.pause_sites(sites),
+        pause_processes(deployment.generator_pids),
+    ):
+        time.sleep(duration_s)
+
+
 def kill_sites(select: Selector, deployment: Deployment, duration_s: float) -> None:
     with deployment.restart_sites("kill", select(deployment)):
         time.sleep(duration_s)
@@ -105,6 +116,8 @@ SCENARIOS = {
     "corrupt-disk": Scenario(disk_scenarios.corrupt_disks, 120),
     "pause-hub": Scenario(partial(pause_sites, select_hub), 60),
     "pause-tenth": Scenario(partial(pause_sites, select_tenth), 60),
+    "pause-all": Scenario(partial(pause_sites, select_all), 90),
+    "pause-machine": Scenario(pause_machine, 90),
     "kill-hub": Scenario(partial(kill_sites, select_hub), 0),
     "kill-tenth": Scenario(partial(kill_sites, select_tenth), 10),
     "kill-all": Scenario(partial(kill_sites, select_all), 2),
