@@ -11,9 +11,9 @@ import click
 import msgspec
 import orjson
 from rich.console import Console
-from rich.progress import Progress
 
 from splitcast.cli.options import EXISTING_DIRECTORY, EXISTING_FILE
+from splitcast.cli.progress import create_progress
 from splitcast.evaluation.backtest import (
     DEFAULT_VARIANTS,
     VARIANTS,
@@ -114,13 +114,12 @@ def add_backtest_options(command: Callable[..., None]) -> Callable[..., None]:
 @contextmanager
 def show_progress(description: str) -> Iterator[ProgressCallback]:
     """Show a bar on stderr, or a line per 10% if stderr is not a terminal."""
-    console = Console(stderr=True)
-    with Progress(console=console, transient=True, disable=not console.is_terminal) as progress:
+    with create_progress() as progress:
         task_id = progress.add_task(description, total=1.0)
 
         def report_progress(fraction: float) -> None:
             if progress.disable and int(10 * fraction) > int(10 * progress.tasks[0].completed):
-                console.print(f"{description}: {fraction:.0%}")
+                progress.console.print(f"{description}: {fraction:.0%}")
             progress.update(task_id, completed=fraction)
 
         yield report_progress

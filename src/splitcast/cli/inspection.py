@@ -2,7 +2,6 @@
 
 import sys
 from contextlib import closing
-from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +13,7 @@ from rich.table import Column, Table
 from splitcast.cli.options import directory_argument
 from splitcast.cluster.diagnosis import diagnose_site
 from splitcast.engine.checkpoint import AuditRecord, Checkpoint
+from splitcast.ingest.timestamps import format_timestamp
 from splitcast.protocol.messages import MESSAGE_SIZES, MessageKind
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.storage.checkpoints import CheckpointStore
@@ -69,7 +69,7 @@ def _summarize_neighbors(
 ) -> dict[str, dict[str, Any]]:
     """Return totals since the site was initialized, former neighbors included."""
     last_sent_times = {
-        neighbor_id: _format_time(record.wall_time)
+        neighbor_id: format_timestamp(record.wall_time)
         for record in records
         for neighbor_id, _, _ in record.messages_sent
     }
@@ -89,7 +89,7 @@ def _describe_step(record: AuditRecord) -> dict[str, Any]:
         "step": record.step,
         "update_count": record.update_count,
         "incarnation": f"{record.incarnation:016x}",
-        "time": _format_time(record.wall_time),
+        "time": format_timestamp(record.wall_time),
         "gradients_applied": [
             {"neighbor": neighbor_id, "batch_step": batch_step}
             for neighbor_id, batch_step in record.gradients_applied
@@ -104,7 +104,3 @@ def _describe_step(record: AuditRecord) -> dict[str, Any]:
             for neighbor_id, kind, step in record.messages_sent
         ],
     }
-
-
-def _format_time(wall_time: float) -> str:
-    return f"{datetime.fromtimestamp(wall_time, UTC):%Y-%m-%dT%H:%M:%SZ}"

@@ -8,10 +8,9 @@ from pathlib import Path
 from typing import IO, get_args
 
 import click
-from rich.console import Console
-from rich.progress import BarColumn, Progress, TaskProgressColumn, TextColumn, TimeRemainingColumn
 
 from splitcast.cli.options import EXISTING_FILE, directory_argument
+from splitcast.cli.progress import create_progress
 from splitcast.errors import InputError
 from splitcast.ingest import options
 from splitcast.ingest.csv_export import write_csv
@@ -90,7 +89,7 @@ def import_readings(
     detector_ids = configuration.manifest.sites[configuration.site_id].detectors
     parse_options = options.parse_options(fields)
     parser = ReadingsParser(parse_options, time.time(), parameters, detector_ids)
-    with _create_progress() as progress:
+    with create_progress() as progress:
         task = progress.add_task("")
 
         def open_file(path: Path) -> IO[bytes]:
@@ -119,7 +118,7 @@ def import_readings(
         click.echo("Dry run: nothing was stored.", err=True)
         return
     store = ReadingStore(configuration.state_directory, parameters.interval_s)
-    with closing(store), _create_progress() as progress:
+    with closing(store), create_progress() as progress:
         for result in progress.track(results, description="Storing"):
             store.write(result.block, imported=True)
 
@@ -132,13 +131,6 @@ def export_readings(directory: Path) -> None:
     interval_s = configuration.manifest.parameters.interval_s
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
         write_csv(store.read_blocks(), sys.stdout.buffer)
-
-
-def _create_progress() -> Progress:
-    console = Console(stderr=True)
-    description = TextColumn("{task.description}", markup=False)
-    columns = description, BarColumn(), TaskProgressColumn(), TimeRemainingColumn()
-    return Progress(*columns, console=console, transient=True, disable=not console.is_terminal)
 
 
 def _format_report(result: ParsedReadings) -> str:

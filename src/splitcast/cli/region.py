@@ -8,8 +8,6 @@ from pathlib import Path
 from typing import Any, get_args
 
 import click
-from rich.console import Console
-from rich.progress import track
 
 from splitcast.cli.options import (
     EXISTING_DIRECTORY,
@@ -20,6 +18,7 @@ from splitcast.cli.options import (
     directory_argument,
     select_https_mode,
 )
+from splitcast.cli.progress import create_progress
 from splitcast.cluster.history import (
     find_unknown_detectors,
     generate_histories,
@@ -196,15 +195,8 @@ def _report_history_gaps(manifest: Manifest, block: ReadingBlock) -> None:
 
 
 def _generate_with_progress(site_directories: Sequence[Path]) -> None:
-    console = Console(stderr=True)
-    with closing(generate_histories(site_directories)) as completions:
-        list(
-            track(
-                completions,
-                "Generating history",
-                len(site_directories),
-                console=console,
-                transient=True,
-                disable=not console.is_terminal,
-            )
-        )
+    with (
+        closing(generate_histories(site_directories)) as completions,
+        create_progress() as progress,
+    ):
+        list(progress.track(completions, len(site_directories), description="Generating history"))

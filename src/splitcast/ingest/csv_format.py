@@ -1,4 +1,4 @@
-"""Long and wide CSV, read in batches of lines so that memory depends only on the sample count."""
+"""Long and wide CSV, read in batches of lines so that the text is never in memory as a whole."""
 
 import csv
 import io

@@ -121,7 +121,7 @@ def find_layout(
 
 
 def find_units(layout: Layout, labels: Sequence[str]) -> dict[Quantity, str]:
-    """Return the units that the column `labels` state, where they differ from the stored units."""
+    """Return the units that the column `labels` state."""
     units = {}
     for quantity, indexes in layout.value_columns.items():
         name = normalize_column_name(labels[indexes[0]].replace("%", " percent"))
