@@ -22,23 +22,24 @@ class SiteProcesses:
         cpus: str = "",
         source: Path | None = None,
     ) -> None:
-        """source is a directory whose splitcast package replaces the installed one."""
         self._log_directory = record_directory / "logs"
         self._log_directory.mkdir(exist_ok=True)
         self._network = network
         self._cpus = cpus
         self._processes: dict[str, subprocess.Popen] = {}
-        paths = [Path(__file__).parent / "key_log", *([source] if source else [])]
-        self._environment = os.environ | {
-            "PYTHONPATH": os.pathsep.join(map(str, paths)),
-            "HARNESS_KEY_LOG": str(record_directory / KEY_LOG_FILE),
-        }
+        self._environment = os.environ | {"HARNESS_KEY_LOG": str(record_directory / KEY_LOG_FILE)}
+        self.set_source(source)
 
     def __enter__(self) -> "SiteProcesses":
         return self
 
     def __exit__(self, *exception: object) -> None:
         kill_processes(list(self._processes.values()))
+
+    def set_source(self, source: Path | None) -> None:
+        """Start sites from the splitcast package in source, or from the installed one."""
+        paths = [Path(__file__).parent / "key_log", *([source] if source else [])]
+        self._environment["PYTHONPATH"] = os.pathsep.join(map(str, paths))
 
     def get_process(self, site: Site) -> subprocess.Popen:
         return self._processes[site.site_id]

@@ -81,6 +81,12 @@ def kill_sites(select: Selector, deployment: Deployment, duration_s: float) -> N
         time.sleep(duration_s)
 
 
+def upgrade_sites(select: Selector, deployment: Deployment, duration_s: float) -> None:
+    """Restart sites from the installed package instead of --source."""
+    deployment.processes.set_source(None)
+    kill_sites(select, deployment, duration_s)
+
+
 def partition_sites(
     select: Selector, deployment: Deployment, duration_s: float, one_way: bool = False
 ) -> None:
@@ -121,6 +127,7 @@ SCENARIOS = {
     "kill-hub": Scenario(partial(kill_sites, select_hub), 0),
     "kill-tenth": Scenario(partial(kill_sites, select_tenth), 10),
     "kill-all": Scenario(partial(kill_sites, select_all), 2),
+    "upgrade-half": Scenario(partial(upgrade_sites, select_half), 0),
     "power-loss": Scenario(disk_scenarios.cut_power, 2, needs_root=True),
     "failing-disk": Scenario(disk_scenarios.fail_all_writes, 10),
     "full-disk": Scenario(disk_scenarios.fill_disks, 15, needs_root=True),
