@@ -1,7 +1,7 @@
-from splitcast.evaluation.backtest import Backtest, run_backtest
+from splitcast.evaluation.backtest import Backtest, load_inputs, run_backtest
 from splitcast.evaluation.report import build_report
 from splitcast.evaluation.schedule import Schedule
-from tests.support.backtest import create_inputs
+from tests.support.backtest import DETECTOR_IDS, START, create_inputs, write_inputs
 
 
 def test_only_the_site_whose_neighbor_sees_its_traffic_first_gains(tmp_path):
@@ -11,3 +11,12 @@ def test_only_the_site_whose_neighbor_sees_its_traffic_first_gains(tmp_path):
     report = build_report(run_backtest(Backtest(manifest, dataset, schedule), ["joint", "local"]))
     assert report["sites"]["b"]["joint_vs_local"].interval[0] > 10
     assert report["sites"]["a"]["joint_vs_local"].percent < 5
+
+
+def test_a_wide_csv_is_read_as_the_target(tmp_path):
+    write_inputs(tmp_path)
+    rows = [f"{START + 900 * index},60,61,62,63,64,65" for index in range(48)]
+    path = tmp_path / "speeds.csv"
+    path.write_text("\n".join(["timestamp," + ",".join(DETECTOR_IDS), *rows]))
+    _, dataset = load_inputs(tmp_path, path, "speed")
+    assert dataset.target_values.tolist() == [[60, 61, 62, 63, 64, 65]] * 48

@@ -7,7 +7,7 @@ from splitcast.evaluation.backtest import Backtest, plan_jobs
 from splitcast.evaluation.feeds import Feed
 from splitcast.evaluation.parallel import run_jobs
 from splitcast.evaluation.schedule import Schedule
-from splitcast.evaluation.site_runner import RunOptions, SimulatedSite, generate_pauses
+from splitcast.evaluation.site_runner import BacktestSite, RunOptions, generate_pauses
 from tests.support.backtest import create_inputs
 
 SCHEDULE = Schedule(150, scored_rows=range(150, 190), initial_updates=20, updates_per_hour=8)
@@ -63,7 +63,7 @@ def test_scored_prediction_is_the_forecast_that_the_engine_serves(inputs):
     sites = {}
     for name, entry in manifest.sites.items():
         history = Feed(dataset.select_detectors(entry.detectors)).advance_to(150)
-        sites[name] = SimulatedSite(manifest, name, history, RunOptions())
+        sites[name] = BacktestSite(manifest, name, history, RunOptions())
     engine, modes = sites["b"].engine, []
     for round_index in range(30):
         round_a, round_b = sites["a"].run_round(round_index >= 20), sites["b"].run_round(False)

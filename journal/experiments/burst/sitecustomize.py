@@ -59,8 +59,10 @@ if "splitcast.cli.launcher" in sys.orig_argv:
     original_defer_step, pacing.defer_step = pacing.defer_step, defer_step
     log_calls(SiteRuntime, "run_step", STEP)
     log_calls(Router, "_store_readings", INGEST)
-    ForecastPublisher.compute_in_step = ForecastPublisher._compute
-    log_calls(ForecastPublisher, "_compute", RECOMPUTE)
+    ForecastPublisher.compute_in_step = ForecastPublisher._build_publication
+    log_calls(ForecastPublisher, "_build_publication", RECOMPUTE)
     ForecastPublisher.prepare_publication.__code__ = (
         code := ForecastPublisher.prepare_publication.__code__
-    ).replace(co_names=tuple(n.replace("_compute", "compute_in_step") for n in code.co_names))
+    ).replace(
+        co_names=tuple(n.replace("_build_publication", "compute_in_step") for n in code.co_names)
+    )

@@ -75,7 +75,9 @@ class ForecastPublisher:
             and publication.snapshot is snapshot
             and monotonic + self._clock.offset < publication.expiry_region_time
         ):
-            publication = self._publication = self._compute(snapshot, Instant(monotonic, wall))
+            publication = self._publication = self._build_publication(
+                snapshot, Instant(monotonic, wall)
+            )
         return publication.forecast
 
     def get_origin(self, wall: float) -> int:
@@ -104,7 +106,7 @@ class ForecastPublisher:
         """Compute the forecast of `step` without making it visible."""
         payloads = [None if message is None else message.payload for message in live_messages]
         embeddings = dequantize_payloads(payloads, 1)[:, 0]
-        return self._compute(Snapshot(step, forecaster, live_messages, embeddings), now)
+        return self._build_publication(Snapshot(step, forecaster, live_messages, embeddings), now)
 
     def publish(self, publication: Publication) -> None:
         self.snapshot = publication.snapshot
@@ -118,7 +120,7 @@ class ForecastPublisher:
         mask = np.zeros(len(snapshot.live_messages), np.bool_)
         return snapshot.forecaster.predict(publication.encoding, snapshot.embeddings, mask)
 
-    def _compute(self, snapshot: Snapshot, now: Instant) -> Publication:
+    def _build_publication(self, snapshot: Snapshot, now: Instant) -> Publication:
         # Read before the readings: a concurrent write then invalidates this result.
         history_version = self._history.version
         latest_reading = self._history.latest_timestamp

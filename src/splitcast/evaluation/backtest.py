@@ -59,7 +59,7 @@ def load_inputs(
     time_zone: str = "UTC",
 ) -> tuple[Manifest, Dataset]:
     topology = read_topology(topology_directory)
-    block = read_readings_file(readings_path, time_zone)
+    block = read_readings_file(readings_path, time_zone, target)
     interval_s = infer_interval(block)
     parameters = RegionParameters(
         region_id="backtest",

@@ -1,6 +1,5 @@
 """Measures how well a curious neighbor reconstructs a site's readings from the frames it gets."""
 
-from collections.abc import Generator
 from typing import Any
 
 import numpy as np
@@ -9,8 +8,9 @@ from splitcast.errors import InputError
 from splitcast.evaluation.backtest import Backtest, plan_jobs
 from splitcast.evaluation.dataset import Dataset
 from splitcast.evaluation.leakage_cases import CASES, build_case, choose_edge
-from splitcast.evaluation.metrics import Floats
-from splitcast.evaluation.parallel import Frames, ProgressCallback, run_jobs
+from splitcast.evaluation.leakage_observer import Observations, observe_neighbor
+from splitcast.evaluation.metrics import Float64s
+from splitcast.evaluation.parallel import ProgressCallback, run_jobs
 from splitcast.evaluation.reconstruction import (
     find_max_correlation,
     reconstruct_blind,
@@ -18,17 +18,11 @@ from splitcast.evaluation.reconstruction import (
     standardize_columns,
 )
 from splitcast.evaluation.schedule import Schedule
-from splitcast.evaluation.site_runner import RunOptions, run_site
+from splitcast.evaluation.site_runner import RunOptions
 from splitcast.model.time_grid import DAY_S
-from splitcast.protocol.batch_schedule import get_batch_origins
 from splitcast.protocol.messages import (
-    BATCH_SIZE,
-    EMBEDDING_SIZE,
-    PIPELINE_DEPTH,
     MessageKind,
-    decode_frames,
 )
-from splitcast.protocol.quantization import dequantize_payloads
 from splitcast.region.manifest import HORIZONS_MIN, Manifest
 
 REPORT_VERSION = 1
@@ -39,10 +33,6 @@ MIN_COVERAGE = 0.5  # detectors with fewer of their readings present are not sco
 HARMONIC_COUNT = 12
 EMBEDDING_LAGS = range(-2, 4)  # in intervals, around the first sample that contains a reading
 GRADIENT_LAGS = range(-1, 2)  # around each sample that has a reading as its label or newest input
-BATCH_OFFSETS = {MessageKind.TRAINING_EMBEDDING: PIPELINE_DEPTH, MessageKind.GRADIENT: 0}
-
-# Per kind, [row, EMBEDDING_SIZE]: the mean payload of the sample whose newest input is that row.
-Observations = dict[MessageKind, Floats]
 
 
 def measure_leakage(
@@ -83,33 +73,6 @@ def measure_leakage(
         "observer": observer_id,
         "cases": {name: cases[name] for name in case_names if cases[name]},
     }
-
-
-def observe_neighbor(
-    manifest: Manifest, site_id: str, dataset: Dataset, schedule: Schedule, options: RunOptions
-) -> Generator[Frames, Frames, Observations]:
-    """Run a site, and average what it receives per sample over the second half of the updates."""
-    sums = {kind: np.zeros((dataset.row_count, EMBEDDING_SIZE)) for kind in BATCH_OFFSETS}
-    counts = {kind: np.zeros((dataset.row_count, 1)) for kind in BATCH_OFFSETS}
-    origin = dataset.get_time(dataset.row_count)
-    site = run_site(manifest, site_id, dataset, schedule, options)
-    received: Any = None
-    for round_index in range(schedule.initial_updates):
-        received = yield site.send(received)
-        if round_index < schedule.initial_updates // 2:
-            continue
-        frames, _ = decode_frames(b"".join(received.values()))
-        for message in (item for frame in frames for item in frame.messages):
-            if message.kind not in BATCH_OFFSETS:
-                continue
-            batch_step = message.step + BATCH_OFFSETS[message.kind]
-            origins = get_batch_origins(manifest.parameters, batch_step, origin)
-            rows = (origins - dataset.start) // dataset.parameters.interval_s - 1
-            values = dequantize_payloads([message.payload], BATCH_SIZE)[0]
-            is_informative = (rows >= 0) & values.any(axis=1)
-            np.add.at(sums[message.kind], rows[is_informative], values[is_informative])
-            np.add.at(counts[message.kind], rows[is_informative], 1)
-    return {kind: sums[kind] / np.maximum(counts[kind], 1) for kind in BATCH_OFFSETS}
 
 
 def _attack_site(
@@ -161,12 +124,12 @@ def _attack_site(
     }
 
 
-def _stack_lags(values: Floats, lags: list[int]) -> Floats:
+def _stack_lags(values: Float64s, lags: list[int]) -> Float64s:
     standardized = standardize_columns(values)
     return np.hstack([np.roll(standardized, -lag, axis=0) for lag in lags])
 
 
-def _build_own_columns(observer_readings: Floats, day_rows: int) -> Floats:
+def _build_own_columns(observer_readings: Float64s, day_rows: int) -> Float64s:
     current = standardize_columns(observer_readings)
     smoothed = np.mean([np.roll(current, lag, axis=0) for lag in range(-3, 4)], axis=0)
     day_angles = 2 * np.pi * np.arange(len(current)) / day_rows
@@ -178,7 +141,7 @@ def _build_own_columns(observer_readings: Floats, day_rows: int) -> Floats:
 
 
 def _attack_with_known_day(
-    own: Floats, received: Floats, readings: Floats, day_rows: int
+    own: Float64s, received: Float64s, readings: Float64s, day_rows: int
 ) -> dict[str, float]:
     """Grant the observer its best attempt for each detector, and its best known day."""
     results = []
@@ -194,7 +157,7 @@ def _attack_with_known_day(
     return min(results, key=lambda result: result["mae"])
 
 
-def _score_estimates(estimates: Floats, readings: Floats) -> dict[str, float]:
+def _score_estimates(estimates: Float64s, readings: Float64s) -> dict[str, float]:
     errors = np.abs(np.maximum(estimates, 0) - readings)
     exact_counts, known_counts = (errors < 0.5).sum(axis=0), np.isfinite(errors).sum(axis=0)
     return {

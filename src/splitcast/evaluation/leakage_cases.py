@@ -8,6 +8,7 @@ import numpy as np
 from splitcast.errors import InputError
 from splitcast.evaluation.dataset import Dataset, restrict_manifest
 from splitcast.region.manifest import Manifest
+from splitcast.region.membership import get_detector_owners
 
 
 @dataclass(frozen=True)
@@ -50,7 +51,7 @@ def choose_edge(manifest: Manifest, site_id: str | None) -> tuple[str, str]:
     ]
     if not edges:
         raise InputError(f"{site_id or 'the topology'} has no neighbors, so nothing is transmitted")
-    owners = {key: name for name, site in manifest.sites.items() for key in site.detectors}
+    owners = get_detector_owners(manifest)
     counts = Counter((owners[x.from_detector], owners[x.to_detector]) for x in manifest.links)
     return max(edges, key=lambda edge: counts[edge] + counts[edge[::-1]])
 

@@ -11,28 +11,28 @@ CONFIDENCE_LEVEL = 0.95
 RESAMPLE_COUNT = 2000
 MIN_BLOCK_COUNT = 5
 
-Floats = NDArray[np.float64]
+Float64s = NDArray[np.float64]
 
 
 @dataclass(frozen=True)
 class ErrorTotals:
     """Absolute errors summed over blocks of time; both arrays are [block, horizon]."""
 
-    error_sums: Floats
-    label_counts: Floats
+    error_sums: Float64s
+    label_counts: Float64s
 
     def __add__(self, other: "ErrorTotals") -> "ErrorTotals":
         return ErrorTotals(
             self.error_sums + other.error_sums, self.label_counts + other.label_counts
         )
 
-    def compute_mae(self, block_weights: Floats | None = None) -> Floats:
+    def compute_mae(self, block_weights: Float64s | None = None) -> Float64s:
         """Return [..., horizon] for `block_weights` [..., block]; NaN where there is no label."""
         weights = np.ones(len(self.error_sums)) if block_weights is None else block_weights
         with np.errstate(invalid="ignore"):
             return (weights @ self.error_sums) / (weights @ self.label_counts)
 
-    def resample_mae(self) -> Floats:
+    def resample_mae(self) -> Float64s:
         """Return [resample, horizon]. The fixed seed pairs the resamples of all predictors."""
         block_count = len(self.error_sums)
         probabilities = np.full(block_count, 1 / block_count)
@@ -65,7 +65,7 @@ def sum_errors(
     )
 
 
-def compute_interval(resamples: Floats) -> list[float]:
+def compute_interval(resamples: Float64s) -> list[float]:
     """Return the percentile interval of the finite `resamples`."""
     finite = resamples[np.isfinite(resamples)]
     if not len(finite):

@@ -9,7 +9,7 @@ from itertools import product
 import numpy as np
 from numpy.typing import NDArray
 
-from splitcast.evaluation.metrics import Floats
+from splitcast.evaluation.metrics import Float64s
 
 CLOSEST_OWN_COLUMN_COUNT = 3
 # Ridge penalties of (all own columns, the closest ones)
@@ -20,15 +20,15 @@ BLIND_COLUMN_COUNT = 2
 EPSILON = 1e-9
 
 
-def standardize_columns(values: Floats) -> Floats:
+def standardize_columns(values: Float64s) -> Float64s:
     """Return columns with mean 0 and variance 1. NaN values and constant columns become 0."""
     means = np.nansum(values, axis=0) / np.maximum(np.isfinite(values).sum(axis=0), 1)
     centered = np.nan_to_num(values - means)
-    standardized: Floats = centered / (centered.std(axis=0) + EPSILON)
+    standardized: Float64s = centered / (centered.std(axis=0) + EPSILON)
     return standardized
 
 
-def find_max_correlation(received: Floats, readings: Floats) -> float:
+def find_max_correlation(received: Float64s, readings: Float64s) -> float:
     """Return the largest |r| of a received column and a detector; 1 is a rescaled reading."""
     correlations = [0.0]
     for series in readings.T:
@@ -38,7 +38,7 @@ def find_max_correlation(received: Floats, readings: Floats) -> float:
     return max(correlations)
 
 
-def reconstruct_blind(own: Floats, received: Floats, readings: Floats) -> Floats:
+def reconstruct_blind(own: Float64s, received: Float64s, readings: Float64s) -> Float64s:
     """Estimate each detector from one own column and BLIND_COLUMN_COUNT received columns.
 
     A neighbor without known readings has to guess the columns and their coefficients. Here it is
@@ -55,8 +55,8 @@ def reconstruct_blind(own: Floats, received: Floats, readings: Floats) -> Floats
 
 
 def reconstruct_from_known_rows(
-    own: Floats, received: Floats, known_series: Floats, known_rows: slice
-) -> Floats:
+    own: Float64s, received: Float64s, known_series: Float64s, known_rows: slice
+) -> Float64s:
     """Return [attempt, time] ridge estimates of one detector, fitted to `known_series` alone.
 
     Columns are ranked by the correlation of their changes with the detector's. Ranking by levels
@@ -82,18 +82,22 @@ def reconstruct_from_known_rows(
         penalties = np.repeat([EPSILON, *own_penalties, penalty], sizes)[used]
         weights.append(np.zeros(len(gram)))
         weights[-1][used] = np.linalg.solve(gram[used, used] + np.diag(penalties), moments[used])
-    estimates: Floats = np.array(weights) @ design.T
+    estimates: Float64s = np.array(weights) @ design.T
     return estimates
 
 
-def _rank_columns(columns: Floats, series: Floats) -> NDArray[np.intp]:
+def _rank_columns(columns: Float64s, series: Float64s) -> NDArray[np.intp]:
     changes = standardize_columns(np.diff(columns, axis=0))
     return np.argsort(-np.abs(standardize_columns(np.diff(series)) @ changes))
 
 
 def _append_best_columns(
-    design: Floats, candidates: Floats, series: Floats, is_known: NDArray[np.bool_], count: int
-) -> Floats:
+    design: Float64s,
+    candidates: Float64s,
+    series: Float64s,
+    is_known: NDArray[np.bool_],
+    count: int,
+) -> Float64s:
     """Extend `design` by forward selection of up to `count` columns of `candidates`."""
     stacked = np.column_stack([series, candidates])[is_known]
     stacked -= design[is_known] @ (np.linalg.pinv(design[is_known]) @ stacked)

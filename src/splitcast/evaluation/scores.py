@@ -14,6 +14,7 @@ from splitcast.evaluation.metrics import ErrorTotals, choose_block_rows, sum_err
 from splitcast.evaluation.site_runner import Predictions
 from splitcast.model.time_grid import DAY_S
 from splitcast.region.manifest import Manifest
+from splitcast.region.membership import get_detector_owners
 
 SLICES = ("all", "boundary", "sudden_change", "feed_late", "feed_outage", "not_repeated")
 SUDDEN_CHANGE_FRACTION = 0.05
@@ -92,7 +93,7 @@ def _find_repeated_labels(dataset: Dataset, scored_rows: range) -> NDArray[np.bo
 
 
 def _find_boundary_detectors(manifest: Manifest) -> list[str]:
-    owners = {name: site_id for site_id, site in manifest.sites.items() for name in site.detectors}
+    owners = get_detector_owners(manifest)
     return [
         name
         for link in manifest.links

@@ -53,7 +53,7 @@ class SiteResult:
     gradient_count: int
 
 
-class SimulatedSite:
+class BacktestSite:
     def __init__(
         self, manifest: Manifest, site_id: str, history: History, options: RunOptions
     ) -> None:
@@ -142,7 +142,7 @@ def run_site(
 ) -> Generator[Frames, Frames, SiteResult]:
     """Run `schedule`, revealing `dataset` (the site's own detectors) only as its time comes."""
     feeds = create_feeds(dataset)
-    site = SimulatedSite(manifest, site_id, feeds[0].history, options)
+    site = BacktestSite(manifest, site_id, feeds[0].history, options)
     pauses = generate_pauses(manifest.parameters.seed, site_id, options.failure_rate)
     predictions = []
     for row, update_count in schedule.iterate_stages(dataset):
