@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+import rtoml
 
 from splitcast.errors import InputError
 from splitcast.region.table import decode_text
@@ -43,7 +44,8 @@ def sync_directory(directory: Path) -> None:
 
 def read_toml(path: Path, document_type: type[Document], format_version: int) -> Document:
     try:
-        document = msgspec.toml.decode(decode_text(path.read_bytes(), str(path)))
+        # rtoml is 7 times faster than tomllib, but keeps CRLF in strings such as certificates.
+        document = rtoml.loads(decode_text(path.read_bytes(), str(path)).replace("\r\n", "\n"))
         if document.get("format_version", format_version) != format_version:
             raise InputError(
                 f"{path} has format_version {document['format_version']}; "
@@ -52,7 +54,7 @@ def read_toml(path: Path, document_type: type[Document], format_version: int) ->
         return msgspec.convert(document, document_type)
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror}") from error
-    except msgspec.MsgspecError as error:
+    except (rtoml.TomlParsingError, msgspec.MsgspecError) as error:
         raise InputError(f"{path}: {error}") from error
 
 
