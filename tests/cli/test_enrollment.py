@@ -187,6 +187,21 @@ def test_join_refuses_parameters_that_invalidate_the_state():
         join_region("a", "--yes")
 
 
+def test_join_accepts_a_unit_only_while_it_is_unspecified():
+    def write_unit(path, unit):
+        manifest = read_manifest(path)
+        parameters = replace(manifest.parameters, target="speed", unit=unit)
+        write_manifest(path, replace(manifest, parameters=parameters))
+
+    write_unit(Path("a/region.toml"), "unspecified")
+    write_unit(MANIFEST, "mph")
+    join_region("a", "--yes")
+    assert load_site_configuration(Path("a")).manifest.parameters.unit == "mph"
+    write_unit(MANIFEST, "km/h")
+    with pytest.raises(InputError, match="changes unit from 'mph' to 'km/h'"):
+        join_region("a", "--yes")
+
+
 def test_rotation_cannot_finish_before_the_certificate_is_published():
     old_certificate = get_certificate("a")
     assert invoke(credentials.rotate_certificate, "a") == invoke(

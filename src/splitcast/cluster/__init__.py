@@ -1,1 +1,1 @@
-"""Region provisioning, supervisor, feeder and demo."""
+"""Region and site provisioning, the supervisor, the feeder, diagnosis and the demo."""

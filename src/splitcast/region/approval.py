@@ -8,7 +8,7 @@ from msgspec.structs import asdict, replace
 
 from splitcast.errors import InputError
 from splitcast.region.certificates import read_certificate
-from splitcast.region.manifest import Manifest
+from splitcast.region.manifest import UNSPECIFIED_UNIT, Manifest
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest, write_manifest
 from splitcast.region.membership import CARD_FILE, read_card, validate_identities
 from splitcast.region.site_configuration import (
@@ -50,6 +50,8 @@ def review_manifest(directory: Path, manifest: Manifest) -> Manifest:
         )
     if (directory / MANIFEST_FILE).exists():
         joined_parameters = asdict(read_manifest(directory / MANIFEST_FILE).parameters)
+        if joined_parameters["unit"] == UNSPECIFIED_UNIT:  # naming it changes no stored value
+            joined_parameters["unit"] = manifest.parameters.unit
         for name, value in asdict(manifest.parameters).items():
             if name not in MUTABLE_PARAMETERS and value != joined_parameters[name]:
                 raise InputError(
