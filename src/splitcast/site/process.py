@@ -15,7 +15,7 @@ from splitcast.api.server import ApiServer
 from splitcast.errors import SplitcastError
 from splitcast.site.logs import configure_logging
 from splitcast.site.site import Site
-from splitcast.site.tuning import configure_allocator, prioritize_serving_thread
+from splitcast.site.tuning import configure_allocator, disable_huge_pages, prioritize_serving_thread
 from splitcast.storage.lock import lock_site_directory
 
 # Stopping is always safe, so a trainer that a stalled disk blocks is not awaited for long.
@@ -27,6 +27,7 @@ logger = logging.getLogger(__name__)
 def run_site_process(directory: Path) -> None:
     """Run the site in `directory` until SIGINT or SIGTERM."""
     configure_allocator()
+    disable_huge_pages()
     configure_logging()
     with lock_site_directory(directory):
         site = Site(directory)

@@ -8,6 +8,7 @@ import os
 import struct
 
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
+PR_SET_THP_DISABLE = 41
 SCHED_SETATTR_NUMBERS = {"x86_64": 314, "aarch64": 274}
 # Since Linux 6.12, a thread that wakes up preempts one that has a longer time slice.
 SERVER_SLICE_NS = 100_000
@@ -22,6 +23,15 @@ def configure_allocator() -> None:
         _libc.mallopt(M_ARENA_MAX, 1)
         _libc.mallopt(M_MMAP_THRESHOLD, 2 << 20)
         _libc.mallopt(M_TRIM_THRESHOLD, 8 << 20)
+
+
+def disable_huge_pages() -> None:
+    """NumPy requests them for the history, which gains nothing from them.
+
+    A virtual machine may return its free huge pages to the host, and the first access to one then
+    takes about 20 ms. journal/restart-time.md has the measurements.
+    """
+    _libc.prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0)
 
 
 def prioritize_serving_thread() -> None:
