@@ -112,9 +112,12 @@ class SiteRuntime:
         if pending:
             self._commit_step(pending)
         self.network.send_frames(engine.take_frames(read_instant()))
+        was_serving = engine.serving_publisher.snapshot is not None
         engine.publish_step()
         if engine.publisher.snapshot:
             self._serving_loader = self._loader
+            if not was_serving:
+                logger.info("serving forecasts", extra={"step": engine.checkpoint.step})
         now, interval_s = read_instant(), engine.parameters.interval_s
         is_scoring_due = (
             engine.parameters.replay or now.wall / interval_s % 1 >= self._scoring_phase
