@@ -54,11 +54,13 @@ class History:
             if block.detector_ids != self.detector_ids:
                 aligned[quantity] = np.full((len(values), len(self._columns)), np.nan, np.float32)
                 aligned[quantity][:, columns] = values[:, sources]
-            has_reading |= np.isfinite(aligned[quantity]).any(axis=1)
+            if not has_reading.all():
+                has_reading |= np.isfinite(aligned[quantity]).any(axis=1)
         if not has_reading.any():
             return
         rows = block.timestamps[has_reading] // self.grid.interval_s
-        aligned = {name: values.compress(has_reading, 0) for name, values in aligned.items()}
+        if not has_reading.all():
+            aligned = {name: values.compress(has_reading, 0) for name, values in aligned.items()}
         with self._lock:
             previous_row = self._buffer.latest_row
             if changed_rows := self._buffer.write(rows, aligned):

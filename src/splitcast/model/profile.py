@@ -107,6 +107,9 @@ class Profile:
         """Recompute what the writes since the last call invalidated."""
         if not self._outdated_blocks:
             return
+        if self.is_wholly_outdated():
+            weekdays = self._grid.get_weekdays(self._first_day + np.arange(self._day_count))
+            self._day_weights = compute_day_weights(weekdays)
         while self._outdated_blocks:
             self._refresh_block(self._outdated_blocks.pop())
         daily_sums = np.ones(self._blocks_per_day, np.float32) @ self._sums[:3]
@@ -165,8 +168,6 @@ class Profile:
         for day in range(self._day_count):
             self._means[day] = self._means[day + shift] if day + shift < self._day_count else np.nan
         self._first_day = first_day
-        weekdays = self._grid.get_weekdays(first_day + np.arange(self._day_count))
-        self._day_weights = compute_day_weights(weekdays)
         self._outdated_blocks.update(range(self._blocks_per_day))
 
     def _refresh_block(self, block: int) -> None:
