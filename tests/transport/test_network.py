@@ -10,6 +10,8 @@ import pytest
 from splitcast.errors import InputError
 from splitcast.region.certificates import generate_peer_identity
 from splitcast.region.site_configuration import load_site_configuration
+from splitcast.transport.handshake import Stage
+from splitcast.transport.identity import PREFERS_X25519
 from splitcast.transport.network import STALL_TIMEOUT_S
 from splitcast.transport.system_clock import read_instant, read_monotonic
 from tests.support.cluster import wait_until
@@ -65,27 +67,83 @@ def test_last_frame_of_a_reset_connection_is_received(networks):
     assert south._engine.neighbors["north"].frame.monotonic >= sent_after - 1e-6
 
 
-def test_dead_edge_is_reset_once_it_withholds_the_window(networks):
-    edge, limit = networks[0].edges["south"], networks[0]._engine.bucket.unacknowledged_limit
-    edge.connection.measure_traffic = lambda: 0  # keeps unacknowledged_bytes
-    for held_fraction, age_s, expected_fraction in [
-        (0.3, STALL_TIMEOUT_S + 1, 0.7),
-        (0.9, -60, 0.1),
-        (0.9, STALL_TIMEOUT_S + 1, 1.0),
-    ]:
-        edge.connection.unacknowledged_bytes = held_fraction * limit
-        edge.last_send_time = edge.last_receive_time - age_s
-        assert networks[0].receive_frames().byte_limit == pytest.approx(expected_fraction * limit)
-    assert (edge.connection, edge.error) == (None, "no acknowledgment for 2 s")
+def run_stalled_steps(network, monkeypatch, held_fraction, steps):
+    """Return the free fraction of the window at each of `steps`, while a frame is in flight.
+
+    A step is a pair of seconds since the send: the step's time and the last arrival of data.
+    """
+    edge, limit = network.edges["south"], network._engine.bucket.unacknowledged_limit
+    connection, fractions = edge.connection, []
+    connection.measure_traffic = connection.receive = lambda: 0  # keeps the values set here
+    connection.unacknowledged_bytes = held_fraction * limit
+    edge.last_send_time = read_monotonic()
+    for step_s, arrival_s in steps:
+        clock = Mock(return_value=edge.last_send_time + step_s)
+        monkeypatch.setattr("splitcast.transport.network.read_monotonic", clock)
+        connection.receive_idle_s = step_s - arrival_s
+        fractions.append(round(network.receive_frames().byte_limit / limit, 3))
+    return fractions
 
 
-def test_no_edge_is_reset_while_all_are_silent(networks):
-    edge, limit = networks[0].edges["south"], networks[0]._engine.bucket.unacknowledged_limit
-    edge.connection.measure_traffic = edge.connection.receive = lambda: 0
-    edge.connection.unacknowledged_bytes = 0.9 * limit
-    edge.last_send_time = edge.last_receive_time = read_monotonic() - STALL_TIMEOUT_S - 0.1
-    assert networks[0].receive_frames().byte_limit == pytest.approx(0.1 * limit)
-    assert edge.connection is not None
+@pytest.mark.parametrize(("held_fraction", "expected_fraction"), [(0.3, 0.7), (0.9, 1.0)])
+def test_dead_edge_is_reset_once_it_withholds_the_window(
+    networks, monkeypatch, held_fraction, expected_fraction
+):
+    steps = [(1.0, 0.9), (0.9 + STALL_TIMEOUT_S, 2.5), (1.1 + STALL_TIMEOUT_S, 2.5)]
+    fractions = run_stalled_steps(networks[0], monkeypatch, held_fraction, steps)
+    assert fractions == pytest.approx([1 - held_fraction, 1 - held_fraction, expected_fraction])
+    expected_error = "no acknowledgment for 2 s" if expected_fraction == 1 else None
+    assert networks[0].edges["south"].error == expected_error
+
+
+def test_no_edge_is_reset_during_or_after_a_delay_of_all_edges(networks, monkeypatch):
+    during_delay, after_delay = [(0.5, 0.1), (2.0, 0.1), (4.0, 0.1)], [(4.5, 4.4), (5.5, 5.4)]
+    fractions = run_stalled_steps(networks[0], monkeypatch, 0.9, during_delay + after_delay)
+    assert fractions == [0.1] * 5
+    assert networks[0].edges["south"].connection is not None
+
+
+def test_refill_since_the_last_step_does_not_cover_a_burst_of_acknowledgments(
+    networks, monkeypatch
+):
+    bucket, monotonic = networks[0]._engine.bucket, read_monotonic() + 2
+    monkeypatch.setattr("splitcast.transport.network.read_monotonic", lambda: monotonic)
+    networks[0].edges["south"].connection.measure_traffic = lambda: 30_000
+    networks[0].receive_frames()
+    assert bucket.get_tokens(monotonic) == bucket.burst - 30_000
+
+
+def test_handshake_is_charged_as_its_bytes_leave(configurations):
+    with ExitStack() as stack:
+        networks = [open_runtime(stack, configuration).network for configuration in configurations]
+        bucket = networks[0]._engine.bucket
+        bucket.charge_bytes = Mock(wraps=bucket.charge_bytes)
+        wait_until(lambda: poll_handshake_result(networks))
+        charges = [call.args[0] for call in bucket.charge_bytes.call_args_list]
+        assert min(charges) >= 0  # a refund would enlarge a later window
+        assert sum(charges) == networks[0].edges["south"].connection.charged_bytes > 1000
+        assert sum(charges) == networks[0].bytes_sent
+
+
+def test_handshake_waits_for_bytes_that_the_kernel_sent_since_the_last_step(
+    configurations, networks
+):
+    south = networks[1]
+    measure_traffic = south.edges["north"].connection.measure_traffic = Mock(return_value=10**7)
+    with socket.create_connection(("127.0.0.1", configurations[1].settings.peer_port)) as client:
+        client.sendall(b"\x16")
+        wait_until(lambda: south.poll_connections(read_monotonic()) or measure_traffic.called)
+        assert [attempt.stage for attempt in south._connector._attempts] == [Stage.QUEUED]
+
+
+@pytest.mark.parametrize("group", ["X25519", "secp384r1"])
+def test_neighbor_that_accepts_only_one_group_is_reached(configurations, group):
+    with ExitStack() as stack:
+        networks = [open_runtime(stack, configuration).network for configuration in configurations]
+        networks[1]._connector.identity.server_context.set_ecdh_curve(group)
+        wait_until(lambda: poll_handshake_result(networks) == "connected")
+        expected_fallback = PREFERS_X25519 and group != "X25519"
+        assert networks[0].edges["south"].uses_fallback_context == expected_fallback
 
 
 def test_exhausted_descriptors_cause_no_busy_loop(configurations, networks, monkeypatch):

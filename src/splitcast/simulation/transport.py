@@ -82,9 +82,10 @@ class SimulatedTransport:
                     acknowledgment_bytes += segment_count * SEGMENT_OVERHEAD
                     local_time = self._host.get_local_time(packet.arrival_time)
                     self._steps.record_sent_bytes(segment_count * SEGMENT_OVERHEAD, local_time)
+        monotonic = self._host.read_clocks(time).monotonic
+        self.engine.bucket.get_tokens(monotonic)
         self.engine.bucket.charge_bytes(acknowledgment_bytes)
 
-        monotonic = self._host.read_clocks(time).monotonic
         writable_ids, throttled_ids = [], []
         for neighbor_id, endpoint in sorted(self._endpoints.items()):
             elapsed_steps = round((monotonic - endpoint.send_monotonic) / PARAMETERS.step_period_s)

@@ -1,5 +1,6 @@
 """The transport state of one graph edge."""
 
+import math
 import random
 import socket
 import threading
@@ -25,11 +26,13 @@ class Edge:
     connection: Connection | None = None
     state: ConnectionState = "unreachable"
     error: str | None = "no connection yet"
+    uses_fallback_context: bool = False
     bytes_sent: int = 0
     unmeasured_bytes: int = 0  # estimated size of the frames sent since the last measurement
     frame_interval: int = 1
     last_receive_time: float = 0.0
     last_send_time: float = 0.0
+    stall_time: float = math.inf  # when other edges were found to work while the frame is in flight
     next_dial_time: float = 0.0
     _addresses: tuple[Address, ...] = ()
     _attempt_count: int = 0

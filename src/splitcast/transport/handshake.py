@@ -1,7 +1,9 @@
 """Establishes connections: TCP, then mutual TLS, then the exchange of `Hello` records.
 
 Handshakes are charged to the site's budget and are also limited to a share of it, so that neither
-unreachable neighbors nor strangers can displace the traffic of established edges.
+unreachable neighbors nor strangers can displace the traffic of established edges. The share is
+charged in advance. The site's budget is charged when the bytes leave: a slow peer would otherwise
+move prepaid bytes, and their refund, into a later window that is already full (P7).
 """
 
 import errno
@@ -34,10 +36,11 @@ from splitcast.transport.system_clock import read_instant, read_monotonic
 HANDSHAKE_BUDGET_FRACTION = 0.5
 HANDSHAKE_TIMEOUT_S = 3.0
 DIAL_COST = 2 * SEGMENT_OVERHEAD
-# Charged in advance, and corrected when the attempt ends. It covers an ML-KEM key share.
+# Corrected when the attempt ends. It covers an ML-KEM key share.
 TLS_HANDSHAKE_COST = 2600
 MAX_INBOUND_ATTEMPTS = 64
 BUDGET_POLL_INTERVAL_S = 0.05
+NO_SHARED_GROUP_ALERT = "ALERT_HANDSHAKE_FAILURE"
 RESOURCE_ERROR_CODES = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
 
 
@@ -55,6 +58,8 @@ class Attempt:
     is_inbound: bool
     deadline: float
     stage: Stage = Stage.TCP
+    prepaid_bytes: int = 0  # charged to the handshakes' share
+    charged_bytes: int = 0  # charged to the site's budget
 
 
 class Connector:
@@ -65,12 +70,14 @@ class Connector:
         identity: TlsIdentity,
         edges: dict[str, Edge],
         on_established: Callable[[Edge, Connection], None],
+        charge_edges: Callable[[], None],
     ) -> None:
         self.identity = identity
         self.bytes_sent = 0
         self._listener = listener
         self._edges = edges
         self._on_established = on_established
+        self._charge_edges = charge_edges
         self._attempts: list[Attempt] = []
         self._selector = selectors.DefaultSelector()
         self._selector.register(listener, selectors.EVENT_READ)
@@ -93,7 +100,9 @@ class Connector:
             if monotonic >= attempt.deadline:
                 self._fail_attempt(attempt, TimeoutError("connection attempt timed out"))
             elif attempt.stage is Stage.QUEUED and self._has_budget(monotonic):
-                self._advance_attempt(attempt)
+                self._charge_edges()  # the kernel may have used the budget since the last step
+                if self._has_budget(monotonic):
+                    self._advance_attempt(attempt)
         idle_edges = [e for e in self._edges.values() if e.is_dialer and e.connection is None]
         for edge in sorted(idle_edges, key=lambda edge: edge.next_dial_time):
             if monotonic >= edge.next_dial_time and self._has_budget(monotonic):
@@ -120,13 +129,18 @@ class Connector:
         buckets = (self._bucket, self._engine.bucket)
         return all(bucket.get_tokens(monotonic) >= 0 for bucket in buckets)
 
-    def _charge_bytes(self, byte_count: int) -> None:
-        self._bucket.charge_bytes(byte_count)
-        self._engine.bucket.charge_bytes(byte_count)
-
     def _prepay_bytes(self, attempt: Attempt, byte_count: int) -> None:
-        attempt.connection.charged_bytes += byte_count
-        self._charge_bytes(byte_count)
+        attempt.prepaid_bytes += byte_count
+        self._bucket.charge_bytes(byte_count)
+
+    def _charge_bytes(self, attempt: Attempt, byte_count: int) -> None:
+        # The kernel answers any SYN or segment. Charging that would let strangers starve the edges.
+        if attempt.edge is None:
+            byte_count = min(byte_count, attempt.prepaid_bytes - attempt.charged_bytes)
+        attempt.charged_bytes += byte_count
+        self.bytes_sent += byte_count
+        self._engine.bucket.get_tokens(read_monotonic())  # an earlier refill must not cover them
+        self._engine.bucket.charge_bytes(byte_count)
 
     def _add_attempt(self, tcp_socket: socket.socket, edge: Edge | None) -> Attempt:
         deadline = read_monotonic() + HANDSHAKE_TIMEOUT_S * self.hello.frame_interval
@@ -153,6 +167,8 @@ class Connector:
                 tcp_socket.connect(resolved[1])
         except OSError as error:  # SO_ERROR does not report an immediate failure, such as no route
             self._fail_attempt(attempt, error)
+        else:
+            self._charge_bytes(attempt, attempt.connection.measure_traffic())
 
     def _accept(self, deadline: float) -> None:
         try:
@@ -181,6 +197,7 @@ class Connector:
                 self._start_tls(attempt)
             if attempt.stage is Stage.TLS and (certificate := connection.continue_handshake()):
                 self._send_hello(attempt, certificate)
+            self._charge_bytes(attempt, connection.measure_traffic())
             if attempt.stage is Stage.HELLO:
                 self._receive_hello(attempt)
         except (OSError, ProtocolError) as error:
@@ -191,8 +208,12 @@ class Connector:
         attempt.deadline = read_monotonic() + HANDSHAKE_TIMEOUT_S
         self._selector.register(attempt.connection.socket, selectors.EVENT_READ, attempt)
         self._prepay_bytes(attempt, TLS_HANDSHAKE_COST)
-        identity = self.identity
-        context = identity.server_context if attempt.is_inbound else identity.client_context
+        if attempt.edge is None:
+            context = self.identity.server_context
+        elif attempt.edge.uses_fallback_context:
+            context = self.identity.fallback_client_context
+        else:
+            context = self.identity.client_context
         attempt.connection.start_tls(context, server_side=attempt.is_inbound)
 
     def _send_hello(self, attempt: Attempt, certificate: bytes) -> None:
@@ -215,25 +236,22 @@ class Connector:
             raise ProtocolError("the region parameters of the two manifests differ")
         connection.buffer = connection.buffer[HELLO_SIZE:]
         attempt.edge.frame_interval = hello.frame_interval
-        self._charge_bytes(connection.measure_traffic())
+        self._selector.unregister(connection.socket)
         self._remove_attempt(attempt)
-        self.bytes_sent += connection.charged_bytes
         self._on_established(attempt.edge, connection)
 
     def _remove_attempt(self, attempt: Attempt) -> None:
         self._attempts.remove(attempt)
-        if attempt.stage is not Stage.QUEUED:
-            self._selector.unregister(attempt.connection.socket)
+        self._bucket.charge_bytes(attempt.charged_bytes - attempt.prepaid_bytes)
 
     def _fail_attempt(self, attempt: Attempt, error: Exception) -> None:
+        if attempt.stage is not Stage.QUEUED:
+            self._selector.unregister(attempt.connection.socket)
+        self._charge_bytes(attempt, attempt.connection.close())
         self._remove_attempt(attempt)
-        # The kernel answers any SYN. Charging that would let a port scan starve the edges.
-        is_metered = attempt.connection.charged_bytes > 0
-        uncharged_bytes = attempt.connection.close()
-        if is_metered:
-            self._charge_bytes(uncharged_bytes if attempt.edge else min(uncharged_bytes, 0))
-            self.bytes_sent += attempt.connection.charged_bytes
         if attempt.edge:
+            if isinstance(error, ssl.SSLError) and NO_SHARED_GROUP_ALERT in str(error):
+                attempt.edge.uses_fallback_context = not attempt.edge.uses_fallback_context
             attempt.edge.record_failure(classify_error(error), str(error), read_monotonic())
 
 

@@ -1,25 +1,37 @@
 """Mutual TLS 1.3 that accepts exactly the pinned certificates of approved neighbors."""
 
 import ssl
+from functools import cached_property
 from pathlib import Path
 
 from splitcast.errors import InputError
 from splitcast.region.manifest import SiteEntry
 
 VERIFY_NO_CHECK_TIME = 0x200000  # X509_V_FLAG_NO_CHECK_TIME, which the ssl module does not name
+# Before OpenSSL 3.5, whose post-quantum default is kept, the host's first choice may be P-384.
+# A handshake with it takes five times the CPU time of X25519, the curve of the certificates.
+PREFERS_X25519 = ssl.OPENSSL_VERSION_INFO[:2] < (3, 5)
 
 
 class TlsIdentity:
     def __init__(self, identity_path: Path, peers: dict[str, SiteEntry]) -> None:
+        self._identity_path = identity_path
         self.pin_certificates(peers)
         try:
-            self.client_context = self._create_context(ssl.PROTOCOL_TLS_CLIENT, identity_path)
-            self.server_context = self._create_context(ssl.PROTOCOL_TLS_SERVER, identity_path)
+            self.client_context = self._create_context(ssl.PROTOCOL_TLS_CLIENT)
+            self.server_context = self._create_context(ssl.PROTOCOL_TLS_SERVER)
         except OSError as error:
             raise InputError(
                 f"cannot load {identity_path} or a neighbor certificate: {error}"
             ) from error
         self.server_context.num_tickets = 0  # a resumed session would skip the certificate check
+        if PREFERS_X25519:
+            self.client_context.set_ecdh_curve("X25519")
+
+    @cached_property
+    def fallback_client_context(self) -> ssl.SSLContext:
+        """Offers the host's key exchange groups, for a neighbor whose host excludes X25519."""
+        return self._create_context(ssl.PROTOCOL_TLS_CLIENT)
 
     def pin_certificates(self, peers: dict[str, SiteEntry]) -> None:
         self.neighbor_ids = {
@@ -28,13 +40,13 @@ class TlsIdentity:
             for certificate in peer.certificates
         }
 
-    def _create_context(self, protocol: int, identity_path: Path) -> ssl.SSLContext:
+    def _create_context(self, protocol: int) -> ssl.SSLContext:
         context = ssl.SSLContext(protocol)
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.check_hostname = False  # the identity is the certificate, not the address
         context.verify_mode = ssl.CERT_REQUIRED
         context.verify_flags |= VERIFY_NO_CHECK_TIME  # a wrong wall clock must not cut an edge
-        context.load_cert_chain(identity_path, password="")  # otherwise OpenSSL may prompt for one
+        context.load_cert_chain(self._identity_path, password="")  # otherwise OpenSSL may prompt
         if self.neighbor_ids:
             context.load_verify_locations(cadata=b"".join(self.neighbor_ids))
         return context

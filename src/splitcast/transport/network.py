@@ -5,6 +5,7 @@ frame, and the engine uses a frame only at its next step.
 """
 
 import logging
+import math
 import socket
 
 from splitcast.engine.engine import Engine
@@ -21,6 +22,7 @@ from splitcast.transport.system_clock import read_instant, read_monotonic
 
 SILENCE_TIMEOUT_S = 5.0
 SILENCE_TIMEOUT_STEPS = 10
+STALL_DETECTION_S = 0.5
 STALL_TIMEOUT_S = 2.0
 MIN_WINDOW_FRACTION = 0.5
 MAX_FRAMES_PER_STEP = 64
@@ -46,7 +48,9 @@ class PeerNetwork:
         self._engine = engine
         self._frame_bytes_sent = 0
         identity = TlsIdentity(configuration.identity_path, configuration.peers)
-        self._connector = Connector(engine, listener, identity, self.edges, self._adopt_connection)
+        self._connector = Connector(
+            engine, listener, identity, self.edges, self._adopt_connection, self._charge_edges
+        )
         self._update_edges(configuration)
 
     @property
@@ -80,6 +84,7 @@ class PeerNetwork:
         monotonic = read_monotonic()
         writable_ids, throttled_ids = [], []
         byte_limit = self._engine.bucket.unacknowledged_limit
+        self._engine.bucket.get_tokens(monotonic)  # what the kernel sent may have left just now
         for edge in self.edges.values():
             if edge.connection:
                 self._read_edge(edge, edge.connection)
@@ -92,8 +97,8 @@ class PeerNetwork:
                 writable_ids.append(edge.neighbor_id)
             else:
                 throttled_ids.append(edge.neighbor_id)
-        if byte_limit < MIN_WINDOW_FRACTION * self._engine.bucket.unacknowledged_limit:
-            byte_limit = self._reset_stalled_edges(byte_limit)
+        if byte_limit < self._engine.bucket.unacknowledged_limit:
+            byte_limit = self._reset_stalled_edges(byte_limit, monotonic)
         return SendWindow(writable_ids, byte_limit, throttled_ids)
 
     def send_frames(self, frames: dict[str, bytes]) -> None:
@@ -101,7 +106,7 @@ class PeerNetwork:
         for neighbor_id, frame in frames.items():
             edge = self.edges[neighbor_id]
             assert edge.connection is not None
-            edge.last_send_time = monotonic
+            edge.last_send_time, edge.stall_time = monotonic, math.inf
             estimated_bytes = len(frame) + FRAME_OVERHEAD  # already charged by the engine
             edge.connection.charged_bytes += estimated_bytes
             edge.unmeasured_bytes += estimated_bytes
@@ -125,17 +130,20 @@ class PeerNetwork:
                 is_dialer = configuration.site_id < neighbor_id
                 self.edges[neighbor_id] = Edge(neighbor_id, peer, is_dialer)
 
-    def _reset_stalled_edges(self, byte_limit: float) -> float:
+    def _reset_stalled_edges(self, byte_limit: float, monotonic: float) -> float:
         """Return `byte_limit` after freeing what dead edges withhold from live ones.
 
-        While all edges are silent the window stays closed, which leaves the budget to the kernel's
-        acknowledgments of the frames that the network is holding (P7).
+        STALL_TIMEOUT_S starts only once later data has arrived. So a delay of all edges resets
+        none: neither while it lasts, nor at its end, when frames precede the acknowledgments.
         """
-        receive_time = max(edge.last_receive_time for edge in self.edges.values())
+        connections = [edge.connection for edge in self.edges.values() if edge.connection]
+        arrival_time = monotonic - min(connection.receive_idle_s for connection in connections)
         for edge in sorted(self.edges.values(), key=lambda edge: edge.last_send_time):
             held_bytes = edge.connection.unacknowledged_bytes if edge.connection else 0
+            if held_bytes and arrival_time - edge.last_send_time > STALL_DETECTION_S:
+                edge.stall_time = min(edge.stall_time, monotonic)
             is_needed = byte_limit < MIN_WINDOW_FRACTION * self._engine.bucket.unacknowledged_limit
-            if held_bytes and is_needed and receive_time - edge.last_send_time > STALL_TIMEOUT_S:
+            if held_bytes and is_needed and monotonic - edge.stall_time > STALL_TIMEOUT_S:
                 byte_limit += held_bytes
                 self._disconnect(edge, TimeoutError(f"no acknowledgment for {STALL_TIMEOUT_S:g} s"))
         return byte_limit
@@ -149,7 +157,7 @@ class PeerNetwork:
         self._drain_and_disconnect(edge, ConnectionAbortedError("replaced by a new connection"))
         connection.limit_retransmission(self._get_silence_timeout(edge))
         edge.connection, edge.state, edge.error = connection, "connected", None
-        edge.last_receive_time = read_monotonic()
+        edge.last_receive_time, edge.stall_time = read_monotonic(), math.inf
         logger.info("neighbor connected", extra={"neighbor_id": edge.neighbor_id})
         self._read_edge(edge, connection)
 
@@ -170,6 +178,11 @@ class PeerNetwork:
         timeout_s = self._get_silence_timeout(edge)
         if now.monotonic - edge.last_receive_time > timeout_s:
             self._disconnect(edge, TimeoutError(f"no valid frame for {timeout_s:g} s"))
+
+    def _charge_edges(self) -> None:
+        for edge in self.edges.values():
+            if edge.connection:
+                self._account_bytes(edge, edge.connection.measure_traffic())
 
     def _account_bytes(self, edge: Edge, uncharged_bytes: int) -> None:
         self._engine.bucket.charge_bytes(uncharged_bytes)
