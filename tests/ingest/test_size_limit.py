@@ -1,6 +1,7 @@
 import gzip
 import io
 import json
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -59,6 +60,14 @@ def test_file_is_parsed_only_if_it_fits_in_memory(tmp_path, monkeypatch, name):
     monkeypatch.setattr(files, "get_available_memory", lambda: 0.99 * required_bytes)
     with pytest.raises(InputError, match=f"{name} needs more than .* split it by time"):
         list(files.parse_files(parser, [path]))
+
+
+def test_failed_allocation_names_the_remedy(tmp_path, monkeypatch):
+    path = tmp_path / "long.csv"
+    path.write_text(LONG_CSV)
+    monkeypatch.setattr(np, "lexsort", Mock(side_effect=MemoryError))
+    with pytest.raises(InputError, match="does not fit in memory; split it by time"):
+        files.read_readings_file(path)
 
 
 def test_scan_stops_at_the_limit():

@@ -16,7 +16,7 @@ from splitcast.ingest.npz_format import read_npz
 from splitcast.ingest.options import ParseOptions
 from splitcast.ingest.parser import ReadingsParser, infer_spacing
 from splitcast.ingest.report import ParsedReadings
-from splitcast.ingest.size_limit import get_available_memory
+from splitcast.ingest.size_limit import REMEDY, get_available_memory
 from splitcast.ingest.validation import find_invalid_values
 from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingBlock
@@ -112,3 +112,5 @@ def _open_stream(path: Path, open_file: Opener) -> Iterator[IO[bytes]]:
             )
         except (gzip.BadGzipFile, EOFError, zlib.error) as error:
             raise InputError(f"{path} is not a complete gzip file: {error}") from error
+        except MemoryError as error:  # under `ulimit -v`, or without overcommit
+            raise InputError(f"{path} does not fit in memory; {REMEDY}") from error

@@ -13,6 +13,7 @@ from splitcast.errors import InputError
 
 BYTES_PER_SAMPLE = 120  # at the peak of validation
 SCAN_BLOCK_BYTES = 1 << 20
+REMEDY = "split it by time, such as by month, and run `splitcast site import` once per part"
 CGROUP_MEMBERSHIP_PATH = Path("/proc/self/cgroup")
 CGROUP_DIRECTORY = Path("/sys/fs/cgroup")
 CGROUP_LIMIT_FILES = {"": "memory.max", "memory": "memory.limit_in_bytes"}  # cgroup v2 and v1
@@ -31,8 +32,7 @@ def check_memory(source: str, required_bytes: int, available_bytes: float) -> No
     if required_bytes > available_bytes:
         raise InputError(
             f"{source} needs more than the {available_bytes / 2**20:,.0f} MiB of available memory; "
-            "split it by time, for example by month, and load each part with its own "
-            "`splitcast site import`"
+            f"{REMEDY}"
         )
 
 
