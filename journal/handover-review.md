@@ -56,7 +56,7 @@ another decimal mark in the file, are rejected on purpose.
 
 The documented Prometheus configuration scraped a live site. All ten alert rules evaluated without
 an error, none fired on the healthy site, and those for a stopped neighbor and a stopped site fired
-(with `for` set to 0 s). The systemd unit has not run under systemd.
+(with `for` set to 0 s). [systemd-unit.md](systemd-unit.md) covers the service.
 
 ### The launcher
 
@@ -129,12 +129,28 @@ The import layers hold, and `protocol`, `model` and `engine` import no I/O modul
 code in `src/` found only callbacks and serialized fields. Runs of six or more repeated lines are
 signatures, imports, command boilerplate and the two HTML heads.
 
+## Design review of the remaining packages
+
+It covered `storage/`, `model/`, `evaluation/`, `ingest/`, `region/`, `cli/` and `simulation/` by
+reading, and the tests by scripts that list repeated helpers, sleeps and tests without an assertion.
+
+| Finding | Evidence | Result |
+|---|---|---|
+| A CSV was read for flow, whatever the target | With `--target speed`, `region create` refused a wide CSV as having "flow but no speed", and dropped the valid speed of a row whose flow was -1. `feed` and `evaluate` share that reader. | It takes the target. `.npz` files were not affected. |
+| `site join` refused a documented change | The docs allow replacing an `unspecified` unit; the manifest review did not. | It is allowed. |
+| Logic twice | Three progress bars, and a second timestamp format in `site audit`. | One of each. |
+| Dead code | vulture lists only callbacks, lazily loaded commands and serialized fields. | |
+
+`Samples.reject` keeps its one-word name. A running site imports the XML parser on first use, so
+after an upgrade in place the new parser calls the old class until the restart.
+
 ## Left
 
 - Six evenly spaced CSV rows of one detector, such as a correction for every second minute, are
   rejected as `wrong_interval` unless `source_interval` is set. Accepting them would store a
   5-minute file as 1-minute counts. JSON is not affected.
 - Two unclosed quotes in one CSV form one cell, and the rows between them are rejected as one.
-- `site import` holds a whole file in memory, about 100 bytes per reading. Split larger files.
+- `site import` holds a whole file in memory, and refuses one that would not fit
+  ([import-memory.md](import-memory.md)).
 - SIGHUP to the process group of a demo with 16 or more sites, while it creates them, can print
   tracebacks from `multiprocessing`. Nothing is left behind.

@@ -18,6 +18,27 @@ provide neither. These findings come from the sources of uvloop 0.24 and httptoo
 | `ThreadPoolExecutor` has an unbounded queue and joins its threads at exit | A daemon thread with a bounded queue |
 | Importing prometheus_client costs 48 ms and 4.5 MB | It is imported on the first scrape, off the loop |
 
+## Second reading, with experiments
+`api/` was read against httptools 0.9, llhttp 9.5, uvloop 0.24's transports and the context set-up of
+CPython's `_ssl.c`. 29 raw request sequences and 7 `openssl s_client` modes then ran against a site.
+
+| Library behavior | Observed | Result |
+|---|---|---|
+| `parse_url` has 16-bit lengths. httptools 0.6.4, the declared minimum, truncates silently. | A 65,547-byte query was parsed as its first 11 bytes, which select one detector. 0.9 answered 400, "not a URL". | 431 in both |
+| llhttp keeps whitespace at the end of a header value | `Expect: 100-continue ` got no reply, and `Content-Encoding: identity ` got 415. | Stripped |
+| llhttp treats `Proxy-Connection` as `Connection` | An HTTP/1.0 connection stayed open without saying so. | Only HTTP/1.1 is kept alive |
+| One feed can end a request and begin the next | The next request got the previous one's `100 Continue`. HTTP/1.0 clients got one too. | The parser holds the flag per request |
+| OpenSSL caches up to 20,480 sessions, and Python cannot resize the cache | TLS 1.2 clients without tickets took a site from 53 to 76 MiB, where it stayed from 25,000 to 30,000 connections. | Documented. A new context would empty the cache, but also invalidate all tickets. |
+| `socket.create_server` sets `IPV6_V6ONLY` | By reading: `::` accepts no IPv4. | Documented; changing it would expose running sites on more addresses. |
+
+Suspected and not confirmed: an empty header value does not merge with the next header, a maximum
+fragment length of 512 does not cause partial writes, and a refused ALPN offer still gets HTTP/1.1.
+Nothing was found in the handshake queue, the listener or the limiter.
+
+Left as they are: the head limit is checked per 4 KiB slice, so a head of 68,000 bytes passed;
+`Transfer-Encoding: gzip, chunked` gets 400 for its content instead of 501; and with an `Upgrade`
+offer, only the last of several `Connection` headers counts.
+
 ## TLS memory
 The guess was 256 KiB resident per uvloop TLS connection. It is 43 KB (`compare_designs memory
 loop_tls --https`, 1,000 connections), because untouched pages cost nothing; `MemoryBIO` takes 24 KB.
