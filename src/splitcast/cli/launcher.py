@@ -5,19 +5,17 @@ forks once per pair, prints each pid on its own line and exits. It reads no site
 sites share only code.
 """
 
-import gc
 import os
 import sys
 
 from setproctitle import setproctitle
 
-import splitcast.cli.run  # noqa: F401
-from splitcast.cli.main import main
+from splitcast.cli.main import SITE_COMMANDS, import_command, main
 from splitcast.cluster.process_title import SITE_ARGUMENTS, format_process_title
 
 
 def launch_sites(directories: list[str], log_paths: list[str]) -> None:
-    gc.freeze()  # a collection in a site would otherwise copy every shared page
+    import_command(SITE_COMMANDS["run"])
     exit_reader, exit_writer = os.pipe()
     for directory, log_path in zip(directories, log_paths, strict=True):
         if pid := os.fork():

@@ -1,11 +1,26 @@
 """The command tree. A command's module is imported on use, which keeps a running site small."""
 
+import gc
 import pkgutil
 import sys
 
 import click
 
 from splitcast.errors import SplitcastError
+
+
+def import_command(target: str) -> click.Command:
+    """Import `module:function` from this package, and exempt all objects from garbage collection.
+
+    Collections would take a tenth of the import time, and copy the pages that forked sites share.
+    """
+    gc.disable()
+    try:
+        command: click.Command = pkgutil.resolve_name(f"splitcast.cli.{target}")
+    finally:
+        gc.freeze()
+        gc.enable()
+    return command
 
 
 class LazyGroup(click.Group):
@@ -21,8 +36,7 @@ class LazyGroup(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in self._targets:
             return self.commands.get(cmd_name)
-        command: click.Command = pkgutil.resolve_name(f"splitcast.cli.{self._targets[cmd_name]}")
-        return command
+        return import_command(self._targets[cmd_name])
 
 
 ROOT_COMMANDS = {
