@@ -1,6 +1,7 @@
 import pytest
 
 from splitcast.engine.checkpoint import Provenance, SavedState, pack_arrays
+from splitcast.engine.recovery import POLL_INTERVAL_S
 from splitcast.protocol.messages import decode_frames
 from tests.support.engine import FIRST, SECOND, EngineDriver
 
@@ -57,7 +58,9 @@ def test_listening_ends_once_every_neighbor_has_answered():
     driver.deliver_frame(FIRST, serving=False)
     assert driver.begin_step() is None
     driver.deliver_frame(SECOND, serving=False)
+    answer_time = driver.now.monotonic
     assert driver.begin_step().checkpoint.step == pytest.approx(202, abs=2)  # by the wall clock
+    assert driver.now.monotonic - answer_time <= POLL_INTERVAL_S
 
 
 def test_pause_does_not_use_up_the_listening_time():
@@ -101,3 +104,14 @@ def test_first_step_runs_when_listening_ends_instead_of_in_the_next_slot():
     while driver.begin_step() is None:
         driver.deliver_frame(FIRST)
     assert driver.now.monotonic - start == pytest.approx(2.0)
+
+
+def test_short_pause_at_the_end_of_the_listening_time_extends_it():
+    driver = EngineDriver()
+    start = driver.now.monotonic
+    while driver.now.monotonic - start < 1.4:
+        assert driver.begin_step() is None
+    driver.advance_time(0.7)
+    assert driver.begin_step() is None
+    driver.deliver_frame(FIRST, receiver_step=5000)
+    assert driver.start_serving().step >= 5000

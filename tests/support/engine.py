@@ -63,7 +63,10 @@ class EngineDriver:
     def run_steps(self, count=1):
         """Return the frames of the last slot."""
         for _ in range(count):
-            if self.begin_step():
+            slot = self.engine._last_slot
+            while not (pending := self.begin_step()) and self.engine._last_slot == slot:
+                pass  # a recovering engine also polls between slots
+            if pending:
                 self.engine.confirm_step()
             frames = self.take_frames()
             self.engine.publish_step()

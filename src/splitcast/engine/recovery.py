@@ -6,6 +6,7 @@ from splitcast.engine.checkpoint import Checkpoint, Provenance
 from splitcast.protocol.clock import MAX_JUMP_S, Instant, RegionClock
 
 LISTEN_DURATION_S = 2.0
+POLL_INTERVAL_S = 0.1  # at which a listening site reads its neighbors' answers
 RESUMED_LISTEN_DURATION_S = 0.45  # for the handshakes that a pause has held up
 DRIFT_MARGIN = 0.001
 MAX_ANSWER_DELAY_S = 10.0  # an estimate further ahead of a serving neighbor is a wall clock error
@@ -22,7 +23,7 @@ class Recovery:
         self._saved_wall_time = checkpoint.wall_time
         self._provenance = provenance
         self._deadline = self._initial_deadline = now.monotonic + LISTEN_DURATION_S
-        self._slot_time = now.monotonic
+        self._poll_time = now.monotonic
         self._answered_ids: set[str] = set()  # neighbors whose time was adopted
         self._has_serving_answer = False
         self.remembered_step = 0  # the highest that a neighbor remembers of this site
@@ -31,7 +32,7 @@ class Recovery:
     def continue_from(self, previous: "Recovery") -> None:
         """Keep the progress of a replaced engine. Its answers may be from former neighbors."""
         self._deadline, self._initial_deadline = previous._deadline, previous._initial_deadline
-        self._slot_time = previous._slot_time
+        self._poll_time = previous._poll_time
         self.remembered_step = previous.remembered_step
         self.is_complete = previous.is_complete
 
@@ -44,13 +45,17 @@ class Recovery:
         self._has_serving_answer |= is_serving
 
     def get_pending_deadline(self) -> float:
-        """Return the monotonic time at which listening ends, unless it has ended."""
-        return math.inf if self.is_complete or self._slot_time >= self._deadline else self._deadline
+        """Return the monotonic time of the next `try_complete`, unless listening has ended."""
+        if self.is_complete or self._poll_time >= self._deadline:
+            return math.inf
+        return min(self._poll_time + POLL_INTERVAL_S, self._deadline)
 
     def try_complete(self, now: Instant, neighbor_count: int) -> bool:
         """Call it in every slot and at the pending deadline, until it returns True."""
-        was_paused = now.monotonic - self._slot_time > 2 * self._clock.step_period_s
-        self._slot_time = now.monotonic
+        step_period_s = self._clock.step_period_s
+        overdue_s = now.monotonic - self._poll_time - min(POLL_INTERVAL_S, step_period_s)
+        was_paused = overdue_s > step_period_s
+        self._poll_time = now.monotonic
         if was_paused and self._deadline == self._initial_deadline:  # once: overload looks the same
             self._deadline = max(self._deadline, now.monotonic + RESUMED_LISTEN_DURATION_S)
         if len(self._answered_ids) < neighbor_count and now.monotonic < self._deadline:
