@@ -115,3 +115,17 @@ def test_short_pause_at_the_end_of_the_listening_time_extends_it():
     assert driver.begin_step() is None
     driver.deliver_frame(FIRST, receiver_step=5000)
     assert driver.start_serving().step >= 5000
+
+
+def test_only_a_recovering_neighbor_is_answered_and_only_within_the_budget(driver):
+    engine = driver.engine
+    driver.deliver_frame(FIRST, serving=True)
+    assert engine.answer_neighbor(FIRST, driver.now) == {}
+    driver.deliver_frame(FIRST, serving=False, incarnation=12345)
+    token_count = engine.bucket.get_tokens(driver.now.monotonic)
+    data = engine.answer_neighbor(FIRST, driver.now)[FIRST]
+    [frame], _ = decode_frames(data)
+    assert (frame.receiver_incarnation, frame.messages) == (12345, ())
+    assert engine.bucket.get_tokens(driver.now.monotonic) < token_count - len(data)
+    engine.bucket.charge_bytes(token_count)
+    assert engine.answer_neighbor(FIRST, driver.now) == {}

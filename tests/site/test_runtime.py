@@ -1,4 +1,5 @@
 import dataclasses
+import logging
 from contextlib import ExitStack, closing
 
 import pytest
@@ -41,6 +42,27 @@ def run_until(runtimes, predicate):
 
 def change_settings(configuration, **fields):
     return dataclasses.replace(configuration, settings=replace(configuration.settings, **fields))
+
+
+def test_starting_site_is_answered_before_the_next_step_of_its_neighbor(configurations):
+    with ExitStack() as stack:
+        north, south = [open_runtime(stack, configuration) for configuration in configurations]
+
+        def receive_answer():
+            south.network.poll_connections(read_monotonic())
+            north.network.poll_connections(read_monotonic())
+            north.network.receive_frames()
+            frame = north.engine.neighbors["south"].frame
+            return frame and frame.receiver_incarnation == north.engine.incarnation
+
+        wait_until(receive_answer)
+
+
+def test_first_forecast_is_logged_once(configurations, caplog):
+    with ExitStack() as stack, caplog.at_level(logging.INFO):
+        runtimes = [open_runtime(stack, configuration) for configuration in configurations]
+        run_until(runtimes, lambda: all(each.get_status().mode == "joint" for each in runtimes))
+    assert caplog.messages.count("serving forecasts") == len(runtimes)
 
 
 def test_fallback_changes_in_place(configurations, runtimes):

@@ -122,7 +122,8 @@ def test_handshake_is_charged_as_its_bytes_leave(configurations):
         charges = [call.args[0] for call in bucket.charge_bytes.call_args_list]
         assert min(charges) >= 0  # a refund would enlarge a later window
         assert sum(charges) == networks[0].edges["south"].connection.charged_bytes > 1000
-        assert sum(charges) == networks[0].bytes_sent
+        answer_bytes = networks[0].edges["south"].unmeasured_bytes  # counted at the next read
+        assert sum(charges) == networks[0].bytes_sent + answer_bytes
 
 
 def test_handshake_waits_for_bytes_that_the_kernel_sent_since_the_last_step(

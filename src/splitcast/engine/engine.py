@@ -166,6 +166,20 @@ class Engine:
         neighbor.previous_clock_offset = neighbor.clock_offset  # it may have restarted
         return self._encode_frame(neighbor_id, (), now)
 
+    def answer_neighbor(self, neighbor_id: str, now: Instant) -> dict[str, bytes]:
+        """Return a heartbeat, charged to the budget, if `neighbor_id` is recovering.
+
+        Call it after the first frame of a session, so that the neighbor does not wait for a slot.
+        """
+        received_frame = self.neighbors[neighbor_id].frame
+        if received_frame is None or received_frame.serving:
+            return {}
+        frame = self._encode_frame(neighbor_id, (), now)
+        if self.bucket.get_tokens(now.monotonic) < len(frame) + FRAME_OVERHEAD:
+            return {}
+        self.bucket.charge_bytes(len(frame) + FRAME_OVERHEAD)
+        return {neighbor_id: frame}
+
     def get_next_step_time(self) -> float:
         """Return the monotonic time of the next `run_step`. A received frame may lower it."""
         slot_time = self.clock.get_step_time(self._last_slot + 1, self._phase)

@@ -26,6 +26,7 @@ class Endpoint:
     receive_time: float
     send_monotonic: float = 0.0
     buffer: bytes = b""
+    has_first_frame: bool = False
     # A copy repeats whole frames: repeating part of one would be corruption, not duplication.
     decoded_frames: dict[bytes, list[Frame]] = field(default_factory=dict)
 
@@ -130,6 +131,10 @@ class SimulatedTransport:
                 self._rollbacks.record_received_frame(packet.sender_id, frame)
             if engine.receive_frame(packet.sender_id, frame, arrival):
                 endpoint.receive_time = time
+        if frames and not packet.is_copy and not endpoint.has_first_frame:
+            endpoint.has_first_frame = True
+            now = self._host.read_clocks(time)
+            self.send_frames(engine.answer_neighbor(packet.sender_id, now), time)
 
     def _can_reach(self, neighbor_id: str, time: float) -> bool:
         return (

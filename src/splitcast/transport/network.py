@@ -160,6 +160,8 @@ class PeerNetwork:
         edge.last_receive_time, edge.stall_time = read_monotonic(), math.inf
         logger.info("neighbor connected", extra={"neighbor_id": edge.neighbor_id})
         self._read_edge(edge, connection)
+        if edge.connection:
+            self.send_frames(self._engine.answer_neighbor(edge.neighbor_id, read_instant()))
 
     def _read_edge(self, edge: Edge, connection: Connection) -> None:
         try:
