@@ -102,3 +102,14 @@ With half of the cores idle, `1de4986` passed P8 in all 14 windows. Three runs n
 | Backups at 30 sites | 4 and 3 failed requests in two backup windows, at the sites that were killed right after the window | Unknown, and this record had been deleted too. A generator clock 30-90 ms behind the wall clock would explain it. Eight further rounds, with the shared offset, had none. |
 
 Keep the record of a run until its result has been read.
+[clock-steps.md](clock-steps.md) has the later attempts to reproduce these.
+
+## Second review of two changed tests
+
+- **`refill_budget`** (`80a41bb`) also lifts the limit on unacknowledged bytes, which had begun to hide the refill.
+  Schedule, limit and assertion are unchanged. With seeds 0 to 2, neither defect alone violates P7, and both together
+  do, so the case still depends on the refill. A refill alone in `create_successor` fails
+  `test_successors_keep_serving_while_every_commit_fails`. Accepted.
+- **`readings-in-embedding`** (`4e4b3a6`, `2da58ef`) leaks the same two float32 readings as before, 8 bytes of the
+  live embedding, which is the shortest pattern that the marker search knows. It was caught in four of four runs, in
+  even and odd minutes, as `<f4` markers. Accepted.
