@@ -28,6 +28,14 @@ def test_bucket_starts_empty_repays_debt_and_caps_at_the_burst():
     assert bucket.get_tokens(1000.0) == bucket.burst <= 25_000
 
 
+def test_refill_time_is_when_the_tokens_are_available():
+    bucket = TokenBucket(5000, 5.0)
+    bucket.charge_bytes(bucket.refill_rate)
+    assert bucket.get_refill_time(5.0) == 6.0
+    assert bucket.get_refill_time(5.0, bucket.refill_rate / 2) == 6.5
+    assert bucket.get_refill_time(7.0) == 7.0
+
+
 def test_only_a_small_budget_slows_the_senders():
     assert compute_frame_interval(0, 50_000, 0.5) == compute_frame_interval(25, 50_000, 0.5) == 1
     assert compute_frame_interval(25, 5000, 0.5) == 5

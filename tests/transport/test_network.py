@@ -126,15 +126,53 @@ def test_handshake_is_charged_as_its_bytes_leave(configurations):
         assert sum(charges) == networks[0].bytes_sent + answer_bytes
 
 
-def test_handshake_waits_for_bytes_that_the_kernel_sent_since_the_last_step(
-    configurations, networks
+@pytest.mark.parametrize(("sent_bytes", "unacknowledged_bytes"), [(10**7, 0), (0, 2000)])
+def test_handshake_waits_for_what_the_kernel_has_sent_or_may_retransmit(
+    configurations, networks, sent_bytes, unacknowledged_bytes
 ):
-    south = networks[1]
-    measure_traffic = south.edges["north"].connection.measure_traffic = Mock(return_value=10**7)
+    south, bucket = networks[1], networks[1]._engine.bucket
+    bucket.charge_bytes(bucket.get_tokens(read_monotonic()) - 1000)
+    bucket.refill_rate = 1e-3
+    connection = south.edges["north"].connection
+    connection.measure_traffic = Mock(return_value=sent_bytes)
+    connection.unacknowledged_bytes = unacknowledged_bytes
     with socket.create_connection(("127.0.0.1", configurations[1].settings.peer_port)) as client:
         client.sendall(b"\x16")
-        wait_until(lambda: south.poll_connections(read_monotonic()) or measure_traffic.called)
+        wait_until(lambda: south.poll_connections(0) or connection.measure_traffic.called)
         assert [attempt.stage for attempt in south._connector._attempts] == [Stage.QUEUED]
+
+
+@pytest.mark.parametrize(("held_fraction", "expected_fraction"), [(0.1, 0.9), (5.0, 0.5)])
+def test_handshakes_in_flight_take_at_most_half_of_the_window(
+    networks, held_fraction, expected_fraction
+):
+    north, limit = networks[0], networks[0]._engine.bucket.unacknowledged_limit
+    wait_until(lambda: north.receive_frames().byte_limit == limit)
+    north._connector.charge_attempts = lambda: held_fraction * limit
+    assert north.receive_frames().byte_limit == pytest.approx(expected_fraction * limit)
+
+
+@pytest.mark.parametrize(
+    ("error", "recovered_flags", "expected_delay"),
+    [
+        (TimeoutError(), (True, True), True),
+        (TimeoutError(), (False, True), False),
+        (TimeoutError(), (True, False), False),
+        (ConnectionResetError(), (True, True), False),
+    ],
+)
+def test_reconnection_is_delayed_only_after_an_outage_between_recovered_sites(
+    networks, monkeypatch, error, recovered_flags, expected_delay
+):
+    draw_delay = Mock(return_value=0.5)
+    monkeypatch.setattr("splitcast.transport.handshake.random", Mock(uniform=draw_delay))
+    for network, is_recovered in zip(networks, recovered_flags, strict=True):
+        network._engine.recovery.is_complete = is_recovered
+    networks[0]._disconnect(networks[0].edges["south"], error)
+    start = networks[0].edges["south"].next_dial_time = read_monotonic()
+    wait_until(lambda: poll_handshake_result(networks) == "connected")
+    assert draw_delay.called == expected_delay
+    assert read_monotonic() - start >= 0.5 * expected_delay
 
 
 @pytest.mark.parametrize("group", ["X25519", "secp384r1"])

@@ -35,6 +35,10 @@ class TokenBucket:
         self._tokens = min(self._tokens, self.burst)
         return self._tokens
 
+    def get_refill_time(self, monotonic: float, token_count: float = 0.0) -> float:
+        """Return the time, from `monotonic` on, at which the bucket has `token_count` tokens."""
+        return monotonic + max(token_count - self.get_tokens(monotonic), 0.0) / self.refill_rate
+
     def charge_bytes(self, byte_count: float) -> None:
         """Deduct `byte_count`, into debt if necessary. A negative count refunds an estimate."""
         self._tokens -= byte_count

@@ -4,6 +4,7 @@ import os
 import socket
 import ssl
 import struct
+from contextlib import suppress
 
 from splitcast.errors import SplitcastError
 from splitcast.protocol.budget import SEGMENT_OVERHEAD, SEGMENTS_PER_FRAME
@@ -61,8 +62,15 @@ class Connection:
         timeout_ms = min(int(1000 * timeout_s), 2**31 - 1)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
 
-    def start_tls(self, context: ssl.SSLContext, server_side: bool) -> None:
-        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=server_side)
+    def peek_bytes(self) -> bytes:
+        with suppress(BlockingIOError):
+            return self.socket.recv(MAX_HANDSHAKE_BYTES, socket.MSG_PEEK)
+        return b""
+
+    def start_tls(
+        self, context: ssl.SSLContext, server_side: bool, server_name: str | None = None
+    ) -> None:
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side, server_name)
 
     def continue_handshake(self) -> bytes | None:
         """Return the peer's DER certificate once the TLS handshake is complete."""

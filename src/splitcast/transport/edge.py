@@ -27,6 +27,7 @@ class Edge:
     state: ConnectionState = "unreachable"
     error: str | None = "no connection yet"
     uses_fallback_context: bool = False
+    has_timed_out: bool = False  # the last connection or attempt ended in silence
     bytes_sent: int = 0
     unmeasured_bytes: int = 0  # estimated size of the frames sent since the last measurement
     frame_interval: int = 1
@@ -42,9 +43,10 @@ class Edge:
         get_endpoint = attrgetter("host", "peer_port", "certificates")
         return peer is not None and get_endpoint(peer) == get_endpoint(self.peer)
 
-    def record_failure(self, state: ConnectionState, error: str, monotonic: float) -> None:
+    def record_failure(self, state: ConnectionState, error: Exception, monotonic: float) -> None:
+        self.has_timed_out = isinstance(error, TimeoutError)
         if self.connection is None:
-            self.state, self.error = state, error
+            self.state, self.error = state, str(error)
         self.next_dial_time = monotonic + random.uniform(*RECONNECT_DELAY_RANGE_S)
 
     def is_frame_due(self, monotonic: float, step_period_s: float) -> bool:

@@ -4,10 +4,15 @@ Handshakes are charged to the site's budget and are also limited to a share of i
 unreachable neighbors nor strangers can displace the traffic of established edges. The share is
 charged in advance. The site's budget is charged when the bytes leave: a slow peer would otherwise
 move prepaid bytes, and their refund, into a later window that is already full (P7).
+
+After an outage all edges reconnect at once, which can saturate a machine with many sites (P8). So a
+dialer that timed out permits a random delay, through the TLS server name. The listener applies it,
+since no handshake may wait while either end is recovering (P5).
 """
 
 import errno
 import math
+import random
 import selectors
 import socket
 import ssl
@@ -35,11 +40,13 @@ from splitcast.transport.system_clock import read_instant, read_monotonic
 
 HANDSHAKE_BUDGET_FRACTION = 0.5
 HANDSHAKE_TIMEOUT_S = 3.0
+MAX_RECONNECT_DELAY_S = 0.75 * HANDSHAKE_TIMEOUT_S
+RECONNECT_SERVER_NAME = "reconnect.invalid"
 DIAL_COST = 2 * SEGMENT_OVERHEAD
 # Corrected when the attempt ends. It covers an ML-KEM key share.
 TLS_HANDSHAKE_COST = 2600
 MAX_INBOUND_ATTEMPTS = 64
-BUDGET_POLL_INTERVAL_S = 0.05
+ACCEPT_RETRY_DELAY_S = 0.05
 NO_SHARED_GROUP_ALERT = "ALERT_HANDSHAKE_FAILURE"
 RESOURCE_ERROR_CODES = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
 
@@ -58,6 +65,7 @@ class Attempt:
     is_inbound: bool
     deadline: float
     stage: Stage = Stage.TCP
+    start_time: float = 0.0  # the earliest time at which it leaves the queue
     prepaid_bytes: int = 0  # charged to the handshakes' share
     charged_bytes: int = 0  # charged to the site's budget
 
@@ -70,8 +78,9 @@ class Connector:
         identity: TlsIdentity,
         edges: dict[str, Edge],
         on_established: Callable[[Edge, Connection], None],
-        charge_edges: Callable[[], None],
+        charge_edges: Callable[[], int],
     ) -> None:
+        """`charge_edges` meters the established edges and returns their unacknowledged bytes."""
         self.identity = identity
         self.bytes_sent = 0
         self._listener = listener
@@ -99,23 +108,28 @@ class Connector:
         for attempt in list(self._attempts):
             if monotonic >= attempt.deadline:
                 self._fail_attempt(attempt, TimeoutError("connection attempt timed out"))
-            elif attempt.stage is Stage.QUEUED and self._has_budget(monotonic):
-                self._charge_edges()  # the kernel may have used the budget since the last step
-                if self._has_budget(monotonic):
-                    self._advance_attempt(attempt)
+            elif attempt.stage is Stage.QUEUED and monotonic >= attempt.start_time:
+                self._dequeue_attempt(attempt, monotonic)
         idle_edges = [e for e in self._edges.values() if e.is_dialer and e.connection is None]
         for edge in sorted(idle_edges, key=lambda edge: edge.next_dial_time):
             if monotonic >= edge.next_dial_time and self._has_budget(monotonic):
                 self._dial(edge, monotonic)
-            deadline = min(deadline, max(edge.next_dial_time, monotonic + BUDGET_POLL_INTERVAL_S))
-        if any(attempt.stage is Stage.QUEUED for attempt in self._attempts):
-            deadline = min(deadline, monotonic + BUDGET_POLL_INTERVAL_S)
+        start_times = [edge.next_dial_time for edge in idle_edges]
+        start_times += [a.start_time for a in self._attempts if a.stage is Stage.QUEUED]
+        if start_times:
+            deadline = min(deadline, max(min(start_times), self._get_budget_time(monotonic)))
 
         for key, _ in self._selector.select(deadline - read_monotonic()):
             if key.data is None:
                 self._accept(deadline)
             elif key.data in self._attempts:
                 self._advance_attempt(key.data)
+
+    def charge_attempts(self) -> int:
+        """Meter the attempts, and return their unacknowledged bytes."""
+        for attempt in self._attempts:
+            self._charge_bytes(attempt, attempt.connection.measure_traffic())
+        return sum(attempt.connection.unacknowledged_bytes for attempt in self._attempts)
 
     def cancel_attempts(self) -> None:
         for attempt in list(self._attempts):
@@ -125,9 +139,12 @@ class Connector:
         self.cancel_attempts()
         self._selector.close()
 
-    def _has_budget(self, monotonic: float) -> bool:
+    def _get_budget_time(self, monotonic: float) -> float:
         buckets = (self._bucket, self._engine.bucket)
-        return all(bucket.get_tokens(monotonic) >= 0 for bucket in buckets)
+        return max(bucket.get_refill_time(monotonic) for bucket in buckets)
+
+    def _has_budget(self, monotonic: float) -> bool:
+        return self._get_budget_time(monotonic) <= monotonic
 
     def _prepay_bytes(self, attempt: Attempt, byte_count: int) -> None:
         attempt.prepaid_bytes += byte_count
@@ -157,7 +174,7 @@ class Connector:
                 raise OSError(f"host name {edge.peer.host!r} is not resolved")
             tcp_socket = socket.socket(resolved[0])
         except OSError as error:
-            edge.record_failure("unreachable", str(error), monotonic)
+            edge.record_failure("unreachable", error, monotonic)
             return
         edge.next_dial_time = math.inf
         attempt = self._add_attempt(tcp_socket, edge)
@@ -175,13 +192,31 @@ class Connector:
             tcp_socket, _ = self._listener.accept()
         except OSError as error:
             if error.errno in RESOURCE_ERROR_CODES:  # the listener stays readable
-                time.sleep(min(max(deadline - read_monotonic(), 0), BUDGET_POLL_INTERVAL_S))
+                time.sleep(min(max(deadline - read_monotonic(), 0), ACCEPT_RETRY_DELAY_S))
             return
         inbound = [attempt for attempt in self._attempts if attempt.is_inbound]
         if len(inbound) >= MAX_INBOUND_ATTEMPTS:
             least_advanced = min(inbound, key=lambda attempt: attempt.stage.value)
             self._fail_attempt(least_advanced, ConnectionAbortedError("too many attempts"))
         self._add_attempt(tcp_socket, None)
+
+    def _queue_attempt(self, attempt: Attempt) -> None:
+        if (
+            attempt.is_inbound
+            and self._engine.recovery.is_complete
+            and RECONNECT_SERVER_NAME.encode() in attempt.connection.peek_bytes()
+        ):
+            attempt.start_time = read_monotonic() + random.uniform(0, MAX_RECONNECT_DELAY_S)
+        self._selector.unregister(attempt.connection.socket)
+        attempt.stage = Stage.QUEUED
+
+    def _dequeue_attempt(self, attempt: Attempt, monotonic: float) -> None:
+        if self._has_budget(monotonic):
+            # If an outage began now, the frames in flight would be retransmitted too (P7).
+            token_count = min(self._charge_edges(), TLS_HANDSHAKE_COST)
+            attempt.start_time = self._engine.bucket.get_refill_time(monotonic, token_count)
+            if attempt.start_time <= monotonic:
+                self._advance_attempt(attempt)
 
     def _advance_attempt(self, attempt: Attempt) -> None:
         connection = attempt.connection
@@ -190,8 +225,7 @@ class Connector:
             if attempt.stage in (Stage.TCP, Stage.QUEUED):
                 connection.raise_pending_error()
             if attempt.stage is Stage.TCP:
-                self._selector.unregister(connection.socket)
-                attempt.stage = Stage.QUEUED
+                self._queue_attempt(attempt)
                 return
             if attempt.stage is Stage.QUEUED:
                 self._start_tls(attempt)
@@ -208,13 +242,16 @@ class Connector:
         attempt.deadline = read_monotonic() + HANDSHAKE_TIMEOUT_S
         self._selector.register(attempt.connection.socket, selectors.EVENT_READ, attempt)
         self._prepay_bytes(attempt, TLS_HANDSHAKE_COST)
-        if attempt.edge is None:
-            context = self.identity.server_context
-        elif attempt.edge.uses_fallback_context:
-            context = self.identity.fallback_client_context
-        else:
-            context = self.identity.client_context
-        attempt.connection.start_tls(context, server_side=attempt.is_inbound)
+        edge, identity = attempt.edge, self.identity
+        if edge is None:
+            attempt.connection.start_tls(identity.server_context, server_side=True)
+            return
+        permits_delay = edge.has_timed_out and self._engine.recovery.is_complete
+        attempt.connection.start_tls(
+            identity.fallback_context if edge.uses_fallback_context else identity.client_context,
+            server_side=False,
+            server_name=RECONNECT_SERVER_NAME if permits_delay else None,
+        )
 
     def _send_hello(self, attempt: Attempt, certificate: bytes) -> None:
         edge = self._edges.get(self.identity.neighbor_ids.get(certificate, ""))
@@ -252,7 +289,7 @@ class Connector:
         if attempt.edge:
             if isinstance(error, ssl.SSLError) and NO_SHARED_GROUP_ALERT in str(error):
                 attempt.edge.uses_fallback_context = not attempt.edge.uses_fallback_context
-            attempt.edge.record_failure(classify_error(error), str(error), read_monotonic())
+            attempt.edge.record_failure(classify_error(error), error, read_monotonic())
 
 
 def classify_error(error: Exception) -> ConnectionState:

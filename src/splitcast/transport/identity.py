@@ -29,8 +29,8 @@ class TlsIdentity:
             self.client_context.set_ecdh_curve("X25519")
 
     @cached_property
-    def fallback_client_context(self) -> ssl.SSLContext:
-        """Offers the host's key exchange groups, for a neighbor whose host excludes X25519."""
+    def fallback_context(self) -> ssl.SSLContext:
+        """A client context with the host's groups, for a neighbor whose host excludes X25519."""
         return self._create_context(ssl.PROTOCOL_TLS_CLIENT)
 
     def pin_certificates(self, peers: dict[str, SiteEntry]) -> None:

@@ -99,6 +99,8 @@ class PeerNetwork:
                 throttled_ids.append(edge.neighbor_id)
         if byte_limit < self._engine.bucket.unacknowledged_limit:
             byte_limit = self._reset_stalled_edges(byte_limit, monotonic)
+        # Handshakes are retransmitted too, but must not close the window: they may be strangers'.
+        byte_limit -= min(self._connector.charge_attempts(), byte_limit / 2)
         return SendWindow(writable_ids, byte_limit, throttled_ids)
 
     def send_frames(self, frames: dict[str, bytes]) -> None:
@@ -181,10 +183,13 @@ class PeerNetwork:
         if now.monotonic - edge.last_receive_time > timeout_s:
             self._disconnect(edge, TimeoutError(f"no valid frame for {timeout_s:g} s"))
 
-    def _charge_edges(self) -> None:
+    def _charge_edges(self) -> int:
+        unacknowledged_bytes = 0
         for edge in self.edges.values():
             if edge.connection:
                 self._account_bytes(edge, edge.connection.measure_traffic())
+                unacknowledged_bytes += edge.connection.unacknowledged_bytes
+        return unacknowledged_bytes
 
     def _account_bytes(self, edge: Edge, uncharged_bytes: int) -> None:
         self._engine.bucket.charge_bytes(uncharged_bytes)
@@ -204,7 +209,7 @@ class PeerNetwork:
             return
         self._account_bytes(edge, edge.connection.close())
         edge.connection = None
-        edge.record_failure(classify_error(error), str(error), read_monotonic())
+        edge.record_failure(classify_error(error), error, read_monotonic())
         logger.warning(
             "neighbor disconnected", extra={"neighbor_id": edge.neighbor_id, "cause": str(error)}
         )
