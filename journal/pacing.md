@@ -52,10 +52,13 @@ first 6 s of an interval, which bounds the sum. A burst at another time is absor
 steps backing off.
 
 A second trap, found in review: each queued POST had its own deferral, so 23 of 32 parallel ones at
-a saturated site exceeded the 5 s job timeout. In 0.2.0 queued requests shared one deferral.
+a saturated site exceeded the 5 s job timeout. Queued requests now share one deferral.
 
-One rule later replaced both: the random deadline of 1.75 to 3.5 s counts from the start of the interval,
-not from the request. A feed that posts on time is treated as before, and no two deferrals can add up.
+One rule can replace both (d237727): count the random deadline of 1.75 to 3.5 s from the start of the
+interval, not from the request. In three alternating runs on 8 cores, with other changes (777f5db), p99 was
+1.3, 2.1 and 3.4 ms against 1.8, 1.3 and 1.3, and p99.9 was 3, 29 and 346 ms against 99, 3 and 3. That may be
+noise. But a feed takes time to reach 400 sites, which spreads the deadlines, and the single rule removes
+that spread. Six lines were not worth the risk, so it was reverted.
 
 ## Seven cores
 

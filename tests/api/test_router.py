@@ -1,6 +1,7 @@
 import json
 import re
 import threading
+from unittest.mock import Mock
 
 import pytest
 
@@ -106,17 +107,18 @@ def test_invalid_row_does_not_reject_valid_rows(api):
     assert block.values["flow"][0, block.detector_ids.index("a")] == 7
 
 
-def test_forecasts_are_served_while_posts_are_deferred(api, monkeypatch):
+def test_queued_posts_share_one_deferral(api, monkeypatch):
     cpu_idle = threading.Event()
-    monkeypatch.setattr(api.backend, "defer_ingest", cpu_idle.wait)
+    monkeypatch.setattr(api.backend, "defer_ingest", defer_ingest := Mock(wraps=cpu_idle.wait))
     clients = [api.connect() for _ in range(5)]
     for client in clients:
         client.socket.sendall(encode_post())
-    assert api.send_request(encode_request()).status == 200
-    assert not api.backend.stored_blocks
+    assert api.send_request(encode_request()).status == 200  # answered after the posts are queued
     cpu_idle.set()
     assert [client.read_response().status for client in clients] == [200] * 5
-    assert len(api.backend.stored_blocks) == 5
+    assert defer_ingest.call_count == 1
+    assert api.send_request(encode_post()).status == 200
+    assert defer_ingest.call_count == 2
 
 
 def test_dry_run_stores_nothing(api):

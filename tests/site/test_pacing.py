@@ -47,10 +47,10 @@ def test_a_step_starts_by_the_middle_of_its_slot(scheduler, overdue_s, expected_
     assert scheduler.now == pytest.approx(expected_s, abs=0.012)
 
 
-def test_deferrals_of_sequential_posts_do_not_add_up(scheduler):
+def test_sequential_posts_are_deferred_only_at_the_start_of_the_interval(scheduler):
     scheduler.busy_until = 100.0
     pacing.defer_ingest(scheduler.now)
     assert 1.75 <= scheduler.now <= 3.52
     for _ in range(400):
         pacing.defer_ingest(scheduler.now)
-    assert scheduler.now <= 3.52
+    assert scheduler.now <= 6.02

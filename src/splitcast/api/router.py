@@ -46,6 +46,7 @@ class Router:
         # its block byte for byte, so both are then redundant (journal/serving-fast-path.md).
         self._header_blocks: set[bytes] = set()
         self._unavailable_response, self._unavailable_expiry = b"", 0.0
+        self._deferral_end_time = 0.0
         self._ingest_worker = BackgroundWorker("ingest", job_timeout_s)
         self._file_worker = BackgroundWorker("file-read", job_timeout_s)
         self._static_route = Route(self._get_static_file, None)
@@ -146,12 +147,15 @@ class Router:
         return self._encoder.encode_response(forecast, *query)
 
     def _post_readings(self, request: Request) -> Response:
-        job = partial(self._store_readings, request)
+        job = partial(self._store_readings, request, monotonic())
         return self._ingest_worker.submit_job(job, request.get_memory_bytes())
 
-    def _store_readings(self, request: Request) -> bytes:
+    def _store_readings(self, request: Request, arrival_time: float) -> bytes:
         """Runs on the ingest thread."""
-        self._backend.defer_ingest()
+        # Queued requests share one deferral, since the sum of theirs can exceed the job timeout.
+        if arrival_time >= self._deferral_end_time:
+            self._backend.defer_ingest()
+            self._deferral_end_time = monotonic()
         configuration = self._backend.configuration
         readings = parse_readings_request(
             bytes(request.body or b""),

@@ -15,8 +15,9 @@ POLL_TIMER_ERROR_S = 0.0015  # epoll rounds its timeout up to 1 ms, and adds 0.1
 # Fractions of the step period. With this delay a step's messages still arrive before they are due.
 MAX_STEP_DELAY = 0.5
 MEAN_STEP_BACKOFF = 0.06
-# Feeds post to all sites at the start of an interval, and this limit counts from that time. So the
-# delays of queued requests, or of a feed that posts to one site after another, do not add up.
+# Feeds post to all sites at the start of an interval. Readings are deferred only in this window,
+# which bounds the total delay of a feed that posts to one site after another.
+INGEST_WINDOW_S = 6.0
 MAX_INGEST_DELAY_S = 3.5
 MEAN_INGEST_BACKOFF_S = 0.3
 INGEST_PROBE_COUNT = 4  # more than a step needs, so that steps run first
@@ -31,7 +32,7 @@ def defer_step(step_period_s: float, overdue_s: float) -> None:
 
 def defer_ingest(interval_age_s: float) -> None:
     """`interval_age_s` is the time since the start of the current reading interval."""
-    timeout_s = random.uniform(0.5, 1) * MAX_INGEST_DELAY_S - interval_age_s
+    timeout_s = random.uniform(0.5, 1) * min(MAX_INGEST_DELAY_S, INGEST_WINDOW_S - interval_age_s)
     if timeout_s > 0 and not _wake_on_time([PROBE_DURATION_S] * INGEST_PROBE_COUNT):
         _back_off(timeout_s, MEAN_INGEST_BACKOFF_S, INGEST_PROBE_COUNT - 1)
 
