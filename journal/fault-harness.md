@@ -113,3 +113,8 @@ Keep the record of a run until its result has been read.
 - **`readings-in-embedding`** (`4e4b3a6`, `2da58ef`) leaks the same two float32 readings as before, 8 bytes of the
   live embedding, which is the shortest pattern that the marker search knows. It was caught in four of four runs, in
   even and odd minutes, as `<f4` markers. Accepted.
+- **`refill_budget` again** (`a828f6d`) adds a 10% larger burst. Of the eight combinations of its three defects, only
+  all three violate P7. Accepted, but a mutant that needs a new defect after each fix says little about reconfiguration;
+  the unit test above does that.
+- **The two stall tests of the transport** (`894012d`) keep every earlier case, and add the step just before the
+  timeout and the end of a delay. Accepted.
