@@ -1,32 +1,50 @@
 """Starts `site run` for many sites at the cost of one interpreter start.
 
 The arguments are pairs of a site directory and a log file. This process imports the site's modules,
-forks once per pair, prints each pid on its own line and exits. It reads no site's files, so the
-sites share only code.
+forks once per pair through up to one worker per CPU, prints each pid on its own line (0 after a
+failed fork) and exits. It reads no site's files, so the sites share only code.
 """
 
+import math
+import mmap
 import os
 import sys
+from typing import NoReturn
 
 from setproctitle import setproctitle
 
 from splitcast.cli.main import SITE_COMMANDS, import_command, main
 from splitcast.cluster.process_title import SITE_ARGUMENTS, format_process_title
 
+SITES_PER_WORKER = 16  # a fork takes about 5 ms
 
-def launch_sites(directories: list[str], log_paths: list[str]) -> None:
+
+def launch_sites(directories: list[str], log_paths: list[str]) -> NoReturn:
     import_command(SITE_COMMANDS["run"])
-    exit_reader, exit_writer = os.pipe()
-    for directory, log_path in zip(directories, log_paths, strict=True):
-        if pid := os.fork():
-            print(pid, flush=True)
-            continue
-        os.close(exit_writer)
-        _detach_process(directory, log_path)
-        os.read(exit_reader, 1)  # waits for the launcher to exit, which starting sites would delay
-        os.close(exit_reader)
-        sys.argv[1:] = [*SITE_ARGUMENTS, directory]
-        main()
+    site_count = len(directories)
+    pids = memoryview(mmap.mmap(-1, 4 * site_count)).cast("i")  # shared with the workers
+    exit_pipe = os.pipe()
+    worker_count = min(len(os.sched_getaffinity(0)), math.ceil(site_count / SITES_PER_WORKER))
+    for first_index in range(worker_count):
+        if os.fork() == 0:
+            for index in range(first_index, site_count, worker_count):
+                pids[index] = _fork_site(directories[index], log_paths[index], *exit_pipe)
+            os._exit(0)
+    wait_statuses = [os.wait()[1] for _ in range(worker_count)]
+    print(*pids, sep="\n", flush=True)
+    os._exit(any(wait_statuses))  # the interpreter's finalization would delay the sites
+
+
+def _fork_site(directory: str, log_path: str, exit_reader: int, exit_writer: int) -> int:
+    if pid := os.fork():
+        return pid
+    os.close(exit_writer)
+    _detach_process(directory, log_path)
+    os.read(exit_reader, 1)  # waits for the launcher to exit, which starting sites would delay
+    os.close(exit_reader)
+    sys.argv[1:] = [*SITE_ARGUMENTS, directory]
+    main()
+    sys.exit()
 
 
 def _detach_process(directory: str, log_path: str) -> None:
