@@ -38,8 +38,12 @@ def main(site_count, minutes, base_port):
         sites = read_inventory(directory)
         for minute in range(1, minutes + 1):
             time.sleep(60)
-            pss = max(psutil.Process(site.pid).memory_full_info().pss for site in sites)
-            line = f"minute={minute} pss_mb={pss / 1e6:.1f}"
+            memory_maps = [psutil.Process(site.pid).memory_maps() for site in sites]
+            line = f"minute={minute}"
+            # PSS also moves with the page cache, and with other processes that share the libraries.
+            for field in ("pss", "anonymous"):
+                size = max(sum(getattr(item, field) for item in items) for items in memory_maps)
+                line += f" {field}_mb={size / 1e6:.2f}"
             for store in ("checkpoints", "readings"):
                 paths = directory.glob(f"sites/*/state/{store}/data.mdb")
                 line += f" {store}_mb={max(path.stat().st_size for path in paths) / 1e6:.2f}"
