@@ -1,3 +1,4 @@
+import select
 import socket
 import ssl
 from contextlib import ExitStack
@@ -54,3 +55,26 @@ def test_no_plaintext_remains_buffered_in_tls(connections):
     payload = bytes(range(256)) * 80  # a full TLS record and a partial one
     client.send(payload)
     wait_until(lambda: server.receive() or server.buffer == payload)
+
+
+def test_filtered_frame_gets_no_acknowledgment_and_arrives_after_the_filter_ends(connections):
+    client, server = connections
+    server.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 1)  # sends a delayed ACK now
+    server.set_filtered(True)
+    client.send(bytes(700))
+    client.measure_traffic()
+    server.measure_traffic()
+    wait_until(client.measure_traffic)  # a retransmission
+    server.receive()
+    assert (server.measure_traffic(), server.buffer) == (0, b"")
+    server.set_filtered(False)
+    assert wait_until(lambda: server.receive() or server.buffer) == bytes(700)
+
+
+def test_filtered_connection_notices_a_reset(connections):
+    client, server = connections
+    server.set_filtered(True)
+    client.close()
+    assert select.select([server.socket], [], [], 30)[0]
+    with pytest.raises(ConnectionResetError):
+        server.receive()

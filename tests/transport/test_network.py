@@ -1,4 +1,5 @@
 import errno
+import math
 import socket
 from contextlib import ExitStack
 from dataclasses import replace
@@ -70,7 +71,7 @@ def test_last_frame_of_a_reset_connection_is_received(networks):
 def run_stalled_steps(network, monkeypatch, held_fraction, steps):
     """Return the free fraction of the window at each of `steps`, while a frame is in flight.
 
-    A step is a pair of seconds since the send: the step's time and the last arrival of data.
+    A step is a pair of seconds since the send: the step's time and the last timely frame.
     """
     edge, limit = network.edges["south"], network._engine.bucket.unacknowledged_limit
     connection, fractions = edge.connection, []
@@ -80,7 +81,7 @@ def run_stalled_steps(network, monkeypatch, held_fraction, steps):
     for step_s, arrival_s in steps:
         clock = Mock(return_value=edge.last_send_time + step_s)
         monkeypatch.setattr("splitcast.transport.network.read_monotonic", clock)
-        connection.receive_idle_s = step_s - arrival_s
+        network._timely_send_time = edge.last_send_time + arrival_s
         fractions.append(round(network.receive_frames().byte_limit / limit, 3))
     return fractions
 
@@ -101,6 +102,38 @@ def test_no_edge_is_reset_during_or_after_a_delay_of_all_edges(networks, monkeyp
     fractions = run_stalled_steps(networks[0], monkeypatch, 0.9, during_delay + after_delay)
     assert fractions == [0.1] * 5
     assert networks[0].edges["south"].connection is not None
+
+
+@pytest.mark.parametrize(("delay_s", "expected_stall"), [(0.0, True), (3.0, False)])
+def test_only_a_timely_frame_starts_the_stall_timeout(networks, delay_s, expected_stall):
+    north, south = networks
+    edge, monotonic = north.edges["south"], read_monotonic()
+    for network in networks:
+        network.receive_frames()
+    north._engine.clock.advance_to(south._engine.clock.get_time(monotonic) + delay_s, monotonic)
+    north._timely_send_time = edge.last_send_time = monotonic - 3
+    edge.connection.measure_traffic = lambda: 0  # keeps unacknowledged_bytes
+    edge.connection.unacknowledged_bytes = 500
+    south.send_frames({"north": south._engine.open_edge("north", read_instant())})
+    neighbor = north._engine.neighbors["south"]
+    wait_until(lambda: north.receive_frames() and neighbor.frame.monotonic >= monotonic)
+    assert math.isfinite(edge.stall_time) == expected_stall
+
+
+@pytest.mark.parametrize(
+    ("outage_s", "idle_s", "backlog_limit", "expected_filter"),
+    [(6, 6, 0, True), (4, 6, 0, False), (6, 4, 0, False), (6, 6, 1000, False)],
+)
+def test_silent_edges_beyond_the_backlog_limit_are_filtered_until_the_outage_ends(
+    networks, outage_s, idle_s, backlog_limit, expected_filter
+):
+    north, connection = networks[0], networks[0].edges["south"].connection
+    connection.measure_traffic = connection.receive = lambda: 0  # keeps receive_idle_s
+    connection.receive_idle_s, north._engine.bucket.backlog_limit = idle_s, backlog_limit
+    for age_s, expected in [(outage_s, expected_filter), (0, False)]:
+        north._timely_send_time = read_monotonic() - age_s
+        north.receive_frames()
+        assert connection.is_filtered == expected
 
 
 def test_refill_since_the_last_step_does_not_cover_a_burst_of_acknowledgments(

@@ -11,11 +11,14 @@ REFILL_FRACTION = 0.86
 BURST_FRACTION = 0.46
 UNACKNOWLEDGED_FRACTION = 0.36
 ACKNOWLEDGMENT_FRACTION = 0.32
+BACKLOG_FRACTION = 0.75
 
 SEGMENT_OVERHEAD = 66  # Ethernet, IPv4 and TCP headers with timestamps
 TLS_RECORD_OVERHEAD = 22
 SEGMENTS_PER_FRAME = 2
 FRAME_OVERHEAD = TLS_RECORD_OVERHEAD + SEGMENTS_PER_FRAME * SEGMENT_OVERHEAD
+# After a long delay, eight copies of a frame can arrive at once, and each gets an ACK with a SACK.
+BACKLOG_ACKNOWLEDGMENT_BYTES = 8 * (SEGMENT_OVERHEAD + 12)
 
 
 class TokenBucket:
@@ -23,6 +26,7 @@ class TokenBucket:
         self.refill_rate = REFILL_FRACTION * budget_bytes_per_s
         self.burst = BURST_FRACTION * budget_bytes_per_s
         self.unacknowledged_limit = UNACKNOWLEDGED_FRACTION * budget_bytes_per_s
+        self.backlog_limit = BACKLOG_FRACTION * budget_bytes_per_s
         # Starting empty keeps a restart from granting a second burst.
         self._tokens = 0.0
         self._refilled_at = monotonic

@@ -1,5 +1,6 @@
 """One non-blocking TLS connection whose wire bytes are measured with Linux TCP_INFO."""
 
+import ctypes
 import os
 import socket
 import ssl
@@ -14,6 +15,9 @@ MAX_HANDSHAKE_BYTES = 16384
 IPV6_EXTRA_OVERHEAD = 20
 # tcpi_unacked, last_data_recv, bytes_acked, segs_out, notsent_bytes, bytes_retrans (Linux 4.19)
 _TCP_INFO = struct.Struct("=24xI24xI64xQ8xI4xI60xQ")
+SO_ATTACH_FILTER, SO_DETACH_FILTER = 26, 27
+# Classic BPF: load the TCP flags, and drop the segment if it has PSH, as every frame does.
+_FRAME_FILTER = ((0x30, 0, 0, 13), (0x45, 0, 1, 0x08), (0x06, 0, 0, 0), (0x06, 0, 0, 0xFFFFFFFF))
 
 
 def check_tcp_info(tcp_socket: socket.socket) -> None:
@@ -42,6 +46,7 @@ class Connection:
         self.charged_bytes = 0  # measured wire bytes, plus estimates charged in advance
         self.unacknowledged_bytes = 0
         self.receive_idle_s = 0.0
+        self.is_filtered = False
         self.buffer = b""  # decrypted bytes that do not form a complete record yet
         self._segment_overhead = SEGMENT_OVERHEAD + (
             IPV6_EXTRA_OVERHEAD if tcp_socket.family == socket.AF_INET6 else 0
@@ -61,6 +66,16 @@ class Connection:
         """Make the kernel give up on unacknowledged data, even while the process is paused."""
         timeout_ms = min(int(1000 * timeout_s), 2**31 - 1)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
+
+    def set_filtered(self, is_filtered: bool) -> None:
+        """Make the kernel drop arriving frames without an acknowledgment. Resets still arrive."""
+        if is_filtered != self.is_filtered:
+            code = b"".join(struct.pack("HBBI", *instruction) for instruction in _FRAME_FILTER)
+            buffer = ctypes.create_string_buffer(code)
+            program = struct.pack("HP", len(_FRAME_FILTER), ctypes.addressof(buffer))
+            option = SO_ATTACH_FILTER if is_filtered else SO_DETACH_FILTER
+            self.socket.setsockopt(socket.SOL_SOCKET, option, program)
+            self.is_filtered = is_filtered
 
     def peek_bytes(self) -> bytes:
         with suppress(BlockingIOError):

@@ -7,9 +7,10 @@ frame, and the engine uses a frame only at its next step.
 import logging
 import math
 import socket
+from contextlib import suppress
 
 from splitcast.engine.engine import Engine
-from splitcast.protocol.budget import FRAME_OVERHEAD
+from splitcast.protocol.budget import BACKLOG_ACKNOWLEDGMENT_BYTES, FRAME_OVERHEAD
 from splitcast.protocol.clock import Instant
 from splitcast.protocol.messages import ProtocolError, decode_frames
 from splitcast.protocol.outbox import SendWindow
@@ -22,6 +23,7 @@ from splitcast.transport.system_clock import read_instant, read_monotonic
 
 SILENCE_TIMEOUT_S = 5.0
 SILENCE_TIMEOUT_STEPS = 10
+MAX_TIMELY_DELAY_S = 1.0
 STALL_DETECTION_S = 0.5
 STALL_TIMEOUT_S = 2.0
 MIN_WINDOW_FRACTION = 0.5
@@ -47,6 +49,7 @@ class PeerNetwork:
         self.edges: dict[str, Edge] = {}
         self._engine = engine
         self._frame_bytes_sent = 0
+        self._timely_send_time = -math.inf  # of the last frame received within MAX_TIMELY_DELAY_S
         identity = TlsIdentity(configuration.identity_path, configuration.peers)
         self._connector = Connector(
             engine, listener, identity, self.edges, self._adopt_connection, self._charge_edges
@@ -99,6 +102,7 @@ class PeerNetwork:
                 throttled_ids.append(edge.neighbor_id)
         if byte_limit < self._engine.bucket.unacknowledged_limit:
             byte_limit = self._reset_stalled_edges(byte_limit, monotonic)
+        self._filter_silent_edges(monotonic)
         # Handshakes are retransmitted too, but must not close the window: they may be strangers'.
         byte_limit -= min(self._connector.charge_attempts(), byte_limit / 2)
         return SendWindow(writable_ids, byte_limit, throttled_ids)
@@ -135,20 +139,37 @@ class PeerNetwork:
     def _reset_stalled_edges(self, byte_limit: float, monotonic: float) -> float:
         """Return `byte_limit` after freeing what dead edges withhold from live ones.
 
-        STALL_TIMEOUT_S starts only once later data has arrived. So a delay of all edges resets
-        none: neither while it lasts, nor at its end, when frames precede the acknowledgments.
+        STALL_TIMEOUT_S starts only once a later frame has arrived without much delay. So a delay of
+        all edges resets none, and the window stays closed. That leaves the budget to the kernel's
+        acknowledgments of the frames that the network is holding (P7).
         """
-        connections = [edge.connection for edge in self.edges.values() if edge.connection]
-        arrival_time = monotonic - min(connection.receive_idle_s for connection in connections)
         for edge in sorted(self.edges.values(), key=lambda edge: edge.last_send_time):
             held_bytes = edge.connection.unacknowledged_bytes if edge.connection else 0
-            if held_bytes and arrival_time - edge.last_send_time > STALL_DETECTION_S:
+            if held_bytes and self._timely_send_time - edge.last_send_time > STALL_DETECTION_S:
                 edge.stall_time = min(edge.stall_time, monotonic)
             is_needed = byte_limit < MIN_WINDOW_FRACTION * self._engine.bucket.unacknowledged_limit
             if held_bytes and is_needed and monotonic - edge.stall_time > STALL_TIMEOUT_S:
                 byte_limit += held_bytes
                 self._disconnect(edge, TimeoutError(f"no acknowledgment for {STALL_TIMEOUT_S:g} s"))
         return byte_limit
+
+    def _filter_silent_edges(self, monotonic: float) -> None:
+        """During a long outage, limit the edges whose delayed frames the kernel acknowledges (P7).
+
+        A filter begins only after a silence that ends a connection without a frame interval. The
+        neighbor retransmits the dropped frame once the remaining edges have ended the outage.
+        """
+        frame_period_s = (
+            self._connector.hello.frame_interval * self._engine.parameters.step_period_s
+        )
+        timeout_s = max(SILENCE_TIMEOUT_S, 2 * frame_period_s)
+        is_outage = monotonic - self._timely_send_time > SILENCE_TIMEOUT_S
+        open_count = self._engine.bucket.backlog_limit // BACKLOG_ACKNOWLEDGMENT_BYTES
+        connections = [edge.connection for edge in self.edges.values() if edge.connection]
+        for index, connection in enumerate(sorted(connections, key=lambda c: c.receive_idle_s)):
+            is_silent = connection.receive_idle_s > timeout_s
+            with suppress(OSError):  # a sandbox may forbid socket filters
+                connection.set_filtered(is_outage and is_silent and index >= open_count)
 
     def _get_silence_timeout(self, edge: Edge) -> float:
         steps_s = SILENCE_TIMEOUT_STEPS * self._engine.parameters.step_period_s
@@ -179,6 +200,10 @@ class PeerNetwork:
         for frame in frames[-MAX_FRAMES_PER_STEP:]:
             if self._engine.receive_frame(edge.neighbor_id, frame, arrival):
                 edge.last_receive_time = now.monotonic
+                delay_s = self._engine.clock.get_time(arrival.monotonic) - frame.region_time
+                if delay_s < MAX_TIMELY_DELAY_S:
+                    send_time = arrival.monotonic - max(delay_s, 0.0)
+                    self._timely_send_time = max(self._timely_send_time, send_time)
         timeout_s = self._get_silence_timeout(edge)
         if now.monotonic - edge.last_receive_time > timeout_s:
             self._disconnect(edge, TimeoutError(f"no valid frame for {timeout_s:g} s"))
