@@ -22,7 +22,7 @@ from verification.harness.deployment import request_forecast
 from verification.record import read_requests
 from verification.region import load_region, read_inventory
 
-DOWNTIME_S, SETTLE_S = 3, 3
+DOWNTIME_S, SETTLE_S = 3, 5
 directory, cpus, rounds = Path(sys.argv[1]), sys.argv[2], sys.argv[3:]
 region = load_region(directory)
 site_count = len(region.sites)
