@@ -129,6 +129,20 @@ The import layers hold, and `protocol`, `model` and `engine` import no I/O modul
 code in `src/` found only callbacks and serialized fields. Runs of six or more repeated lines are
 signatures, imports, command boilerplate and the two HTML heads.
 
+### Release 0.3.0
+
+The source is that of d0d4eed. Other jobs used the machine's remaining cores.
+
+| Fresh clone or environment | Result |
+|---|---|
+| `make install`, Python 3.11.7, two cores, no outside data | 67 s |
+| `make demo` there | Table after 9.3, 9.7, 10.1 s; all joint after 11.9, 11.8, 12.3 s; errors after 19.9, 19.7, 22.8 s. An earlier commit (777f5db) showed the table after 6.9 to 7.2 s; the runs were not alternated, so the cause is unknown. |
+| `make test` there | 1,044 passed and none skipped in 177 s |
+| Wheel on Python 3.11.7; git URL on Python 3.14, with the checkout deleted | A PEMS08 region is joint, `feed` advances its origin, and `evaluate` prints the same errors in both. |
+| Upgrade in place from 0.2.0, one of 4 sites at a time, under the old supervisor | After each, all are joint and apply gradients from every neighbor. Model ids and counters continue, and no served step went backward in 2,114 forecasts. All 3,024,960 earlier readings and the 2,131 confirmed meanwhile are exported. A 0.2.0 backup restores, and 0.2.0 runs on the new state. |
+| Upgrade under systemd, on Debian 12's Python 3.11.2 | **No site started.** That Python cannot select X25519 for the peer handshake, and every other check had used 3.11.7 or 3.14. With a probe for the group, the sites are joint and 1,015 tests pass; 30 are skipped. |
+| rtoml 0.12 and 0.13 | They crash on a deeply nested value, so the minimum is 0.14. |
+
 ## Design review of the remaining packages
 
 It covered `storage/`, `model/`, `evaluation/`, `ingest/`, `region/`, `cli/` and `simulation/` by
