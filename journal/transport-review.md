@@ -59,3 +59,5 @@ and did not: in three more pairs on overloaded CPUs, it exceeded the limit three
 twice. It lengthens the gap in `dead_edges.py` to 4.6, 3.1 and 3.0 s. The last row was not run under that
 overload. Its margin is thin, and the kernel's share grows with the delay, so the docs state the limit.
 Closing connections sooner would mean fewer copies, but 25 handshakes take 30 s of that budget.
+
+[delay-spikes.md](delay-spikes.md) continues this, and corrects the stall rule.
