@@ -1,6 +1,9 @@
+import inspect
+import runpy
 import ssl
 from contextlib import suppress
 from datetime import UTC, datetime
+from unittest.mock import Mock
 
 from splitcast.region import certificates
 from splitcast.region.manifest import SiteEntry
@@ -20,3 +23,13 @@ def test_wall_clock_before_the_validity_period_does_not_prevent_a_handshake(tmp_
         with suppress(ssl.SSLWantReadError):
             end.do_handshake()
     assert identity.neighbor_ids[server.getpeercert(binary_form=True)] == "b"
+
+
+def test_python_that_cannot_select_x25519_keeps_the_default_groups(tmp_path, monkeypatch):
+    set_ecdh_curve = Mock(side_effect=ssl.SSLError("unknown group"))
+    monkeypatch.setattr(ssl.SSLContext, "set_ecdh_curve", set_ecdh_curve)
+    monkeypatch.setattr(ssl, "OPENSSL_VERSION_INFO", (3, 0, 0, 0, 0))
+    module = runpy.run_path(inspect.getfile(TlsIdentity))
+    (tmp_path / "identity.pem").write_bytes(certificates.generate_peer_identity().encode_pem())
+    module["TlsIdentity"](tmp_path / "identity.pem", {})
+    assert not module["PREFERS_X25519"]

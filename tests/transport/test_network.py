@@ -12,7 +12,7 @@ from splitcast.errors import InputError
 from splitcast.region.certificates import generate_peer_identity
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.transport.handshake import Stage
-from splitcast.transport.identity import PREFERS_X25519
+from splitcast.transport.identity import PREFERS_X25519, can_select_group
 from splitcast.transport.network import STALL_TIMEOUT_S
 from splitcast.transport.system_clock import read_instant, read_monotonic
 from tests.support.cluster import wait_until
@@ -210,6 +210,8 @@ def test_reconnection_is_delayed_only_after_an_outage_between_recovered_sites(
 
 @pytest.mark.parametrize("group", ["X25519", "secp384r1"])
 def test_neighbor_that_accepts_only_one_group_is_reached(configurations, group):
+    if not can_select_group(group):
+        pytest.skip(f"this Python cannot restrict a server to {group}")
     with ExitStack() as stack:
         networks = [open_runtime(stack, configuration).network for configuration in configurations]
         networks[1]._connector.identity.server_context.set_ecdh_curve(group)

@@ -8,9 +8,20 @@ from splitcast.errors import InputError
 from splitcast.region.manifest import SiteEntry
 
 VERIFY_NO_CHECK_TIME = 0x200000  # X509_V_FLAG_NO_CHECK_TIME, which the ssl module does not name
+
+
+def can_select_group(name: str) -> bool:
+    """Debian 12's Python 3.11.2 cannot select X25519, although its OpenSSL supports it."""
+    try:
+        ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).set_ecdh_curve(name)
+    except (ssl.SSLError, ValueError):
+        return False
+    return True
+
+
 # Before OpenSSL 3.5, whose post-quantum default is kept, the host's first choice may be P-384.
 # A handshake with it takes five times the CPU time of X25519, the curve of the certificates.
-PREFERS_X25519 = ssl.OPENSSL_VERSION_INFO[:2] < (3, 5)
+PREFERS_X25519 = ssl.OPENSSL_VERSION_INFO[:2] < (3, 5) and can_select_group("X25519")
 
 
 class TlsIdentity:
