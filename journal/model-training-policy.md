@@ -119,7 +119,17 @@ smaller but not gone:
 
 On METR-LA the fallback loses as much (2.84 to 2.87), so the neighbors are not the cause. Two shorter
 schedules of nearly equal length differ by 1.8% there (2.805 and 2.855), so two days resolve little.
-Next: a smaller import budget (300 per day lost nothing above), and none for the first two days.
+
+More seeds show that the METR-LA miss is not noise, and that a smaller budget removes most of it:
+
+| `updates_per_data_day` | Live rate, by seed | Best shorter schedule | Excess |
+|---|---|---|---|
+| 700 (shipped) | 2.841, 2.851, 2.856 | 2.805, 2.825, 2.813 | 1.3%, 0.9%, 1.5% |
+| 300 | 2.828, 2.835 | 2.820, 2.831 | 0.3%, 0.1% |
+
+Part of the smaller excess is a worse control. The live error itself falls by 0.5% in both seeds.
+The default is unchanged, because this is two sites on two days, and the budget also limits the backtest's
+updates: every figure in docs/accuracy.md would need a new run, on PEMS too. That is the next step.
 
 ## Optimizers (loop on 4e4b3a6; change of joint MAE in percent)
 
