@@ -84,7 +84,8 @@ schedules. Of 5,600 general schedules, seed 201576 reports a violation. It is th
 of a step that no neighbor has a record of: the site served step 412, and its last intact frame had
 stated 386. After the restart the neighbor decoded a header that a `wrong_sizes` fault had shifted by
 one byte, and the checker took its random step for a record. With the timing of 0.2.0 the same seed counts
-as an unrecorded rollback.
+as an unrecorded rollback. The checker now keeps a neighbor's record per incarnation, and counts only real
+incarnations of the site. A second reviewer replayed the seed and accepted that; the mutants are still caught.
 
 ## 400 sites on one machine
 

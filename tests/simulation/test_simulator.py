@@ -117,3 +117,7 @@ def test_command_prints_faults_and_totals():
     assert result.exit_code == 0
     assert f"seed 1: {generate_schedule(1).faults[0]}" in result.stdout
     assert "schedules: 2\nviolations: 0\n" in result.stdout
+
+
+def test_misaligned_frame_after_a_restart_is_not_a_record_of_the_lost_step():
+    assert run_schedule(generate_schedule(201576, digest_model=True)).violation is None

@@ -25,11 +25,13 @@ class RollbackChecker:
         self._known_step = 0  # the highest on the disk, or at a neighbor heard since the start
         self._needs_neighbor = False
         self._is_isolated = True
-        # The highest step that each neighbor has stated: in memory, and as of each checkpoint.
-        self._neighbor_steps: Counter[str] = Counter()
-        self._saved_neighbor_steps: dict[tuple[int, float], Counter[str]] = {}
+        self._incarnations: list[int] = []
+        # The highest step of each (neighbor, incarnation): in memory, and as of each checkpoint.
+        self._neighbor_steps: Counter[tuple[str, int]] = Counter()
+        self._saved_neighbor_steps: dict[tuple[int, float], Counter[tuple[str, int]]] = {}
 
-    def record_start(self, saved_state: SavedState) -> None:
+    def record_start(self, saved_state: SavedState, incarnation: int) -> None:
+        self._incarnations.append(incarnation)
         self._needs_neighbor = saved_state.provenance in (Provenance.LOST, Provenance.RESTORED)
         self._is_isolated = True
         self._known_step, self._neighbor_steps = 0, Counter()
@@ -43,11 +45,15 @@ class RollbackChecker:
     def record_received_frame(self, neighbor_id: str, frame: Frame) -> None:
         self._needs_neighbor &= not frame.serving
         self._is_isolated = False
-        recorded_step = self.neighbors[neighbor_id]._neighbor_steps[self._steps.site_id]
-        self._known_step = max(self._known_step, frame.receiver_step, recorded_step)
+        self._known_step = max(self._known_step, frame.receiver_step)
+        # A misaligned frame states a random step and incarnation, and is no record of a lost step.
+        records = self.neighbors[neighbor_id]._neighbor_steps
+        for incarnation in self._incarnations:
+            self._known_step = max(self._known_step, records[self._steps.site_id, incarnation])
         if frame.region_time <= MAX_REGION_TIME_S:
             step = int(frame.region_time / PARAMETERS.step_period_s)
-            self._neighbor_steps[neighbor_id] = max(self._neighbor_steps[neighbor_id], step)
+            key = (neighbor_id, frame.incarnation)
+            self._neighbor_steps[key] = max(self._neighbor_steps[key], step)
 
     def check_served_step(self, step: int) -> None:
         require = self._steps.require

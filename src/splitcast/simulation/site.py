@@ -80,7 +80,7 @@ class SimulatedSite:
         )
         self.start_time = self.time
         self.steps.check_resumed_state(self.get_model(), saved_state.checkpoint)
-        self.rollbacks.record_start(saved_state)
+        self.rollbacks.record_start(saved_state, self.engine.incarnation)
         return self._run_trainer(self.engine)
 
     def crash_process(self) -> None:
