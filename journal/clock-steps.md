@@ -67,3 +67,6 @@ Not reproduced. The original hit 396 of 400 sites at once, for at most 346 ms, w
 2.7% of the requests were sent late. That points at the generators or the VM rather than at the four sites with the
 full disk. Six repetitions at 400 sites on 11 cores had p99 1.5 to 4.0 ms and at most 49 ms. Their slow seconds
 fell anywhere, also in windows without a fault. A real-time probe on each core saw no wakeup over 25 ms late.
+
+The same schedule at `d0d4eed` on 16 cores had p99 0.8 ms and at most 15 ms. Over that hour the probe saw single cores
+stop for up to 216 ms, which is of the right size for a stalled generator, but proves nothing about the original.

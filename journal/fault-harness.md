@@ -118,3 +118,15 @@ Keep the record of a run until its result has been read.
   the unit test above does that.
 - **The two stall tests of the transport** (`894012d`) keep every earlier case, and add the step just before the
   timeout and the end of a delay. Accepted.
+
+## Release 0.3.0 on one machine
+
+On 16 cores, `d0d4eed` passed all 23 windows. Two observations:
+
+- **`pause-all` recovers slowly.** On 11 cores, at `913781c`, the hottest site served again after 14.4 s, and after
+  3.2 s at most if the generators were paused too. The probable difference is the abandoned connections in the accept
+  backlogs, up to 4,096 per site. Only the TLS path can discard them: over plain HTTP they look like half-closed clients.
+- **All three runs on 11 cores failed P8**, one of them without a fault. They were not repeated. The cores were 9 to
+  16% idle, against 28 to 38% at `1de4986`, and the 16 cores 45% against 53 to 58%. Other jobs ran on the remaining
+  cores, and a real-time probe woke on every core 100 times a second. docs/verification.md has the alternating runs
+  that look for a regression.

@@ -106,3 +106,21 @@ include many changes, so the differences are not attributed to single ones.
 - nginx lost 8% of the requests at 30,000 Zipf requests/s, more than the sites. That was not investigated; it
   ran with its default listen backlog.
 - The observer made about half of its nominal 400 polls and 400 writes per second. It is one Python process.
+
+## Release 0.3.0
+
+`d0d4eed`, 100 other machines of the same type, the same load. Each power loss ran three times, and the losses of 10%
+hit three different sets of machines. The differences are not attributed to single changes.
+
+| | `1de4986` | `d0d4eed` |
+|---|---|---|
+| Serving after SIGKILL, slowest site | 3.6 s | 3.6 s |
+| After a power loss of 10% | 5.1 s | 4.4, 4.4, 4.1 s |
+| After a power loss of all | 6.1 s | 4.6, 4.5, 4.2 s |
+| Joint after a pause of 40 sites, and after a stalled disk | 2.9, 2.7 s | 5.4, 5.3 s: **slower**, probably by the new reconnection delay |
+| p99 of healthy sites during the faults | 18-326 ms | 24-131 ms |
+
+- The sites' own "serving forecasts" log lines were 0.1 to 0.9 s earlier than the clients' figures for the slowest site.
+- The end of a network fault is written on each machine after the heal, up to 3.4 s later. That would have reported
+  3.6 s until joint after the partition. Counted from the start of the heal it is 4.9 s, which the docs give.
+- The rehearsal showed that a power loss discards the newest log lines, so they are copied before each one.
