@@ -128,5 +128,7 @@ On 16 cores, `d0d4eed` passed all 23 windows. Two observations:
   backlogs, up to 4,096 per site. Only the TLS path can discard them: over plain HTTP they look like half-closed clients.
 - **All three runs on 11 cores failed P8**, one of them without a fault. They were not repeated. The cores were 9 to
   16% idle, against 28 to 38% at `1de4986`, and the 16 cores 45% against 53 to 58%. Other jobs ran on the remaining
-  cores, and a real-time probe woke on every core 100 times a second. docs/verification.md has the alternating runs
-  that look for a regression.
+  cores, and a real-time probe woke on every core 100 times a second. Alternating runs without the probe showed no
+  regression against 0.2.0: at 100 sites on 4 cores, 31, 31 and 25% idle against 31, 30 and 28% now, and at 400 sites
+  the figures in docs/verification.md. So the transport's gain under `delay-spikes` is confirmed here only at 5 KB/s
+  (no errors, p99 301 ms, 6,570 bytes in 1 s).
