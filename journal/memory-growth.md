@@ -20,9 +20,11 @@ The guess was wrong: copy-on-write would raise PSS towards RSS, and their differ
 The checkpoint map fills with the audit log for 30 minutes. The heap then gains under 4 KB per minute,
 of which 2.4 KB are the scorer's predictions, which stop at 180 origins.
 
-The earlier rise of 2 MB did not recur. The file-backed part of PSS moved by up to 2 MB between samples, with
+The earlier rise of 2 MB did not recur in this run. The file-backed part of PSS moved by up to 2 MB between samples, with
 the page cache and with other processes that map the same libraries, and the largest of 9 sites picks up
-that noise. That is the likely cause. `benchmarks.soak` now also prints anonymous memory.
+that noise. `benchmarks.soak` now also prints anonymous memory, and an hour of 0.3.0 showed the effect: from
+minute 50 to 60 the largest PSS rose from 41.7 to 44.0 MB, while anonymous memory stayed at 50.87 MB.
+None of that run's 1.6 million requests failed.
 
 ## Beyond 180 origins
 Three sites ran for 56 minutes with 10 s intervals and 50 ms steps, at 100 requests/s each. That is 336

@@ -86,6 +86,8 @@ stated 386. After the restart the neighbor decoded a header that a `wrong_sizes`
 one byte, and the checker took its random step for a record. With the timing of 0.2.0 the same seed counts
 as an unrecorded rollback. The checker now keeps a neighbor's record per incarnation, and counts only real
 incarnations of the site. A second reviewer replayed the seed and accepted that; the mutants are still caught.
+Seeds 200000 to 209999 then have 28 exempt rollbacks, against 21 with 0.2.0. We did not establish whether that
+is chance: the schedules aimed at rollbacks have 30 against 32.
 
 ## 400 sites on one machine
 
