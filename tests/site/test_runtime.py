@@ -13,13 +13,12 @@ from splitcast.transport.network import PeerNetwork
 from splitcast.transport.system_clock import read_monotonic
 from tests.support.cluster import wait_until
 from tests.support.readings import create_block, create_sites
-from tests.support.runtime import open_runtime
+from tests.support.runtime import create_configurations, open_runtime
 
 
 @pytest.fixture(scope="module")
 def configurations(tmp_path_factory):
-    sites = create_sites(tmp_path_factory.mktemp("runtime"))
-    return [load_site_configuration(sites / name) for name in ("north", "south")]
+    return create_configurations(tmp_path_factory.mktemp("runtime"))
 
 
 @pytest.fixture

@@ -2,10 +2,17 @@
 
 from contextlib import closing
 
+from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site.runtime import SiteRuntime
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.readings import ReadingStore
 from splitcast.transport.network import open_listener
+from tests.support.readings import create_sites
+
+
+def create_configurations(directory):
+    sites = create_sites(directory)
+    return [load_site_configuration(sites / name) for name in ("north", "south")]
 
 
 def open_runtime(stack, configuration):

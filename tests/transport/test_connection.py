@@ -6,17 +6,15 @@ from contextlib import ExitStack
 import pytest
 
 from splitcast.protocol.budget import SEGMENT_OVERHEAD, TLS_RECORD_OVERHEAD
-from splitcast.region.site_configuration import load_site_configuration
 from splitcast.transport.connection import Connection
 from splitcast.transport.identity import TlsIdentity
 from tests.support.cluster import wait_until
-from tests.support.readings import create_sites
+from tests.support.runtime import create_configurations
 
 
 @pytest.fixture(scope="module")
 def contexts(tmp_path_factory) -> tuple[ssl.SSLContext, ssl.SSLContext]:
-    sites = create_sites(tmp_path_factory.mktemp("transport"))
-    north, south = (load_site_configuration(sites / name) for name in ("north", "south"))
+    north, south = create_configurations(tmp_path_factory.mktemp("transport"))
     return (
         TlsIdentity(north.identity_path, north.peers).client_context,
         TlsIdentity(south.identity_path, south.peers).server_context,

@@ -10,14 +10,12 @@ import pytest
 
 from splitcast.errors import InputError
 from splitcast.region.certificates import generate_peer_identity
-from splitcast.region.site_configuration import load_site_configuration
 from splitcast.transport.handshake import Stage
 from splitcast.transport.identity import PREFERS_X25519, can_select_group
 from splitcast.transport.network import STALL_TIMEOUT_S
 from splitcast.transport.system_clock import read_instant, read_monotonic
 from tests.support.cluster import wait_until
-from tests.support.readings import create_sites
-from tests.support.runtime import open_runtime
+from tests.support.runtime import create_configurations, open_runtime
 
 
 def poll_handshake_result(networks):
@@ -29,8 +27,7 @@ def poll_handshake_result(networks):
 
 @pytest.fixture(scope="module")
 def configurations(tmp_path_factory):
-    sites = create_sites(tmp_path_factory.mktemp("network"))
-    return [load_site_configuration(sites / name) for name in ("north", "south")]
+    return create_configurations(tmp_path_factory.mktemp("network"))
 
 
 @pytest.fixture
