@@ -24,7 +24,7 @@ from splitcast.cluster.api_client import request_json
 from splitcast.cluster.inventory import INVENTORY_FILE, read_inventory
 from splitcast.evaluation.backtest import Backtest, load_inputs, run_backtest
 from splitcast.evaluation.schedule import Schedule
-from splitcast.model.time_grid import DAY_S, HOUR_S
+from splitcast.history.time_grid import DAY_S, HOUR_S
 
 COMMAND = [sys.executable, "-m", "splitcast"]
 START_TIMEOUT_S = 60

@@ -10,8 +10,8 @@ import splitcast  # noqa: F401  (limits the BLAS threads before NumPy loads)
 # isort: split
 import numpy as np
 
+from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
-from splitcast.model.history import History
 from splitcast.model.site_model import SiteModel
 from splitcast.protocol.batch_schedule import get_batch_origins
 from splitcast.region.manifest import RegionParameters

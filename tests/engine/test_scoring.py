@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from splitcast.engine.scoring import WINDOW_ORIGIN_COUNT, ForecastScorer
-from splitcast.model.history import History
+from splitcast.history.history import History
 from splitcast.region.manifest import RegionParameters
 from splitcast.region.readings import ReadingBlock
 

@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
+from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
-from splitcast.model.history import History
 from tests.model.support import NOON, LockstepRegion, add_flows, generate_flows
 
 

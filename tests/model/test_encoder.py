@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 
+from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
-from splitcast.model.history import History
 from splitcast.model.site_model import SiteModel
 from tests.model.support import NOON, add_flows, create_manifest, generate_flows
 

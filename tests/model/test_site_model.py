@@ -5,9 +5,9 @@ import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 from splitcast.errors import StorageError
-from splitcast.model.baselines import predict_persistence
+from splitcast.history.baselines import predict_persistence
+from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
-from splitcast.model.history import History
 from splitcast.model.network import Network
 from tests.model.support import DAY_S, MONDAY, NOON, LockstepRegion, add_flows, generate_flows
 

@@ -2,7 +2,7 @@
 
 from splitcast.engine.checkpoint import SavedState
 from splitcast.engine.engine import Engine, EngineOptions
-from splitcast.model.history import History
+from splitcast.history.history import History
 from splitcast.protocol.clock import Instant
 from splitcast.protocol.messages import decode_frames
 from splitcast.region.manifest import RegionParameters

@@ -31,9 +31,9 @@ from splitcast.engine.receiver import FrameReceiver
 from splitcast.engine.recovery import Recovery
 from splitcast.engine.stash import Stash
 from splitcast.engine.trainer import SplitTrainer, Update
+from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import LiveEncoding
-from splitcast.model.history import History
 from splitcast.model.site_model import SiteModel
 from splitcast.protocol.budget import FRAME_OVERHEAD, TokenBucket
 from splitcast.protocol.clock import Instant, RegionClock, compute_phase

@@ -25,3 +25,8 @@ class Forecast:
     detector_ids: tuple[str, ...]
     values: NDArray[np.float32]  # [detector, horizon]
     detector_flags: dict[str, list[str]]
+    # Each is shaped like `values`, with NaN where it is unknown.
+    typical: NDArray[np.float32] | None = None  # the usual value at that time of day
+    lower: NDArray[np.float32] | None = None  # the bounds of an 80% interval
+    upper: NDArray[np.float32] | None = None
+    speed: NDArray[np.float32] | None = None  # None if the readings have no speed

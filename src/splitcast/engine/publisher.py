@@ -12,8 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.engine.forecast import Forecast, Mode
+from splitcast.history.history import History
 from splitcast.model.forecaster import Forecaster, LiveEncoding
-from splitcast.model.history import History
 from splitcast.protocol.clock import Instant, RegionClock
 from splitcast.protocol.messages import MAX_STALENESS, Message
 from splitcast.protocol.quantization import dequantize_payloads

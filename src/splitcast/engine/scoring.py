@@ -12,8 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.engine.forecast import Forecast
-from splitcast.model.baselines import predict_persistence, predict_profile
-from splitcast.model.history import History
+from splitcast.history.baselines import predict_persistence, predict_profile
+from splitcast.history.history import History
 from splitcast.region.manifest import HORIZONS_MIN
 
 PREDICTORS = ("served", "fallback", "profile", "persistence")

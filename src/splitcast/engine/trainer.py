@@ -6,8 +6,8 @@ import numpy as np
 
 from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.stash import Stash, StashEntry
-from splitcast.model.arrays import Booleans
-from splitcast.model.history import History
+from splitcast.history.arrays import Booleans
+from splitcast.history.history import History
 from splitcast.model.site_model import SiteModel
 from splitcast.protocol.batch_schedule import get_batch_origins
 from splitcast.protocol.messages import (

@@ -10,7 +10,7 @@ from splitcast.evaluation.dataset import Dataset
 from splitcast.evaluation.feeds import Feed, create_feeds
 from splitcast.evaluation.parallel import Frames
 from splitcast.evaluation.site_runner import Predictions
-from splitcast.model.baselines import predict_persistence, predict_profile
+from splitcast.history.baselines import predict_persistence, predict_profile
 from splitcast.region.manifest import HORIZONS_MIN
 
 

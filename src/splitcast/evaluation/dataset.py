@@ -7,7 +7,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from splitcast.errors import InputError
-from splitcast.model.time_grid import DAY_S, HOUR_S
+from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.region.manifest import HORIZONS_MIN, Manifest, Quantity, RegionParameters, SiteEntry
 from splitcast.region.readings import ReadingBlock
 

@@ -19,7 +19,7 @@ from splitcast.evaluation.reconstruction import (
 )
 from splitcast.evaluation.schedule import Schedule
 from splitcast.evaluation.site_runner import RunOptions
-from splitcast.model.time_grid import DAY_S
+from splitcast.history.time_grid import DAY_S
 from splitcast.protocol.messages import MessageKind
 from splitcast.region.manifest import HORIZONS_MIN, Manifest
 

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from splitcast.model.time_grid import DAY_S
+from splitcast.history.time_grid import DAY_S
 
 CONFIDENCE_LEVEL = 0.95
 RESAMPLE_COUNT = 2000

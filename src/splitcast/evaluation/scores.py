@@ -12,7 +12,7 @@ from splitcast.evaluation.dataset import Dataset
 from splitcast.evaluation.feeds import HIDDEN_S
 from splitcast.evaluation.metrics import ErrorTotals, choose_block_rows, sum_errors
 from splitcast.evaluation.site_runner import Predictions
-from splitcast.model.time_grid import DAY_S
+from splitcast.history.time_grid import DAY_S
 from splitcast.region.manifest import Manifest
 from splitcast.region.membership import get_detector_owners
 

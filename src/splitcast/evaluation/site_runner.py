@@ -20,9 +20,9 @@ from splitcast.evaluation.dataset import Dataset
 from splitcast.evaluation.feeds import create_feeds
 from splitcast.evaluation.parallel import Frames
 from splitcast.evaluation.schedule import Schedule
+from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster
-from splitcast.model.history import History
 from splitcast.protocol.clock import Instant
 from splitcast.protocol.messages import MessageKind, decode_frames
 from splitcast.protocol.quantization import dequantize_payloads, quantize_rows

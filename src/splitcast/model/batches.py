@@ -9,12 +9,12 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from splitcast.model.arrays import Booleans, Floats, Integers
+from splitcast.history.arrays import Booleans, Floats, Integers
+from splitcast.history.history import History
+from splitcast.history.time_grid import HOUR_S
 from splitcast.model.config import ModelConfig
 from splitcast.model.disclosure import DisclosureRules, Pooling
 from splitcast.model.features import DEVIATION_FEATURE_COUNT, ENCODER_FEATURE_COUNT, build_inputs
-from splitcast.model.history import History
-from splitcast.model.time_grid import HOUR_S
 from splitcast.protocol.batch_schedule import get_batch_origins
 
 PREFETCH_BATCH_COUNT = 4

@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.model.arrays import Booleans, Floats
+from splitcast.history.arrays import Booleans, Floats
 from splitcast.model.config import ModelConfig
 from splitcast.model.features import Inputs
 from splitcast.region.manifest import Quantity

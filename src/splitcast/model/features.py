@@ -4,10 +4,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from splitcast.model.arrays import Floats, replace_nan
+from splitcast.history.arrays import Floats, replace_nan
+from splitcast.history.time_grid import HOUR_S, LABEL_S, SATURDAY, SUNDAY
+from splitcast.history.window import ANALOG_PAST_BINS, PAST_BINS, Window
 from splitcast.model.layers import apply_linear
-from splitcast.model.time_grid import HOUR_S, LABEL_S, SATURDAY, SUNDAY
-from splitcast.model.window import ANALOG_PAST_BINS, PAST_BINS, Window
 
 FEATURE_COUNT = 42
 ENCODER_FEATURE_COUNT = 35  # all but the calendar

@@ -4,11 +4,11 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from splitcast.model.arrays import Booleans, Floats
+from splitcast.history.arrays import Booleans, Floats
+from splitcast.history.history import History
+from splitcast.history.window import LiveWindow
 from splitcast.model.features import Inputs, build_inputs
-from splitcast.model.history import History
 from splitcast.model.network import Network, screen_embeddings
-from splitcast.model.window import LiveWindow
 
 MAX_ROUNDED_COUNT = 10  # vehicles per label
 

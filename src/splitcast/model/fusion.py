@@ -4,8 +4,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from splitcast.history.arrays import Floats
 from splitcast.model import layers
-from splitcast.model.arrays import Floats
 from splitcast.model.config import ModelConfig
 from splitcast.model.parameters import ParameterSpec, Tensors
 from splitcast.protocol.messages import EMBEDDING_SIZE

@@ -7,8 +7,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from splitcast.history.arrays import Floats
 from splitcast.model import layers
-from splitcast.model.arrays import Floats
 from splitcast.model.config import ModelConfig
 from splitcast.model.features import FEATURE_COUNT
 from splitcast.model.parameters import ParameterSpec, Tensors

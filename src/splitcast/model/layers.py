@@ -8,7 +8,7 @@ from functools import lru_cache
 
 import numpy as np
 
-from splitcast.model.arrays import Floats
+from splitcast.history.arrays import Floats
 
 
 @lru_cache(maxsize=64)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from splitcast.model.arrays import Booleans
+from splitcast.history.arrays import Booleans
 from splitcast.model.config import ModelConfig
 
 

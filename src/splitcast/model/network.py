@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from splitcast.history.arrays import Booleans, Floats
 from splitcast.model import layers
-from splitcast.model.arrays import Booleans, Floats
 from splitcast.model.config import ModelConfig
 from splitcast.model.disclosure import DisclosureRules
 from splitcast.model.encoder import EMBEDDING_LIMIT, Encoder

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.model.arrays import Floats
+from splitcast.history.arrays import Floats
 from splitcast.model.config import ModelConfig
 
 MOMENTUM_DECAY = 0.9

@@ -11,7 +11,7 @@ from itertools import islice
 
 import numpy as np
 
-from splitcast.model.arrays import Floats
+from splitcast.history.arrays import Floats
 from splitcast.region.manifest import Link, Manifest
 
 HEAD_COUNT = 4  # downstream, upstream, either direction, uniform

@@ -7,12 +7,12 @@ import orjson
 import xxhash
 
 from splitcast.errors import StorageError
-from splitcast.model.arrays import Booleans, Floats, Integers
+from splitcast.history.arrays import Booleans, Floats, Integers
+from splitcast.history.history import History
 from splitcast.model.batches import Batch, BatchReader
 from splitcast.model.config import ModelConfig
 from splitcast.model.encoder import EncoderActivations
 from splitcast.model.forecaster import Forecaster, LiveInputCache
-from splitcast.model.history import History
 from splitcast.model.neighbor_weights import NeighborWeights
 from splitcast.model.network import Attention, Network, screen_embeddings
 from splitcast.model.optimizer import Optimizer, ParameterGroup

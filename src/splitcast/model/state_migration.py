@@ -6,7 +6,7 @@ it. Version 1 also had no encoder_bias.
 
 import numpy as np
 
-from splitcast.model.arrays import Floats
+from splitcast.history.arrays import Floats
 from splitcast.model.features import FEATURE_COUNT
 from splitcast.model.parameters import ParameterLayout, ParameterSpec
 

@@ -9,10 +9,10 @@ from typing import cast
 import numpy as np
 import xxhash
 
-from splitcast.model.arrays import Booleans, Floats, Integers
+from splitcast.history.arrays import Booleans, Floats, Integers
+from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster, LiveEncoding
-from splitcast.model.history import History
 from splitcast.model.site_model import EncodedBatch, SiteModel, TrainResult
 from splitcast.protocol.messages import BATCH_SIZE, EMBEDDING_SIZE
 from splitcast.region.manifest import HORIZONS_MIN, Manifest, SiteEntry

@@ -10,10 +10,10 @@ from typing import Any, NamedTuple
 import xxhash
 from numpy.typing import NDArray
 
-from splitcast.model.arrays import Booleans, Floats, Integers
+from splitcast.history.arrays import Booleans, Floats, Integers
+from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster, LiveEncoding
-from splitcast.model.history import History
 from splitcast.model.site_model import EncodedBatch, SiteModel, TrainResult
 from splitcast.region.manifest import Manifest
 

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from splitcast.engine.checkpoint import PendingStep, Provenance
 from splitcast.engine.engine import Engine, EngineOptions
 from splitcast.engine.forecast import Forecast
-from splitcast.model.history import History
+from splitcast.history.history import History
 from splitcast.protocol.clock import Instant
 from splitcast.region.manifest import Manifest
 from splitcast.region.readings import ReadingBlock

@@ -16,7 +16,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from splitcast.model.time_grid import DAY_S, HOUR_S, SATURDAY, TimeGrid
+from splitcast.history.time_grid import DAY_S, HOUR_S, SATURDAY, TimeGrid
 from splitcast.region.manifest import Manifest
 from splitcast.region.readings import ReadingBlock
 

@@ -3,8 +3,8 @@
 import threading
 from collections.abc import Callable
 
-from splitcast.model.history import History
-from splitcast.model.time_grid import DAY_S
+from splitcast.history.history import History
+from splitcast.history.time_grid import DAY_S
 from splitcast.region.manifest import RegionParameters
 from splitcast.storage.readings import ReadingStore
 

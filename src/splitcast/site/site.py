@@ -11,7 +11,7 @@ from typing import Any
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import InputError, SplitcastError, StoreRemovedError
-from splitcast.model.time_grid import DAY_S
+from splitcast.history.time_grid import DAY_S
 from splitcast.region.readings import ReadingBlock
 from splitcast.region.site_configuration import (
     SiteConfiguration,

@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
+from splitcast.history.history import History
 from splitcast.model.features import build_inputs
-from splitcast.model.history import History
 from splitcast.region.readings import ReadingBlock
 from tests.model.support import (
     DAY_S,

@@ -4,9 +4,8 @@ import math
 
 import numpy as np
 
-from splitcast.model.arrays import Booleans, Floats, Integers, replace_nan
-from splitcast.model.layers import apply_linear
-from splitcast.model.time_grid import SATURDAY, TimeGrid
+from splitcast.history.arrays import Booleans, Floats, Integers, replace_nan
+from splitcast.history.time_grid import SATURDAY, TimeGrid
 
 SMOOTHING_KERNEL = np.array([1, 2, 3, 2, 1], np.float32)
 SAME_WEEKDAY_WEIGHT = 2.0
@@ -159,7 +158,8 @@ class Profile:
         deviations = self._sums[3].reshape(-1, len(self.mean))
         blocks = bins // self.bins_per_block - self._first_day * self._blocks_per_day
         recent = deviations.take(blocks - _TREND_AGES, 0, mode="clip")
-        return apply_linear(self._trend_weights, recent)
+        trends: Floats = np.tensordot(self._trend_weights, recent, 1)
+        return trends
 
     def _advance(self, first_day: int) -> None:
         shift = first_day - self._first_day

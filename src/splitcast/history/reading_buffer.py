@@ -5,8 +5,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from splitcast.model.arrays import Floats, Integers, replace_nan, sum_trailing_rows
-from splitcast.model.time_grid import DAY_S
+from splitcast.history.arrays import Floats, Integers, replace_nan, sum_trailing_rows
+from splitcast.history.time_grid import DAY_S
 from splitcast.region.manifest import Quantity, RegionParameters
 
 COVARIATES: tuple[Quantity, ...] = ("speed", "occupancy")

@@ -2,8 +2,8 @@
 
 from dataclasses import dataclass
 
-from splitcast.model.arrays import Booleans, Floats, Integers
-from splitcast.model.time_grid import TimeGrid
+from splitcast.history.arrays import Booleans, Floats, Integers
+from splitcast.history.time_grid import TimeGrid
 
 PAST_BINS = 12
 ANALOG_PAST_BINS = 6

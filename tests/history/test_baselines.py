@@ -5,8 +5,8 @@ import numpy as np
 import pytest
 from numpy.testing import assert_allclose
 
-from splitcast.model.baselines import predict_persistence, predict_profile
-from splitcast.model.history import History
+from splitcast.history.baselines import predict_persistence, predict_profile
+from splitcast.history.history import History
 from tests.model.support import DAY_S, MONDAY, NOON, add_flows, create_parameters
 
 

@@ -6,11 +6,16 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from splitcast.model.arrays import Booleans, Floats, Integers
-from splitcast.model.profile import Profile, find_stuck_at_zero
-from splitcast.model.reading_buffer import COVARIATES, ReadingBuffer, average_or_nan, average_usable
-from splitcast.model.time_grid import DAY_S, HOUR_S, TimeGrid
-from splitcast.model.window import ANALOG_PAST_BINS, COVARIATE_BINS, PAST_BINS, LiveWindow, Window
+from splitcast.history.arrays import Booleans, Floats, Integers
+from splitcast.history.profile import Profile, find_stuck_at_zero
+from splitcast.history.reading_buffer import (
+    COVARIATES,
+    ReadingBuffer,
+    average_or_nan,
+    average_usable,
+)
+from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
+from splitcast.history.window import ANALOG_PAST_BINS, COVARIATE_BINS, PAST_BINS, LiveWindow, Window
 from splitcast.region.manifest import RegionParameters
 from splitcast.region.readings import ReadingBlock
 

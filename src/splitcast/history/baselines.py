@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from splitcast.model.arrays import Floats, replace_nan
-from splitcast.model.history import History
-from splitcast.model.window import LiveWindow
+from splitcast.history.arrays import Floats, replace_nan
+from splitcast.history.history import History
+from splitcast.history.window import LiveWindow
 from splitcast.region.manifest import HORIZONS_MIN
 
 

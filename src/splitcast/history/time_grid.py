@@ -6,7 +6,7 @@ from zoneinfo import ZoneInfo
 
 import numpy as np
 
-from splitcast.model.arrays import Integers
+from splitcast.history.arrays import Integers
 from splitcast.region.manifest import HORIZONS_MIN, RegionParameters
 
 HOUR_S = 3600
