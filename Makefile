@@ -7,16 +7,24 @@ BIN := .venv/bin
 install: .venv/installed
 	@$(BIN)/python -m compileall -q src
 
-.venv/installed: pyproject.toml requirements.lock
+$(BIN)/python:
 	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) or sys.platform != "linux")' || \
 		{ echo "splitcast needs Linux and Python 3.11+; select one with PYTHON=python3.11" >&2; exit 1; }
 	$(PYTHON) -m venv .venv
-	$(BIN)/python -m pip install --quiet --requirement requirements.lock
-	$(BIN)/python -m pip install --quiet --no-deps --editable .
+
+# Only the dependencies of a running site, at their locked versions.
+.venv/installed-runtime: pyproject.toml requirements.lock | $(BIN)/python
+	$(BIN)/python -m pip install --quiet --constraint requirements.lock --editable .
 	touch $@
 
-demo: install
-	$(BIN)/splitcast demo
+.venv/installed: pyproject.toml requirements.lock | $(BIN)/python
+	$(BIN)/python -m pip install --quiet --requirement requirements.lock
+	$(BIN)/python -m pip install --quiet --no-deps --editable .
+	touch $@ .venv/installed-runtime
+
+demo: .venv/installed-runtime
+	@$(BIN)/python -m compileall -q src
+	$(BIN)/splitcast demo $(if $(PORT),--port $(PORT))
 
 # Two workers per usable core, since the end-to-end tests mostly wait for steps.
 test: install

@@ -13,8 +13,9 @@ from rich.live import Live
 from rich.table import Table
 from rich.text import Text
 
+from splitcast.cli.options import PORT
 from splitcast.cluster import feeder
-from splitcast.cluster.demo_map import serve_region_map
+from splitcast.cluster.demo_map import MapServer
 from splitcast.cluster.demo_region import FEED_SPEED, run_demo_region
 from splitcast.cluster.demo_site import POLL_PERIOD_S, DemoSite
 
@@ -42,7 +43,8 @@ ERROR_COLUMNS = {"served": "Error", "profile": "Profile", "persistence": "Persis
     metavar="SECONDS",
     help="Stop this long after the sites start.",
 )
-def run_demo(site_count: int, seed: int, duration_s: float) -> None:
+@click.option("--port", type=PORT, help="Loopback port of the map.  [default: a free port]")
+def run_demo(site_count: int, seed: int, duration_s: float, port: int | None) -> None:
     """Run a small synthetic region and show its live forecasts."""
     feeder.logger.setLevel(logging.ERROR)  # the table shows which sites are unreachable
     for signal_number in STOP_SIGNALS:
@@ -50,8 +52,9 @@ def run_demo(site_count: int, seed: int, duration_s: float) -> None:
     click.echo(f"Creating {site_count} sites with synthetic traffic history...")
     with (
         suppress(KeyboardInterrupt),
+        MapServer(port or 0) as map_server,  # first, so that a port in use fails at once
         run_demo_region(site_count, seed) as sites,
-        serve_region_map(sites) as map_url,
+        map_server.serve_sites(sites) as map_url,
     ):
         entry, path = sites[0].entry, sites[0].forecast_path
         click.echo(f"Map and dashboards: {map_url}")

@@ -18,17 +18,33 @@ from splitcast.api.authentication import TokenVerifier
 from splitcast.api.responses import HttpError, encode_error_response, encode_response
 from splitcast.api.static_files import build_not_found_error, read_static_response
 from splitcast.cluster.demo_site import DemoSite
+from splitcast.errors import InputError
 
 ACTION_SIGNALS = {"pause": signal.SIGSTOP, "resume": signal.SIGCONT, "kill": signal.SIGKILL}
 
 
 class MapServer(ThreadingTCPServer):
+    allow_reuse_address = True
     daemon_threads = True
 
-    def __init__(self, sites: list[DemoSite], token: str) -> None:
-        super().__init__(("127.0.0.1", 0), MapRequestHandler)
+    def __init__(self, port: int) -> None:
+        try:
+            super().__init__(("127.0.0.1", port), MapRequestHandler)
+        except OSError as error:
+            raise InputError(f"cannot listen on port {port}: {error.strerror}") from error
+        self._sites: dict[str, DemoSite] = {}
+        self._token = secrets.token_urlsafe(16)
+        self._verifier = TokenVerifier((self._token,), ())
+
+    @contextmanager
+    def serve_sites(self, sites: list[DemoSite]) -> Iterator[str]:
+        """Serve the map until the block ends, and yield its URL."""
         self._sites = {site.entry.site_id: site for site in sites}
-        self._verifier = TokenVerifier((token,), ())
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{self.server_address[1]}/#token={self._token}"
+        finally:
+            self.shutdown()
 
     def answer_request(self, method: str, path: str, authorization: str) -> bytes:
         if not path.startswith("/sites"):
@@ -54,25 +70,14 @@ class MapRequestHandler(BaseHTTPRequestHandler):
 
     def do_GET(self) -> None:
         authorization = self.headers.get("Authorization", "")
+        path = self.path.partition("?")[0]
         try:
-            response = self.server.answer_request(self.command, self.path, authorization)
+            response = self.server.answer_request(self.command, path, authorization)
         except HttpError as error:
             response = encode_error_response(error)
         self.wfile.write(response)
 
     do_POST = do_GET
-
-
-@contextmanager
-def serve_region_map(sites: list[DemoSite]) -> Iterator[str]:
-    """Serve the map until the block ends, and yield its URL."""
-    token = secrets.token_urlsafe(16)
-    with MapServer(sites, token) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        try:
-            yield f"http://127.0.0.1:{server.server_address[1]}/#token={token}"
-        finally:
-            server.shutdown()
 
 
 def _describe_site(site: DemoSite) -> dict[str, object]:
