@@ -16,7 +16,15 @@ from tests.model.support import (
 
 
 @pytest.mark.parametrize(
-    ("interval_s", "expected"), [(60, [12, 27, 57]), (300, [2, 5, 11]), (900, [0, 1, 3])]
+    ("interval_s", "expected"),
+    [
+        (60, [12, 27, 57]),
+        (120, [5.5, 13.5, 28.5]),
+        (180, [4, 9, 19]),
+        (300, [2, 5, 11]),
+        (900, [0, 1, 3]),
+        (3600, [0, 0, 0]),
+    ],
 )
 def test_label_is_the_mean_of_the_five_minutes_before_the_horizon(interval_s, expected):
     history = History(create_parameters(interval_s=interval_s), ["a"])
@@ -24,6 +32,7 @@ def test_label_is_the_mean_of_the_five_minutes_before_the_horizon(interval_s, ex
     labels = history.get_labels(np.array([NOON, NOON + 3600]))
     assert labels[0].tolist() == [expected]
     assert np.isnan(labels[1]).all()
+    assert history.read_means(NOON + history.grid.label_ends_s).T.tolist() == [expected]
 
 
 def test_correction_replaces_a_value_and_nan_does_not():

@@ -14,9 +14,10 @@ from splitcast.history.reading_buffer import (
     average_or_nan,
     average_usable,
 )
+from splitcast.history.ring import Ring
 from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
 from splitcast.history.window import ANALOG_PAST_BINS, COVARIATE_BINS, PAST_BINS, LiveWindow, Window
-from splitcast.region.manifest import RegionParameters
+from splitcast.region.manifest import Quantity, RegionParameters
 from splitcast.region.readings import ReadingBlock
 
 COVARIATE_SAMPLE_COUNT = 499
@@ -48,6 +49,8 @@ class History:
         self._hour_bins = max(2, HOUR_S // self.grid.bin_s)
         self._live_window: tuple[object, LiveWindow] | None = None
         self._lock = threading.Lock()
+        self._covariates: dict[Quantity, Ring] = {}
+        self._means: dict[Quantity, Ring] = {}
 
     def add_readings(self, block: ReadingBlock) -> None:
         """Merge block. NaN values, unknown detectors and rows before the window are ignored."""
@@ -70,9 +73,55 @@ class History:
             previous_row = self._buffer.latest_row
             if changed_rows := self._buffer.write(rows, aligned):
                 self._update_profile(changed_rows)
+                self._update_means(rows, aligned, changed_rows)
                 self._needs_refresh |= self._is_refresh_due(previous_row, rows)
                 self.latest_timestamp = self._buffer.latest_row * self.grid.interval_s
                 self.version += 1
+
+    def has_quantity(self, quantity: Quantity) -> bool:
+        """Return whether any reading of quantity was added."""
+        return quantity in self._means
+
+    def read_means(self, end_times: Integers, quantity: Quantity | None = None) -> Floats:
+        """Return [*end_times.shape, D]: the mean usable reading in the bin before each end time.
+
+        The result is a new float32 array, NaN without a usable reading. quantity defaults to the
+        target.
+        """
+        ring = self._means.get(quantity or self.parameters.target)
+        if ring is None:
+            return np.full((*end_times.shape, len(self.detector_ids)), np.nan, np.float32)
+        with self._lock:
+            means = ring.read_rows(end_times // self.grid.interval_s - 1)
+        return means.astype(np.float32, copy=False)
+
+    def adjust_forecasts(self, origin: int, values: Floats) -> Floats:
+        """Return the forecasts [D, 3] to serve at origin, given the model's values [D, 3]."""
+        stuck_values = self.read_live_window(origin).stuck_values[:, None]
+        return np.where(np.isnan(stuck_values), values, stuck_values)
+
+    def _update_means(self, rows: Integers, values: dict[Quantity, Floats], changed: range) -> None:
+        target, width, margin = self.parameters.target, len(self._columns), self.grid.rows_per_bin
+        capacity, latest_row = self._buffer.capacity, self._buffer.latest_row
+        for quantity, new_values in values.items():
+            if quantity not in self._means and np.isfinite(new_values).any():
+                dtype = np.float32 if quantity == target else np.float16
+                self._means[quantity] = Ring(capacity + margin - 1, width, dtype)
+                if quantity != target:
+                    self._covariates[quantity] = Ring(capacity, width, dtype)
+        for quantity, ring in self._covariates.items():
+            ring.advance(latest_row)
+            if (update := values.get(quantity)) is not None:
+                ring.write_rows(rows, np.where(np.isfinite(update), update, ring.read_rows(rows)))
+        mean_rows = np.arange(changed.start, changed.stop + margin - 1)
+        bin_rows = mean_rows - np.arange(margin)[:, None]
+        for quantity, ring in self._means.items():
+            readings = self._buffer.read_targets(bin_rows)
+            if quantity != target:
+                covariates = self._covariates[quantity].read_rows(bin_rows)
+                readings = np.where(readings < 0, readings, covariates)
+            ring.advance(latest_row + margin - 1)
+            ring.write_rows(mean_rows, average_or_nan(readings))
 
     def get_labels(self, origins: Integers) -> Floats:
         """Return [len(origins), D, 3]: the actual value at each horizon, NaN if unknown."""

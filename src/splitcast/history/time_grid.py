@@ -23,7 +23,11 @@ def _get_offset_s(zone: ZoneInfo, hour: int) -> int:
 
 
 class TimeGrid:
-    """A row is one reading interval. A bin is the rows of one label: 5 minutes, or one row."""
+    """A row is one reading interval. A bin is the rows of one label.
+
+    That is the whole rows inside the 5 minutes before a horizon, or the one longer row that
+    contains them.
+    """
 
     def __init__(self, parameters: RegionParameters) -> None:
         self.interval_s = parameters.interval_s
@@ -33,8 +37,11 @@ class TimeGrid:
         horizons_s = 60 * np.array(HORIZONS_MIN)
         # Offsets from the origin of each label's rows [rows_per_bin, 3] and of its bin [3].
         last_rows = (horizons_s - 1) // self.interval_s
+        if self.interval_s < LABEL_S:
+            last_rows = horizons_s // self.interval_s - 1
         self.label_rows = last_rows - np.arange(self.rows_per_bin)[:, None]
-        self.label_bins = (horizons_s - 1) // self.bin_s
+        self.label_bins = last_rows // self.rows_per_bin
+        self.label_ends_s = (last_rows + 1) * self.interval_s  # [3] offsets for read_means
         self._zone = ZoneInfo(parameters.time_zone)
         self._holidays = {(date.fromisoformat(day) - _EPOCH).days for day in parameters.holidays}
 

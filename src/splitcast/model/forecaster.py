@@ -18,6 +18,8 @@ class LiveEncoding:
     embeddings: Floats  # [N, E]
     inputs: Inputs
     live: LiveWindow
+    history: History
+    origin: int
 
 
 class LiveInputCache:
@@ -54,7 +56,9 @@ class Forecaster:
             inputs = self._cache.get_inputs(live)
             pooling = self._network.disclosure.compute_pooling(inputs)
             embeddings, _ = self._network.encoder.forward(self._weights, inputs.features, pooling)
-            encoding = self._encoding = LiveEncoding(embeddings[:, 0], inputs, live)
+            encoding = self._encoding = LiveEncoding(
+                embeddings[:, 0], inputs, live, history, origin
+            )
         return encoding
 
     def predict(
@@ -86,5 +90,4 @@ class Forecaster:
             rows_per_bin = live.window.grid.rows_per_bin
             counts = forecasts * rows_per_bin
             np.divide(np.rint(counts), rows_per_bin, forecasts, where=counts < MAX_ROUNDED_COUNT)
-        # The network ignores stuck readings, but they may be true, as on a closed road.
-        return np.where(np.isnan(live.stuck_values), forecasts, live.stuck_values).T
+        return encoding.history.adjust_forecasts(encoding.origin, forecasts.T)

@@ -12,7 +12,7 @@ from splitcast.region.files import read_toml, write_toml
 from splitcast.region.manifest import MANIFEST_VERSION, UNITS, Manifest, RegionParameters, SiteEntry
 
 MANIFEST_FILE = "region.toml"
-INTERVALS_S = (10, 15, 20, 30, 60, 100, 150, 300, 450, 900)
+INTERVALS_S = (10, 15, 20, 30, 60, 100, 120, 150, 180, 300, 450, 600, 900, 1800, 3600)
 MAX_SITE_ID_BYTES = 64
 MAX_DETECTOR_ID_BYTES = 200
 
@@ -57,7 +57,7 @@ def validate_parameters(parameters: RegionParameters) -> None:
     if parameters.interval_s not in INTERVALS_S:
         raise InputError(
             f"interval_s is {parameters.interval_s}; expected one of {INTERVALS_S}, "
-            "which align with the 5-minute labels and the 15-minute horizon"
+            "which divide an hour"
         )
     if parameters.unit not in UNITS[parameters.target]:
         raise InputError(
