@@ -1,8 +1,11 @@
 """Describes an engine's state for the operator."""
 
+from collections.abc import Iterator
+
 from splitcast.engine.engine import Engine
 from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.status import NeighborState, NeighborStatus, SiteStatus
+from splitcast.problems import Problem
 from splitcast.protocol.clock import Instant
 
 
@@ -21,10 +24,9 @@ def build_status(engine: Engine, now: Instant) -> SiteStatus:
             wall_clock_skew_s=round(neighbor.wall_clock_skew_s, 1) if neighbor.frame else None,
             gradients_applied=checkpoint.gradient_counts.get(neighbor_id, 0),
         )
-    return SiteStatus(
+    status = SiteStatus(
         site_id=engine.site_id,
         serving=forecast is not None,
-        problems=_list_problems(engine, neighbors),
         mode=forecast.mode if forecast else None,
         step=checkpoint.step,
         clock_step=clock_step,
@@ -39,6 +41,8 @@ def build_status(engine: Engine, now: Instant) -> SiteStatus:
         neighbors=neighbors,
         peer_budget_bytes_per_s=engine.options.budget_bytes_per_s,
     )
+    status.add_problems(_list_problems(engine, neighbors))
+    return status
 
 
 def _classify_neighbor(
@@ -56,18 +60,22 @@ def _classify_neighbor(
     return "stale" if neighbor.frame.serving else "recovering"
 
 
-def _list_problems(engine: Engine, neighbors: dict[str, NeighborStatus]) -> list[str]:
-    problems = []
+def _list_problems(engine: Engine, neighbors: dict[str, NeighborStatus]) -> Iterator[Problem]:
     if not engine.recovery.is_complete:
-        problems.append(engine.recovery.describe_wait())
+        remedy = "wait for a neighbor; if none is serving, see `splitcast site force-recovery`"
+        yield Problem("recovering", "critical", engine.recovery.describe_wait(), remedy)
     if commit_error := engine.commit_error:
-        problems.append(f"training is suspended: {commit_error}")
+        message = f"training is suspended: {commit_error}"
+        yield Problem("training_suspended", "critical", message, "free or replace the disk")
     for neighbor_id, status in neighbors.items():
         if status.state == "wall_clock_skew":
-            problems.append(
+            message = (
                 f"the wall clock of {neighbor_id} differs from the local one by "
                 f"{status.wall_clock_skew_s} s, more than one interval"
             )
+            remedy = "enable NTP on both hosts"
+            yield Problem("wall_clock_skew", "warning", message, remedy, neighbor_id)
         elif status.state == "clock_ignored":
-            problems.append(f"the region clock of {neighbor_id} is fast, erratic or out of range")
-    return problems
+            message = f"the region clock of {neighbor_id} is fast, erratic or out of range"
+            remedy = "ask its operator to check the host's clock and to restart the site"
+            yield Problem("neighbor_clock_ignored", "warning", message, remedy, neighbor_id)

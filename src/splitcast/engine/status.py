@@ -1,10 +1,12 @@
 """The body of `GET /v1/status`."""
 
+from collections.abc import Iterable
 from typing import Literal
 
 from msgspec import Struct
 
 from splitcast.engine.forecast import Mode
+from splitcast.problems import Problem, sort_problems
 
 NeighborState = Literal[
     "fresh",  # its embedding is usable
@@ -33,7 +35,8 @@ class NeighborStatus(Struct, kw_only=True):
 class SiteStatus(Struct, kw_only=True):
     site_id: str
     serving: bool
-    problems: list[str]  # causes of not serving, not training or ignoring neighbors
+    problems: list[str] = []  # the messages of problem_details, without the severity "info"
+    problem_details: list[Problem] = []  # most severe first
     mode: Mode | None
     step: int
     clock_step: int
@@ -49,3 +52,7 @@ class SiteStatus(Struct, kw_only=True):
     peer_budget_bytes_per_s: int
     peer_bytes_sent: int = 0  # wire bytes, since this process started
     errors: dict[str, list[float | None]] = {}  # running MAE per predictor and horizon
+
+    def add_problems(self, problems: Iterable[Problem]) -> None:
+        self.problem_details = sort_problems([*self.problem_details, *problems])
+        self.problems = [item.message for item in self.problem_details if item.severity != "info"]

@@ -1,5 +1,6 @@
 """A running site: the trainer thread's loop, live reconfiguration and the API's backend."""
 
+import dataclasses
 import itertools
 import logging
 import time
@@ -8,15 +9,20 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import InputError, SplitcastError, StoreRemovedError
 from splitcast.history.time_grid import DAY_S
+from splitcast.problems import Problem, ProblemSource
 from splitcast.region.readings import ReadingBlock
 from splitcast.region.site_configuration import (
     SiteConfiguration,
+    SiteSettings,
     get_configuration_version,
     load_site_configuration,
+    select_peers,
 )
 from splitcast.site import pacing
 from splitcast.site.runtime import SiteRuntime
@@ -28,6 +34,15 @@ from splitcast.transport.system_clock import read_monotonic
 READING_POLL_INTERVAL_S = 1.0
 POLLS_PER_DELETION = 3600
 MAX_LIVE_READING_AGE_S = 7 * DAY_S  # older posted readings count as imported and are never deleted
+CONFIGURATION_REJECTED = Problem(
+    "configuration_rejected",
+    "warning",
+    "configuration is not fully applied",
+    "correct the file, or restart the site",
+)
+READING_STORE_FAILED = Problem(
+    "reading_store_failed", "critical", "reading store failed", "run `splitcast site doctor`"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -45,7 +60,8 @@ class Site:
         )
         listener = open_listener(configuration.settings)
         self._runtime = SiteRuntime(configuration, checkpoints, self._readings, listener)
-        self._problems: dict[str, str] = {}
+        self._failures: dict[str, Problem] = {}  # by code
+        self.problem_sources: list[ProblemSource] = [lambda: list(self._failures.values())]
         self.is_stopping = False
 
     def get_forecast(self) -> Forecast | None:
@@ -53,7 +69,7 @@ class Site:
 
     def get_status(self) -> SiteStatus:
         status = self._runtime.get_status()
-        status.problems += list(self._problems.values())
+        status.add_problems(problem for source in self.problem_sources for problem in source())
         return status
 
     def get_series(self, detector_id: str) -> dict[str, Any]:
@@ -81,7 +97,7 @@ class Site:
             version = get_configuration_version(self.configuration.directory)
             if version != self._configuration_version:
                 self._configuration_version = version
-                with self._report_problem("configuration is not fully applied"):
+                with self._report_failure(CONFIGURATION_REJECTED):
                     self._reload_configuration()
                 on_reconfigured()
             self._runtime.run_step()
@@ -90,34 +106,43 @@ class Site:
         """Load imported readings and delete expired ones. Both can wait for an import's lock."""
         for poll_count in itertools.count(1):
             time.sleep(READING_POLL_INTERVAL_S)
-            with self._report_problem("reading store failed"):
+            with self._report_failure(READING_STORE_FAILED):
                 self._runtime.load_readings()
                 if poll_count % POLLS_PER_DELETION == 0:
                     retention_days = self.configuration.settings.retention_days
                     self._runtime.delete_expired_readings(retention_days)
 
     def _reload_configuration(self) -> None:
-        self.configuration = configuration = load_site_configuration(self.configuration.directory)
-        self._runtime.network.reconfigure(configuration)
-        if _get_startup_settings(configuration) != self._startup_settings:
-            raise InputError("changing site_id, interval_s, https or an address needs a restart")
-        self._runtime.reconfigure(configuration)
+        configuration = load_site_configuration(self.configuration.directory)
+        try:
+            if _get_startup_settings(configuration) != self._startup_settings:
+                raise InputError(
+                    "changing site_id, interval_s, https or an address needs a restart"
+                )
+            self._runtime.network.reconfigure(configuration)
+            self._runtime.reconfigure(configuration)
+        except SplitcastError:
+            configuration = _apply_access_settings(self.configuration, configuration.settings)
+            self._runtime.network.reconfigure(configuration)
+            raise
+        finally:
+            self.configuration = configuration
         logger.info("configuration reloaded")
 
     @contextmanager
-    def _report_problem(self, summary: str) -> Iterator[None]:
+    def _report_failure(self, template: Problem) -> Iterator[None]:
         """Show a failure in the status, and log it once, instead of stopping the site."""
         try:
             yield
         except StoreRemovedError:
             raise  # only a restart creates the store again
         except (SplitcastError, OSError) as error:
-            problem = f"{summary}: {error}"
-            if self._problems.get(summary) != problem:
-                self._problems[summary] = problem
-                logger.error(summary, extra={"cause": str(error)})
+            problem = replace(template, message=f"{template.message}: {error}")
+            if self._failures.get(problem.code) != problem:
+                self._failures[problem.code] = problem
+                logger.error(template.message, extra={"cause": str(error)})
         else:
-            self._problems.pop(summary, None)
+            self._failures.pop(template.code, None)
 
 
 def _get_startup_settings(configuration: SiteConfiguration) -> tuple[object, ...]:
@@ -128,3 +153,12 @@ def _get_startup_settings(configuration: SiteConfiguration) -> tuple[object, ...
         settings.uses_https,
         (settings.peer_host, settings.peer_port, settings.api_host, settings.api_port),
     )
+
+
+def _apply_access_settings(running: SiteConfiguration, edited: SiteSettings) -> SiteConfiguration:
+    """Revoked tokens and blocked neighbors take effect even if the rest of an edit is rejected."""
+    names = [name for name in edited.__struct_fields__ if name.endswith("_tokens")]
+    names += ["blocked_neighbors", "approved_fingerprints"]
+    settings = replace(running.settings, **{name: getattr(edited, name) for name in names})
+    peers = select_peers(running.manifest, settings)
+    return dataclasses.replace(running, settings=settings, peers=peers)
