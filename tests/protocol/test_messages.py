@@ -3,8 +3,12 @@ from hypothesis import given, settings, strategies
 from msgspec.structs import replace
 
 from splitcast.protocol.messages import (
+    BATCH_SIZE,
+    EMBEDDING_SIZE,
     Hello,
+    PeerRecord,
     ProtocolError,
+    VersionError,
     compute_edge_digest,
     decode_frames,
     decode_hello,
@@ -41,7 +45,12 @@ def test_frames_round_trip_in_any_chunk_size(frames, chunk_size):
 
 
 @pytest.mark.parametrize(
-    ("kinds", "size"), [((), 58), ((LIVE,), 116), ((LIVE, GRADIENT, TRAINING), 708)]
+    ("kinds", "size"),
+    [
+        ((), 58),
+        ((LIVE,), 58 + 24 + EMBEDDING_SIZE + 2),
+        ((LIVE, GRADIENT, TRAINING), 58 + 3 * 24 + (1 + 2 * BATCH_SIZE) * (EMBEDDING_SIZE + 2)),
+    ],
 )
 def test_frame_size_depends_only_on_the_kinds(kinds, size):
     messages = tuple(create_message(kind, 5) for kind in kinds)
@@ -57,10 +66,12 @@ def test_invalid_header_names_the_cause(index, cause):
 
 
 def test_hello_round_trips_and_carries_the_version():
-    data = encode_hello(Hello(2**64 - 1, 5))
-    assert decode_hello(data) == Hello(2**64 - 1, 5)
-    with pytest.raises(ProtocolError, match="version is 9"):
-        decode_hello(b"\x09" + data[1:])
+    hello = Hello(2**64 - 1, 5, 6, 7, 12, PeerRecord(8, 9, 10, -11))
+    data = encode_hello(hello)
+    assert decode_hello(data) == hello
+    assert decode_hello(data[:-1]) is None
+    with pytest.raises(VersionError, match="version 1 and this site version 2"):
+        decode_hello(b"\x01" + bytes(9))  # the shorter record of release 0.3.0
 
 
 def test_edge_digest_covers_only_shared_parameters():

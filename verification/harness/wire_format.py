@@ -5,15 +5,18 @@ A change of the wire format must be repeated here: it changes what leaves a site
 
 import struct
 
+from splitcast.protocol.messages import BATCH_SIZE, EMBEDDING_SIZE
 from verification.harness.tls_stream import StreamError
 
-WIRE_VERSION = 1
-HELLO_SIZE = 10
+WIRE_VERSION = 2
+# Version, digest, frame interval, incarnation, epoch, kept incarnation; then the receiver's epoch,
+# incarnation, saved step and the wall time of that step.
+HELLO_SIZE = struct.calcsize("<BQBQQQQQQq")
 # Version, flags, incarnation, model id; then three times, the receiver's incarnation and its step.
 FRAME_HEADER = struct.Struct("<BBQQ40x")
 MESSAGE_HEADER_SIZE = 24  # step, origin, incarnation
-ROW_SIZE = 32 + 2  # int8 values and a bfloat16 scale
-ROW_COUNTS = (1, 8, 8)  # live embedding, gradient, training embedding: one flag bit each
+ROW_SIZE = EMBEDDING_SIZE + 2  # int8 values and a bfloat16 scale
+ROW_COUNTS = (1, BATCH_SIZE, BATCH_SIZE)  # per flag bit: live embedding, gradient, training one
 FLAG_LIMIT = 16  # the fourth bit tells whether the sender is serving
 
 

@@ -36,6 +36,9 @@ REMEDIES = {
     "unreachable": "check that it is running, its advertised address, and the firewalls",
     "certificate_rejected": "both sites must join the same manifest and approve each other",
     "manifest_mismatch": "both sites must join the same manifest",
+    "version_mismatch": "upgrade the older site; until then both serve without this edge",
+    "outdated_epoch": "stop the replica that was replaced, or recover the site with a higher epoch",
+    "duplicate_identity": "two processes use one site's key; stop the copy",
     "silent": "no frame has arrived from it yet",
     "recovering": "it is connected but not serving yet",
     "stale": "its embeddings are too old: it is paused, overloaded or unable to save steps",
@@ -170,7 +173,7 @@ def _probe_neighbor(configuration: SiteConfiguration, neighbor_id: str) -> None:
             record = tls_socket.recv(HELLO_SIZE)
         except ConnectionResetError:  # the reset can overtake the TLS alert
             record = b""
-    if len(record) < HELLO_SIZE:
+    if (hello := decode_hello(record)) is None:
         raise ssl.SSLError(ssl.SSL_ERROR_SSL, "it closed the connection on this site's certificate")
-    if decode_hello(record).edge_digest != compute_edge_digest(configuration.manifest.parameters):
+    if hello.edge_digest != compute_edge_digest(configuration.manifest.parameters):
         raise ProtocolError("its region parameters differ")

@@ -7,7 +7,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from splitcast.protocol.messages import MessageKind
+from splitcast.protocol.messages import MessageKind, PeerRecord
 
 
 class PackedArray(Struct, frozen=True, array_like=True):
@@ -28,6 +28,7 @@ class Checkpoint(Struct, frozen=True, kw_only=True):
     gradient_counts: dict[str, int] = {}  # gradients applied per neighbor, since initialization
     sent_counts: dict[str, list[int]] = {}  # messages released per neighbor and MessageKind
     neighbor_times: dict[str, float] = {}  # highest region time per neighbor, for its recovery
+    peer_records: dict[str, PeerRecord] = {}
 
 
 class AuditRecord(Struct, frozen=True, array_like=True):

@@ -42,6 +42,7 @@ from splitcast.protocol.messages import (
     Frame,
     Message,
     MessageKind,
+    PeerRecord,
     compute_edge_digest,
     encode_frame,
 )
@@ -57,6 +58,7 @@ class EngineOptions:
     strict_fallback: bool = False
     budget_bytes_per_s: int = DEFAULT_PEER_BUDGET
     model_type: type[SiteModel] = SiteModel
+    epoch: int = 0  # in which the site's replicas elected this process; 0 without replicas
 
 
 class Engine:
@@ -91,7 +93,10 @@ class Engine:
             parameters.step_period_s, self.checkpoint.region_time, now.monotonic
         )
         self.neighbors = {
-            name: Neighbor(self.checkpoint.neighbor_times.get(name, -math.inf) - now.monotonic)
+            name: Neighbor(
+                self.checkpoint.neighbor_times.get(name, -math.inf) - now.monotonic,
+                self.checkpoint.peer_records.get(name, PeerRecord()),
+            )
             for name in manifest.sites[site_id].neighbors
         }
         # A site without neighbors has only its wall clock to catch up with.
@@ -319,6 +324,7 @@ class Engine:
                 neighbor_id: now.monotonic + neighbor.clock_offset
                 for neighbor_id, neighbor in self.neighbors.items()
             },
+            peer_records={name: neighbor.record for name, neighbor in self.neighbors.items()},
         )
         audit_record = AuditRecord(
             step,

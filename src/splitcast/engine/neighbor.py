@@ -3,13 +3,14 @@
 import math
 
 from splitcast.protocol.clock import ClockMonitor, Instant
-from splitcast.protocol.messages import Frame, Message
+from splitcast.protocol.messages import Frame, Message, PeerRecord
 
 MAX_INCARNATION_COUNT = 64
 
 
 class Neighbor:
-    def __init__(self, clock_offset: float = -math.inf) -> None:
+    def __init__(self, clock_offset: float, record: PeerRecord) -> None:
+        self.record = record
         self.frame: Frame | None = None  # the newest accepted frame
         self.arrival = -math.inf  # its monotonic arrival time
         self.wall_clock_skew_s = 0.0

@@ -14,7 +14,14 @@ from splitcast.protocol.clock import (
     Instant,
     RegionClock,
 )
-from splitcast.protocol.messages import MAX_STALENESS, PIPELINE_DEPTH, Frame, Message, MessageKind
+from splitcast.protocol.messages import (
+    MAX_STALENESS,
+    PIPELINE_DEPTH,
+    Frame,
+    Message,
+    MessageKind,
+    PeerRecord,
+)
 from splitcast.protocol.quantization import has_valid_scales
 from splitcast.region.manifest import RegionParameters
 
@@ -78,6 +85,10 @@ class FrameReceiver:
                 self._drop_counts["future_step"] += 1
             else:
                 self._buffer_message(neighbor_id, message, clock_step, arrival.wall)
+                if message.step > neighbor.record.saved_step:
+                    neighbor.record = PeerRecord(
+                        neighbor.record.epoch, frame.incarnation, message.step, int(frame.wall)
+                    )
         return True
 
     def _is_corroborated(self, sender: Neighbor) -> bool:

@@ -1,9 +1,11 @@
 """Decides when a started site may run its first step, so that its step never goes backward (P5)."""
 
 import math
+from typing import NamedTuple
 
 from splitcast.engine.checkpoint import Checkpoint, Provenance
 from splitcast.protocol.clock import MAX_JUMP_S, Instant, RegionClock
+from splitcast.protocol.messages import PeerRecord
 
 LISTEN_DURATION_S = 2.0
 POLL_INTERVAL_S = 0.1  # at which a listening site reads its neighbors' answers
@@ -14,11 +16,20 @@ MAX_ANSWER_DELAY_S = 10.0  # an estimate further ahead of a serving neighbor is 
 MAX_ESTIMATED_DOWNTIME_S = MAX_JUMP_S / 4
 
 
+class LostSpan(NamedTuple):
+    """Unix seconds, by the site's own clock, of work that a neighbor saw and the disk lacks."""
+
+    start: int  # of the newest step on the disk, or the region's creation
+    end: int  # of the newest step that a neighbor has received
+    step_count: int
+
+
 class Recovery:
     def __init__(
         self, clock: RegionClock, checkpoint: Checkpoint, provenance: Provenance, now: Instant
     ) -> None:
         self._clock = clock
+        self._saved_step = checkpoint.step
         self._saved_region_time = checkpoint.region_time
         self._saved_wall_time = checkpoint.wall_time
         self._provenance = provenance
@@ -27,6 +38,8 @@ class Recovery:
         self._answered_ids: set[str] = set()  # neighbors whose time was adopted
         self._has_serving_answer = False
         self.remembered_step = 0  # the highest that a neighbor remembers of this site
+        self.remembered_epoch = 0  # likewise
+        self.lost_span: LostSpan | None = None
         self.is_complete = False
 
     def continue_from(self, previous: "Recovery") -> None:
@@ -34,7 +47,18 @@ class Recovery:
         self._deadline, self._initial_deadline = previous._deadline, previous._initial_deadline
         self._poll_time = previous._poll_time
         self.remembered_step = previous.remembered_step
+        self.remembered_epoch, self.lost_span = previous.remembered_epoch, previous.lost_span
+        self._saved_step, self._saved_wall_time = previous._saved_step, previous._saved_wall_time
+        self._saved_region_time = previous._saved_region_time
         self.is_complete = previous.is_complete
+
+    def compare_record(self, record: PeerRecord, incarnation: int) -> None:
+        """A step is saved before it is sent, so a later step of another process was lost (P1)."""
+        self.remembered_epoch = max(self.remembered_epoch, record.epoch)
+        step_count = record.saved_step - self._saved_step
+        known_count = self.lost_span.step_count if self.lost_span else 0
+        if record.incarnation != incarnation and step_count > known_count:
+            self.lost_span = LostSpan(int(self._saved_wall_time), record.wall, step_count)
 
     def adopt_step(self, step: int, monotonic: float) -> None:
         self.remembered_step = max(self.remembered_step, step)

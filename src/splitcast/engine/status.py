@@ -17,7 +17,14 @@ NeighborState = Literal[
     "wall_clock_skew",  # the two wall clocks differ by more than one interval
 ]
 ConnectionState = Literal[
-    "connected", "unreachable", "certificate_rejected", "manifest_mismatch", "not_approved"
+    "connected",
+    "unreachable",
+    "certificate_rejected",
+    "manifest_mismatch",
+    "version_mismatch",
+    "outdated_epoch",
+    "duplicate_identity",
+    "not_approved",
 ]
 
 

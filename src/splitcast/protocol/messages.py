@@ -10,10 +10,11 @@ from enum import IntEnum
 
 import xxhash
 from msgspec import Struct
+from msgspec.structs import astuple
 
 from splitcast.region.manifest import RegionParameters
 
-WIRE_VERSION = 1
+WIRE_VERSION = 2
 BATCH_SIZE = 8
 EMBEDDING_SIZE = 32
 ROW_SIZE = EMBEDDING_SIZE + 2  # int8 values, then a bfloat16 scale
@@ -23,6 +24,10 @@ MAX_STALENESS = 3  # steps
 
 class ProtocolError(Exception):
     """The received bytes are not a valid record."""
+
+
+class VersionError(ProtocolError):
+    """The neighbor uses another version of the wire format."""
 
 
 class MessageKind(IntEnum):
@@ -53,12 +58,25 @@ class Frame(Struct, frozen=True):
     messages: tuple[Message, ...] = ()
 
 
+class PeerRecord(Struct, frozen=True, array_like=True):
+    """What a site stores of a neighbor, and returns only to that neighbor."""
+
+    epoch: int = 0  # of its newest accepted connection
+    incarnation: int = 0  # of the process that sent `saved_step`
+    saved_step: int = 0  # the tag of its newest message
+    wall: int = 0  # Unix seconds by its own clock, when it sent that message
+
+
 class Hello(Struct, frozen=True):
     edge_digest: int
     frame_interval: int  # minimum number of steps between frames that the sender can acknowledge
+    incarnation: int = 0
+    epoch: int = 0  # in which the sender's replicas elected it; 0 without replicas
+    kept_incarnation: int = 0  # if two processes use the receiver's identity: the accepted one
+    receiver_record: PeerRecord = PeerRecord()
 
 
-_HELLO = struct.Struct("<BQB")
+_HELLO = struct.Struct("<BQBQQQQQQq")
 _HEADER = struct.Struct("<BBQQqqqQQ")
 _MESSAGE_HEADER = struct.Struct("<QQQ")
 _SERVING_FLAG = 1 << len(MessageKind)
@@ -87,18 +105,27 @@ def compute_edge_digest(parameters: RegionParameters) -> int:
         parameters.replay,
         float(parameters.step_period_s),
         parameters.history_days,
+        BATCH_SIZE,
+        EMBEDDING_SIZE,
     )
     return xxhash.xxh3_64_intdigest(repr(shared).encode())
 
 
 def encode_hello(hello: Hello) -> bytes:
-    return _HELLO.pack(WIRE_VERSION, hello.edge_digest, hello.frame_interval)
+    *fields, record = astuple(hello)
+    return _HELLO.pack(WIRE_VERSION, *fields, *astuple(record))
 
 
-def decode_hello(data: bytes) -> Hello:
-    version, edge_digest, frame_interval = _HELLO.unpack_from(data)
-    _check_version(version)
-    return Hello(edge_digest, frame_interval)
+def decode_hello(data: bytes) -> Hello | None:
+    """Return None if `data` is incomplete. The size depends on the version, which comes first."""
+    if data and data[0] != WIRE_VERSION:
+        raise VersionError(
+            f"the neighbor uses wire format version {data[0]} and this site version {WIRE_VERSION}"
+        )
+    if len(data) < HELLO_SIZE:
+        return None
+    _, digest, frame_interval, incarnation, epoch, kept, *record = _HELLO.unpack_from(data)
+    return Hello(digest, frame_interval, incarnation, epoch, kept, PeerRecord(*record))
 
 
 def encode_frame(frame: Frame) -> bytes:
@@ -129,9 +156,10 @@ def decode_frames(data: bytes) -> tuple[list[Frame], bytes]:
         version, flags, incarnation, model_id, region_us, monotonic_us, wall_us, *echoed = (
             _HEADER.unpack_from(data, offset)
         )
-        _check_version(version)
         if flags >= len(_FRAME_SIZES):
             raise ProtocolError(f"unknown frame flags {flags:#x}")
+        if version != WIRE_VERSION:
+            raise ProtocolError(f"frame version is {version}, expected {WIRE_VERSION}")
         if len(data) - offset < _FRAME_SIZES[flags]:
             break
         offset += HEADER_SIZE
@@ -156,8 +184,3 @@ def decode_frames(data: bytes) -> tuple[list[Frame], bytes]:
             )
         )
     return frames, data[offset:]
-
-
-def _check_version(version: int) -> None:
-    if version != WIRE_VERSION:
-        raise ProtocolError(f"wire format version is {version}, expected {WIRE_VERSION}")

@@ -23,13 +23,13 @@ from dataclasses import dataclass
 from enum import Enum, auto
 
 from splitcast.engine.engine import Engine
+from splitcast.engine.hello import EpochError, accept_hello, create_hello
 from splitcast.engine.status import ConnectionState
-from splitcast.protocol.budget import SEGMENT_OVERHEAD, TokenBucket, compute_frame_interval
+from splitcast.protocol.budget import SEGMENT_OVERHEAD, TokenBucket
 from splitcast.protocol.messages import (
     HELLO_SIZE,
-    Hello,
     ProtocolError,
-    compute_edge_digest,
+    VersionError,
     decode_hello,
     encode_hello,
 )
@@ -95,10 +95,7 @@ class Connector:
     def set_engine(self, engine: Engine) -> None:
         self.cancel_attempts()
         budget = engine.options.budget_bytes_per_s
-        self.hello = Hello(
-            compute_edge_digest(engine.parameters),
-            compute_frame_interval(len(engine.neighbors), budget, engine.parameters.step_period_s),
-        )
+        self.hello = create_hello(engine)
         self._engine = engine
         self._bucket = TokenBucket(HANDSHAKE_BUDGET_FRACTION * budget, read_monotonic())
 
@@ -260,17 +257,17 @@ class Connector:
         attempt.edge = edge
         attempt.stage = Stage.HELLO
         first_frame = self._engine.open_edge(edge.neighbor_id, read_instant())
-        attempt.connection.send(encode_hello(self.hello) + first_frame)
+        attempt.connection.send(
+            encode_hello(create_hello(self._engine, edge.neighbor_id)) + first_frame
+        )
 
     def _receive_hello(self, attempt: Attempt) -> None:
         assert attempt.edge is not None
         connection = attempt.connection
         connection.receive()
-        if len(connection.buffer) < HELLO_SIZE:
+        if (hello := decode_hello(connection.buffer)) is None:
             return
-        hello = decode_hello(connection.buffer)
-        if hello.edge_digest != self.hello.edge_digest:
-            raise ProtocolError("the region parameters of the two manifests differ")
+        accept_hello(self._engine, attempt.edge.neighbor_id, hello)
         connection.buffer = connection.buffer[HELLO_SIZE:]
         attempt.edge.frame_interval = hello.frame_interval
         self._selector.unregister(connection.socket)
@@ -293,6 +290,10 @@ class Connector:
 
 
 def classify_error(error: Exception) -> ConnectionState:
+    if isinstance(error, VersionError):
+        return "version_mismatch"
+    if isinstance(error, EpochError):
+        return "outdated_epoch"
     if isinstance(error, ProtocolError):
         return "manifest_mismatch"
     return "certificate_rejected" if isinstance(error, ssl.SSLError) else "unreachable"
