@@ -1,6 +1,7 @@
 import pytest
 
 from splitcast.errors import InputError
+from splitcast.region.detector_details import (DetectorDetails, read_detector_details, write_detector_details)
 from splitcast.region.manifest import Link
 from splitcast.region.manifest_file import validate_manifest
 from splitcast.region.topology import Topology, extract_site_manifests, read_topology
@@ -32,7 +33,8 @@ def test_site_links_replace_the_derived_neighbors(topology_directory):
         ("links.csv", "from_detector,to_detector\na1,zz\n", "to_detector 'zz' is not in"),
         ("links.csv", "from_detector,to_detector,distance_m\na1,a2,-1\n", "distance_m is -1"),
         ("links.csv", "from_detector,to_detector,distance_m\na1,a2,4,5\n", "4 cells for 3"),
-        ("links.csv", "from_detector,to_detector,distance_km\na1,a2,4\n", "rename it distance_m"),
+        ("links.csv", "from_detector,to_detector,cost\na1,a2,4\n", "column 'cost' is unknown"),
+        ("links.csv", "from;to;distance_m\na1;a2;1.200\n", "is ambiguous"),
         ("site_links.csv", "site_a,site_b\na,z\n", "site_b 'z' is not in"),
     ],
 )
@@ -64,3 +66,31 @@ def test_decimal_commas(tmp_path):
     topology = read_topology(tmp_path)
     assert topology.coordinates == {"x": (52.375, 4.9)}
     assert [link.distance_m for link in topology.links] == [1200, 7.5]
+
+
+def test_all_invalid_rows_are_reported_at_once(topology_directory):
+    (topology_directory / "links.csv").write_text("from,to,length_km\nx,a1,1\na1,a2,1\ny,z,w\n")
+    with pytest.raises(InputError) as raised:
+        read_topology(topology_directory)
+    errors = [line.partition("links.csv, ")[2] for line in str(raised.value).splitlines()]
+    assert errors == [
+        "line 2: from_detector 'x' is not in the detector list",
+        "line 4: from_detector 'y' is not in the detector list",
+        "line 4: to_detector 'z' is not in the detector list",
+        "line 4: distance_km 'w' is not a finite number",
+    ]
+
+
+def test_details_are_read_and_other_columns_are_named(tmp_path, caplog):
+    (tmp_path / "detectors.csv").write_text(
+        'id,site,Name,Lanes,Capacity (veh/h),owner\nx,a,"A1, north",3,"5,400",me\ny,a,,NA,,me\n'
+    )
+    (tmp_path / "links.csv").write_text("from,to,length_km\nx,y,1.5\n")
+    topology = read_topology(tmp_path)
+    assert topology.details == {"x": DetectorDetails("A1, north", 3, 5400)}
+    assert topology.links == (Link("x", "y", 1500),)
+    assert "ignoring the columns 'owner'" in caplog.text
+    write_detector_details(tmp_path, topology.details, ["x", "y"])
+    assert read_detector_details(tmp_path) == topology.details
+    write_detector_details(tmp_path, topology.details, ["y"])
+    assert read_detector_details(tmp_path) == {}

@@ -19,8 +19,9 @@ from splitcast.cluster.provisioning import DEFAULT_BASE_PORT
 from splitcast.cluster.site_directory import create_settings, initialize_site_directory, update_card
 from splitcast.errors import InputError
 from splitcast.region.approval import install_manifest, list_recipients, review_manifest
+from splitcast.region.detector_details import DetectorDetails, write_detector_details
 from splitcast.region.manifest_file import read_manifest
-from splitcast.region.membership import CARD_FILE, SiteCard
+from splitcast.region.membership import CARD_FILE, SiteCard, read_card
 from splitcast.region.site_configuration import (
     compute_fingerprint,
     get_api_url,
@@ -29,24 +30,39 @@ from splitcast.region.site_configuration import (
     read_settings,
     write_settings,
 )
-from splitcast.region.topology import read_detectors
+from splitcast.region.topology_files import read_detectors
 
-DETECTORS_HELP = "CSV of all the site's detectors: detector_id, optional latitude and longitude."
+DETECTORS_HELP = (
+    "CSV of all the site's detectors: detector_id, optional latitude and longitude, and name, "
+    "lanes and capacity, which stay in the site directory."
+)
+qualify_option = click.option(
+    "--qualify-ids",
+    is_flag=True,
+    help="Publish the detectors as SITE_ID/ID, if another operator has the same ids. "
+    "Feeds may still send ID.",
+)
 
 
-def _read_card_detectors(path: Path, site_id: str) -> dict[str, Any]:
-    site_detectors, coordinates = read_detectors(path, site_id)
-    if site_id not in site_detectors:
+def _read_own_detectors(
+    path: Path, site_id: str, qualify_ids: bool
+) -> tuple[dict[str, Any], dict[str, DetectorDetails]]:
+    """Return the fields of the card, and the details."""
+    listed = read_detectors(path, site_id)
+    if site_id not in listed.site_detectors:
         raise InputError(f"{path} has no detector with site_id {site_id!r}")
-    detectors = site_detectors[site_id]
-    own_coordinates = {key: coordinates[key] for key in detectors if key in coordinates}
-    return {"detectors": detectors, "coordinates": own_coordinates}
+    prefix = f"{site_id}/" if qualify_ids else ""
+    ids = {key: prefix + key.removeprefix(prefix) for key in listed.site_detectors[site_id]}
+    coordinates = {ids[key]: point for key, point in listed.coordinates.items() if key in ids}
+    details = {ids[key]: entry for key, entry in listed.details.items() if key in ids}
+    return {"detectors": tuple(ids.values()), "coordinates": coordinates}, details
 
 
 @click.command(params=[*SETTINGS_OPTIONS], context_settings={"show_default": True})
 @click.argument("directory", type=NEW_DIRECTORY)
 @click.option("--site-id", required=True, help="The site's name, unique in the region.")
 @click.option("--detectors", type=EXISTING_FILE, required=True, help=DETECTORS_HELP)
+@qualify_option
 @click.option("--advertise-host", default="127.0.0.1", help="Host that neighbors connect to.")
 @click.option("--advertise-port", type=PORT, help="Port that neighbors connect to, behind NAT.")
 @click.option(
@@ -72,13 +88,15 @@ def initialize_site(directory: Path, site_id: str, advertise_host: str, **option
         fallback=options["fallback"],
         peer_budget_bytes_per_s=options["peer_budget"],
     )
+    card_fields, details = _read_own_detectors(options["detectors"], site_id, options["qualify_ids"])
     card = SiteCard(
         site_id=site_id,
         host=advertise_host,
         peer_port=options["advertise_port"] or settings.peer_port,
-        **_read_card_detectors(options["detectors"], site_id),
+        **card_fields,
     )
     card = initialize_site_directory(directory, settings, card)
+    write_detector_details(directory, details, card.detectors)
     click.echo(f"{len(card.detectors)} detectors; API at {get_api_url(settings, card.host)}")
     click.echo(f"Fingerprint: {compute_fingerprint(card.certificates[0])}")
     click.echo(f"Send {directory / CARD_FILE} to the manifest's maintainer. It has no secrets.")
@@ -87,16 +105,25 @@ def initialize_site(directory: Path, site_id: str, advertise_host: str, **option
 @click.command()
 @directory_argument
 @click.option("--detectors", type=EXISTING_FILE, help=DETECTORS_HELP)
+@qualify_option
 @click.option("--advertise-host", "host", help="Host that neighbors connect to.")
 @click.option("--advertise-port", "peer_port", type=PORT, help="Port that neighbors connect to.")
-def update_site(directory: Path, detectors: Path | None, **address: Any) -> None:
+def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **address: Any) -> None:
     """Change the detectors or the address on the site's card."""
     changes = {name: value for name, value in address.items() if value is not None}
     if detectors:
-        changes |= _read_card_detectors(detectors, read_settings(directory).site_id)
+        site_id = read_settings(directory).site_id
+        card_fields, details = _read_own_detectors(detectors, site_id, qualify_ids)
+        changes |= card_fields
     if not changes:
         raise click.UsageError("pass --detectors, --advertise-host or --advertise-port")
+    previous_card = read_card(directory / CARD_FILE)
     update_card(directory, **changes)
+    if detectors:
+        write_detector_details(directory, details, changes["detectors"])
+    if read_card(directory / CARD_FILE) == previous_card:
+        click.echo("The card is unchanged, so the manifest needs no change.")
+        return
     click.echo(f"Send {directory / CARD_FILE} to the manifest's maintainer, then run `site join`.")
 
 

@@ -8,7 +8,8 @@ from splitcast.cli.options import EXISTING_FILE
 from splitcast.region import membership
 from splitcast.region.manifest import Manifest
 from splitcast.region.manifest_file import read_manifest, write_manifest
-from splitcast.region.topology import extract_site_manifests, read_links
+from splitcast.region.topology import extract_site_manifests
+from splitcast.region.topology_files import read_links
 
 manifest_argument = click.argument("manifest_path", metavar="MANIFEST", type=EXISTING_FILE)
 

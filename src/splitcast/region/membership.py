@@ -11,7 +11,8 @@ from splitcast.region.certificates import validate_certificate
 from splitcast.region.files import read_toml
 from splitcast.region.manifest import Link, Manifest, SiteEntry
 from splitcast.region.site_configuration import compute_fingerprint
-from splitcast.region.topology import Coordinates, group_neighbors
+from splitcast.region.topology import group_neighbors
+from splitcast.region.topology_files import Coordinates
 
 CARD_VERSION = 1
 CARD_FILE = "card.toml"

@@ -12,6 +12,8 @@ from splitcast.errors import InputError
 
 DELIMITERS = ",;\t|"
 MAX_HEADER_LINE_NUMBER = 100
+MISSING_TEXTS = frozenset(["", "-", "--", "na", "n/a", "#n/a", "nan", "null", "none", "\\n"])
+FORMULA_PATTERN = re.compile(r"'*[=+\-@]")
 
 
 @dataclass(frozen=True)
@@ -45,6 +47,15 @@ def normalize_column_name(name: str) -> str:
     """Map "Detector ID", "detector-id" and "DetectorId" to "detector_id"."""
     separated = re.sub(r"(?<=[a-z])(?=[A-Z])", "_", name)
     return re.sub(r"[\W_]+", "_", separated.lower()).strip("_")
+
+
+def escape_formula(text: str) -> str:
+    """Prefix an apostrophe to a text cell that a spreadsheet would evaluate."""
+    return f"'{text}" if FORMULA_PATTERN.match(text) else text
+
+
+def unescape_formula(text: str) -> str:
+    return text.removeprefix("'") if FORMULA_PATTERN.match(text) else text
 
 
 def decode_text(content: bytes, source: str) -> str:

@@ -1,0 +1,216 @@
+"""Reads detectors.csv, links.csv and site_links.csv. An error lists all invalid rows of a file."""
+
+import logging
+import re
+import unicodedata
+from collections import defaultdict
+from collections.abc import Callable, Container, Mapping
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from splitcast.errors import InputError
+from splitcast.region.detector_details import DetectorDetails
+from splitcast.region.manifest import Link
+from splitcast.region.table import (
+    MISSING_TEXTS,
+    decode_text,
+    parse_number,
+    parse_table,
+    unescape_formula,
+)
+
+DEFAULT_DISTANCE_M = 1000.0
+MAX_DISTANCE_M = 1e7
+MAX_LISTED_ERRORS = 100
+
+# Patterns of normalized column names. A column that has the name of a role takes precedence.
+DETECTOR = "(detector|sensor|station|loop)(_?id)?"
+DISTANCE = "(distance|dist|length)"
+DETECTOR_COLUMNS = {
+    "detector_id": f"{DETECTOR}|id",
+    "site_id": "(site|operator)(_?id)?",
+    "latitude": "lat|latitude(_deg|_degrees|_wgs84)",
+    "longitude": "lon|long|lng|longitude(_deg|_degrees|_wgs84)",
+    "name": "(detector|sensor|station|display)_name|label",
+    "lanes": "lane_count|(number|num|no)(_of)?_lanes",
+    "capacity": "capacity_(vph|(veh|vehicles)(_per)?_(h|hr|hour))",
+}
+LINK_COLUMNS = {
+    "from_detector": f"(from|source|upstream)(_{DETECTOR}|_id)?",
+    "to_detector": f"(to|target|downstream)(_{DETECTOR}|_id)?",
+    "distance_m": f"{DISTANCE}(_in)?_(m|meters|metres)",
+    "distance_km": f"{DISTANCE}(_in)?_km",
+    "distance_mi": f"{DISTANCE}(_in)?_(mi|miles)",
+}
+METERS_PER_UNIT = {"distance_m": 1.0, "distance_km": 1000.0, "distance_mi": 1609.344}
+
+Coordinates = dict[str, tuple[float, float]]  # detector_id -> (latitude, longitude)
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class DetectorList:
+    site_detectors: dict[str, tuple[str, ...]]
+    coordinates: Coordinates
+    details: dict[str, DetectorDetails]
+
+
+@dataclass
+class _Row:
+    cells: dict[str, str]  # by role; missing values are absent
+    is_point_decimal: bool | None  # None if the file does not prove it
+    errors: list[str] = field(default_factory=list)
+
+    def get_id(self, role: str, known_ids: Container[str]) -> str:
+        if self.cells[role] not in known_ids:
+            self.errors.append(f"{role} {self.cells[role]!r} is not in the detector list")
+        return self.cells[role]
+
+    def get_number(self, role: str, minimum: float, maximum: float) -> float:
+        text = self.cells.get(role, "")
+        try:
+            if maximum < 1000:  # no mark can be a thousands separator
+                text = text.replace(",", ".")
+            elif re.fullmatch(r"[1-9]\d{0,2}[.,]\d{3}", text):
+                if self.is_point_decimal is None:
+                    raise ValueError(f"{text!r} is ambiguous; write no thousands separator")
+                text = text.replace("," if self.is_point_decimal else ".", "").replace(",", ".")
+            number = parse_number(text)
+            if not minimum <= number <= maximum:
+                raise ValueError(f"is {number:g}; expected {minimum:g} to {maximum:g}")
+        except ValueError as error:
+            self.errors.append(f"{role} {error}")
+            return minimum
+        return number
+
+
+def read_detectors(path: Path, default_site_id: str | None = None) -> DetectorList:
+    """Read detectors.csv. `default_site_id` makes its site_id column optional."""
+    owners: dict[str, str] = {}
+    spellings: dict[str, str] = {}
+    coordinates: Coordinates = {}
+    details = {}
+
+    def add_detector(row: _Row) -> None:
+        detector_id = row.cells["detector_id"]
+        site_id = row.cells.get("site_id") or str(default_site_id)
+        folded_id = unicodedata.normalize("NFKC", site_id).casefold().rstrip(".")
+        if spellings.setdefault(folded_id, site_id) != site_id:
+            row.errors.append(f"site_id {site_id!a} is also spelled {spellings[folded_id]!a}")
+        if owners.setdefault(detector_id, site_id) != site_id:
+            row.errors.append(
+                f"detector {detector_id!r} already belongs to site {owners[detector_id]!r}; if it "
+                f"is another detector, name it {f'{site_id}/{detector_id}'!r} here and in links"
+            )
+        if row.cells.keys() & {"latitude", "longitude"}:
+            latitude = row.get_number("latitude", -90, 90)
+            coordinates[detector_id] = (latitude, row.get_number("longitude", -180, 180))
+        if row.cells.keys() & {"name", "lanes", "capacity"}:
+            details[detector_id] = DetectorDetails(
+                row.cells.get("name"),
+                round(row.get_number("lanes", 1, 100)) if "lanes" in row.cells else None,
+                row.get_number("capacity", 1, 1e6) if "capacity" in row.cells else None,
+            )
+
+    required_roles = ("detector_id",) if default_site_id else ("detector_id", "site_id")
+    _warn_ignored(path, _visit_rows(path, DETECTOR_COLUMNS, required_roles, add_detector))
+    if not owners:
+        raise InputError(f"{path} lists no detectors")
+    site_detectors = defaultdict(list)
+    for detector_id, site_id in owners.items():
+        site_detectors[site_id].append(detector_id)
+    sorted_detectors = {site_id: tuple(ids) for site_id, ids in sorted(site_detectors.items())}
+    return DetectorList(sorted_detectors, coordinates, details)
+
+
+def read_links(path: Path, detector_ids: Container[str]) -> tuple[Link, ...]:
+    """Read links.csv. Of repeated links the last one counts; self-loops carry no information."""
+    distances: dict[tuple[str, str], float | None] = {}
+
+    def add_link(row: _Row) -> None:
+        ends = row.get_id("from_detector", detector_ids), row.get_id("to_detector", detector_ids)
+        distances[ends] = None
+        for role, factor in METERS_PER_UNIT.items():
+            if role in row.cells and distances[ends] is None:
+                distances[ends] = factor * row.get_number(role, 0, MAX_DISTANCE_M / factor)
+
+    ignored_columns = _visit_rows(path, LINK_COLUMNS, ("from_detector", "to_detector"), add_link)
+    for name in ignored_columns if set(distances.values()) <= {None} else ():
+        if re.match(f"{DISTANCE}|cost", name, re.IGNORECASE):
+            raise InputError(
+                f"{path}: the unit of column {name!r} is unknown; rename it distance_m, "
+                "distance_km or distance_mi"
+            )
+    _warn_ignored(path, ignored_columns)
+    return tuple(
+        Link(source, target, DEFAULT_DISTANCE_M if distance_m is None else distance_m)
+        for (source, target), distance_m in distances.items()
+        if source != target
+    )
+
+
+def read_site_links(path: Path, site_ids: Container[str]) -> list[tuple[str, str]]:
+    pairs = []
+
+    def add_pair(row: _Row) -> None:
+        pairs.append((row.get_id("site_a", site_ids), row.get_id("site_b", site_ids)))
+
+    _visit_rows(path, {"site_a": "site_1", "site_b": "site_2"}, ("site_a", "site_b"), add_pair)
+    return pairs
+
+
+def _visit_rows(
+    path: Path,
+    patterns: Mapping[str, str],
+    required_roles: tuple[str, ...],
+    visit_row: Callable[[_Row], None],
+) -> list[str]:
+    """Call `visit_row` for each row, then raise all errors. Return the columns without a role."""
+
+    def match_columns(columns: tuple[str, ...], role: str) -> list[int]:
+        pattern = role if role in columns else patterns[role]
+        indexes = [index for index, name in enumerate(columns) if re.fullmatch(pattern, name)]
+        return [index for index in indexes if columns[index] != "id"] or indexes
+
+    table = parse_table(
+        decode_text(path.read_bytes(), str(path)),
+        str(path),
+        lambda columns: all(match_columns(columns, role) for role in required_roles),
+        " and ".join(required_roles),
+    )
+    indexes = {}
+    for role in patterns:
+        if len(matches := match_columns(table.columns, role)) > 1:
+            raise InputError(f"{path}: the header has more than one {role} column")
+        if matches:
+            indexes[role] = matches[0]
+    rows = list(table.iterate_rows())
+    number_indexes = [indexes[role] for role in indexes.keys() - {*required_roles, "name"}]
+    numbers = "\n".join(cells[index] for _, cells in rows for index in number_indexes)
+    marks = set(re.findall(r"(?m)\d([.,])(?:\d\d?|\d{4,})$", numbers))
+    is_point_decimal = "," not in marks if marks or table.delimiter == "," else None
+    errors = []
+    for line_number, cells in rows:
+        row = _Row({}, is_point_decimal)
+        for role, index in indexes.items():
+            is_id = role in required_roles or role == "site_id"
+            if cells[index] and (is_id or cells[index].lower() not in MISSING_TEXTS):
+                row.cells[role] = unescape_formula(cells[index])
+        row.errors += [f"{role} is empty" for role in required_roles if role not in row.cells]
+        if any(cells[len(table.columns) :]):
+            row.errors.append(f"{len(cells)} cells for {len(table.columns)} columns")
+        if not row.errors:
+            visit_row(row)
+        errors += [f"{path}, line {line_number}: {error}" for error in row.errors]
+    if len(errors) > MAX_LISTED_ERRORS:
+        errors[MAX_LISTED_ERRORS:] = [f"and {len(errors) - MAX_LISTED_ERRORS:,} more errors"]
+    if errors:
+        raise InputError("\n".join(errors))
+    used_indexes = set(indexes.values())
+    return [name for index, name in enumerate(table.header) if name and index not in used_indexes]
+
+
+def _warn_ignored(path: Path, columns: list[str]) -> None:
+    if columns:
+        logger.warning("%s: ignoring the columns %s", path, ", ".join(map(repr, columns)))
