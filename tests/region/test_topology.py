@@ -1,7 +1,11 @@
 import pytest
 
 from splitcast.errors import InputError
-from splitcast.region.detector_details import (DetectorDetails, read_detector_details, write_detector_details)
+from splitcast.region.detector_details import (
+    DetectorDetails,
+    read_detector_details,
+    write_detector_details,
+)
 from splitcast.region.manifest import Link
 from splitcast.region.manifest_file import validate_manifest
 from splitcast.region.topology import Topology, extract_site_manifests, read_topology

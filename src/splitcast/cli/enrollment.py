@@ -88,7 +88,9 @@ def initialize_site(directory: Path, site_id: str, advertise_host: str, **option
         fallback=options["fallback"],
         peer_budget_bytes_per_s=options["peer_budget"],
     )
-    card_fields, details = _read_own_detectors(options["detectors"], site_id, options["qualify_ids"])
+    card_fields, details = _read_own_detectors(
+        options["detectors"], site_id, options["qualify_ids"]
+    )
     card = SiteCard(
         site_id=site_id,
         host=advertise_host,

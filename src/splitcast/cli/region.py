@@ -33,6 +33,7 @@ from splitcast.cluster.provisioning import (
 )
 from splitcast.errors import InputError
 from splitcast.ingest.files import infer_interval, read_readings_file
+from splitcast.region.detector_details import write_detector_details
 from splitcast.region.manifest import UNITS, UNSPECIFIED_UNIT, Manifest, Quantity
 from splitcast.region.manifest_file import write_manifest
 from splitcast.region.membership import get_detector_owners
@@ -135,6 +136,8 @@ def create_region(directory: Path, **options: Any) -> None:
     site_directories = [directory / SITES_DIRECTORY / site_id for site_id in manifest.sites]
     with _interrupt_on_sigterm(), create_region_directory(directory):
         provision_sites(directory, manifest, deployment)
+        for site_directory, site in zip(site_directories, manifest.sites.values(), strict=True):
+            write_detector_details(site_directory, topology.details, site.detectors)
         if block is not None:
             for site_directory in site_directories:
                 import_site_history(site_directory, block)
