@@ -1,4 +1,6 @@
 import socket
+import time
+from email.utils import parsedate_to_datetime
 
 import pytest
 
@@ -21,7 +23,31 @@ def test_head_has_the_headers_of_get_and_no_body(api):
     client = api.connect()
     heads = [client.send_request(encode_request(method="HEAD")) for _ in range(2)]
     response = client.send_request(encode_request())
+    for message in (*heads, response):
+        del message.headers["Date"]
     assert [head.headers.items() for head in heads] == [response.headers.items()] * 2
+
+
+@pytest.mark.parametrize(
+    "request_bytes",
+    [
+        encode_request(method="HEAD", body=b"x"),
+        encode_request(method="HEAD", headers=["Host: other"]),
+        encode_request(method="HEAD", headers=["X: " + "x" * 80_000]),
+    ],
+    ids=["body", "host", "size"],
+)
+def test_rejected_head_request_gets_no_body(api, request_bytes):
+    client = api.connect()
+    assert client.send_request(request_bytes).status in (400, 431)
+    assert client.read_until_closed() == b""
+
+
+def test_every_response_has_the_current_date(api):
+    client = api.connect()
+    for request in (encode_request(), encode_request(), encode_post(), b"not HTTP\r\n\r\n"):
+        (date,) = client.send_request(request).headers.get_all("Date")
+        assert abs(parsedate_to_datetime(date).timestamp() - time.time()) < 30
 
 
 def test_pipelined_responses_keep_their_order(api):

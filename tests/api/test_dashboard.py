@@ -6,7 +6,7 @@ import pytest
 from playwright.sync_api import expect
 
 from splitcast.region.manifest import SiteEntry
-from tests.support.api import READ_TOKEN, WRITE_TOKEN, build_forecast
+from tests.support.api import OPERATOR_TOKEN, WRITE_TOKEN, build_forecast
 from tests.support.browser import open_page
 
 
@@ -24,7 +24,7 @@ def url(api):
 def test_dashboard_follows_the_site(api, page, url):
     status = api.backend.status
     status.problems = []
-    page.goto(f"{url}#token={READ_TOKEN}")
+    page.goto(f"{url}#token={OPERATOR_TOKEN}")
     expect(page.locator("#chart path.forecast")).to_have_attribute("d", re.compile(r"^M[\d.]+,"))
     assert page.url == url
     expect(page.locator("#mode")).to_have_text("partial")
@@ -59,13 +59,13 @@ def test_typed_token_must_be_a_current_read_token(api, page, url):
         expect(page.locator("#login")).to_be_visible()
         expect(page.get_by_role("alert")).to_contain_text("token")
         expect(page.locator("main")).to_be_hidden()
-    page.get_by_label("Read token").fill(f" {READ_TOKEN} ")
+    page.get_by_label("Read token").fill(f" {OPERATOR_TOKEN} ")
     page.keyboard.press("Enter")
     expect(page.locator("main")).to_be_visible()
     page.reload()
     expect(page.locator("main")).to_be_visible()
 
-    api.backend.update_settings(read_tokens=("rotated-token-0123456789",))
+    api.backend.update_settings(operator_tokens=("rotated-token-0123456789",))
     api.reload_server()
     expect(page.locator("#login")).to_be_visible()
     expect(page.locator("main")).to_be_hidden()
@@ -83,7 +83,7 @@ def test_ids_and_messages_stay_text(api, page, url):
     backend.status = msgspec.structs.replace(
         backend.status, site_id=markup, problems=[markup], neighbors={markup: neighbor}
     )
-    page.goto(f"{url}#token={READ_TOKEN}")
+    page.goto(f"{url}#token={OPERATOR_TOKEN}")
     with page.expect_response(re.compile("series.*%3C")) as response:
         page.get_by_label("Detector").select_option(markup)
     assert response.value.json()["detector_id"] == markup

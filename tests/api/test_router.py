@@ -6,16 +6,22 @@ from unittest.mock import Mock
 import pytest
 
 from splitcast.errors import StorageError
-from tests.support.api import READ_TOKEN, WRITE_TOKEN, build_forecast, encode_post, encode_request
-
-
-@pytest.mark.parametrize(
-    "target", ["/v1/forecast", "/v1/status", "/v1/series?detector=a", "/metrics"]
+from tests.support.api import (
+    OPERATOR_TOKEN,
+    READ_TOKEN,
+    WRITE_TOKEN,
+    build_forecast,
+    encode_post,
+    encode_request,
 )
+
+
+@pytest.mark.parametrize("target", ["/v1/forecast", "/v1/status", "/metrics"])
 def test_read_endpoints_require_a_read_token(api, target):
     client = api.connect()
     expected = {
         READ_TOKEN: 200,
+        OPERATOR_TOKEN: 200,
         None: 401,
         "": 401,
         READ_TOKEN[:-1]: 401,
@@ -26,7 +32,19 @@ def test_read_endpoints_require_a_read_token(api, target):
         assert client.send_request(encode_request(target, token=token)).status == expected_status
 
 
-@pytest.mark.parametrize(("token", "expected_status"), [(None, 401), (READ_TOKEN, 403)])
+@pytest.mark.parametrize(
+    ("token", "expected_status"),
+    [(OPERATOR_TOKEN, 200), (READ_TOKEN, 403), (WRITE_TOKEN, 403), (None, 401)],
+)
+def test_only_an_operator_token_gets_readings(api, token, expected_status):
+    response = api.send_request(encode_request("/v1/series?detector=a", token=token))
+    assert response.status == expected_status
+    assert ("actual" in response.parse_json()) == (token == OPERATOR_TOKEN)
+
+
+@pytest.mark.parametrize(
+    ("token", "expected_status"), [(None, 401), (READ_TOKEN, 403), (OPERATOR_TOKEN, 403)]
+)
 def test_readings_require_a_write_token(api, token, expected_status):
     response = api.send_request(encode_post(token=token))
     assert response.status == expected_status
@@ -53,7 +71,7 @@ def test_repeated_request_gets_the_current_forecast(api, target):
         (encode_request("/v1/forecast?"), 200),
         (encode_request("/v1/forecast?detectors"), 400),
         (encode_request("/v1/forecast?detector=a"), 400),
-        (encode_request("/v1/series?detectors=a"), 400),
+        (encode_request("/v1/series?detectors=a", token=OPERATOR_TOKEN), 400),
         (encode_request("/v1/forecast?detectors=a#b"), 200),
         (encode_request("/v1/forecast?detectors=a b"), 400),
         (encode_request("/v1/forecast?detectors=x"), 400),
@@ -83,7 +101,7 @@ def test_recovering_site_names_the_cause_and_accepts_readings(api):
 
 def test_recovering_site_reuses_its_error_response(api, monkeypatch):
     now = [0.0]
-    monkeypatch.setattr("splitcast.api.router.monotonic", lambda: now[0])
+    monkeypatch.setattr("splitcast.api.forecast_endpoint.monotonic", lambda: now[0])
     api.backend.forecast = None
     client, request = api.connect(), encode_request()
     responses = [client.send_request(request) for _ in range(2)]
@@ -149,8 +167,12 @@ def test_unexpected_exception_is_not_disclosed(api):
         (encode_request("/dashboard/../router.py"), 404, "unknown path"),
         (encode_request(method="DELETE"), 405, "use GET, HEAD"),
         (encode_request("/v1/readings"), 405, "use POST"),
-        (encode_request("/v1/series"), 400, "detector is required"),
-        (encode_request("/v1/series?detector=x"), 400, "unknown detector 'x'"),
+        (encode_request("/v1/series", token=OPERATOR_TOKEN), 400, "detector is required"),
+        (
+            encode_request("/v1/series?detector=x", token=OPERATOR_TOKEN),
+            400,
+            "unknown detector 'x'",
+        ),
         (encode_request("/v1/forecast?detectors=x"), 400, "unknown detector 'x'"),
         (encode_request("/healthz", body=b"x"), 400, "must not have a body"),
         (encode_post(b"{", content_type="application/json"), 400, "JSON"),

@@ -22,6 +22,7 @@ from splitcast.region.site_configuration import SiteConfiguration, SiteSettings
 
 READ_TOKEN = "read-token-0123456789"
 WRITE_TOKEN = "write-token-0123456789"
+OPERATOR_TOKEN = "operator-token-0123456789"
 DETECTOR_IDS = ("a", "b", 'A1 "süd", 100%],[')
 READINGS_CSV = b"timestamp,detector_id,flow\n2024-01-08T07:30:00Z,a,12\n"
 SOCKET_TIMEOUT_S = 30
@@ -109,6 +110,7 @@ class FakeBackend:
             https="always" if https else "never",
             read_tokens=(READ_TOKEN,),
             write_tokens=(WRITE_TOKEN,),
+            operator_tokens=(OPERATOR_TOKEN,),
         )
         manifest = Manifest(
             parameters=RegionParameters(region_id="test", seed=0, created_at=0, replay=True),

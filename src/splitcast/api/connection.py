@@ -17,6 +17,7 @@ from splitcast.api.request_parser import MAX_FEED_BYTES, Request, RequestParser
 from splitcast.api.responses import (
     HttpError,
     add_close_header,
+    add_date_header,
     encode_error_response,
     get_status_code,
     remove_body,
@@ -68,7 +69,7 @@ class HttpConnection(asyncio.Protocol):
     def data_received(self, data: bytes) -> None:
         router = self._router
         if self._is_idle and (response := router.answer_cached_request(data)) is not None:
-            self._write_data(response)
+            self._write_data(add_date_header(response))
             self.last_request_time = monotonic()
             self.is_authenticated = True
             if self._is_write_paused:
@@ -126,7 +127,9 @@ class HttpConnection(asyncio.Protocol):
         try:
             self._parser.feed_data(data)
         except HttpError as error:
-            self._error_response = encode_error_response(error)
+            response = encode_error_response(error)
+            is_head = self._parser.get_partial_method() == b"HEAD"
+            self._error_response = remove_body(response) if is_head else response
 
     def _admit_body(self, request: Request) -> None:
         self._router.admit_body(request)
@@ -153,6 +156,7 @@ class HttpConnection(asyncio.Protocol):
         self._router.counters.responses_by_status[get_status_code(response)] += 1
         if not self._is_idle:
             self._limiter.finish_transfer(self)  # each request has its own timeout
+        response = add_date_header(response)
         if method == b"HEAD":
             response = remove_body(response)
         if keep_alive:

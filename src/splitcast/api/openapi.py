@@ -1,166 +1,93 @@
-"""The OpenAPI 3.1 document. The status schema is derived from its msgspec type."""
+"""The OpenAPI 3.1 document, derived from the endpoints and their msgspec types."""
 
-from importlib.metadata import version
-from typing import Any, get_args
+from collections.abc import Iterable, Sequence
+from typing import Annotated, Any, get_args
 
 import msgspec
 
-from splitcast.engine.forecast import Mode
-from splitcast.engine.status import SiteStatus
-from splitcast.ingest.options import ParseOptions
-from splitcast.region.manifest import HORIZONS_MIN, Quantity
+from splitcast.api.authentication import Permission
+from splitcast.api.endpoint import Endpoint, describe
 
 JsonObject = dict[str, Any]
 
-_STRING = {"type": "string"}
-_INTEGER = {"type": "integer"}
-_NUMBER = {"type": "number"}
-_INVALID_REQUEST = "The query or body is invalid"
-_NOT_SERVING = "The site is recovering and serves no forecasts"
+_TOKEN_DESCRIPTIONS = {
+    "read": "Gets forecasts, status and metrics, and never a reading",
+    "write": "Posts readings, and gets nothing",
+    "operator": "Gets what a read token gets, and everything that contains readings",
+}
 
 
-def build_openapi_document() -> JsonObject:
-    _, status_schemas = msgspec.json.schema_components(
-        [SiteStatus], ref_template="#/components/schemas/{name}"
+class Error(msgspec.Struct):
+    error: Annotated[str, describe("The cause")]
+
+
+def build_openapi_document(endpoints: Sequence[Endpoint]) -> JsonObject:
+    from importlib.metadata import version  # costs 20 ms, which a starting site does not need
+
+    types = [Error, *(item for each in endpoints for item in (each.body, each.response) if item)]
+    query_types = [endpoint.query for endpoint in endpoints if endpoint.query]
+    references, components = msgspec.json.schema_components(
+        types + query_types, ref_template="#/components/schemas/{name}"
     )
-    bearer_scheme = {"type": "http", "scheme": "bearer"}
+    schemas = dict(zip(types + query_types, references, strict=True))
+    paths: dict[str, JsonObject] = {}
+    for endpoint in endpoints:
+        operation = _describe_operation(endpoint, schemas)
+        if endpoint.query:
+            query_schema = components[schemas[endpoint.query]["$ref"].rpartition("/")[2]]
+            operation["parameters"] = _describe_parameters(query_schema)
+        paths.setdefault(endpoint.path, {})[endpoint.method.lower()] = operation
+    security_schemes = {
+        f"{name}_token": {"type": "http", "scheme": "bearer", "description": description}
+        for name, description in _TOKEN_DESCRIPTIONS.items()
+    }
     return {
         "openapi": "3.1.0",
         "info": {"title": "splitcast site API", "version": version("splitcast")},
-        "paths": _describe_paths(),
-        "components": {
-            "securitySchemes": {"read_token": bearer_scheme, "write_token": bearer_scheme},
-            "schemas": _describe_schemas() | status_schemas,
-        },
+        "paths": paths,
+        "components": {"securitySchemes": security_schemes, "schemas": components},
     }
 
 
-def _describe_paths() -> JsonObject:
-    forecast = _describe_operation(
-        "get_forecast",
-        "The current forecast, tagged with the steps that produced it",
-        _describe_json("Forecast"),
-        "read_token",
-        {400: _INVALID_REQUEST, 503: _NOT_SERVING},
-    )
-    forecast["parameters"] = [
-        _describe_parameter("detectors", _describe_array(_STRING)),
-        _describe_parameter("horizons", _describe_array({"enum": HORIZONS_MIN})),
-    ]
-    readings = _describe_operation(
-        "post_readings",
-        "The accepted readings are durable, unless dry_run is set",
-        _describe_json("IngestReply"),
-        "write_token",
+def _describe_operation(endpoint: Endpoint, schemas: dict[Any, JsonObject]) -> JsonObject:
+    statuses = dict(endpoint.other_statuses)
+    token_kinds = [name for name in get_args(Permission) if name == endpoint.permission]
+    if endpoint.permission == "read":
+        token_kinds.append("operator")
+    if token_kinds:
+        statuses[401] = "The token is missing, unknown or expired"
+        statuses[403] = f"The token lacks the {endpoint.permission} permission"
+    content = _describe_content(schemas.get(endpoint.response), endpoint.other_response_types)
+    responses: JsonObject = {"200": {"description": endpoint.summary, "content": content}}
+    for status, description in sorted(statuses.items()):
+        content = _describe_content(schemas[Error] if status >= 400 else None, ())
+        responses[str(status)] = {"description": description, "content": content}
+    operation = {
+        "operationId": endpoint.handler.__name__,
+        "summary": endpoint.summary,
+        "security": [{f"{name}_token": []} for name in token_kinds],
+        "responses": responses,
+    }
+    if endpoint.body:
+        content = _describe_content(schemas[endpoint.body], endpoint.other_body_types)
+        operation["requestBody"] = {"required": True, "content": content}
+    return operation
+
+
+def _describe_parameters(query_schema: JsonObject) -> list[JsonObject]:
+    return [
         {
-            400: _INVALID_REQUEST,
-            413: "The body is too large",
-            415: "The body is compressed",
-            503: "The disk is stalled or the queue is full; repeat the request",
-            507: "The disk is full or failing; repeat the request",
-        },
-    )
-    options = msgspec.json.schema(ParseOptions)["$defs"]["ParseOptions"]["properties"]
-    readings["parameters"] = [_describe_parameter(name, schema) for name, schema in options.items()]
-    bodies = {name: {"schema": _STRING} for name in ("text/csv", "application/xml")}
-    bodies["multipart/form-data"] = {"schema": {"type": "object"}}
-    readings["requestBody"] = {"required": True, "content": _describe_json("Readings") | bodies}
-    series = _describe_operation(
-        "get_series",
-        "Recent forecasts and actual values of one detector",
-        _describe_json("Series"),
-        "read_token",
-        {400: _INVALID_REQUEST},
-    )
-    series["parameters"] = [_describe_parameter("detector", _STRING) | {"required": True}]
-    status = _describe_operation(
-        "get_status", "Training and neighbor state", _describe_json("SiteStatus"), "read_token", {}
-    )
-    metrics = _describe_operation(
-        "get_metrics", "Prometheus metrics", {"text/plain": {"schema": _STRING}}, "read_token", {}
-    )
-    probe = _describe_json("Probe")
-    health = _describe_operation("get_health", "The process is responsive", probe, None, {})
-    readiness = _describe_operation(
-        "get_readiness", "The site serves forecasts", probe, None, {503: _NOT_SERVING}
-    )
-    return {
-        "/v1/forecast": {"get": forecast},
-        "/v1/readings": {"post": readings},
-        "/v1/series": {"get": series},
-        "/v1/status": {"get": status},
-        "/metrics": {"get": metrics},
-        "/healthz": {"get": health},
-        "/readyz": {"get": readiness},
-    }
+            "name": name,
+            "in": "query",
+            "description": schema.get("description", ""),
+            "required": name in query_schema["required"],
+            "explode": False,
+            "schema": schema,
+        }
+        for name, schema in query_schema["properties"].items()
+    ]
 
 
-def _describe_schemas() -> JsonObject:
-    points = _describe_array(_describe_array(_NUMBER) | {"description": "[Unix seconds, value]"})
-    reading = _describe_object(timestamp={"type": ["string", "number"]}, detector_id=_STRING)
-    reading["properties"] |= {name: {"type": ["number", "null"]} for name in get_args(Quantity)}
-    ingest_reply = _describe_object(
-        accepted=_INTEGER,
-        rejected=_describe_array(_describe_object(row=_INTEGER, cause=_STRING, message=_STRING)),
-        rejected_count=_INTEGER,
-        rejected_by_cause=_describe_map(_INTEGER),
-        unknown_detectors=_describe_array(_STRING),
-        duplicates=_INTEGER,
-        ignored_values=_describe_map(_INTEGER),
-        dry_run={"type": "boolean"},
-    )
-    ingest_reply["properties"]["coverage"] = {"type": ["object", "null"]}
-    return {
-        "Error": _describe_object(error=_STRING),
-        "Probe": _describe_object(status=_STRING),
-        "Forecast": _describe_object(
-            site_id=_STRING,
-            step=_INTEGER,
-            mode={"enum": get_args(Mode)},
-            neighbor_steps=_describe_map(_INTEGER),
-            missing_neighbors=_describe_array(_STRING),
-            origin={"type": "string", "format": "date-time"},
-            latest_reading={"type": ["string", "null"], "format": "date-time"},
-            unit=_STRING,
-            interval_s=_INTEGER,
-            horizons_min=_describe_array({"enum": HORIZONS_MIN}),
-            detector_flags=_describe_map(_describe_array(_STRING)),
-            forecasts=_describe_map(_describe_array({"type": "number", "minimum": 0})),
-        ),
-        "Series": _describe_object(
-            detector_id=_STRING, actual=points, forecasts=_describe_map(points)
-        ),
-        "Readings": _describe_object(readings=_describe_array(reading)),
-        "IngestReply": ingest_reply,
-    }
-
-
-def _describe_operation(
-    name: str, description: str, content: JsonObject, token: str | None, errors: dict[int, str]
-) -> JsonObject:
-    if token is not None:
-        errors = {401: "The token is missing or unknown", 403: f"A {token} is required"} | errors
-    responses = {"200": {"description": description, "content": content}}
-    for status, cause in sorted(errors.items()):
-        responses[str(status)] = {"description": cause, "content": _describe_json("Error")}
-    return {"operationId": name, "security": [{token: []}] if token else [], "responses": responses}
-
-
-def _describe_parameter(name: str, schema: JsonObject) -> JsonObject:
-    return {"name": name, "in": "query", "explode": False, "schema": schema}
-
-
-def _describe_json(schema_name: str) -> JsonObject:
-    return {"application/json": {"schema": {"$ref": f"#/components/schemas/{schema_name}"}}}
-
-
-def _describe_object(**properties: JsonObject) -> JsonObject:
-    return {"type": "object", "required": list(properties), "properties": properties}
-
-
-def _describe_array(item_schema: JsonObject) -> JsonObject:
-    return {"type": "array", "items": item_schema}
-
-
-def _describe_map(value_schema: JsonObject) -> JsonObject:
-    return {"type": "object", "additionalProperties": value_schema}
+def _describe_content(json_schema: JsonObject | None, other_types: Iterable[str]) -> JsonObject:
+    content: JsonObject = {"application/json": {"schema": json_schema}} if json_schema else {}
+    return content | {name: {} for name in other_types}

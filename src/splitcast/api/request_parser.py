@@ -4,6 +4,7 @@ llhttp enforces no size limit, and httptools concatenates the fragments of a hea
 reports them. The head limit therefore counts the bytes fed to the parser, not its callbacks.
 """
 
+import re
 from collections.abc import Callable
 from http import HTTPStatus
 
@@ -18,8 +19,10 @@ REQUEST_OVERHEAD_BYTES = 512  # memory of a parsed request without its variable-
 
 _RETAINED_HEADERS = frozenset(
     b"authorization connection content-encoding content-length content-type expect "
-    b"transfer-encoding upgrade".split()
+    b"host transfer-encoding upgrade".split()
 )
+_SINGLETON_HEADERS = frozenset(b"authorization content-type host".split())
+_HOST_PATTERN = re.compile(rb"(\[[\w:.%~-]+\]|[\w.~%!$&'()*+,;=-]*)(:\d*)?")  # RFC 3986, 3.2.2
 
 
 class Request:
@@ -100,6 +103,10 @@ class RequestParser:
         if was_empty and self.is_idle and len(self.requests) == 1:
             self.requests[0].raw_bytes = data
 
+    def get_partial_method(self) -> bytes:
+        """Return the method of the request that is being received, or b"" if it is not known."""
+        return self._parser.get_method() if not self.is_idle and self._request.target else b""
+
     def get_memory_bytes(self) -> int:
         partial_bytes = 0 if self.is_idle else self._head_bytes + self._request.get_memory_bytes()
         return partial_bytes + sum(request.get_memory_bytes() for request in self.requests)
@@ -118,7 +125,12 @@ class RequestParser:
     def on_header(self, name: bytes, value: bytes) -> None:
         name = name.lower()
         if name in _RETAINED_HEADERS and self._request.body is None:  # trailers are ignored
-            self._request.headers[name] = value.rstrip()  # llhttp strips only the start
+            headers, value = self._request.headers, value.rstrip()  # llhttp strips only the start
+            if name in headers:
+                if name in _SINGLETON_HEADERS:
+                    raise HttpError(HTTPStatus.BAD_REQUEST, f"more than one {name.decode()} header")
+                value = b"%b, %b" % (headers[name], value)
+            headers[name] = value
 
     def on_headers_complete(self) -> None:
         request, parser = self._request, self._parser
@@ -132,6 +144,7 @@ class RequestParser:
         except httptools.HttpParserInvalidURLError:
             raise HttpError(HTTPStatus.BAD_REQUEST, "the request target is not a URL") from None
         request.path, request.query = url.path or b"/", url.query or b""
+        _check_head_fields(headers, parser.get_http_version())
         if b"content-length" in headers or b"transfer-encoding" in headers:
             self._begin_body(request)
 
@@ -172,6 +185,25 @@ class RequestParser:
         headers = b"".join(b"%b: %b\r\n" % header for header in request.headers.items())
         self._parser = httptools.HttpRequestParser(self)
         return b"%b %b HTTP/%b\r\n%b\r\n" % (request.method, request.target, version, headers)
+
+
+def _check_head_fields(headers: dict[bytes, bytes], version: str) -> None:
+    """Apply sections 2.3, 3.2 and 6.1 of RFC 9112, which llhttp leaves to its caller."""
+    if version not in ("1.0", "1.1"):
+        message = f"HTTP/{version} is not supported; use HTTP/1.1"
+        raise HttpError(HTTPStatus.HTTP_VERSION_NOT_SUPPORTED, message)
+    if b"host" not in headers and version == "1.1":
+        raise HttpError(HTTPStatus.BAD_REQUEST, "an HTTP/1.1 request requires a Host header")
+    if not _HOST_PATTERN.fullmatch(headers.get(b"host", b"")):
+        raise HttpError(HTTPStatus.BAD_REQUEST, "the Host header is not of the form HOST[:PORT]")
+    if b"transfer-encoding" in headers:
+        codings = headers[b"transfer-encoding"].lower().replace(b",", b" ").split()
+        if version == "1.0" or codings[-1:] != [b"chunked"]:
+            message = "Transfer-Encoding requires HTTP/1.1, and its last coding must be chunked"
+            raise HttpError(HTTPStatus.BAD_REQUEST, message)
+        if len(codings) > 1:
+            message = "the only supported Transfer-Encoding is chunked; send the body uncompressed"
+            raise HttpError(HTTPStatus.NOT_IMPLEMENTED, message)
 
 
 def _check_head_size(byte_count: int) -> None:

@@ -2,7 +2,10 @@
 
 import json
 import logging
+from functools import lru_cache
 from http import HTTPStatus
+from time import time
+from wsgiref.handlers import format_date_time
 
 from splitcast.errors import InputError, SplitcastError, StorageError, StoreRemovedError
 
@@ -64,6 +67,15 @@ def get_status_code(response: bytes) -> int:
 
 def remove_body(response: bytes) -> bytes:
     return response[: response.index(b"\r\n\r\n") + 4]
+
+
+def add_date_header(response: bytes) -> bytes:
+    return response.replace(b"\r\n", _encode_date_header(int(time())), 1)
+
+
+@lru_cache(maxsize=1)
+def _encode_date_header(timestamp: int) -> bytes:
+    return b"\r\nDate: %b\r\n" % format_date_time(timestamp).encode()
 
 
 def add_close_header(response: bytes) -> bytes:

@@ -17,14 +17,14 @@ from splitcast.region.site_configuration import (
     write_settings,
 )
 
-scope_argument = click.argument("scope", type=click.Choice(["read", "write"]))
+scope_argument = click.argument("scope", type=click.Choice(["read", "write", "operator"]))
 
 
 @click.command()
 @directory_argument
 @scope_argument
 def print_token(directory: Path, scope: str) -> None:
-    """Print the newest read or write token."""
+    """Print the newest read, write or operator token."""
     tokens = getattr(read_settings(directory), f"{scope}_tokens")
     if not tokens:
         raise InputError(f"{scope}_tokens is empty; `splitcast site rotate-token` creates one")
@@ -37,7 +37,7 @@ def print_token(directory: Path, scope: str) -> None:
 @click.option("--keep-old", is_flag=True, help="Leave the old tokens valid until --finish.")
 @click.option("--finish", is_flag=True, help="Revoke all but the newest token.")
 def rotate_token(directory: Path, scope: str, keep_old: bool, finish: bool) -> None:
-    """Print a new read or write token and revoke the old ones."""
+    """Print a new read, write or operator token and revoke the old ones."""
     if keep_old and finish:
         raise click.UsageError("--keep-old and --finish are mutually exclusive")
     settings = read_settings(directory)

@@ -85,6 +85,6 @@ def _describe_site(site: DemoSite) -> dict[str, object]:
         "site_id": site.entry.site_id,
         "neighbors": site.entry.neighbors,
         "coordinates": site.coordinates,
-        "dashboard_url": f"{site.entry.url}/#token={site.entry.read_token}",
+        "dashboard_url": f"{site.entry.url}/#token={site.entry.operator_token}",
         **msgspec.structs.asdict(site.summary),
     }

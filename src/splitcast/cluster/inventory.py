@@ -27,6 +27,7 @@ class ClusterSite(msgspec.Struct, frozen=True, kw_only=True):
     directory: str
     read_token: str
     write_token: str
+    operator_token: str = ""  # empty in a file that 0.3.0 wrote
     neighbors: tuple[str, ...]
     ca_file: str | None = None  # the certificate to trust if url is https
 
@@ -65,6 +66,7 @@ def describe_site(site_directory: Path, entry: SiteEntry) -> ClusterSite:
         directory=str(site_directory),
         read_token=next(iter(settings.read_tokens), ""),
         write_token=next(iter(settings.write_tokens), ""),
+        operator_token=next(iter(settings.operator_tokens), ""),
         neighbors=entry.neighbors,
         ca_file=str(site_directory / API_CERTIFICATE_FILE) if settings.uses_https else None,
     )

@@ -38,7 +38,7 @@ def generate_token() -> str:
 
 def create_settings(**fields: Any) -> SiteSettings:
     """Return validated settings with new tokens."""
-    tokens = {"read_tokens": [generate_token()], "write_tokens": [generate_token()]}
+    tokens = {f"{kind}_tokens": [generate_token()] for kind in ("read", "write", "operator")}
     try:
         settings = msgspec.convert(tokens | fields, SiteSettings)
     except msgspec.ValidationError as error:
@@ -105,6 +105,7 @@ def finish_certificate_rotation(directory: Path) -> str:
             "the joined manifest does not list the new certificate, so neighbors would refuse it; "
             f"publish {CARD_FILE} with `region add`, then run `site join`"
         )
+    write_settings(directory, configuration.settings)  # the old key may define the operator token
     update_card(directory, certificates=(certificate,))
     next_path.replace(directory / IDENTITY_FILE)
     sync_directory(directory)

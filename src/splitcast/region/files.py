@@ -42,7 +42,9 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
-def read_toml(path: Path, document_type: type[Document], format_version: int) -> Document:
+def read_toml(
+    path: Path, document_type: type[Document], format_version: int, **defaults: object
+) -> Document:
     try:
         # rtoml is 7 times faster than tomllib, but keeps CRLF in strings such as certificates.
         document = rtoml.loads(decode_text(path.read_bytes(), str(path)).replace("\r\n", "\n"))
@@ -51,7 +53,7 @@ def read_toml(path: Path, document_type: type[Document], format_version: int) ->
                 f"{path} has format_version {document['format_version']}; "
                 f"this version of splitcast reads format_version {format_version}"
             )
-        return msgspec.convert(document, document_type)
+        return msgspec.convert(defaults | document, document_type)
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror}") from error
     except (rtoml.TomlParsingError, msgspec.MsgspecError) as error:

@@ -1,6 +1,7 @@
 """A site directory: private settings, the manifest excerpt, and the approved peers."""
 
 import hashlib
+import hmac
 import ipaddress
 import os
 import ssl
@@ -48,6 +49,7 @@ class SiteSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     https: HttpsMode = "auto"
     read_tokens: tuple[Token, ...]
     write_tokens: tuple[Token, ...]
+    operator_tokens: tuple[Token, ...] = ()  # see _derive_operator_tokens
     fallback: Literal["partial", "strict"] = "partial"
     peer_budget_bytes_per_s: Annotated[int, Meta(ge=MIN_PEER_BUDGET)] = DEFAULT_PEER_BUDGET
     retention_days: Annotated[int, Meta(ge=1)] = 400  # imported readings are never deleted
@@ -118,7 +120,22 @@ def compute_fingerprint(certificate_pem: str) -> str:
 
 
 def read_settings(directory: Path) -> SiteSettings:
-    return read_toml(directory / SETTINGS_FILE, SiteSettings, SETTINGS_VERSION)
+    path, tokens = directory / SETTINGS_FILE, _derive_operator_tokens(directory)
+    return read_toml(path, SiteSettings, SETTINGS_VERSION, operator_tokens=tokens)
+
+
+def _derive_operator_tokens(directory: Path) -> tuple[str, ...]:
+    """Return the operator_tokens of a site.toml that lacks the key, as those of 0.3.0 do.
+
+    Deriving the token from the private key needs no write, and every copy of the site agrees on it.
+    """
+    try:
+        identity = (directory / IDENTITY_FILE).read_bytes()
+    except OSError:
+        return ()
+    if b"PRIVATE KEY" not in identity:
+        return ()
+    return (hmac.new(identity, b"splitcast operator token", "sha256").hexdigest()[:32],)
 
 
 def write_settings(directory: Path, settings: SiteSettings) -> None:

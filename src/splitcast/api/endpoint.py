@@ -1,0 +1,89 @@
+"""The declaration of an endpoint. Routing, authorization and the OpenAPI document derive from it.
+
+To add one, define `ENDPOINTS` in a module and list the module in `router.ENDPOINT_MODULES`.
+"""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field
+from typing import Any, Literal, TypeVar
+from urllib.parse import parse_qsl
+
+import msgspec
+from msgspec.inspect import CollectionType, StructType, type_info
+
+from splitcast.api.authentication import Permission
+from splitcast.api.backend import SiteBackend
+from splitcast.api.limits import ApiCounters
+from splitcast.api.request_parser import Request
+from splitcast.errors import InputError
+
+Query = TypeVar("Query", bound=msgspec.Struct)
+Body = TypeVar("Body")
+# loop: the handler must not block. query: it may read the disk. ingest: it writes, and runs in
+# order with posted readings. Each of the last two is one thread with a bounded queue and a timeout.
+Thread = Literal["loop", "query", "ingest"]
+
+
+def describe(description: str) -> msgspec.Meta:
+    """Return a field's OpenAPI description, as in `Annotated[int, describe("...")]`."""
+    return msgspec.Meta(description=description)
+
+
+@dataclass(frozen=True, slots=True)
+class Call:
+    """An authorized request, and the site that answers it."""
+
+    request: Request
+    backend: SiteBackend
+    counters: ApiCounters
+
+    def get_parameters(self) -> dict[str, str]:
+        return dict(parse_qsl(self.request.query.decode(errors="replace"), keep_blank_values=True))
+
+    def parse_query(self, query_type: type[Query]) -> Query:
+        """Convert the query parameters. A list or tuple field takes comma-separated values."""
+        values: dict[str, Any] = self.get_parameters()
+        struct = type_info(query_type)
+        assert isinstance(struct, StructType)
+        fields = {item.encode_name: item for item in struct.fields}
+        if unknown_names := sorted(values.keys() - fields.keys()):
+            message = f"unknown query parameter {unknown_names[0]!r:.100}; expected {list(fields)}"
+            raise InputError(message)
+        for name, item in fields.items():
+            if name not in values:
+                if item.required:
+                    raise InputError(f"the query parameter {name} is required")
+            elif isinstance(getattr(item.type, "type", item.type), CollectionType):
+                values[name] = values[name].split(",")
+        try:
+            return msgspec.convert(values, query_type, strict=False)
+        except msgspec.ValidationError as error:
+            raise InputError(f"invalid query parameter: {error!s:.300}") from error
+
+    def parse_body(self, body_type: type[Body]) -> Body:
+        try:
+            return msgspec.json.decode(self.request.body or b"", type=body_type)
+        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+            raise InputError(f"invalid JSON body: {error!s:.300}") from error
+
+
+@dataclass(frozen=True, kw_only=True)
+class Endpoint:
+    """`handler` returns a value to encode as JSON, or the bytes of `responses.encode_response`.
+
+    It raises InputError for 400, StorageError for 507, or HttpError for any other status.
+    `query`, `body` and `response` are msgspec types; they only document the endpoint.
+    """
+
+    path: str
+    method: Literal["GET", "POST", "PUT", "DELETE"] = "GET"  # GET includes HEAD
+    permission: Permission | None  # "operator" if the response can contain a reading
+    handler: Callable[[Call], object]
+    thread: Thread = "loop"
+    summary: str
+    query: type[msgspec.Struct] | None = None
+    body: Any = None  # None rejects a request that has a body
+    other_body_types: tuple[str, ...] = ()  # media types besides JSON
+    response: Any = None
+    other_response_types: tuple[str, ...] = ()
+    other_statuses: Mapping[int, str] = field(default_factory=dict)  # besides 200, 401 and 403

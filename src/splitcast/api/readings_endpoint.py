@@ -1,0 +1,80 @@
+"""POST /v1/readings."""
+
+from time import time
+from typing import Annotated, Any
+
+import orjson
+from msgspec import Struct
+
+from splitcast.api.endpoint import Call, Endpoint, describe
+from splitcast.api.responses import encode_response
+from splitcast.ingest.options import ParseOptions
+from splitcast.ingest.request import parse_readings_request
+
+
+class Reading(Struct):
+    timestamp: Annotated[str | float, describe("The interval's start: ISO 8601 or Unix seconds")]
+    detector_id: Annotated[str, describe("The id of one of the site's detectors")]
+    flow: Annotated[float | None, describe("Vehicles per interval")] = None
+    speed: Annotated[float | None, describe("Mean speed")] = None
+    occupancy: Annotated[float | None, describe("Share of the interval that is occupied")] = None
+
+
+class Readings(Struct):
+    readings: Annotated[list[Reading], describe("At most one per detector and interval")]
+
+
+class RejectedRow(Struct):
+    row: Annotated[int, describe("The row's number in the body")]
+    cause: Annotated[str, describe("A key of rejected_by_cause")]
+    message: Annotated[str, describe("The cause, with the offending value")]
+
+
+class IngestReply(Struct):
+    accepted: Annotated[int, describe("The number of accepted rows")]
+    rejected: Annotated[list[RejectedRow], describe("Examples of rejected rows")]
+    rejected_count: Annotated[int, describe("The number of rejected rows")]
+    rejected_by_cause: Annotated[dict[str, int], describe("Rejected rows by cause")]
+    unknown_detectors: Annotated[list[str], describe("Ids that the site does not own")]
+    duplicates: Annotated[int, describe("Rows that repeat a detector and interval")]
+    ignored_values: Annotated[dict[str, int], describe("Unusable values in accepted rows")]
+    dry_run: Annotated[bool, describe("True if nothing was stored")]
+    coverage: Annotated[dict[str, Any] | None, describe("What the rows cover")] = None
+
+
+def post_readings(call: Call) -> bytes:
+    configuration = call.backend.configuration
+    readings = parse_readings_request(
+        bytes(call.request.body or b""),
+        call.request.headers.get(b"content-type", b"").decode("latin-1"),
+        call.get_parameters(),
+        configuration.manifest.parameters,
+        configuration.manifest.sites[configuration.site_id].detectors,
+        time(),
+    )
+    if not readings.dry_run:
+        call.backend.store_readings(readings.block)
+    return encode_response(orjson.dumps(readings.get_reply()))
+
+
+ENDPOINTS = [
+    Endpoint(
+        path="/v1/readings",
+        method="POST",
+        permission="write",
+        handler=post_readings,
+        thread="ingest",
+        summary="Store readings. The accepted ones are durable, unless dry_run is set",
+        query=ParseOptions,
+        body=Readings,
+        other_body_types=("text/csv", "application/xml", "multipart/form-data"),
+        response=IngestReply,
+        other_statuses={
+            400: "The query or body is invalid",
+            413: "The body is too large",
+            415: "The body is compressed",
+            503: "The disk is stalled or the queue is full; repeat the request",
+            507: "The disk is full or failing; repeat the request",
+        },
+    )
+]
