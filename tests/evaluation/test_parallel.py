@@ -17,7 +17,7 @@ from tests.support.cluster import wait_until
 def test_crashed_worker_fails_the_run_and_its_waiting_peer_is_stopped(tmp_path):
     manifest, dataset = create_inputs(tmp_path)
     backtest = Backtest(manifest, dataset, build_schedule(dataset.row_count))
-    [job] = plan_jobs("joint", manifest, backtest, RunOptions())
+    [job] = plan_jobs("joint", backtest, RunOptions())
     job = replace(job, programs=job.programs | {"b": partial(os._exit, 3)})
     previous_children = set(multiprocessing.active_children())
     with pytest.raises(SplitcastError, match="exited with code 3"):

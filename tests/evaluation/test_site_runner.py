@@ -20,14 +20,14 @@ def inputs(tmp_path):
 
 
 def run_sites(manifest, dataset, schedule=SCHEDULE, core_count=1, **options):
-    jobs = plan_jobs("run", manifest, Backtest(manifest, dataset, schedule), RunOptions(**options))
+    jobs = plan_jobs("run", Backtest(manifest, dataset, schedule), RunOptions(**options))
     return {name: result for _, name, result in run_jobs(jobs, lambda fraction: None, core_count)}
 
 
 def test_predictions_are_identical_for_any_core_count(inputs):
     serial, parallel = run_sites(*inputs), run_sites(*inputs, core_count=2)
     for site_id, result in serial.items():
-        np.testing.assert_array_equal(result.served, parallel[site_id].served)
+        np.testing.assert_array_equal(result.served.values, parallel[site_id].served.values)
         assert (result.update_count, result.gradient_count) == (UPDATE_COUNT, UPDATE_COUNT - 3)
 
 
@@ -37,7 +37,7 @@ def test_a_reading_changes_no_forecast_before_its_interval_ends(tmp_path):
     original = run_sites(manifest, dataset, schedule)
     dataset.target_values[1470:, :3] += 25
     for site_id, changed in run_sites(manifest, dataset, schedule).items():
-        differs = (changed.served != original[site_id].served).any(axis=(1, 2, 3))
+        differs = (changed.served.values != original[site_id].served.values).any(axis=(1, 2, 3))
         assert schedule.scored_rows[differs.argmax()] == 1471
 
 
@@ -46,8 +46,16 @@ def test_isolated_site_is_independent_of_its_neighbor(inputs):
     original = run_sites(manifest, dataset, is_isolated=True)["b"]
     dataset.target_values[:, :3] = dataset.target_values[::-1, :3]
     changed = run_sites(manifest, dataset, is_isolated=True)["b"]
-    np.testing.assert_array_equal(changed.served, original.served)
+    np.testing.assert_array_equal(changed.served.values, original.served.values)
     assert changed.update_count == UPDATE_COUNT
+
+
+def test_a_new_member_runs_no_step_before_its_first_reading(inputs):
+    manifest, dataset = inputs
+    dataset.target_values[:170, 3:] = np.nan
+    results = run_sites(manifest, dataset)
+    assert (results["a"].update_count, results["b"].update_count) == (UPDATE_COUNT, 19 * 2)
+    assert 0 < results["b"].gradient_count < 19 * 2
 
 
 def test_options_remove_gradients_or_updates(inputs):
@@ -73,6 +81,6 @@ def test_scored_prediction_is_the_forecast_that_the_engine_serves(inputs):
                 generator.send({sender: b"".join(sent.values())})
         forecast = engine.publisher.get_forecast(engine.checkpoint.region_time, 0)
         prediction = sites["b"].predict_conditions([engine.history], dataset.get_time(150))
-        np.testing.assert_array_equal(prediction[0, 0], forecast.values)
+        np.testing.assert_array_equal(prediction[0].values[0], forecast.values)
         modes.append(forecast.mode)
     assert (modes[19], modes[29]) == ("joint", "local_only")

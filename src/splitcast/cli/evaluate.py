@@ -17,10 +17,10 @@ from splitcast.cli.progress import create_progress
 from splitcast.evaluation.backtest import (
     DEFAULT_VARIANTS,
     VARIANTS,
-    Backtest,
     load_inputs,
     run_backtest,
 )
+from splitcast.evaluation.cases import CASES, Backtest, split_case
 from splitcast.evaluation.parallel import ProgressCallback
 from splitcast.evaluation.report import build_report
 from splitcast.evaluation.schedule import (
@@ -127,7 +127,10 @@ def show_progress(description: str) -> Iterator[ProgressCallback]:
 
 @click.command(
     context_settings={"show_default": True},
-    epilog="\b\nVariants:\n" + "\n".join(f"  {name:12} {text}" for name, text in VARIANTS.items()),
+    epilog="\n\n".join(
+        "\n".join([f"\b\n{title}:", *(f"  {name:13} {text}" for name, text in entries.items())])
+        for title, entries in [("Variants", VARIANTS), ("Cases", CASES)]
+    ),
 )
 @add_backtest_options
 @click.option(
@@ -135,6 +138,12 @@ def show_progress(description: str) -> Iterator[ProgressCallback]:
     default=", ".join(DEFAULT_VARIANTS),
     callback=_parse_variants,
     help="Comma-separated names from the list below.",
+)
+@click.option(
+    "--case",
+    type=click.Choice(list(CASES)),
+    default="mature",
+    help="The members to score, from the list below.",
 )
 @click.option(
     "--span",
@@ -157,6 +166,7 @@ def show_progress(description: str) -> Iterator[ProgressCallback]:
 )
 def run_evaluation(
     variants: list[str],
+    case: str,
     span: Span,
     initial_updates: int,
     updates_per_hour: int,
@@ -170,13 +180,15 @@ def run_evaluation(
     schedule = build_schedule(dataset.row_count, span, initial_updates, updates_per_hour)
     with show_progress("Backtest") as report_progress:
         backtest = Backtest(manifest, dataset, schedule, model)
-        report = build_report(run_backtest(backtest, variants, report_progress))
+        report = build_report(run_backtest(backtest, variants, report_progress, case=case))
+    first = split_case(backtest, case)[0]
     report["settings"] = {
         "target": manifest.parameters.target,
         "seed": manifest.parameters.seed,
         "interval_s": manifest.parameters.interval_s,
+        "case": case,
         "span": span,
-        "update_count": sum(count for _, count in schedule.iterate_stages(dataset)),
+        "update_count": sum(count for _, count in first.schedule.iterate_stages(first.dataset)),
         "model": model,
     }
     if prints_json:

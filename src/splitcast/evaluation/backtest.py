@@ -1,22 +1,25 @@
 """Plans the runs that the requested variants need, executes them and scores their forecasts."""
 
-from collections.abc import Callable, Generator, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Generator, Iterator, Sequence
+from dataclasses import replace
 from functools import partial
+from importlib.util import find_spec
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
-from msgspec.structs import replace
+from msgspec import structs
 
-from splitcast.evaluation.baseline_runner import run_baselines
+from splitcast.errors import InputError
+from splitcast.evaluation.baselines import predict_baselines
+from splitcast.evaluation.cases import Backtest, split_case
 from splitcast.evaluation.dataset import Dataset, build_dataset
-from splitcast.evaluation.metrics import ErrorTotals
+from splitcast.evaluation.feeds import HIDDEN_S
+from splitcast.evaluation.forecasts import Forecasts
 from splitcast.evaluation.parallel import Frames, Job, ProgressCallback, SiteProgram, run_jobs
-from splitcast.evaluation.schedule import Schedule
-from splitcast.evaluation.scores import LabelSet, Scores
+from splitcast.evaluation.scores import Scorer, Scores
 from splitcast.evaluation.site_runner import RunOptions, count_rounds, run_site
+from splitcast.evaluation.trees import run_trees
 from splitcast.ingest.files import infer_interval, read_readings_file
-from splitcast.model.config import ModelConfig
 from splitcast.region.manifest import (
     Manifest,
     Quantity,
@@ -35,20 +38,20 @@ VARIANTS = {
     "pooled": "one site owns every detector",
     "profile": "the time-of-day profile",
     "persistence": "the last reading",
+    "trees": "boosted trees on each site's own readings",
+    "shared_trees": "boosted trees on the neighbors' raw readings too",
     "frozen": "joint, with no update after the first 60%",
     "failures": "joint, with each site paused for a random 10% of the time",
 }
-DEFAULT_VARIANTS = tuple(name for name in VARIANTS if name not in ("frozen", "failures"))
+TREE_VARIANTS = ("trees", "shared_trees")
+DEFAULT_VARIANTS = tuple(VARIANTS)[: list(VARIANTS).index("trees")]
 FAILURE_RATE = 0.1
-BASELINE_PROGRESS_FRACTION = 0.02
+TREE_COST_ROUNDS = 30_000  # a site's trees take about as long as this many of its rounds
 
 
-@dataclass(frozen=True)
-class Backtest:
-    manifest: Manifest
-    dataset: Dataset
-    schedule: Schedule
-    model: ModelConfig = field(default_factory=ModelConfig)
+class RunKey(NamedTuple):
+    variant: str
+    backtest_index: int
 
 
 def load_inputs(
@@ -81,105 +84,119 @@ def run_backtest(
     variants: Sequence[str],
     report_progress: ProgressCallback = lambda fraction: None,
     core_count: int | None = None,
+    case: str = "mature",
 ) -> Scores:
-    dataset, scored_rows = backtest.dataset, backtest.schedule.scored_rows
-    labels = LabelSet(backtest.manifest, dataset, scored_rows)
-    totals: dict[str, dict[str, dict[str, ErrorTotals]]] = {name: {} for name in variants}
-
-    baseline_names = totals.keys() & {"profile", "persistence"}
-    baselines = {
-        site_id: result
-        for _, site_id, result in run_jobs(
-            _plan_baseline_jobs(backtest, includes_late_feeds=bool(baseline_names)),
-            lambda fraction: report_progress(fraction * BASELINE_PROGRESS_FRACTION),
-            core_count,
-        )
-    }
-    labels.mark_sudden_changes({name: item.extrapolation for name, item in baselines.items()})
-    while baselines:
-        site_id, result = baselines.popitem()
-        for name in baseline_names:
-            totals[name][site_id] = labels.score_site(site_id, getattr(result, name))
-
-    for name, site_id, result in run_jobs(
-        _plan_variant_jobs(backtest, variants),
-        lambda fraction: report_progress(max(fraction, BASELINE_PROGRESS_FRACTION)),
-        core_count,
+    backtests = split_case(backtest, case)
+    scorer = Scorer(backtests, variants)
+    for variant, site_id, forecasts in generate_forecasts(
+        backtests, variants, report_progress, core_count
     ):
-        if name == "pooled":
-            for owner_id, columns in labels.site_columns.items():
-                totals[name][owner_id] = labels.score_site(owner_id, result.served[:, :, columns])
-        elif name in totals:
-            totals[name][site_id] = labels.score_site(site_id, result.served)
-        if result.fallback is not None:
-            totals["fallback"][site_id] = labels.score_site(site_id, result.fallback)
-    return Scores(
-        start=dataset.get_time(scored_rows.start),
-        end=dataset.get_time(scored_rows.stop),
-        block_s=labels.block_rows * dataset.parameters.interval_s,
-        totals=totals,
-    )
+        scorer.add_forecasts(variant, site_id, forecasts)
+    return scorer.scores
+
+
+def generate_forecasts(
+    backtests: Sequence[Backtest],
+    variants: Sequence[str],
+    report_progress: ProgressCallback = lambda fraction: None,
+    core_count: int | None = None,
+) -> Iterator[tuple[str, str, Forecasts]]:
+    """Yield (variant, site id, forecasts) for each scored site, as runs finish."""
+    if set(variants) & set(TREE_VARIANTS) and not find_spec("lightgbm"):
+        raise InputError("the tree variants need LightGBM: pip install 'splitcast[trees]'")
+    jobs = [
+        job
+        for index, backtest in enumerate(backtests)
+        for job in _plan_variant_jobs(index, backtest, variants)
+    ]
+    for (variant, index), site_id, result in run_jobs(jobs, report_progress, core_count):
+        backtest = backtests[index]
+        if variant in TREE_VARIANTS:
+            yield variant, site_id, result
+        elif variant == "pooled":
+            columns = {name: column for column, name in enumerate(backtest.dataset.detector_ids)}
+            for owner_id in backtest.list_scored_sites():
+                owned = [columns[name] for name in backtest.manifest.sites[owner_id].detectors]
+                yield variant, owner_id, result.served.select_detectors(owned)
+        else:
+            for name, forecasts in ((variant, result.served), ("fallback", result.fallback)):
+                if forecasts and name in variants:
+                    yield name, site_id, forecasts
+    if names := {"profile", "persistence"} & set(variants):
+        for backtest in backtests:
+            for site_id in backtest.list_scored_sites():
+                dataset = backtest.select_sites(site_id)
+                baselines = predict_baselines(dataset, backtest.schedule.scored_rows)
+                yield from ((name, site_id, baselines[name]) for name in names)
 
 
 def plan_jobs(
-    name: str,
-    manifest: Manifest,
+    key: Any,
     backtest: Backtest,
     options: RunOptions,
     runner: Callable[..., Generator[Frames, Frames, Any]] = run_site,
 ) -> list[Job]:
-    """Return one job for the sites that have neighbors, and one for each other site."""
+    """Return one job for the sites that have neighbors, and one for each other scored site."""
+    sites, scored_ids = backtest.manifest.sites, backtest.list_scored_sites()
     programs: dict[str, SiteProgram] = {}
-    for site_id, excerpt in extract_site_manifests(manifest).items():
-        site_dataset = backtest.dataset.select_detectors(manifest.sites[site_id].detectors)
+    for site_id, excerpt in extract_site_manifests(backtest.manifest).items():
+        site_options = replace(options, is_scored=site_id in scored_ids)
+        dataset = backtest.select_sites(site_id)
         programs[site_id] = partial(
-            runner, excerpt, site_id, site_dataset, backtest.schedule, options
+            runner, excerpt, site_id, dataset, backtest.schedule, site_options
         )
-    neighbors = {
-        site_id: () if options.is_isolated else site.neighbors
-        for site_id, site in manifest.sites.items()
-    }
+    neighbors = {name: () if options.is_isolated else sites[name].neighbors for name in sites}
     groups = [[site_id for site_id in programs if neighbors[site_id]]]
-    groups += [[site_id] for site_id in programs if not neighbors[site_id]]
+    groups += [[site_id] for site_id in scored_ids if not neighbors[site_id]]
     round_count = count_rounds(backtest.dataset, backtest.schedule, options)
     return [
         Job(
-            name,
+            key,
             {site_id: programs[site_id] for site_id in group},
             neighbors,
             round_count,
-            cost=round_count * sum(len(manifest.sites[site_id].detectors) for site_id in group),
+            cost=round_count * sum(len(sites[site_id].detectors) for site_id in group),
         )
         for group in groups
         if group
     ]
 
 
-def _plan_variant_jobs(backtest: Backtest, variants: Sequence[str]) -> list[Job]:
-    manifest, model = backtest.manifest, backtest.model
-    pooled_sites = {"pooled": SiteEntry(detectors=backtest.dataset.detector_ids, neighbors=())}
-    runs = {  # in the order of their start: runs that are hard to divide come first
-        "pooled": (replace(manifest, sites=pooled_sites), RunOptions(model)),
-        "joint": (manifest, RunOptions(model, scores_fallback="fallback" in variants)),
-        "no_gradient": (manifest, RunOptions(model, returns_gradients=False)),
-        "failures": (manifest, RunOptions(model, failure_rate=FAILURE_RATE)),
-        "frozen": (manifest, RunOptions(model, is_frozen=True)),
-        "local": (manifest, RunOptions(model, is_isolated=True)),
+def _plan_variant_jobs(index: int, backtest: Backtest, variants: Sequence[str]) -> Iterator[Job]:
+    """Yield the jobs in the order of their start: runs that are hard to divide come first."""
+    model = backtest.model
+    if "pooled" in variants:
+        sites = {"pooled": SiteEntry(detectors=backtest.dataset.detector_ids, neighbors=())}
+        pooled = replace(
+            backtest, manifest=structs.replace(backtest.manifest, sites=sites), member_ids=()
+        )
+        yield from plan_jobs(RunKey("pooled", index), pooled, RunOptions(model))
+    runs = {
+        "joint": RunOptions(model, scores_fallback="fallback" in variants),
+        "no_gradient": RunOptions(model, returns_gradients=False),
+        "failures": RunOptions(model, failure_rate=FAILURE_RATE),
+        "frozen": RunOptions(model, is_frozen=True),
+        "local": RunOptions(model, is_isolated=True),
     }
     needed = {"joint" if name == "fallback" else name for name in variants}
-    return [
-        job
-        for name, (run_manifest, options) in runs.items()
-        if name in needed
-        for job in plan_jobs(name, run_manifest, backtest, options)
-    ]
+    for name, options in runs.items():
+        if name in needed:
+            yield from plan_jobs(RunKey(name, index), backtest, options)
+    for name in TREE_VARIANTS:
+        if name in needed:
+            for site_id in backtest.list_scored_sites():
+                yield _plan_tree_job(RunKey(name, index), backtest, site_id)
 
 
-def _plan_baseline_jobs(backtest: Backtest, includes_late_feeds: bool) -> list[Job]:
-    scored_rows = backtest.schedule.scored_rows
-    jobs = []
-    for site_id, site in backtest.manifest.sites.items():
-        site_dataset = backtest.dataset.select_detectors(site.detectors)
-        program = partial(run_baselines, site_dataset, scored_rows, includes_late_feeds)
-        jobs.append(Job("baselines", {site_id: program}, {site_id: ()}, len(scored_rows), 1.0))
-    return jobs
+def _plan_tree_job(key: RunKey, backtest: Backtest, site_id: str) -> Job:
+    site = backtest.manifest.sites[site_id]
+    is_shared = key.variant == "shared_trees" and site.neighbors
+    program = partial(
+        run_trees,
+        backtest.select_sites(site_id),
+        backtest.select_sites(*site.neighbors) if is_shared else None,
+        backtest.manifest.links,
+        backtest.schedule.scored_rows,
+    )
+    cost = TREE_COST_ROUNDS * len(site.detectors)
+    return Job(key, {site_id: program}, {site_id: ()}, len(HIDDEN_S), cost)

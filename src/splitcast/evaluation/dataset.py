@@ -1,5 +1,6 @@
 """Recorded readings on a regular time grid, and the labels that forecasts are scored against."""
 
+import math
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -33,6 +34,10 @@ class Dataset:
     def row_count(self) -> int:
         return len(self.target_values)
 
+    @property
+    def label_row_count(self) -> int:
+        return max(1, LABEL_WINDOW_S // self.parameters.interval_s)
+
     def get_time(self, row: int) -> int:
         return self.start + row * self.parameters.interval_s
 
@@ -51,21 +56,33 @@ class Dataset:
         values = {name: array.take(columns, axis=1) for name, array in self.values.items()}
         return replace(self, detector_ids=detector_ids, values=values)
 
-    def compute_labels(self, origin_rows: range) -> NDArray[np.float32]:
+    def find_first_reading_row(self) -> int:
+        """Return `row_count` if there is no reading of the target."""
+        return int(np.append(np.isfinite(self.target_values).any(axis=1), True).argmax())
+
+    def get_label_leads(self) -> list[int]:
+        """Return per horizon the number of rows from the origin to the end of its label."""
+        interval_s = self.parameters.interval_s
+        round_rows = math.floor if interval_s < LABEL_WINDOW_S else math.ceil
+        return [round_rows(60 * horizon_min / interval_s) for horizon_min in HORIZONS_MIN]
+
+    def compute_labels(
+        self, origin_rows: range, quantity: Quantity | None = None
+    ) -> NDArray[np.float32]:
         """Return [origin, detector, horizon] labels, using no row at or after `origin_rows.stop`.
 
         This shares no code with the model's training labels, so that an error there lowers the
         measured accuracy instead of hiding in it.
         """
-        interval_s = self.parameters.interval_s
-        width = max(1, LABEL_WINDOW_S // interval_s)
-        values = self.target_values[origin_rows.start : origin_rows.stop]
+        width = self.label_row_count
+        values = self.values[quantity or self.parameters.target]
+        values = values[origin_rows.start : origin_rows.stop]
         windows = sliding_window_view(values, width, axis=0)
         with np.errstate(invalid="ignore"):
             window_means = np.nansum(windows, axis=-1) / np.isfinite(windows).sum(axis=-1)
         labels = np.full((*values.shape, len(HORIZONS_MIN)), np.nan, np.float32)
-        for index, horizon_min in enumerate(HORIZONS_MIN):
-            known = window_means[60 * horizon_min // interval_s - width :]
+        for index, lead in enumerate(self.get_label_leads()):
+            known = window_means[lead - width :]
             labels[: len(known), :, index] = known
         return labels
 

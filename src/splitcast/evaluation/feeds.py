@@ -11,11 +11,11 @@ HIDDEN_S = {"all": 0, "feed_late": 600, "feed_outage": 6 * HOUR_S}
 class Feed:
     """Hidden and future readings are never added to `history`, so no feature can contain them."""
 
-    def __init__(self, dataset: Dataset, hidden_s: int = 0) -> None:
+    def __init__(self, dataset: Dataset, hidden_row_count: int = 0) -> None:
         self.history = History(dataset.parameters, dataset.detector_ids)
         self.revealed_row_count = 0
         self._dataset = dataset
-        self._hidden_row_count = -(-hidden_s // dataset.parameters.interval_s)
+        self._hidden_row_count = hidden_row_count
 
     def advance_to(self, origin_row: int) -> History:
         end_row = origin_row - self._hidden_row_count
@@ -27,4 +27,8 @@ class Feed:
 
 def create_feeds(dataset: Dataset) -> list[Feed]:
     """Return one feed per condition. The first is on time."""
-    return [Feed(dataset, hidden_s) for hidden_s in HIDDEN_S.values()]
+    return [Feed(dataset, row_count) for row_count in count_hidden_rows(dataset)]
+
+
+def count_hidden_rows(dataset: Dataset) -> list[int]:
+    return [-(-hidden_s // dataset.parameters.interval_s) for hidden_s in HIDDEN_S.values()]

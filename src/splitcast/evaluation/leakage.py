@@ -5,7 +5,8 @@ from typing import Any
 import numpy as np
 
 from splitcast.errors import InputError
-from splitcast.evaluation.backtest import Backtest, plan_jobs
+from splitcast.evaluation.backtest import plan_jobs
+from splitcast.evaluation.cases import Backtest
 from splitcast.evaluation.dataset import Dataset
 from splitcast.evaluation.leakage_cases import CASES, build_case, choose_edge
 from splitcast.evaluation.leakage_observer import Observations, observe_neighbor
@@ -58,7 +59,7 @@ def measure_leakage(
     jobs = [
         job
         for name, backtest in backtests.items()
-        for job in plan_jobs(name, backtest.manifest, backtest, options, observe_neighbor)
+        for job in plan_jobs(name, backtest, options, observe_neighbor)
     ]
     cases = {
         name: _attack_site(backtests[name], site_id, observer_id, observations)

@@ -19,7 +19,7 @@ from typing import Any, NamedTuple
 
 from splitcast.errors import SplitcastError
 
-PROGRESS_ROUND_COUNT = 200
+PROGRESS_EVENT_COUNT = 100  # per worker
 POLL_INTERVAL_S = 0.5
 
 Frames = dict[str, bytes]  # by neighbor id
@@ -34,7 +34,7 @@ _CONTEXT.set_forkserver_preload(["splitcast.evaluation.backtest"])
 class Job:
     """Sites that run in lockstep. Each program is picklable and yields `round_count` times."""
 
-    name: str
+    key: Any  # returned with the results
     programs: dict[str, SiteProgram]
     neighbors: dict[str, tuple[str, ...]]
     round_count: int
@@ -47,14 +47,14 @@ class _Progress(NamedTuple):
 
 class _Results(NamedTuple):
     pid: int
-    job_name: str
+    job_key: Any
     by_site: dict[str, Any]
 
 
 def run_jobs(
     jobs: list[Job], report_progress: ProgressCallback, core_count: int | None = None
-) -> Iterator[tuple[str, str, Any]]:
-    """Yield (job name, site id, the program's return value) as sites finish."""
+) -> Iterator[tuple[Any, str, Any]]:
+    """Yield (job key, site id, the program's return value) as sites finish."""
     core_count = core_count or len(os.sched_getaffinity(0))
     total_cost = sum(job.cost for job in jobs)
     waiting = [(job, _split_sites(job, core_count * (job.cost / total_cost))) for job in jobs]
@@ -75,7 +75,7 @@ def run_jobs(
                 continue
             running.pop(event.pid)[0].join()
             for site_id, result in event.by_site.items():
-                yield event.job_name, site_id, result
+                yield event.job_key, site_id, result
         report_progress(1.0)
     finally:
         for process, _ in running.values():
@@ -96,7 +96,7 @@ def _start_workers(
     for group in groups:
         programs = {site_id: job.programs[site_id] for site_id in group}
         cost = job.cost * len(group) / len(job.programs)
-        part = Job(job.name, programs, job.neighbors, job.round_count, cost)
+        part = Job(job.key, programs, job.neighbors, job.round_count, cost)
         process = _CONTEXT.Process(
             target=_run_worker, args=(part, worker_indices, inboxes, events), daemon=True
         )
@@ -125,11 +125,12 @@ def _run_worker(
     router = _Router(job, worker_indices, inboxes)
     sites = {site_id: program() for site_id, program in job.programs.items()}
     received: dict[str, Any] = dict.fromkeys(sites)  # None starts a generator
+    progress_rounds = max(job.round_count // PROGRESS_EVENT_COUNT, 1)
     for round_index in range(job.round_count):
         sent = {site_id: site.send(received[site_id]) for site_id, site in sites.items()}
         received = router.exchange_frames(round_index, sent)
-        if (round_index + 1) % PROGRESS_ROUND_COUNT == 0:
-            events.put(_Progress(job.cost * PROGRESS_ROUND_COUNT / job.round_count))
+        if (round_index + 1) % progress_rounds == 0:
+            events.put(_Progress(job.cost * progress_rounds / job.round_count))
     results = {}
     for site_id, site in sites.items():
         try:
@@ -138,7 +139,7 @@ def _run_worker(
             results[site_id] = stop.value
         else:
             raise RuntimeError(f"site {site_id} ran more than {job.round_count} rounds")
-    events.put(_Results(os.getpid(), job.name, results))
+    events.put(_Results(os.getpid(), job.key, results))
 
 
 def _exit_with_parent() -> None:

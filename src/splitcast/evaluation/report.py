@@ -5,13 +5,27 @@ from typing import Any
 
 import numpy as np
 
-from splitcast.evaluation.metrics import CONFIDENCE_LEVEL, compute_gain, compute_interval
-from splitcast.evaluation.scores import SLICES, Scores
+from splitcast.evaluation.metrics import (
+    CONFIDENCE_LEVEL,
+    ErrorTotals,
+    compute_gain,
+    compute_interval,
+)
+from splitcast.evaluation.scores import (
+    COVERAGE_KEYS,
+    MEAN_MEMBERS,
+    MEAN_VARIANT,
+    SLICES,
+    SPEED_KEY,
+    Scores,
+)
 from splitcast.region.manifest import HORIZONS_MIN
 
 REPORT_VERSION = 1
 COMPARISONS = (  # (variant, control)
     ("joint", "local"),
+    ("joint", "best_local"),
+    ("joint", "shared_trees"),
     ("pooled", "local"),
     ("joint", "no_gradient"),
     ("fallback", "local"),
@@ -28,6 +42,10 @@ def build_report(scores: Scores) -> dict[str, Any]:
         variant: {name: scores.sum_sites(variant, name) for name in SLICES}
         for variant in scores.totals
     }
+    controls = choose_best_local_controls(totals)
+    comparable = dict(totals)
+    if controls:
+        comparable["best_local"] = {name: totals[controls[name]][name] for name in SLICES}
     site_ids = sorted(next(iter(scores.totals.values())))
     return {
         "format_version": REPORT_VERSION,
@@ -47,12 +65,27 @@ def build_report(scores: Scores) -> dict[str, Any]:
             }
             for variant, slices in totals.items()
         },
+        "best_local": controls,
         "gains": {
             f"{variant}_vs_{control}": {
-                name: compute_gain(totals[variant][name], totals[control][name]) for name in SLICES
+                name: compute_gain(totals[variant][name], comparable[control][name])
+                for name in SLICES
             }
             for variant, control in COMPARISONS
-            if variant in totals and control in totals
+            if variant in totals and control in comparable
+        },
+        "coverage": {
+            variant: {
+                name: scores.sum_sites(variant, key).compute_mae().tolist()
+                for name, key in COVERAGE_KEYS.items()
+            }
+            for variant in totals
+            if scores.has_key(variant, COVERAGE_KEYS["all"])
+        },
+        "speed_mae": {
+            variant: scores.sum_sites(variant, SPEED_KEY).compute_mae().tolist()
+            for variant in totals
+            if scores.has_key(variant, SPEED_KEY)
         },
         "sites": {site_id: _describe_site(scores, site_id) for site_id in site_ids},
         "mae_by_block": {
@@ -63,10 +96,28 @@ def build_report(scores: Scores) -> dict[str, Any]:
     }
 
 
+def choose_best_local_controls(totals: dict[str, dict[str, ErrorTotals]]) -> dict[str, str]:
+    """Return per slice the best of `local`, `trees` and their mean, or {} unless all were run."""
+    if MEAN_VARIANT not in totals:
+        return {}
+    return {
+        name: min(
+            (*MEAN_MEMBERS, MEAN_VARIANT),
+            key=lambda variant: totals[variant][name].compute_mae().mean(),
+        )
+        for name in SLICES
+    }
+
+
 def _describe_site(scores: Scores, site_id: str) -> dict[str, Any]:
     totals = {variant: sites[site_id]["all"] for variant, sites in scores.totals.items()}
     entry: dict[str, Any] = {
-        "mae": {variant: item.compute_mae().tolist() for variant, item in totals.items()}
+        "mae": {variant: item.compute_mae().tolist() for variant, item in totals.items()},
+        "coverage": {
+            variant: sites[site_id][COVERAGE_KEYS["all"]].compute_mae().tolist()
+            for variant, sites in scores.totals.items()
+            if COVERAGE_KEYS["all"] in sites[site_id]
+        },
     }
     if "joint" in totals and "local" in totals:
         entry["joint_vs_local"] = compute_gain(totals["joint"], totals["local"])

@@ -11,13 +11,13 @@ from itertools import islice, repeat
 import numpy as np
 import xxhash
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from splitcast.engine.checkpoint import SavedState
 from splitcast.engine.engine import Engine, EngineOptions
 from splitcast.engine.recovery import LISTEN_DURATION_S
 from splitcast.evaluation.dataset import Dataset
 from splitcast.evaluation.feeds import create_feeds
+from splitcast.evaluation.forecasts import Forecasts, stack_forecasts
 from splitcast.evaluation.parallel import Frames
 from splitcast.evaluation.schedule import Schedule
 from splitcast.history.history import History
@@ -31,8 +31,6 @@ from splitcast.region.manifest import Manifest
 FAILURE_ROUND_COUNT = 48  # one hour of 5-minute readings at the default schedule
 ROUND_PHASE = 0.999  # later than the phase of any site
 
-Predictions = NDArray[np.float32]  # [origin, condition, detector, horizon]
-
 
 @dataclass(frozen=True)
 class RunOptions:
@@ -42,13 +40,14 @@ class RunOptions:
     returns_gradients: bool = True
     is_frozen: bool = False  # no update after the initial training
     failure_rate: float = 0.0  # fraction of the time that each site is paused
+    is_scored: bool = True
     scores_fallback: bool = False
 
 
 @dataclass(frozen=True)
 class SiteResult:
-    served: Predictions
-    fallback: Predictions | None
+    served: Forecasts | None
+    fallback: Forecasts | None
     update_count: int
     gradient_count: int
 
@@ -101,8 +100,8 @@ class BacktestSite:
             name: row.tobytes() for name, row in zip(self._neighbor_ids, rows, strict=True)
         }
 
-    def predict_conditions(self, histories: list[History], origin: int) -> NDArray[np.float32]:
-        """Return [served or fallback, condition, detector, horizon]."""
+    def predict_conditions(self, histories: list[History], origin: int) -> list[Forecasts]:
+        """Return [condition, detector, horizon] as served, and the fallback if it is scored."""
         forecaster = self._get_forecaster()
         payloads = self._get_fresh_payloads(origin)
         embeddings = dequantize_payloads(payloads, 1)[:, 0]
@@ -110,9 +109,12 @@ class BacktestSite:
         if self._options.scores_fallback:
             masks.append(np.zeros_like(masks[0]))
         encodings = [forecaster.encode_live(history, origin) for history in histories]
-        return np.array(
-            [[forecaster.predict(item, embeddings, mask) for item in encodings] for mask in masks]
-        )
+        return [
+            stack_forecasts(
+                [Forecasts(forecaster.predict(item, embeddings, mask)) for item in encodings]
+            )
+            for mask in masks
+        ]
 
     def _advance_clock(self, step_count: int) -> None:
         self._step += step_count
@@ -140,10 +142,14 @@ class BacktestSite:
 def run_site(
     manifest: Manifest, site_id: str, dataset: Dataset, schedule: Schedule, options: RunOptions
 ) -> Generator[Frames, Frames, SiteResult]:
-    """Run `schedule`, revealing `dataset` (the site's own detectors) only as its time comes."""
+    """Run `schedule`, revealing `dataset` (the site's own detectors) only as its time comes.
+
+    The site joins with its first reading, and runs no step before.
+    """
     feeds = create_feeds(dataset)
     site = BacktestSite(manifest, site_id, feeds[0].history, options)
     pauses = generate_pauses(manifest.parameters.seed, site_id, options.failure_rate)
+    first_row = dataset.find_first_reading_row()
     predictions = []
     for row, update_count in schedule.iterate_stages(dataset):
         origin = dataset.get_time(row)
@@ -154,15 +160,15 @@ def run_site(
             yield from site.exchange_frozen_embeddings(origin)
         else:
             for is_paused in islice(pauses, update_count):
-                yield from site.run_round(is_paused)
-        if row in schedule.scored_rows:
+                yield from site.run_round(is_paused or row <= first_row)
+        if options.is_scored and row in schedule.scored_rows:
             histories = [feed.advance_to(row) for feed in feeds]
             predictions.append(site.predict_conditions(histories, origin))
-    stacked = np.stack(predictions, axis=1)
+    stacked = map(stack_forecasts, zip(*predictions, strict=True))
     checkpoint = site.engine.checkpoint
     return SiteResult(
-        served=stacked[0],
-        fallback=stacked[1] if options.scores_fallback else None,
+        served=next(stacked, None),
+        fallback=next(stacked, None),
         update_count=checkpoint.update_count,
         gradient_count=sum(checkpoint.gradient_counts.values()),
     )

@@ -10,7 +10,7 @@ from rich.table import Table
 from rich.text import Text
 
 from splitcast.evaluation.metrics import Gain
-from splitcast.evaluation.scores import SLICES
+from splitcast.evaluation.scores import COVERAGE_KEYS, SLICES
 from splitcast.region.manifest import HORIZONS_MIN
 
 GAIN_SLICES = SLICES[:5]  # as many as fit 80 columns
@@ -40,6 +40,21 @@ def build_tables(report: dict[str, Any]) -> Iterator[Table]:
                 ]
                 for name, gains in report["gains"].items()
             ],
+        )
+    if report["coverage"]:
+        yield create_table(
+            "Labels inside the 80% interval, in percent per horizon",
+            ["variant", *COVERAGE_KEYS],
+            [
+                [variant, *(" / ".join(f"{100 * x:.1f}" for x in item) for item in shares.values())]
+                for variant, shares in report["coverage"].items()
+            ],
+        )
+    if report["speed_mae"]:
+        yield create_table(
+            "MAE of the speed forecast",
+            ["variant", *(f"{horizon} min" for horizon in HORIZONS_MIN)],
+            [[name, *map(format_number, mae)] for name, mae in report["speed_mae"].items()],
         )
     if "joint_vs_local" in report["gains"]:
         yield create_table(

@@ -1,0 +1,1 @@
+"""The backtests behind docs/accuracy.md."""

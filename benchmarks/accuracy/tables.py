@@ -1,0 +1,96 @@
+"""Scores the saved forecasts, and formats them as Markdown tables."""
+
+import pickle
+from collections import defaultdict
+from functools import reduce
+from operator import add
+
+from benchmarks.accuracy.runs import Run, load_backtests
+from splitcast.evaluation.metrics import compute_gain
+from splitcast.evaluation.scores import (
+    COVERAGE_KEYS,
+    MEAN_MEMBERS,
+    MEAN_VARIANT,
+    SPEED_KEY,
+    Scorer,
+)
+from splitcast.evaluation.tables import format_gain, format_number
+
+PREVIOUS = "0.3.0"  # saved by journal/experiments/release_forecasts.py
+UNSEEDED = ("trees", "shared_trees", "profile", "persistence")
+VARIANTS = ("joint", PREVIOUS, "local", "fallback", "no_gradient", MEAN_VARIANT, *UNSEEDED)
+COMPARISONS = [  # (variant, control, slice)
+    *[("joint", name, "all") for name in (PREVIOUS, "best_local", "local", "no_gradient")],
+    ("fallback", "local", "all"),
+    *[("joint", name, "sudden_change") for name in (PREVIOUS, "profile")],
+    *[("joint", name, "feed_outage") for name in ("shared_trees", PREVIOUS, "local")],
+]
+
+
+def score_runs(data_directory, results_directory, name, span, case, layout):
+    """Return {variant: {seed: {key: totals}}} on the labels that copy no earlier week."""
+    paths = defaultdict(list)
+    for path in results_directory.glob(f"{name}.{span}.{case}.{layout}.*.pickle"):
+        paths[int(path.name.split(".")[4])].append(path)
+    totals = defaultdict(dict)
+    if not paths:
+        return totals
+    run = Run(name, span, case, layout, 0, "")
+    scorer = Scorer(load_backtests(data_directory, results_directory, run), VARIANTS, True)
+    unseeded = {}
+    for seed in sorted(paths):
+        results = {}
+        for path in paths[seed]:
+            results |= pickle.loads(path.read_bytes())
+        unseeded |= {variant: results[variant] for variant in UNSEEDED if variant in results}
+        results = unseeded | results  # the trees first, to replace those of the previous seed
+        has_mean = results.keys() >= set(MEAN_MEMBERS)
+        for variant, sites in results.items():
+            for site_id, forecasts in sites.items():
+                scorer.add_forecasts(variant, site_id, forecasts)
+        for variant in [*results, *[MEAN_VARIANT] * has_mean]:
+            keys = {key for site in scorer.scores.totals[variant].values() for key in site}
+            totals[variant][seed] = {key: scorer.scores.sum_sites(variant, key) for key in keys}
+    return totals
+
+
+def sum_seeds(totals, variant, key, seeds):
+    return reduce(add, (totals[variant][seed][key] for seed in seeds))
+
+
+def describe_mean(totals, variant, key):
+    seeds = [seed for seed, item in totals[variant].items() if key in item]
+    if not seeds:
+        return ""
+    means = sum_seeds(totals, variant, key, seeds).compute_mae()
+    if key in COVERAGE_KEYS.values():
+        return " / ".join(f"{100 * share:.1f}" for share in means)
+    return format_number(means.mean())
+
+
+def describe_gain(totals, variant, control, key):
+    is_best = control == "best_local"
+    seeds = totals[variant].keys() & totals[MEAN_VARIANT if is_best else control].keys()
+    if not seeds:
+        return ""
+    names = (*MEAN_MEMBERS, MEAN_VARIANT) if is_best else (control,)
+    controls = [sum_seeds(totals, name, key, seeds) for name in names]
+    best = min(controls, key=lambda item: item.compute_mae().mean())
+    gain = compute_gain(sum_seeds(totals, variant, key, seeds), best)
+    return f"{format_gain(gain)} ({len(seeds)})"
+
+
+def format_table(title, totals_by_name):
+    columns = totals_by_name.values()
+    rows = {
+        f"`{variant}` over `{control}`, {key}": [
+            describe_gain(totals, variant, control, key) for totals in columns
+        ]
+        for variant, control, key in COMPARISONS
+    }
+    for key in ("all", "sudden_change", "feed_outage", SPEED_KEY, *COVERAGE_KEYS.values()):
+        for variant in VARIANTS:
+            rows[f"`{variant}`, {key}"] = [describe_mean(item, variant, key) for item in columns]
+    lines = [f"| {label} | {' | '.join(cells)} |" for label, cells in rows.items() if any(cells)]
+    header = f"\n| {title} | {' | '.join(totals_by_name)} |\n|{'---|' * (1 + len(columns))}"
+    return "\n".join([header, *lines]) if lines else ""

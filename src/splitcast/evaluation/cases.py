@@ -1,0 +1,121 @@
+"""What a backtest runs on: a region as it is, or with members that are new or small."""
+
+from dataclasses import dataclass, field, replace
+
+import numpy as np
+from msgspec import structs
+
+from splitcast.errors import InputError
+from splitcast.evaluation.dataset import Dataset, restrict_manifest
+from splitcast.evaluation.schedule import Schedule
+from splitcast.history.time_grid import DAY_S, HOUR_S
+from splitcast.model.config import ModelConfig
+from splitcast.region.manifest import Manifest, SiteEntry
+from splitcast.region.membership import get_detector_owners
+
+CASES = {
+    "mature": "every site as it is",
+    "new": "each site in turn has 1 hour of history; its next 2 days are scored",
+    "week": "each site in turn has 7 days of history; its next 2 days are scored",
+    "small": "3 detectors of each site become a site; its last 7 days are scored",
+}
+MEMBER_HISTORY_S = {"new": HOUR_S, "week": 7 * DAY_S}
+# Days of (history, scored origins), which end with the scored span
+CASE_DAYS = {"new": (8, 2), "week": (8, 2), "small": (28, 7)}
+MAX_MEMBER_COUNT = 8
+SMALL_DETECTOR_COUNT = 3
+
+
+@dataclass(frozen=True)
+class Backtest:
+    manifest: Manifest
+    dataset: Dataset
+    schedule: Schedule
+    model: ModelConfig = field(default_factory=ModelConfig)
+    member_ids: tuple[str, ...] = ()  # the scored sites; empty for all
+
+    def list_scored_sites(self) -> tuple[str, ...]:
+        return self.member_ids or tuple(self.manifest.sites)
+
+    def select_sites(self, *site_ids: str) -> Dataset:
+        sites = self.manifest.sites
+        return self.dataset.select_detectors(sum((sites[name].detectors for name in site_ids), ()))
+
+
+def split_case(backtest: Backtest, case: str) -> list[Backtest]:
+    """Return the backtests of `case`. No two of them score the same site."""
+    if case == "mature":
+        return [backtest]
+    dataset, end_row = backtest.dataset, backtest.schedule.scored_rows.stop
+    day_rows = DAY_S // dataset.parameters.interval_s
+    history_rows, scored_count = (count * day_rows for count in CASE_DAYS[case])
+    if end_row < history_rows + scored_count:
+        raise InputError(
+            f"case {case!r} needs {sum(CASE_DAYS[case])} days of readings up to the end of the "
+            f"scored span; there are {end_row // day_rows}"
+        )
+    scored_rows = range(history_rows, history_rows + scored_count)
+    window = replace(
+        backtest,
+        dataset=dataset.select_rows(end_row - scored_rows.stop, end_row),
+        schedule=replace(
+            backtest.schedule, training_row_count=history_rows, scored_rows=scored_rows
+        ),
+    )
+    site_ids = list(backtest.manifest.sites)
+    member_ids = site_ids[:: -(-len(site_ids) // MAX_MEMBER_COUNT)]
+    if case == "small":
+        return [_split_off_small_sites(window, member_ids)]
+    return [_shorten_history(window, name, MEMBER_HISTORY_S[case]) for name in member_ids]
+
+
+def _shorten_history(window: Backtest, member_id: str, history_s: int) -> Backtest:
+    """Keep `member_id` and its neighbors. It joins after their initial updates, if it is new."""
+    sites, schedule = window.manifest.sites, window.schedule
+    detectors = {name: sites[name].detectors for name in (member_id, *sites[member_id].neighbors)}
+    dataset = window.select_sites(*detectors)  # a copy
+    first_row = schedule.scored_rows.start - history_s // dataset.parameters.interval_s
+    for values in dataset.values.values():
+        values[:first_row, : len(detectors[member_id])] = np.nan
+    if history_s < DAY_S:
+        schedule = replace(schedule, training_row_count=first_row)
+    manifest = restrict_manifest(window.manifest, detectors)
+    return Backtest(manifest, dataset, schedule, window.model, (member_id,))
+
+
+def _split_off_small_sites(window: Backtest, parent_ids: list[str]) -> Backtest:
+    """A small site neighbors its former owner and the sites that its roads link to."""
+    manifest = window.manifest
+    owners = get_detector_owners(manifest)
+    detectors = {name: site.detectors for name, site in manifest.sites.items()}
+    neighbors = {name: list(site.neighbors) for name, site in manifest.sites.items()}
+    member_ids = []
+    for parent_id in parent_ids:
+        if len(detectors[parent_id]) <= SMALL_DETECTOR_COUNT:
+            continue
+        member_ids.append(member_id := f"{parent_id}-small")
+        detectors[member_id] = stretch = _choose_stretch(manifest, parent_id)
+        detectors[parent_id] = tuple(name for name in detectors[parent_id] if name not in stretch)
+        ends = [(link.from_detector, link.to_detector) for link in manifest.links]
+        linked = {owners[name] for pair in ends if set(pair) & set(stretch) for name in pair}
+        neighbors[member_id] = sorted({parent_id, *linked})
+        for name in neighbors[member_id]:
+            neighbors[name].append(member_id)
+    if not member_ids:
+        raise InputError(f"case 'small' needs a site of over {SMALL_DETECTOR_COUNT} detectors")
+    sites = {
+        name: SiteEntry(detectors=detectors[name], neighbors=tuple(sorted(neighbors[name])))
+        for name in detectors
+    }
+    return replace(
+        window, manifest=structs.replace(manifest, sites=sites), member_ids=tuple(member_ids)
+    )
+
+
+def _choose_stretch(manifest: Manifest, site_id: str) -> tuple[str, ...]:
+    """Return three consecutive detectors of a road, or else the site's first three."""
+    own = manifest.sites[site_id].detectors
+    pairs = [(link.from_detector, link.to_detector) for link in manifest.links]
+    pairs = [pair for pair in pairs if set(pair) <= set(own)]
+    stretches = [(a, b, c) for a, b in pairs for key, c in pairs if key == b and c != a]
+    return stretches[len(stretches) // 2] if stretches else own[:SMALL_DETECTOR_COUNT]
