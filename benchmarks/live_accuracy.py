@@ -22,7 +22,8 @@ import numpy as np
 from splitcast.cli.options import EXISTING_DIRECTORY, EXISTING_FILE
 from splitcast.cluster.api_client import request_json
 from splitcast.cluster.inventory import INVENTORY_FILE, read_inventory
-from splitcast.evaluation.backtest import Backtest, load_inputs, run_backtest
+from splitcast.evaluation.backtest import load_inputs, run_backtest
+from splitcast.evaluation.cases import Backtest
 from splitcast.evaluation.schedule import Schedule
 from splitcast.history.time_grid import DAY_S, HOUR_S
 

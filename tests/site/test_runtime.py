@@ -5,7 +5,7 @@ from contextlib import ExitStack, closing
 import pytest
 from msgspec.structs import replace
 
-from splitcast.errors import StorageError
+from splitcast.errors import InputError, StorageError
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.readings import ReadingStore
@@ -68,6 +68,14 @@ def test_fallback_changes_in_place(configurations, runtimes):
     engine = runtimes[0].engine
     runtimes[0].reconfigure(change_settings(configurations[0], fallback="strict"))
     assert runtimes[0].engine is engine and engine.publisher.is_strict
+
+
+def test_model_table_configures_the_running_engine(configurations, runtimes):
+    runtime = runtimes[0]
+    with pytest.raises(InputError, match=r"model: unknown fields \['rate'\]"):
+        runtime.reconfigure(change_settings(configurations[0], model={"rate": 0.5}))
+    runtime.reconfigure(change_settings(configurations[0], model={"learning_rate": 0.001}))
+    assert runtime.engine.options.model.learning_rate == 0.001
 
 
 def test_new_engine_keeps_the_clock_history_and_connections(configurations, runtimes):

@@ -1,6 +1,5 @@
 """`splitcast evaluate`: the backtest, and the options that it shares with `splitcast leakage`."""
 
-import dataclasses
 import tomllib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -8,12 +7,13 @@ from pathlib import Path
 from typing import Any, get_args
 
 import click
-import msgspec
 import orjson
 from rich.console import Console
 
 from splitcast.cli.options import EXISTING_DIRECTORY, EXISTING_FILE
 from splitcast.cli.progress import create_progress
+from splitcast.engine.model_settings import parse_model_settings
+from splitcast.errors import InputError
 from splitcast.evaluation.backtest import (
     DEFAULT_VARIANTS,
     VARIANTS,
@@ -37,14 +37,12 @@ PLOT_SUFFIXES = (".png", ".svg", ".pdf")
 
 
 def parse_model_config(_context: object, _option: object, entries: tuple[str, ...]) -> ModelConfig:
-    field_names = [field.name for field in dataclasses.fields(ModelConfig)]
     try:
-        overrides = tomllib.loads("\n".join(entries))
-        if unknown := sorted(overrides.keys() - field_names):
-            raise click.BadParameter(f"unknown fields {unknown}; expected some of {field_names}")
-        return msgspec.convert(overrides, ModelConfig)
-    except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
+        return parse_model_settings(tomllib.loads("\n".join(entries)))
+    except tomllib.TOMLDecodeError as error:
         raise click.BadParameter(f"expected FIELD=VALUE with a TOML value: {error}") from error
+    except InputError as error:
+        raise click.BadParameter(str(error)) from error
 
 
 def _parse_variants(_context: object, _option: object, text: str) -> list[str]:
@@ -102,7 +100,7 @@ def add_backtest_options(command: Callable[..., None]) -> Callable[..., None]:
             multiple=True,
             metavar="FIELD=VALUE",
             callback=parse_model_config,
-            help="Override a ModelConfig field in every variant. Repeatable.",
+            help="Set a field of site.toml's [model] table in every variant. Repeatable.",
         ),
         click.option("--json", "prints_json", is_flag=True, help="Print JSON instead of tables."),
     ]

@@ -51,6 +51,9 @@ class _Results(NamedTuple):
     by_site: dict[str, Any]
 
 
+_Event = _Progress | _Results | SplitcastError
+
+
 def run_jobs(
     jobs: list[Job], report_progress: ProgressCallback, core_count: int | None = None
 ) -> Iterator[tuple[Any, str, Any]]:
@@ -58,7 +61,7 @@ def run_jobs(
     core_count = core_count or len(os.sched_getaffinity(0))
     total_cost = sum(job.cost for job in jobs)
     waiting = [(job, _split_sites(job, core_count * (job.cost / total_cost))) for job in jobs]
-    events: Queue[_Progress | _Results] = _CONTEXT.Queue()
+    events: Queue[_Event] = _CONTEXT.Queue()
     # Each process is stored with its inboxes, which must outlive its start.
     running: dict[int | None, tuple[BaseProcess, object]] = {}
     completed_cost = 0.0
@@ -104,17 +107,18 @@ def _start_workers(
         yield process.pid, (process, inboxes)
 
 
-def _wait_for_event(
-    events: "Queue[_Progress | _Results]", processes: list[BaseProcess]
-) -> _Progress | _Results:
+def _wait_for_event(events: "Queue[_Event]", processes: list[BaseProcess]) -> _Progress | _Results:
     while True:
         for process in processes:
             if process.exitcode:
                 raise SplitcastError(f"a backtest worker exited with code {process.exitcode}")
         try:
-            return events.get(timeout=POLL_INTERVAL_S)
+            event = events.get(timeout=POLL_INTERVAL_S)
         except queue.Empty:
             continue
+        if isinstance(event, SplitcastError):
+            raise event
+        return event
 
 
 def _run_worker(
@@ -122,7 +126,13 @@ def _run_worker(
 ) -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent handles it
     threading.Thread(target=_exit_with_parent, daemon=True).start()
-    router = _Router(job, worker_indices, inboxes)
+    try:
+        _run_sites(job, _Router(job, worker_indices, inboxes), events)
+    except SplitcastError as error:  # the parent reports it without a traceback
+        events.put(error)
+
+
+def _run_sites(job: Job, router: "_Router", events: "Queue[Any]") -> None:
     sites = {site_id: program() for site_id, program in job.programs.items()}
     received: dict[str, Any] = dict.fromkeys(sites)  # None starts a generator
     progress_rounds = max(job.round_count // PROGRESS_EVENT_COUNT, 1)

@@ -8,7 +8,7 @@ import ssl
 from collections.abc import Hashable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 from msgspec.structs import replace
@@ -55,6 +55,7 @@ class SiteSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     retention_days: Annotated[int, Meta(ge=1)] = 400  # imported readings are never deleted
     blocked_neighbors: tuple[str, ...] = ()
     approved_fingerprints: dict[str, tuple[str, ...]] = {}  # by neighbor site_id
+    model: dict[str, Any] = {}  # overrides of ModelConfig fields
 
     @property
     def uses_https(self) -> bool:

@@ -8,6 +8,7 @@ import time
 from splitcast.engine.checkpoint import PendingStep
 from splitcast.engine.engine import Engine, EngineOptions
 from splitcast.engine.forecast import Forecast
+from splitcast.engine.model_settings import parse_model_settings
 from splitcast.engine.report import build_status
 from splitcast.engine.scoring import ForecastScorer
 from splitcast.engine.status import SiteStatus
@@ -32,11 +33,13 @@ def _get_engine_settings(configuration: SiteConfiguration) -> tuple[object, ...]
         manifest.sites[configuration.site_id].neighbors,
         {site_id: site.detectors for site_id, site in manifest.sites.items()},
         settings.peer_budget_bytes_per_s,
+        settings.model,
     )
 
 
 def _build_engine_options(configuration: SiteConfiguration) -> EngineOptions:
     return EngineOptions(
+        model=parse_model_settings(configuration.settings.model),
         strict_fallback=configuration.settings.fallback == "strict",
         budget_bytes_per_s=configuration.settings.peer_budget_bytes_per_s,
     )
