@@ -113,8 +113,8 @@ def ignore_neighbor_clocks(original, self, *arguments):
 
 
 @patch_function(Neighbor, "__init__")
-def forget_neighbor_steps(original, self, clock_offset):
-    original(self)
+def forget_neighbor_steps(original, self, clock_offset, record):
+    original(self, -math.inf, record)
 
 
 @patch_function(Engine, "create_successor")
