@@ -1,4 +1,4 @@
-"""What release 0.1.0 stored opens whole. create_fixture.py wrote the archive with that release."""
+"""What release 0.3.0 stored opens whole. create_fixture.py wrote the archive with that release."""
 
 import json
 import shutil
@@ -12,7 +12,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from splitcast.cluster.inventory import read_inventory
 from splitcast.region.certificates import generate_peer_identity
+from splitcast.region.manifest_file import read_manifest
+from splitcast.region.membership import read_card
 from splitcast.region.site_configuration import (
     get_api_url,
     load_site_configuration,
@@ -20,12 +23,13 @@ from splitcast.region.site_configuration import (
     write_settings,
 )
 from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.readings import ReadingStore
 from tests.support.cluster import get_json, reserve_ports, run_command, start_command, wait_until
 
 
 @pytest.fixture
 def site(tmp_path):
-    with tarfile.open(Path(__file__).with_name("0.1.0.tar.xz")) as archive:
+    with tarfile.open(Path(__file__).with_name("0.3.0.tar.xz")) as archive:
         archive.extraction_filter = lambda member, _: member
         archive.extractall(tmp_path)
     return tmp_path / "site"
@@ -38,8 +42,30 @@ def test_settings_and_manifest_keep_their_values(site):
     manifest = configuration.manifest
     stored_parameters = tomllib.loads((site / "region.toml").read_text())["parameters"]
     assert stored_parameters.items() <= json.loads(msgspec.json.encode(manifest.parameters)).items()
-    assert manifest.sites["a"].detectors == ("a0", "a1", "a2", "a3", "a4", "a5")
-    assert (len(manifest.links), list(configuration.peers)) == (1, ["b"])
+    stored_manifest = tomllib.loads((site / "region.toml").read_text())
+    assert list(manifest.sites["s000"].detectors) == stored_manifest["sites"]["s000"]["detectors"]
+    assert len(manifest.links) == len(stored_manifest["links"]) > 0
+    assert list(configuration.peers) == ["s001"]
+    assert read_card(site / "card.toml").detectors == manifest.sites["s000"].detectors
+    assert read_manifest(site.parent / "region.toml").sites.keys() == {"s000", "s001"}
+    assert [entry.site_id for entry in read_inventory(site.parent)] == ["s000", "s001"]
+
+
+def test_reading_store_of_version_1_is_migrated_by_its_first_change(site, tmp_path):
+    expected = json.loads((tmp_path / "expected.json").read_text())["export"]
+
+    def read_format_version():
+        with closing(ReadingStore(site / "state", 60)) as store, store.open_records() as records:
+            return records.metadata.format_version
+
+    assert read_format_version() == 1
+    run_command("site", "delete", site, "--start", "2000-01-01", "--yes")
+    assert read_format_version() == 2
+    assert len(run_command("site", "export", site).stdout.splitlines()) == 1
+    (change,) = json.loads(run_command("site", "changes", site, "--json").stdout)["changes"]
+    assert change["deleted"] == len(expected.splitlines()) - 1
+    run_command("site", "undo", site, change["change_id"])
+    assert run_command("site", "export", site).stdout == expected
 
 
 @pytest.mark.parametrize("source", ["stores", "backup"])
@@ -54,11 +80,11 @@ def test_site_resumes_with_all_of_its_data(site, tmp_path, source):
     assert audit["steps"] == expected["audit"]["steps"]
     with closing(CheckpointStore(site / "state")) as store:
         checkpoint = store.load().checkpoint
-    assert checkpoint.update_count == len(audit["steps"]) >= 20
+    assert checkpoint.update_count == len(audit["steps"]) >= 120
 
     port = reserve_ports(2)
     settings = replace(
-        read_settings(site), peer_port=port, api_port=port + 1, blocked_neighbors=("b",)
+        read_settings(site), peer_port=port, api_port=port + 1, blocked_neighbors=("s001",)
     )
     write_settings(site, settings)
     (site / "identity.pem").write_bytes(generate_peer_identity().encode_pem())

@@ -9,10 +9,11 @@ from msgspec.structs import replace
 from splitcast.engine.checkpoint import Provenance
 from splitcast.errors import CorruptStoreError, InputError, StorageError
 from splitcast.region.site_configuration import read_settings, write_settings
-from splitcast.storage.backup import create_backup, restore_backup, verify_backup
+from splitcast.storage.backup import create_backup, open_backup, restore_backup
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
+from tests.support.cluster import run_command
 from tests.support.readings import create_block, create_sites, get_cells
 
 
@@ -65,11 +66,15 @@ def test_restore_after_losing_the_whole_directory(site, backup_path):
     assert backup_path.stat().st_mode & 0o777 == 0o600
 
 
-def test_restore_keeps_newer_readings_and_configuration(site, backup_path):
+def test_restore_gives_the_saved_values_and_keeps_newer_readings_and_configuration(
+    site, backup_path
+):
     write_flow(site, [1, 100], 7)
     write_settings(site, replace(read_settings(site), blocked_neighbors=("south",)))
     result = restore_backup(backup_path, site)
-    assert read_flows(site / "state") == read_flows(result.previous_state) == {0: 5, 1: 7, 100: 7}
+    assert read_flows(site / "state") == {0: 5, 1: 5, 100: 7}
+    run_command("site", "undo", site, result.readings.result.change_id)
+    assert read_flows(site / "state") == {0: 5, 1: 7, 100: 7}
     assert read_settings(site).blocked_neighbors == ("south",)
 
 
@@ -110,7 +115,7 @@ def test_changed_member_fails_verification(backup_path, tmp_path):
         for name in original.namelist():
             changed.writestr(name, original.read(name) + (b"\n" if name == "site.toml" else b""))
     with pytest.raises(InputError, match=r"checksum mismatch of site\.toml"):
-        verify_backup(changed_path)
+        open_backup(changed_path).__enter__()
 
 
 def test_restore_refuses_a_running_site_and_another_site(sites, site, backup_path):

@@ -7,7 +7,9 @@ import numpy as np
 import pytest
 
 from splitcast.errors import CorruptStoreError, StorageError
-from splitcast.storage.readings import CHUNK_PREFIX, ReadingStore
+from splitcast.storage.changes import ChangePlanner, run_operations
+from splitcast.storage.readings import ReadingStore
+from splitcast.storage.records import CHUNK_PREFIX
 from tests.support.readings import START, create_block, get_cells
 
 WRITE_READING = f"""
@@ -22,6 +24,10 @@ ReadingStore(pathlib.Path(sys.argv[1]), 60).write(block, imported=True)
 def store(tmp_path):
     with closing(ReadingStore(tmp_path, 60)) as store:
         yield store
+
+
+def expire_readings(store, before):
+    run_operations(store.apply_operation, ChangePlanner(store, 1).plan_retention(before, before))
 
 
 def test_empty_store(store):
@@ -83,7 +89,7 @@ def test_expiry_keeps_imported_readings_and_their_corrections(store):
     store.write(create_block([0, 100, 300], flow=1), imported=False)
     store.write(create_block([100, 200], flow=2), imported=True)
     store.write(create_block([200], flow=3), imported=False)
-    store.delete_expired(before=START + 300 * 60)
+    expire_readings(store, before=START + 300 * 60)
     assert get_cells(*store.read_blocks()) == {(100, "a"): 2, (200, "a"): 3, (300, "a"): 1}
 
 
@@ -91,7 +97,7 @@ def test_file_size_is_flat_under_retention(store, tmp_path):
     detector_ids, sizes = [f"d{index}" for index in range(50)], []
     for day in range(30):
         store.write(create_block(np.arange(1440) + 1440 * day, detector_ids, flow=1), False)
-        store.delete_expired(before=START + (day - 1) * 86_400)
+        expire_readings(store, before=START + (day - 1) * 86_400)
         sizes.append((tmp_path / "readings/data.mdb").stat().st_size)
     assert sizes[-1] <= 1.1 * sizes[9]
 

@@ -19,6 +19,7 @@ from splitcast.engine.status import NeighborStatus, SiteStatus
 from splitcast.region.certificates import generate_api_identity
 from splitcast.region.manifest import Manifest, RegionParameters, SiteEntry
 from splitcast.region.site_configuration import SiteConfiguration, SiteSettings
+from splitcast.storage.operations import OperationResult
 
 READ_TOKEN = "read-token-0123456789"
 WRITE_TOKEN = "write-token-0123456789"
@@ -154,12 +155,19 @@ class FakeBackend:
     def defer_ingest(self):
         pass
 
-    def store_readings(self, block):
+    def preview_operation(self, operation):
+        return OperationResult()
+
+    def count_posted_rows(self, accepted_count, rejection_counts):
+        pass
+
+    def apply_operation(self, operation):
         self.store_call_count += 1
         self.disk_ready.wait()
         if self.storage_error is not None:
             raise self.storage_error
-        self.stored_blocks.append(block)
+        self.stored_blocks.append(operation.block)
+        return OperationResult()
 
 
 @dataclass

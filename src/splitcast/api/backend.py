@@ -1,11 +1,12 @@
 """The interface between the HTTP API and the site process."""
 
+from collections.abc import Mapping
 from typing import Any, Protocol
 
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
-from splitcast.region.readings import ReadingBlock
 from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.storage.operations import Operation, OperationResult
 
 
 class SiteBackend(Protocol):
@@ -27,5 +28,11 @@ class SiteBackend(Protocol):
     def defer_ingest(self) -> None:
         """Block for a bounded time while parsing and storing readings would delay forecasts."""
 
-    def store_readings(self, block: ReadingBlock) -> None:
-        """Block until the readings are durable, or raise StorageError."""
+    def preview_operation(self, operation: Operation) -> OperationResult:
+        """Return the counts that `apply_operation` would return, and change nothing."""
+
+    def count_posted_rows(self, accepted_count: int, rejection_counts: Mapping[str, int]) -> None:
+        """Add the rows of one request to the status and the metrics."""
+
+    def apply_operation(self, operation: Operation) -> OperationResult:
+        """Block until the change of the reading store is durable, or raise StorageError."""

@@ -4,12 +4,14 @@ from time import time
 from typing import Annotated, Any
 
 import orjson
+import xxhash
 from msgspec import Struct
 
 from splitcast.api.endpoint import Call, Endpoint, describe
 from splitcast.api.responses import encode_response
 from splitcast.ingest.options import ParseOptions
 from splitcast.ingest.request import parse_readings_request
+from splitcast.storage.changes import plan_post
 
 
 class Reading(Struct):
@@ -37,6 +39,9 @@ class IngestReply(Struct):
     rejected_by_cause: Annotated[dict[str, int], describe("Rejected rows by cause")]
     unknown_detectors: Annotated[list[str], describe("Ids that the site does not own")]
     duplicates: Annotated[int, describe("Rows that repeat a detector and interval")]
+    overwritten: Annotated[int, describe("Stored readings that got another value")]
+    change_id: Annotated[str | None, describe("For `splitcast site undo`, after an overwrite")]
+    pending_intervals: Annotated[int, describe("Readings that still lack a part of their interval")]
     ignored_values: Annotated[dict[str, int], describe("Unusable values in accepted rows")]
     dry_run: Annotated[bool, describe("True if nothing was stored")]
     coverage: Annotated[dict[str, Any] | None, describe("What the rows cover")] = None
@@ -52,9 +57,28 @@ def post_readings(call: Call) -> bytes:
         configuration.manifest.sites[configuration.site_id].detectors,
         time(),
     )
-    if not readings.dry_run:
-        call.backend.store_readings(readings.block)
-    return encode_response(orjson.dumps(readings.get_reply()))
+    operation = plan_post(readings.block, (), _compute_request_id(call))
+    if readings.dry_run:
+        result = call.backend.preview_operation(operation)
+    else:
+        result = call.backend.apply_operation(operation)
+        call.backend.count_posted_rows(readings.accepted_count, readings.rejection_counts)
+    reply = {
+        **readings.get_reply(),
+        "overwritten": result.overwritten,
+        "change_id": result.change_id,
+        "pending_intervals": result.pending_intervals,
+    }
+    return encode_response(orjson.dumps(reply))
+
+
+def _compute_request_id(call: Call) -> str:
+    """The content is part of the id, so that a key which is used twice loses no readings."""
+    if not (key := call.request.headers.get(b"idempotency-key")):
+        return ""
+    digest = xxhash.xxh3_128(b"%b %b " % (key, call.request.query))
+    digest.update(call.request.body or b"")
+    return digest.hexdigest()
 
 
 ENDPOINTS = [

@@ -5,14 +5,18 @@ from pathlib import Path
 
 import click
 
+from splitcast.cli.changes import describe_counts, open_editor
 from splitcast.cli.options import EXISTING_FILE, NEW_DIRECTORY, directory_argument
-from splitcast.region.site_configuration import SETTINGS_FILE
-from splitcast.storage.backup import BackupIndex, create_backup, restore_backup, verify_backup
+from splitcast.cli.signals import interrupt_on_termination
+from splitcast.region.site_configuration import SETTINGS_FILE, load_site_configuration
+from splitcast.storage.backup import BackupIndex, create_backup, open_backup, restore_backup
+from splitcast.storage.restoration import RestoredReadings, restore_readings
 
 
 @click.command()
 @directory_argument
 @click.argument("destination", type=click.Path(path_type=Path))
+@interrupt_on_termination()
 def back_up_site(directory: Path, destination: Path) -> None:
     """Back up a site, whether or not it is running.
 
@@ -27,16 +31,31 @@ def back_up_site(directory: Path, destination: Path) -> None:
 @click.argument("directory", type=NEW_DIRECTORY)
 @click.argument("backup", type=EXISTING_FILE)
 @click.option("--dry-run", is_flag=True, help="Only verify the backup.")
-def restore_site(directory: Path, backup: Path, dry_run: bool) -> None:
+@click.option(
+    "--readings-only", is_flag=True, help="Keep the model. This works while the site is running."
+)
+@interrupt_on_termination()
+def restore_site(directory: Path, backup: Path, dry_run: bool, readings_only: bool) -> None:
     """Verify a backup and restore it into a stopped site or a new directory.
 
-    Existing configuration is kept. Existing state is renamed, and its readings are merged in.
+    The backup's readings win. Later readings and existing configuration are kept, except that
+    deletions and imports that overwrote readings are undone.
     """
     if dry_run:
-        click.echo(f"Verified {_describe_backup(verify_backup(backup))}")
+        with open_backup(backup) as (index, _):
+            click.echo(f"Verified {_describe_backup(index)}")
+        return
+    if readings_only:
+        configuration = load_site_configuration(directory)
+        with open_backup(backup, directory) as (index, store), open_editor(configuration) as editor:
+            readings = restore_readings(editor.planner, editor.writer, store, backup)
+        click.echo(f"Restored the readings of {_describe_backup(index)}")
+        _print_restored_readings(readings)
         return
     result = restore_backup(backup, directory)
     click.echo(f"Restored {_describe_backup(result.index)}")
+    if result.readings:
+        _print_restored_readings(result.readings)
     if result.previous_state:
         click.echo(f"The previous state is in {result.previous_state}.")
     if result.merge_problem:
@@ -50,6 +69,16 @@ def restore_site(directory: Path, backup: Path, dry_run: bool) -> None:
         "It serves once it has caught up with a serving neighbor; if there is none, see "
         "`splitcast site force-recovery --help`."
     )
+
+
+def _print_restored_readings(readings: RestoredReadings) -> None:
+    for change in readings.reverted_changes:
+        click.echo(
+            f"{'Redid' if change.is_undone else 'Undid'} {change.kind} {change.change_id} "
+            f"({describe_counts(change)})."
+        )
+    if change_id := readings.result.change_id:
+        click.echo(f"From the backup, as change {change_id}: {describe_counts(readings.result)}.")
 
 
 def _describe_backup(index: BackupIndex) -> str:

@@ -75,6 +75,10 @@ SITE_COMMANDS = {
     "restore": "backup:restore_site",
     "export": "readings:export_readings",
     "import": "readings:import_readings",
+    "changes": "changes:list_changes",
+    "undo": "changes:undo_changes",
+    "redo": "changes:redo_changes",
+    "delete": "changes:delete_readings",
     "force-recovery": "run:force_recovery",
     "run": "run:run_site",
 }

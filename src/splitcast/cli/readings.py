@@ -9,6 +9,7 @@ from typing import IO, get_args
 
 import click
 
+from splitcast.cli.changes import describe_counts, open_editor, require_consent
 from splitcast.cli.options import EXISTING_FILE, directory_argument
 from splitcast.cli.progress import create_progress
 from splitcast.errors import InputError
@@ -33,6 +34,7 @@ def _create_choice(literal: object) -> click.Choice[str]:
 @directory_argument
 @click.argument("files", nargs=-1, required=True, type=EXISTING_FILE)
 @click.option("--dry-run", is_flag=True, help="Print the report and store nothing.")
+@click.option("--overwrite", is_flag=True, help="Agree to changing stored values.")
 @click.option("--json", "as_json", is_flag=True, help="Print the report as a JSON line per file.")
 @click.option("--timestamp-column", metavar="NAME", help="Column with the start of the interval.")
 @click.option("--date-column", metavar="NAME", help="Column with the date, if it is separate.")
@@ -77,7 +79,7 @@ def _create_choice(literal: object) -> click.Choice[str]:
 )
 @click.option("--error-codes", metavar="A,B", help="Values that mean missing, such as 255,999.")
 def import_readings(
-    directory: Path, files: tuple[Path, ...], as_json: bool, **fields: object
+    directory: Path, files: tuple[Path, ...], as_json: bool, overwrite: bool, **fields: object
 ) -> None:
     """Load readings, whether or not the site is running.
 
@@ -98,14 +100,15 @@ def import_readings(
 
         results = list(parse_files(parser, files, open_file))
 
-    for result in results:
+    with open_editor(configuration) as editor:
+        counts = [editor.count_import([result.block]) for result in results]
+    for result, count in zip(results, counts, strict=True):
         if as_json:
-            coverage = result.compute_coverage()
-            click.echo(
-                json.dumps({"file": result.source, **result.get_reply(), "coverage": coverage})
-            )
+            changes = {"added": count.added, "overwritten": count.overwritten}
+            report = {**result.get_reply(), **changes, "coverage": result.compute_coverage()}
+            click.echo(json.dumps({"file": result.source, **report}))
         else:
-            click.echo(_format_report(result))
+            click.echo(f"{_format_report(result)}\n  effect on the store: {describe_counts(count)}")
     for result in results:
         # A file that reports only failed detectors is valid, as long as another one has readings.
         is_outage = "missing" in result.rejection_counts and any(
@@ -117,10 +120,12 @@ def import_readings(
     if parse_options.dry_run:
         click.echo("Dry run: nothing was stored.", err=True)
         return
-    store = ReadingStore(configuration.state_directory, parameters.interval_s)
-    with closing(store), create_progress() as progress:
-        for result in progress.track(results, description="Storing"):
-            store.write(result.block, imported=True)
+    if overwritten_count := sum(count.overwritten for count in counts):
+        action = f"overwrite {overwritten_count:,} stored readings with other values"
+        require_consent(action, "--overwrite", overwrite)
+    with open_editor(configuration) as editor:
+        description = ", ".join(path.name for path in files)
+        editor.store_import((result.block for result in results), description)
 
 
 @click.command()

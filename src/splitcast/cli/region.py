@@ -1,9 +1,8 @@
 """`splitcast region create`, `init` and `generate-history`: start a region."""
 
 import shlex
-import signal
-from collections.abc import Iterator, Sequence
-from contextlib import closing, contextmanager
+from collections.abc import Sequence
+from contextlib import closing
 from pathlib import Path
 from typing import Any, get_args
 
@@ -19,6 +18,7 @@ from splitcast.cli.options import (
     select_https_mode,
 )
 from splitcast.cli.progress import create_progress
+from splitcast.cli.signals import interrupt_on_termination
 from splitcast.cluster.history import (
     find_unknown_detectors,
     generate_histories,
@@ -134,7 +134,7 @@ def create_region(directory: Path, **options: Any) -> None:
     if block is not None:
         _report_history_gaps(manifest, block)
     site_directories = [directory / SITES_DIRECTORY / site_id for site_id in manifest.sites]
-    with _interrupt_on_sigterm(), create_region_directory(directory):
+    with interrupt_on_termination(), create_region_directory(directory):
         provision_sites(directory, manifest, deployment)
         for site_directory, site in zip(site_directories, manifest.sites.values(), strict=True):
             write_detector_details(site_directory, topology.details, site.detectors)
@@ -167,15 +167,6 @@ def initialize_region(manifest_path: Path, **fields: Any) -> None:
     click.echo(
         f"Add each operator's card: splitcast region add {shlex.quote(str(manifest_path))} CARD"
     )
-
-
-@contextmanager
-def _interrupt_on_sigterm() -> Iterator[None]:
-    previous_handler = signal.signal(signal.SIGTERM, signal.default_int_handler)
-    try:
-        yield
-    finally:
-        signal.signal(signal.SIGTERM, previous_handler)
 
 
 def _report_history_gaps(manifest: Manifest, block: ReadingBlock) -> None:

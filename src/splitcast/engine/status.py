@@ -59,6 +59,11 @@ class SiteStatus(Struct, kw_only=True):
     peer_budget_bytes_per_s: int
     peer_bytes_sent: int = 0  # wire bytes, since this process started
     errors: dict[str, list[float | None]] = {}  # running MAE per predictor and horizon
+    commit_time_s: float = 0.0
+    flagged_detectors: dict[str, int] = {}
+    accepted_rows: int = 0
+    rejected_rows: dict[str, int] = {}
+    overwritten_readings: int = 0
 
     def add_problems(self, problems: Iterable[Problem]) -> None:
         self.problem_details = sort_problems([*self.problem_details, *problems])

@@ -123,6 +123,11 @@ class History:
             ring.advance(latest_row + margin - 1)
             ring.write_rows(mean_rows, average_or_nan(readings))
 
+    def replace_state(self, other: "History") -> None:
+        """Take over the readings and statistics of `other`, which must not be used afterwards."""
+        with self._lock:
+            vars(self).update(vars(other), _lock=self._lock, version=self.version + 1)
+
     def get_labels(self, origins: Integers) -> Floats:
         """Return [len(origins), D, 3]: the actual value at each horizon, NaN if unknown."""
         first_rows = np.asarray(origins, np.int64) // self.grid.interval_s

@@ -1,38 +1,76 @@
 """Keeps the in-memory history equal to the reading store, whichever process wrote to it."""
 
 import threading
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterator
 
 from splitcast.history.history import History
 from splitcast.history.time_grid import DAY_S
-from splitcast.region.manifest import RegionParameters
+from splitcast.region.readings import ReadingBlock
+from splitcast.storage.changes import ChangePlanner
+from splitcast.storage.operations import Operation
 from splitcast.storage.readings import ReadingStore
+
+# A later reading was stored under a wrong clock. It would move the window past the live feed.
+MAX_READING_LEAD_S = 900
 
 
 class HistoryLoader:
-    def __init__(
-        self, store: ReadingStore, parameters: RegionParameters, detector_ids: tuple[str, ...]
-    ) -> None:
-        self.history = History(parameters, detector_ids)
+    def __init__(self, store: ReadingStore, create_history: Callable[[], History]) -> None:
+        self.history = create_history()
+        self.future_timestamp: int | None = None  # of the newest reading, if it is not loaded
+        self._create_history = create_history
         self._store = store
-        self._window_s = (parameters.history_days + 1) * DAY_S
+        self._window_s = (self.history.parameters.history_days + 1) * DAY_S
+        self._rewrite_version = store.get_rewrite_version()
         self._loaded_version = 0
+        self._loaded_end = 0
         self._lock = threading.Lock()
 
     def load_changes(self, after_block: Callable[[], None] = lambda: None) -> None:
+        """Merge new and corrected readings into the history."""
         with self._lock:
-            version = self._store.get_version()
-            if version == self._loaded_version:
-                return
-            start = (self._store.get_latest_timestamp() or 0) - self._window_s
-            for block in self._store.read_blocks(max(start, 0), self._loaded_version):
+            version, end = self._store.get_version(), _get_loadable_end()
+            for block in self._read_changes(version, end):
                 self.history.add_readings(block)
                 after_block()
-            self._loaded_version = version
+            self._loaded_version, self._loaded_end = version, end
+            newest = self._store.get_latest_timestamp() or 0
+            self.future_timestamp = newest if newest >= end else None
 
-    def delete_expired(self, retention_days: int, wall: float) -> None:
+    def rebuild_if_outdated(self) -> None:
+        """Rebuild the history if it holds readings that were removed, or lie in the future.
+
+        Its profiles and screening then equal those of a restarted site. Posts are not delayed.
+        """
+        has_future_reading = (self.history.latest_timestamp or 0) >= _get_loadable_end()
+        if self._store.get_rewrite_version() == self._rewrite_version and not has_future_reading:
+            return
+        rebuilt = HistoryLoader(self._store, self._create_history)
+        rebuilt.load_changes()
+        with self._lock:
+            rebuilt.load_changes()
+            self.history.replace_state(rebuilt.history)
+            self._rewrite_version = rebuilt._rewrite_version
+            self._loaded_version, self._loaded_end = rebuilt._loaded_version, rebuilt._loaded_end
+
+    def plan_retention(self, retention_days: int) -> Iterator[Operation]:
         """Age is relative to the newest reading too, so that a wrong clock deletes nothing."""
-        newest = min(self.history.latest_timestamp or 0, int(wall))
-        before = newest - max(retention_days * DAY_S, self._window_s)
-        if before > 0:
-            self._store.delete_expired(before)
+        newest = min(self.history.latest_timestamp or 0, int(time.time()))
+        before = max(newest - max(retention_days * DAY_S, self._window_s), 0)
+        planner = ChangePlanner(self._store, len(self.history.detector_ids))
+        return planner.plan_retention(before, newest)
+
+    def _read_changes(self, version: int, end: int) -> Iterator[ReadingBlock]:
+        if version == self._loaded_version and not self.future_timestamp:
+            return
+        newest = self._store.get_latest_timestamp(end) or 0
+        start = max(newest - self._window_s, 0)
+        if version != self._loaded_version:
+            yield from self._store.read_blocks(start, self._loaded_version, end)
+        if self.future_timestamp and newest >= self._loaded_end:  # the clock has caught up
+            yield from self._store.read_blocks(max(start, self._loaded_end), end=end)
+
+
+def _get_loadable_end() -> int:
+    return int(time.time()) + MAX_READING_LEAD_S

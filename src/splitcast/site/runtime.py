@@ -4,6 +4,7 @@ import logging
 import secrets
 import socket
 import time
+from functools import partial
 
 from splitcast.engine.checkpoint import PendingStep
 from splitcast.engine.engine import Engine, EngineOptions
@@ -13,6 +14,7 @@ from splitcast.engine.report import build_status
 from splitcast.engine.scoring import ForecastScorer
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import StorageError
+from splitcast.history.history import History
 from splitcast.protocol.clock import compute_phase
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.site.history_loader import HistoryLoader
@@ -56,12 +58,12 @@ class SiteRuntime:
         self._checkpoints = checkpoints
         self._readings = readings
         # A replaced history is served until the new engine has saved a step.
-        self._serving_loader = self._loader = self._create_loader(configuration)
-        self.scorer = ForecastScorer(self._loader.history)
+        self._serving_loader = self.loader = self._create_loader(configuration)
+        self.scorer = ForecastScorer(self.loader.history)
         self.engine = Engine(
             configuration.manifest,
             configuration.site_id,
-            self._loader.history,
+            self.loader.history,
             _build_engine_options(configuration),
             checkpoints.load(),
             secrets.randbits(63) + 1,
@@ -71,7 +73,7 @@ class SiteRuntime:
         logger.info("engine started", extra={"saved_step": self.engine.checkpoint.step})
         self.network = PeerNetwork(self.engine, listener, configuration)
         # Handshakes advance during the load, so that it overlaps the recovery's listening time.
-        self._loader.load_changes(lambda: self.network.poll_connections(read_monotonic()))
+        self.loader.load_changes(lambda: self.network.poll_connections(read_monotonic()))
         # A live site scores mid-interval: its readings have arrived, and the ingest peak is over.
         self._scoring_phase = 0.2 + 0.5 * compute_phase(configuration.site_id)
 
@@ -86,24 +88,21 @@ class SiteRuntime:
             manifest.parameters == previous.parameters
             and manifest.sites[previous.site_id].detectors == previous.history.detector_ids
         )
-        loader = self._loader
+        loader = self.loader
         if not keeps_history:
             loader = self._create_loader(configuration)
             loader.load_changes()
         engine = previous.create_successor(manifest, loader.history, options, read_instant())
         self.network.replace_engine(engine, configuration)
-        self.engine, self._loader = engine, loader
+        self.engine, self.loader = engine, loader
         self._engine_settings = _get_engine_settings(configuration)
         if not keeps_history:
             self.scorer = ForecastScorer(loader.history)
         logger.info("engine started", extra={"saved_step": engine.checkpoint.step})
 
     def load_readings(self) -> None:
-        for loader in {self._serving_loader, self._loader}:
+        for loader in {self._serving_loader, self.loader}:
             loader.load_changes()
-
-    def delete_expired_readings(self, retention_days: int) -> None:
-        self._loader.delete_expired(retention_days, time.time())
 
     def get_forecast(self) -> Forecast | None:
         return self.engine.serving_publisher.get_forecast(read_monotonic(), time.time())
@@ -118,7 +117,7 @@ class SiteRuntime:
         was_serving = engine.serving_publisher.snapshot is not None
         engine.publish_step()
         if engine.publisher.snapshot:
-            self._serving_loader = self._loader
+            self._serving_loader = self.loader
             if not was_serving:
                 logger.info("serving forecasts", extra={"step": engine.checkpoint.step})
         now, interval_s = read_instant(), engine.parameters.interval_s
@@ -144,7 +143,7 @@ class SiteRuntime:
     def _create_loader(self, configuration: SiteConfiguration) -> HistoryLoader:
         manifest = configuration.manifest
         detector_ids = manifest.sites[configuration.site_id].detectors
-        return HistoryLoader(self._readings, manifest.parameters, detector_ids)
+        return HistoryLoader(self._readings, partial(History, manifest.parameters, detector_ids))
 
     def _commit_step(self, pending: PendingStep) -> None:
         was_failing = self.engine.commit_error is not None

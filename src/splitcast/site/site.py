@@ -4,7 +4,7 @@ import dataclasses
 import itertools
 import logging
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -14,9 +14,7 @@ from msgspec.structs import replace
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import InputError, SplitcastError, StoreRemovedError
-from splitcast.history.time_grid import DAY_S
 from splitcast.problems import Problem, ProblemSource
-from splitcast.region.readings import ReadingBlock
 from splitcast.region.site_configuration import (
     SiteConfiguration,
     SiteSettings,
@@ -25,15 +23,17 @@ from splitcast.region.site_configuration import (
     select_peers,
 )
 from splitcast.site import pacing
+from splitcast.site.monitor import SiteMonitor
 from splitcast.site.runtime import SiteRuntime
+from splitcast.storage.changes import run_operations
 from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.operations import Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
 from splitcast.transport.network import open_listener
 from splitcast.transport.system_clock import read_monotonic
 
 READING_POLL_INTERVAL_S = 1.0
 POLLS_PER_DELETION = 3600
-MAX_LIVE_READING_AGE_S = 7 * DAY_S  # older posted readings count as imported and are never deleted
 CONFIGURATION_REJECTED = Problem(
     "configuration_rejected",
     "warning",
@@ -60,6 +60,7 @@ class Site:
         )
         listener = open_listener(configuration.settings)
         self._runtime = SiteRuntime(configuration, checkpoints, self._readings, listener)
+        self._monitor = SiteMonitor(self._runtime, checkpoints, self._readings)
         self._failures: dict[str, Problem] = {}  # by code
         self.problem_sources: list[ProblemSource] = [lambda: list(self._failures.values())]
         self.is_stopping = False
@@ -69,6 +70,7 @@ class Site:
 
     def get_status(self) -> SiteStatus:
         status = self._runtime.get_status()
+        self._monitor.extend_status(status)
         status.add_problems(problem for source in self.problem_sources for problem in source())
         return status
 
@@ -80,10 +82,18 @@ class Site:
         if not parameters.replay:
             pacing.defer_ingest(time.time() % parameters.interval_s)
 
-    def store_readings(self, block: ReadingBlock) -> None:
-        is_history = (block.timestamps < time.time() - MAX_LIVE_READING_AGE_S).any()
-        self._readings.write(block, imported=bool(is_history))
+    def preview_operation(self, operation: Operation) -> OperationResult:
+        return self._readings.preview_operation(operation)
+
+    def count_posted_rows(self, accepted_count: int, rejection_counts: Mapping[str, int]) -> None:
+        self._monitor.feed.count_rows(accepted_count, rejection_counts)
+
+    def apply_operation(self, operation: Operation) -> OperationResult:
+        """Every change that this process makes to the reading store passes through here."""
+        result = self._readings.apply_operation(operation)
         self._runtime.load_readings()
+        self._monitor.feed.count_overwrites(result)
+        return result
 
     def run_trainer(self, on_reconfigured: Callable[[], object]) -> None:
         """Run steps until `is_stopping` is set."""
@@ -108,9 +118,12 @@ class Site:
             time.sleep(READING_POLL_INTERVAL_S)
             with self._report_failure(READING_STORE_FAILED):
                 self._runtime.load_readings()
+                self._runtime.loader.rebuild_if_outdated()
+                self._monitor.observe_site()
                 if poll_count % POLLS_PER_DELETION == 0:
                     retention_days = self.configuration.settings.retention_days
-                    self._runtime.delete_expired_readings(retention_days)
+                    operations = self._runtime.loader.plan_retention(retention_days)
+                    run_operations(self.apply_operation, operations)
 
     def _reload_configuration(self) -> None:
         configuration = load_site_configuration(self.configuration.directory)

@@ -5,9 +5,11 @@ import os
 import re
 import shutil
 import tempfile
+import time
 import zipfile
 import zlib
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
@@ -24,14 +26,23 @@ from splitcast.region.site_configuration import (
     SiteConfiguration,
     load_site_configuration,
 )
-from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.changes import ChangePlanner
+from splitcast.storage.checkpoints import CheckpointStore, ReadingsMark
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
+from splitcast.storage.restoration import (
+    RestoredReadings,
+    has_all_changes,
+    restore_readings,
+    salvage_readings,
+)
 
 FORMAT_VERSION = 1
 INDEX_NAME = "backup.json"
 STORE_NAMES = ("checkpoints", "readings")
-MEMBER_PATTERN = re.compile(r"\w[\w.-]*\.(toml|pem)|state/(checkpoints|readings)/data\.mdb")
+MEMBER_PATTERN = re.compile(
+    r"\w[\w.-]*\.(toml|pem)|state/annotations\.json|state/(checkpoints|readings)/data\.mdb"
+)
 ARCHIVE_ERRORS = (zipfile.BadZipFile, zlib.error, EOFError, KeyError, RuntimeError, ValueError)
 
 
@@ -53,8 +64,9 @@ class BackupIndex(msgspec.Struct):
 class RestoreResult:
     index: BackupIndex
     restored_files: list[str]  # the configuration files that the directory did not have
-    previous_state: Path | None  # where the replaced state directory is now
-    merge_problem: str | None  # why not all of its readings were merged
+    previous_state: Path | None  # where the replaced stores are now
+    readings: RestoredReadings | None  # None if the backup's store replaced the site's
+    merge_problem: str | None  # why not all readings of a replaced store were merged
 
 
 def create_backup(site_directory: Path, destination: Path) -> tuple[Path, BackupIndex]:
@@ -73,9 +85,10 @@ def create_backup(site_directory: Path, destination: Path) -> tuple[Path, Backup
     # The snapshot is local, because a slow destination would prolong the read transactions.
     with tempfile.TemporaryDirectory(prefix="splitcast-backup-") as temporary_name:
         snapshot = Path(temporary_name)
-        for path in site_directory.iterdir():
-            if MEMBER_PATTERN.fullmatch(path.name):
-                shutil.copy(path, snapshot)
+        (snapshot / STATE_DIRECTORY).mkdir()
+        for path in (*site_directory.iterdir(), *configuration.state_directory.iterdir()):
+            if MEMBER_PATTERN.fullmatch(name := path.relative_to(site_directory).as_posix()):
+                shutil.copy(path, snapshot / name)
         with closing(CheckpointStore(configuration.state_directory)) as checkpoints:
             checkpoints.environment.copy_snapshot(snapshot / STATE_DIRECTORY / "checkpoints")
         with closing(_open_readings(configuration)) as readings:
@@ -98,13 +111,20 @@ def create_backup(site_directory: Path, destination: Path) -> tuple[Path, Backup
     return destination, index
 
 
-def verify_backup(backup_path: Path) -> BackupIndex:
+@contextmanager
+def open_backup(
+    backup_path: Path, site_directory: Path | None = None
+) -> Iterator[tuple[BackupIndex, ReadingStore]]:
+    """Verify a backup, and that it is one of `site_directory`. Yield a copy of its readings."""
     with tempfile.TemporaryDirectory(prefix="splitcast-backup-") as temporary_name:
-        return _extract_backup(backup_path, Path(temporary_name))
+        staging = Path(temporary_name)
+        index = _extract_backup(backup_path, staging)
+        with closing(_open_readings(_check_same_site(staging, site_directory or staging))) as store:
+            yield index, store
 
 
 def restore_backup(backup_path: Path, site_directory: Path) -> RestoreResult:
-    """Restore into a stopped site's directory, or a new one. Nothing in it is overwritten.
+    """Restore into a stopped site's directory, or a new one. Nothing in it is lost.
 
     Existing configuration stays, since it may revoke tokens or neighbors that the backup allows.
     """
@@ -118,20 +138,22 @@ def restore_backup(backup_path: Path, site_directory: Path) -> RestoreResult:
         staging = Path(temporary_name)
         index = _extract_backup(backup_path, staging)
         configuration = _check_same_site(staging, site_directory)
+        readings, merge_problem = _combine_readings(state_directory, configuration, backup_path)
         with closing(CheckpointStore(configuration.state_directory)) as checkpoints:
+            checkpoints.readings_mark = ReadingsMark(0, time.time()) if readings else None
             checkpoints.mark_restored()
-        merge_problem = _merge_readings(state_directory, configuration)
         _sync_tree(staging, owner=site_directory.stat())
 
         # The stores move first: until the configuration is complete, a new site cannot start.
-        previous_state = _replace_stores(configuration.state_directory, state_directory)
+        names = ("checkpoints",) if readings else STORE_NAMES
+        previous_state = _replace_stores(configuration.state_directory, state_directory, names)
         restored_files = [name for name in index.members if not (site_directory / name).exists()]
         for name in restored_files:
             mode = index.members[name].mode & 0o666
             replace_file(site_directory / name, (staging / name).read_bytes(), mode)
         for path in (state_directory, site_directory, site_directory.resolve().parent):
             sync_directory(path)
-    return RestoreResult(index, restored_files, previous_state, merge_problem)
+    return RestoreResult(index, restored_files, previous_state, readings, merge_problem)
 
 
 def _open_readings(configuration: SiteConfiguration) -> ReadingStore:
@@ -204,7 +226,7 @@ def _check_same_site(staging: Path, site_directory: Path) -> SiteConfiguration:
 
     expected = describe_site(load_site_configuration(staging))
     for name in (SETTINGS_FILE, MANIFEST_FILE):
-        if (site_directory / name).exists():
+        if site_directory != staging and (site_directory / name).exists():
             shutil.copyfile(site_directory / name, staging / name)
     try:
         configuration = load_site_configuration(staging)
@@ -219,32 +241,42 @@ def _check_same_site(staging: Path, site_directory: Path) -> SiteConfiguration:
     return configuration
 
 
-def _merge_readings(state_directory: Path, restored: SiteConfiguration) -> str | None:
-    """Carry over the readings that were stored after the backup. Return what prevented it."""
+def _combine_readings(
+    state_directory: Path, restored: SiteConfiguration, backup_path: Path
+) -> tuple[RestoredReadings | None, str | None]:
+    """Restore an intact store in place. Otherwise add what it alone has to the backup's copy."""
     if not (state_directory / "readings").exists():
-        return None
+        return None, None
+    detector_count = len(restored.manifest.sites[restored.site_id].detectors)
     try:
         existing = ReadingStore(state_directory, restored.manifest.parameters.interval_s)
     except (StorageError, OSError) as error:
-        return str(error)
-    with closing(existing), closing(_open_readings(restored)) as destination:
-        corrupt_count = existing.copy_readings(destination)
-    return f"{corrupt_count} chunks are corrupt" if corrupt_count else None
+        return None, str(error)
+    with closing(existing), closing(_open_readings(restored)) as backup:
+        with suppress(CorruptStoreError):
+            existing.verify_content()
+            if has_all_changes(existing, backup):
+                planner = ChangePlanner(existing, detector_count)
+                return restore_readings(
+                    planner, existing.apply_operation, backup, backup_path
+                ), None
+        corrupt_count = salvage_readings(existing, ChangePlanner(backup, detector_count))
+    return None, f"{corrupt_count} chunks are corrupt" if corrupt_count else None
 
 
-def _replace_stores(source: Path, state_directory: Path) -> Path | None:
+def _replace_stores(source: Path, state_directory: Path, names: tuple[str, ...]) -> Path | None:
     """Move the stores of `source` into `state_directory`. Return where its own stores are now."""
     if not state_directory.is_dir():
         source.rename(state_directory)
         return None
     previous_state = None
-    if existing_names := [name for name in STORE_NAMES if (state_directory / name).exists()]:
+    if existing_names := [name for name in names if (state_directory / name).exists()]:
         prefix = f"replaced-{datetime.now(UTC):%Y%m%dT%H%M%SZ}-"
         previous_state = Path(tempfile.mkdtemp(prefix=prefix, dir=state_directory))
         for name in existing_names:
             (state_directory / name).rename(previous_state / name)
         sync_directory(previous_state)
-    for name in STORE_NAMES:
+    for name in names:
         (source / name).rename(state_directory / name)
     return previous_state
 

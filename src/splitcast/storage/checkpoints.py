@@ -3,6 +3,9 @@
 Each model array has its own key, so that a step rewrites only the arrays that it changed.
 """
 
+import time
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TypeVar
 
@@ -29,8 +32,16 @@ MAP_SIZE = 1 << 30
 STATE_KEY = b"state"
 AUDIT_PREFIX = b"audit:"
 ARRAY_PREFIX = b"model:"
+READINGS_KEY = b"readings"
 
 Record = TypeVar("Record")
+
+
+class ReadingsMark(msgspec.Struct, frozen=True):
+    """What the reading store held. If it holds less at a start, it was lost or is an old copy."""
+
+    version: int = 0
+    restore_time: float = 0.0  # when a restore last replaced the checkpoints and kept the readings
 
 
 class CheckpointStore:
@@ -38,6 +49,9 @@ class CheckpointStore:
         self.directory = state_directory / "checkpoints"
         self.environment = Environment(self.directory, MAP_SIZE)
         self._saved_arrays: dict[str, PackedArray] = {}
+        self._commit_clock: tuple[float, float | None] = 0.0, None  # total, start of the current
+        self.readings_mark: ReadingsMark | None = None  # the next commit saves it
+        self._saved_readings_mark: ReadingsMark | None = None
 
     def load(self) -> SavedState:
         with self.environment.begin_read() as transaction:
@@ -48,27 +62,32 @@ class CheckpointStore:
                 raise CorruptStoreError(f"store {self.directory} is corrupt: no saved state")
         return SavedState(Provenance.LOST)
 
-    def save(self, pending: PendingStep) -> None:
-        update_count = pending.checkpoint.update_count
+    def load_readings_mark(self) -> ReadingsMark:
+        with self.environment.begin_read() as transaction:
+            value = transaction.get(READINGS_KEY)
+        return self._decode_value(value, ReadingsMark) if value else ReadingsMark()
+
+    def save(self, pending: PendingStep, earlier_audit_records: Iterable[AuditRecord] = ()) -> None:
         arrays = pending.checkpoint.model_state
         # A failed commit may or may not have been stored, so the next one writes every array.
         saved_arrays, self._saved_arrays = self._saved_arrays, {}
-        with self.environment.begin_write() as transaction:
+        with self._begin_commit() as transaction:
             transaction.put(STATE_KEY, _encode_state(Provenance.SAVED, pending.checkpoint))
             for name, array in arrays.items():
                 if array != saved_arrays.get(name):
                     transaction.put(ARRAY_PREFIX + name.encode(), array.data)
-            transaction.put(_get_audit_key(update_count), _encode_value(pending.audit_record))
-            if update_count > AUDIT_RECORD_LIMIT and update_count % AUDIT_DELETION_BATCH_SIZE == 0:
-                last_key = _get_audit_key(update_count - AUDIT_RECORD_LIMIT)
-                cursor = transaction.cursor()
-                while cursor.set_range(AUDIT_PREFIX) and bytes(cursor.key()) <= last_key:
-                    cursor.delete()
+            for record in (*earlier_audit_records, pending.audit_record):
+                _append_audit_record(transaction, record)
         self._saved_arrays = arrays
+
+    def get_commit_time_s(self) -> float:
+        """Return the wall time spent in commits, the running one included. Thread-safe."""
+        total_s, start = self._commit_clock
+        return total_s if start is None else total_s + time.monotonic() - start
 
     def set_provenance(self, provenance: Provenance) -> None:
         state = _encode_state(provenance, self.load().checkpoint)
-        with self.environment.begin_write() as transaction:
+        with self._begin_commit() as transaction:
             transaction.put(STATE_KEY, state)
 
     def mark_restored(self) -> None:
@@ -91,6 +110,19 @@ class CheckpointStore:
 
     def close(self) -> None:
         self.environment.close()
+
+    @contextmanager
+    def _begin_commit(self) -> Iterator[lmdb.Transaction]:
+        mark = self.readings_mark
+        self._commit_clock = self._commit_clock[0], time.monotonic()
+        try:
+            with self.environment.begin_write() as transaction:
+                yield transaction
+                if mark and mark != self._saved_readings_mark:
+                    transaction.put(READINGS_KEY, _encode_value(mark))
+            self._saved_readings_mark = mark
+        finally:
+            self._commit_clock = self.get_commit_time_s(), None
 
     def _read_arrays(self, transaction: lmdb.Transaction, state: SavedState) -> SavedState:
         if state.checkpoint is None:
@@ -120,6 +152,16 @@ def initialize_checkpoints(state_directory: Path) -> None:
             store.set_provenance(Provenance.NEW)
     finally:
         store.close()
+
+
+def _append_audit_record(transaction: lmdb.Transaction, record: AuditRecord) -> None:
+    update_count = record.update_count
+    transaction.put(_get_audit_key(update_count), _encode_value(record))
+    if update_count > AUDIT_RECORD_LIMIT and update_count % AUDIT_DELETION_BATCH_SIZE == 0:
+        last_key = _get_audit_key(update_count - AUDIT_RECORD_LIMIT)
+        cursor = transaction.cursor()
+        while cursor.set_range(AUDIT_PREFIX) and bytes(cursor.key()) <= last_key:
+            cursor.delete()
 
 
 def _encode_state(provenance: Provenance, checkpoint: Checkpoint | None) -> bytes:

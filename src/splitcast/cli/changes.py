@@ -1,0 +1,202 @@
+"""Changes of stored readings: `site changes`, `undo`, `redo`, `delete`, and an import's consent."""
+
+import shlex
+import sys
+from collections.abc import Iterable, Iterator
+from contextlib import closing, contextmanager
+from datetime import datetime
+from pathlib import Path
+from zoneinfo import ZoneInfo
+
+import click
+import msgspec
+
+from splitcast.cli.options import directory_argument
+from splitcast.cli.progress import create_progress
+from splitcast.errors import InputError
+from splitcast.ingest.timestamps import format_timestamp
+from splitcast.region.readings import ReadingBlock
+from splitcast.region.site_configuration import SiteConfiguration, load_site_configuration
+from splitcast.storage.changes import ChangePlanner, OperationWriter, run_operations
+from splitcast.storage.operations import Operation, OperationResult
+from splitcast.storage.readings import ReadingStore
+from splitcast.storage.records import Change
+
+dry_run_option = click.option("--dry-run", is_flag=True, help="Print the counts; change nothing.")
+
+
+class ReadingEditor:
+    """Reads a site's store directly, and sends every change through one writer."""
+
+    def __init__(
+        self, configuration: SiteConfiguration, store: ReadingStore, writer: OperationWriter
+    ) -> None:
+        self.store = store
+        self.detector_ids = configuration.manifest.sites[configuration.site_id].detectors
+        self.planner = ChangePlanner(store, len(self.detector_ids))
+        self.writer = writer
+        self._directory = configuration.directory
+
+    def run_operations(self, operations: Iterable[Operation], dry_run: bool) -> OperationResult:
+        writer = self.store.preview_operation if dry_run else self.writer
+        with create_progress() as progress:
+            description = "Counting" if dry_run else "Storing"
+            return run_operations(writer, progress.track(operations, description=description))
+
+    def count_import(self, blocks: Iterable[ReadingBlock]) -> OperationResult:
+        return self.run_operations(self.planner.plan_import(blocks, ""), dry_run=True)
+
+    def store_import(self, blocks: Iterable[ReadingBlock], description: str) -> None:
+        result = self.run_operations(self.planner.plan_import(blocks, description), dry_run=False)
+        click.echo(f"Stored: {self.describe_change(result)}", err=True)
+
+    def describe_change(self, result: OperationResult, reverse_command: str = "undo") -> str:
+        if result.change_id is None:
+            return f"{describe_counts(result)}."
+        command = shlex.join(["site", reverse_command, str(self._directory), result.change_id])
+        return f"{describe_counts(result)}. `splitcast {command}` reverses it."
+
+
+@contextmanager
+def open_editor(configuration: SiteConfiguration) -> Iterator[ReadingEditor]:
+    interval_s = configuration.manifest.parameters.interval_s
+    with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
+        yield ReadingEditor(configuration, store, store.apply_operation)
+
+
+def describe_counts(result: OperationResult | Change) -> str:
+    counts = {"added": result.added, "overwritten": result.overwritten, "deleted": result.deleted}
+    parts = [f"{count:,} readings {verb}" for verb, count in counts.items() if count]
+    return ", ".join(parts) or "no reading changed"
+
+
+def require_consent(action: str, option: str, is_given: bool) -> None:
+    """Ask on a terminal. A script must pass `option`."""
+    if is_given:
+        return
+    if not (sys.stdin.isatty() and sys.stderr.isatty()):
+        raise InputError(
+            f"nothing was changed, because this would {action}; pass {option} to agree"
+        )
+    click.confirm(f"This will {action}. Continue?", abort=True, err=True)
+
+
+@click.command()
+@directory_argument
+@click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+def list_changes(directory: Path, as_json: bool) -> None:
+    """List the imports, deletions and overwriting posts that can be undone."""
+    with open_editor(load_site_configuration(directory)) as editor:
+        changes = editor.store.list_changes()
+    if as_json:
+        entries = msgspec.to_builtins(changes)
+        for entry in entries:
+            for name in ("created_at", "updated_at", "start", "end"):
+                entry[name] = format_timestamp(entry[name])
+        click.echo(msgspec.json.encode({"changes": entries}))
+        return
+    for change in changes:
+        click.echo(
+            f"{change.change_id}  {format_timestamp(change.created_at)}  {change.kind}"
+            f"{' (undone)' if change.is_undone else ''}: {change.description!r}\n"
+            f"  {format_timestamp(change.start)} to {format_timestamp(change.end)}: "
+            f"{describe_counts(change)}"
+        )
+    if not changes:
+        click.echo("There is no change to undo.")
+
+
+@click.command()
+@directory_argument
+@click.argument("change_ids", nargs=-1, required=True)
+@dry_run_option
+def undo_changes(directory: Path, change_ids: tuple[str, ...], dry_run: bool) -> None:
+    """Undo changes that `site changes` lists, whether or not the site is running.
+
+    The readings become what they would be without the change. Later posts and imports stay.
+    """
+    _revert_changes(directory, change_ids, dry_run, is_undone=True)
+
+
+@click.command()
+@directory_argument
+@click.argument("change_ids", nargs=-1, required=True)
+@dry_run_option
+def redo_changes(directory: Path, change_ids: tuple[str, ...], dry_run: bool) -> None:
+    """Apply undone changes again."""
+    _revert_changes(directory, change_ids, dry_run, is_undone=False)
+
+
+@click.command()
+@directory_argument
+@click.option("--start", metavar="TIME", help="First interval to delete.  [default: the oldest]")
+@click.option("--end", metavar="TIME", help="First interval to keep.  [default: none]")
+@click.option("--detectors", metavar="A,B", help="Delete only the readings of these detectors.")
+@click.option("--yes", is_flag=True, help="Do not ask for confirmation.")
+@dry_run_option
+def delete_readings(
+    directory: Path,
+    start: str | None,
+    end: str | None,
+    detectors: str | None,
+    yes: bool,
+    dry_run: bool,
+) -> None:
+    """Delete a range of readings, whether or not the site is running. It can be undone.
+
+    TIME is ISO 8601, such as 2027-01-08T07:30. Without a UTC offset it is in the region's zone.
+    """
+    if start is None and end is None and detectors is None:
+        raise click.UsageError("select the readings with --start, --end or --detectors")
+    configuration = load_site_configuration(directory)
+    zone = ZoneInfo(configuration.manifest.parameters.time_zone)
+    first, last = _parse_time("--start", start, zone), _parse_time("--end", end, zone)
+    if first is not None and last is not None and first >= last:
+        raise InputError(f"--start {start} is not before --end {end}")
+    detector_ids = None if detectors is None else tuple(detectors.split(","))
+    with open_editor(configuration) as editor:
+        counts = editor.run_operations(
+            editor.planner.plan_deletion(first, last, detector_ids), True
+        )
+        for name in sorted(set(detector_ids or ()) - set(editor.detector_ids)):
+            click.echo(f"Note: the manifest does not list detector {name!r:.100}.", err=True)
+        if dry_run or not counts.deleted:
+            click.echo(f"{'Dry run' if dry_run else 'Done'}: {describe_counts(counts)}.")
+            return
+        require_consent(f"delete {counts.deleted:,} readings", "--yes", yes)
+        operations = editor.planner.plan_deletion(first, last, detector_ids)
+        click.echo(f"Done: {editor.describe_change(editor.run_operations(operations, False))}")
+
+
+def _revert_changes(
+    directory: Path, change_ids: tuple[str, ...], dry_run: bool, is_undone: bool
+) -> None:
+    with open_editor(load_site_configuration(directory)) as editor:
+        for change in list(map(editor.planner.find_change, change_ids)):
+            result = editor.run_operations(editor.planner.plan_reversal(change, is_undone), dry_run)
+            if dry_run:
+                click.echo(f"Dry run of {change.change_id}: {describe_counts(result)}.")
+            elif is_undone:
+                click.echo(f"Undid {change.change_id}: {editor.describe_change(result, 'redo')}")
+            else:
+                click.echo(f"Redid {change.change_id}: {editor.describe_change(result)}")
+            if not (result.added or result.overwritten or result.deleted):
+                click.echo(
+                    "It was in that state already, or other changes wrote the same readings."
+                )
+
+
+def _parse_time(option: str, text: str | None, zone: ZoneInfo) -> int | None:
+    if text is None:
+        return None
+    try:
+        moment = datetime.fromisoformat(text)
+    except ValueError as error:
+        raise InputError(
+            f"{option} {text!r:.100} is not a time such as 2027-01-08T07:30"
+        ) from error
+    if moment.tzinfo is None:
+        moment = moment.replace(tzinfo=zone)
+        if moment.utcoffset() != moment.replace(fold=1).utcoffset():
+            raise InputError(f"{option} {text} is at a daylight-saving change; add the UTC offset")
+    return int(moment.timestamp())

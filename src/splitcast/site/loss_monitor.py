@@ -1,0 +1,108 @@
+"""Detects that acknowledged readings are gone, and names the span to send again.
+
+A neighbor's record of a later step shows that all of state/ is older than it was. The checkpoint's
+record of a later version shows the same of the reading store alone. Neither record shows it after
+the next step, so the finding is saved in a file.
+"""
+
+import logging
+import time
+from collections.abc import Iterator
+
+import msgspec
+
+from splitcast.engine.checkpoint import Provenance
+from splitcast.engine.recovery import LostSpan
+from splitcast.ingest.timestamps import format_timestamp
+from splitcast.problems import Problem
+from splitcast.region.files import replace_file
+from splitcast.storage.checkpoints import CheckpointStore, ReadingsMark
+from splitcast.storage.readings import ReadingStore
+
+LOSS_FILE = "lost-readings.json"
+MAX_FEED_DELAY_S = 900
+
+logger = logging.getLogger(__name__)
+
+
+class Loss(msgspec.Struct, frozen=True):
+    """Readings that were acknowledged between `start` and `end`, in Unix seconds, may be gone."""
+
+    start: int
+    end: int
+    first_missing: int | None  # the interval after the newest reading; None if none was left
+
+
+class LossMonitor:
+    def __init__(
+        self, checkpoints: CheckpointStore, readings: ReadingStore, latest_reading: int | None
+    ) -> None:
+        self._checkpoints = checkpoints
+        self._readings = readings
+        self._path = checkpoints.directory.parent / LOSS_FILE
+        self._first_missing = latest_reading and latest_reading + readings.interval_s
+        self._mark = checkpoints.load_readings_mark()
+        self._complete_until = int(self._mark.restore_time)
+        if self._first_missing and checkpoints.load().provenance is Provenance.LOST:
+            self._complete_until = self._first_missing + MAX_FEED_DELAY_S  # readings were kept
+        self._seen_span: LostSpan | None = None
+        self._checked_version = readings.get_version()
+        self._loss = self._saved_loss = self._read_loss()
+        if self._checked_version < self._mark.version:
+            self._add_loss(self._first_missing or 0, int(time.time()))
+
+    def check_stores(self, span: LostSpan | None) -> None:
+        if span and span != self._seen_span:
+            self._seen_span = span
+            start = max(span.start, self._complete_until)
+            if start < span.end or not self._complete_until:
+                self._add_loss(start, span.end)
+        version = self._readings.get_version()
+        if self._loss != self._saved_loss:
+            replace_file(self._path, msgspec.json.encode(self._loss))
+        elif self._loss:
+            if version != self._checked_version and self._is_repaired(self._loss):
+                self._path.unlink(missing_ok=True)
+            if not self._path.exists():
+                self._loss = None
+        self._saved_loss, self._checked_version = self._loss, version
+        self._checkpoints.readings_mark = ReadingsMark(version, self._mark.restore_time)
+
+    def list_problems(self) -> Iterator[Problem]:
+        if loss := self._loss:
+            end = format_timestamp(loss.end)
+            if loss.first_missing is None:
+                message = f"the site's state was lost, with all readings acknowledged before {end}"
+                remedy = "restore a backup or import the history, and send the later readings again"
+            else:
+                message = (
+                    f"the site's state is an old copy: readings acknowledged from "
+                    f"{format_timestamp(loss.start)} to {end} are lost"
+                )
+                first = format_timestamp(min(loss.start, loss.first_missing))
+                remedy = f"send the readings from {first} to {end} again, and repeat any import"
+            remedy += f"; if this problem remains afterwards, delete state/{LOSS_FILE}"
+            yield Problem("readings_lost", "critical", message, remedy)
+
+    def _add_loss(self, start: int, end: int) -> None:
+        first_missing = self._first_missing
+        if earlier := self._loss:
+            start, end = min(start, earlier.start), max(end, earlier.end)
+            first_missing = first_missing and earlier.first_missing
+        self._loss = Loss(start, end, first_missing)
+        span = {"start": format_timestamp(start), "end": format_timestamp(end)}
+        logger.error("acknowledged readings are lost", extra=span)
+
+    def _is_repaired(self, loss: Loss) -> bool:
+        """Return whether the loss left a gap of whole intervals, which now all have readings."""
+        interval_s = self._readings.interval_s
+        end = loss.end // interval_s * interval_s
+        start = loss.first_missing or end - 86_400
+        blocks = self._readings.read_blocks(start, end=end)
+        return 0 < (end - start) // interval_s == sum(len(block.timestamps) for block in blocks)
+
+    def _read_loss(self) -> Loss | None:
+        try:
+            return msgspec.json.decode(self._path.read_bytes(), type=Loss)
+        except (FileNotFoundError, msgspec.DecodeError):
+            return None

@@ -1,0 +1,80 @@
+"""Finds the problems of a running site that its engine cannot see."""
+
+import time
+from collections import deque
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from splitcast.engine.status import SiteStatus
+from splitcast.problems import Problem
+from splitcast.site.feed_monitor import FeedMonitor, list_detector_problems
+from splitcast.site.loss_monitor import LossMonitor
+from splitcast.site.runtime import SiteRuntime
+from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.readings import ReadingStore
+
+MIN_UPDATE_SHARE = 0.75  # of the steps; a loaded but healthy host reaches 0.95
+MIN_WINDOW_S = 20
+MAX_SAMPLE_COUNT = 60  # one per second
+
+
+class _Sample(NamedTuple):
+    monotonic: float
+    update_count: int
+    commit_time_s: float
+
+
+class SiteMonitor:
+    def __init__(
+        self, runtime: SiteRuntime, checkpoints: CheckpointStore, readings: ReadingStore
+    ) -> None:
+        self.feed = FeedMonitor(readings.interval_s)
+        self._loss = LossMonitor(checkpoints, readings, runtime.loader.history.latest_timestamp)
+        self._runtime = runtime
+        self._checkpoints = checkpoints
+        self._samples: deque[_Sample] = deque(maxlen=MAX_SAMPLE_COUNT)
+
+    def observe_site(self) -> None:
+        """Call it once a second, on a thread that may wait for the disk."""
+        engine = self._runtime.engine
+        self.feed.observe_age(
+            engine.publisher.get_origin(time.time()), engine.history.latest_timestamp
+        )
+        if engine.recovery.is_complete:
+            self._samples.append(self._take_sample())
+        self._loss.check_stores(engine.recovery.lost_span)
+
+    def extend_status(self, status: SiteStatus) -> None:
+        """Add counters and problems, without blocking."""
+        forecast = self._runtime.get_forecast()
+        flags = forecast.detector_flags if forecast else {}
+        status.commit_time_s = round(self._checkpoints.get_commit_time_s(), 3)
+        status.flagged_detectors = {flag: len(detector_ids) for flag, detector_ids in flags.items()}
+        self.feed.extend_status(status, self._runtime.loader.future_timestamp)
+        if forecast and not self.feed.is_stopped(status.origin, status.latest_reading):
+            status.add_problems(list_detector_problems(flags, len(forecast.detector_ids)))
+        status.add_problems([*self._list_training_problems(), *self._loss.list_problems()])
+
+    def _take_sample(self) -> _Sample:
+        update_count = self._runtime.engine.checkpoint.update_count
+        return _Sample(time.monotonic(), update_count, self._checkpoints.get_commit_time_s())
+
+    def _list_training_problems(self) -> Iterator[Problem]:
+        engine, now = self._runtime.engine, self._take_sample()
+        oldest = self._samples[0] if self._samples else now
+        duration_s = now.monotonic - oldest.monotonic
+        if duration_s < MIN_WINDOW_S or engine.commit_error:
+            return
+        rate = (now.update_count - oldest.update_count) / duration_s
+        expected_rate = 1 / engine.parameters.step_period_s
+        if rate >= MIN_UPDATE_SHARE * expected_rate:
+            return
+        effect = f"the site saves {rate:.2f} of its {expected_rate:g} updates per second"
+        disk_share = (now.commit_time_s - oldest.commit_time_s) / duration_s
+        if disk_share > 1 - MIN_UPDATE_SHARE:
+            message = f"the disk is slow: {effect}, and waits for it {disk_share:.0%} of the time"
+            remedy = "move state/ to a faster disk, or stop what else uses this one"
+            yield Problem("slow_disk", "warning", message, remedy)
+        else:
+            remedy = "give the site more CPU time; it is overloaded or was paused"
+            yield Problem("training_slow", "warning", effect, remedy)

@@ -1,0 +1,200 @@
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from splitcast.region.readings import ReadingBlock, ReadingParts
+from splitcast.storage import records
+from splitcast.storage.changes import UNDO_PERIOD_DAYS, ChangePlanner, run_operations
+from splitcast.storage.operations import (
+    OperationResult,
+    StoreReadings,
+    decode_operation,
+    encode_operation,
+)
+from splitcast.storage.readings import ReadingStore
+from tests.support.readings import START, create_block, get_cells
+
+MANY_DETECTORS = 10**6  # makes the planner use one chunk per operation
+
+
+@pytest.fixture
+def store(tmp_path):
+    with closing(ReadingStore(tmp_path, 60)) as store:
+        yield store
+
+
+def post_block(store, block, time=START, **fields):
+    return store.apply_operation(StoreReadings(time=time, block=block, **fields))
+
+
+def post_part(store, second, flow, detector_id="a"):
+    block = ReadingBlock(np.array([START + second]), (detector_id,), {"flow": np.float32([[flow]])})
+    return post_block(store, create_block([]), parts=(ReadingParts(30, block),))
+
+
+def import_block(store, block):
+    return run_operations(store.apply_operation, ChangePlanner(store, 1).plan_import([block], "f"))
+
+
+def revert_change(store, change_id, is_undone=True):
+    planner = ChangePlanner(store, 1)
+    operations = planner.plan_reversal(planner.find_change(change_id), is_undone)
+    return run_operations(store.apply_operation, operations)
+
+
+def read_cells(store):
+    return get_cells(*store.read_blocks())
+
+
+def read_records(store):
+    with store.environment.begin_read() as transaction:
+        return dict(transaction.cursor())
+
+
+def replay_writes(writes, undone_ids):
+    cells = {}
+    for change_id, written in writes:
+        if change_id not in undone_ids:
+            cells |= written
+    return {cell: value for cell, value in cells.items() if value is not None}
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_store_equals_a_replay_without_the_undone_changes_on_every_replica(store, tmp_path, seed):
+    generator, planner = np.random.default_rng(seed), ChangePlanner(store, MANY_DETECTORS)
+    writes, undone_ids, log = [], set(), []
+
+    def apply_operation(operation):
+        log.append(encode_operation(operation))
+        expected = store.preview_operation(operation)
+        result = store.apply_operation(operation, len(log))
+        assert (result.added, result.overwritten) == (expected.added, expected.overwritten)
+        return result
+
+    for _ in range(60):
+        before, changes = read_cells(store), store.list_changes()
+        minutes = np.unique(generator.integers(0, 90, generator.integers(1, 40)))
+        detector_ids = tuple(
+            generator.permutation(list("abc"))[: generator.integers(1, 4)].tolist()
+        )
+        flows = generator.choice([0, 1, np.nan], (len(minutes), len(detector_ids)))
+        block = create_block(minutes, detector_ids, flow=flows)
+        kind = generator.choice(["post", "import", "delete", "revert", "revert"])
+        if kind == "post":
+            result = apply_operation(StoreReadings(time=START + len(log) / 2, block=block))
+            writes.append((result.change_id, get_cells(block)))
+        elif kind == "import":
+            result = run_operations(apply_operation, planner.plan_import([block], "f"))
+            writes.append((result.change_id, get_cells(block)))
+        elif kind == "delete":
+            span = START + 60 * int(minutes[0]), START + 60 * int(minutes[-1])
+            result = run_operations(apply_operation, planner.plan_deletion(*span, detector_ids))
+            cells = [(m, name) for m in range(minutes[0], minutes[-1]) for name in detector_ids]
+            writes.append((result.change_id, dict.fromkeys(cells)))
+        elif changes:
+            change = changes[generator.integers(len(changes))]
+            operations = planner.plan_reversal(change, not change.is_undone)
+            result = run_operations(apply_operation, operations)
+            undone_ids ^= {change.change_id}
+        else:
+            continue
+        after = read_cells(store)
+        assert after == replay_writes(writes, undone_ids)
+        assert (result.added, result.deleted) == (
+            len(after.keys() - before),
+            len(before.keys() - after),
+        )
+        assert result.overwritten == sum(
+            after.get(cell, old) != old for cell, old in before.items()
+        )
+    assert {change.change_id for change in store.list_changes() if change.is_undone} == undone_ids
+
+    with closing(ReadingStore(tmp_path / "replica", 60)) as replica:
+        for log_index, entry in enumerate(log, 1):
+            replica.apply_operation(decode_operation(entry), log_index)
+        assert read_records(replica) == read_records(store)
+        assert replica.get_applied_index() == len(log)
+
+    now = store.list_changes()[-1].updated_at + (UNDO_PERIOD_DAYS + 1) * 86_400
+    run_operations(store.apply_operation, planner.plan_retention(0, now))
+    assert (read_cells(store), store.list_changes()) == (after, [])
+    assert not any(key.startswith(records.LAYERS_PREFIX) for key in read_records(store))
+
+
+def test_first_and_repeated_imports_store_one_copy(store):
+    block = create_block(range(3200), [f"d{index}" for index in range(50)], flow=1)
+    change_ids = [import_block(store, block).change_id for _ in range(3)]
+    assert sum(map(len, read_records(store).values())) < 1.2 * block.values["flow"].nbytes
+    assert revert_change(store, change_ids[0]) == OperationResult(change_id=change_ids[0])
+
+
+def test_interrupted_import_and_undo_are_completed_by_an_undo(store):
+    post_block(store, create_block(range(100), flow=1))
+    expected, planner = read_cells(store), ChangePlanner(store, MANY_DETECTORS)
+    operations = list(planner.plan_import([create_block(range(50, 300), flow=2)], "f"))
+    run_operations(store.apply_operation, operations[:-2])
+    (change,) = store.list_changes()
+    store.apply_operation(next(planner.plan_reversal(change, True)))
+    assert not store.list_changes()[0].is_undone
+    revert_change(store, change.change_id)
+    assert read_cells(store) == expected and store.list_changes()[0].is_undone
+
+
+def test_feed_stamped_a_day_early_is_one_change_apart_from_a_correction(store):
+    post_block(store, create_block(range(1440), "ab", flow=1))
+    expected = read_cells(store) | {(1439, "a"): 3}
+    results = [
+        post_block(store, create_block([minute], "ab", flow=2), START + 60 * minute)
+        for minute in range(57)
+    ]
+    correction = post_block(store, create_block([1439], flow=3), START + 57 * 60)
+    assert set(results) == {OperationResult(overwritten=2, change_id=results[0].change_id)}
+    assert correction.change_id != results[0].change_id
+    assert revert_change(store, results[0].change_id).overwritten == 114
+    assert read_cells(store) == expected
+
+
+def test_late_retry_does_not_overwrite_a_correction(store, monkeypatch):
+    monkeypatch.setattr(records, "REQUEST_LIMIT", 3)
+    first = post_block(store, create_block([0], flow=1), request_id="0")
+    post_block(store, create_block([0], flow=2), request_id="1")
+    assert post_block(store, create_block([0], flow=1), request_id="0") == first
+    assert read_cells(store) == {(0, "a"): 2}
+    for number in range(2, 10):
+        post_block(store, create_block([number], flow=1), request_id=str(number))
+    assert [key for key in read_records(store) if key[:1] == b"r"] == [b"r7", b"r8", b"r9"]
+
+
+def test_parts_are_summed_across_requests_restarts_and_corrections(store, tmp_path):
+    assert (
+        post_part(store, 0, 20) == post_part(store, 0, 20) == OperationResult(pending_intervals=1)
+    )
+    assert read_cells(store) == {}
+    store.close()
+    with closing(ReadingStore(tmp_path, 60)) as reopened:
+        assert post_part(reopened, 30, 80) == OperationResult(added=1)
+        assert post_part(reopened, 30, 80) == OperationResult()
+        assert read_cells(reopened) == {(0, "a"): 100}
+        assert post_part(reopened, 0, 25).overwritten == 1
+        assert read_cells(reopened) == {(0, "a"): 105}
+        post_block(reopened, create_block([0], flow=7))
+        post_part(reopened, 0, 1, "b")
+        assert read_cells(reopened) == {(0, "a"): 7}
+
+
+def test_repeated_part_does_not_restore_a_deleted_reading(store):
+    for second, detector_id in [(0, "a"), (30, "a"), (0, "b")]:
+        post_part(store, second, 1, detector_id)
+    run_operations(store.apply_operation, ChangePlanner(store, 1).plan_deletion(None, None, ("a",)))
+    for detector_id in "ab":
+        post_part(store, 30, 1, detector_id)
+    assert read_cells(store) == {(0, "b"): 2}
+
+
+def test_retention_keeps_what_an_undo_needs(store):
+    post_block(store, create_block([0, 100], flow=1))
+    change_id = post_block(store, create_block([0], flow=2)).change_id
+    run_operations(store.apply_operation, ChangePlanner(store, 1).plan_retention(2 * START, START))
+    revert_change(store, change_id)
+    assert read_cells(store) == {(0, "a"): 1}
