@@ -1,16 +1,26 @@
+import csv
 import json
 from urllib.parse import quote, urlencode
 
 import numpy as np
 import pytest
 
-from splitcast.api.forecast_encoding import ForecastEncoder, parse_forecast_query
+from splitcast.api.forecast_encoding import ForecastEncoder
+from splitcast.api.forecast_query import parse_forecast_query
 from splitcast.errors import InputError
+from splitcast.region.manifest import Manifest, RegionParameters
 from tests.support.api import DETECTOR_IDS, build_forecast
+
+MANIFEST = Manifest(
+    parameters=RegionParameters(region_id="test", seed=0, created_at=0),
+    sites={},
+    links=(),
+    coordinates={"a": (47.05, 8.3)},
+)
 
 
 def encode_document(query, forecast=None, encoder=None):
-    response = (encoder or ForecastEncoder()).encode_response(
+    response = (encoder or ForecastEncoder(MANIFEST)).encode_response(
         forecast or build_forecast(), *parse_forecast_query(query.encode())
     )
     head, body = response.split(b"\r\n\r\n")
@@ -65,6 +75,9 @@ def test_form_encoded_detector_id():
         ("detectors=%ff", "unknown detector"),
         ("horizons=45", "unknown horizon '45'"),
         ("horizons=", "unknown horizon ''"),
+        ("include=all", "unknown include 'all'; expected typical, interval, speed"),
+        ("format=xml", "unknown format 'xml'"),
+        ("format=csv&format=json", "format takes one value"),
         ("detector=a", "unknown query parameter 'detector'"),
     ],
 )
@@ -75,7 +88,7 @@ def test_invalid_query_names_the_cause(query, message):
 
 def test_random_queries_match_the_current_forecast():
     generator = np.random.default_rng(0)
-    encoder = ForecastEncoder()
+    encoder = ForecastEncoder(MANIFEST)
     for step in range(50):
         detector_ids = tuple(generator.permutation(DETECTOR_IDS).tolist())
         values = np.asfortranarray(generator.uniform(0, 900, (3, 3)).astype(np.float32))
@@ -110,7 +123,65 @@ def test_random_queries_match_the_current_forecast():
 )
 @pytest.mark.parametrize("query", ["", "detectors=a,b", "horizons=30"])
 def test_no_cached_fragment_outlives_its_field(changes, query):
-    encoder, forecast = ForecastEncoder(), build_forecast(**changes)
+    encoder, forecast = ForecastEncoder(MANIFEST), build_forecast(**changes)
     previous_document = encode_document(query, build_forecast(), encoder)
     document = encode_document(query, forecast, encoder)
     assert previous_document != document == encode_document(query, forecast)
+
+
+def build_complete_forecast(**changes):
+    values = build_forecast().values
+    typical = values.copy()
+    typical[1] = np.nan
+    return build_forecast(typical=typical, lower=values - 1, upper=values + 1, **changes)
+
+
+def test_included_fields_are_shaped_like_the_forecasts():
+    forecast = build_complete_forecast()
+    query = "detectors=b,a&horizons=60,15"
+    plain = encode_document(query, forecast)
+    assert plain.keys() == encode_document("").keys()
+    assert encode_document(f"{query}&include=typical,interval,speed", forecast) == plain | {
+        "typical": {"b": [None, None], "a": [19.8, 21.4]},
+        "lower": {"b": [-1, 6.12], "a": [18.8, 20.4]},
+        "upper": {"b": [1, 8.12], "a": [20.8, 22.4]},
+        "speed": {"b": [None, None], "a": [None, None]},
+    }
+
+
+def test_included_field_follows_its_own_changes():
+    encoder = ForecastEncoder(MANIFEST)
+    for speed in (50, 60):
+        forecast = build_forecast(speed=np.full((3, 3), speed, np.float32))
+        assert encode_document("include=speed", forecast, encoder)["speed"]["a"] == [speed] * 3
+
+
+def test_csv_rows_have_values_and_tags_and_ids_stay_text():
+    ids = ("=cmd()", "b", 'null, "x"\n')
+    query = parse_forecast_query(b"format=csv&include=typical&horizons=15")
+    forecast = build_complete_forecast(detector_ids=ids)
+    response = ForecastEncoder(MANIFEST).encode_response(forecast, *query)
+    rows = list(csv.DictReader(response.decode().split("\r\n\r\n")[1].splitlines(keepends=True)))
+    assert [row["detector_id"] for row in rows] == ["'=cmd()", *ids[1:]]
+    assert rows[1] == {
+        "detector_id": "b",
+        "flags": "stuck",
+        "forecast_15": "7.12",
+        "typical_15": "",
+        "origin": "2024-01-08T07:31:00Z",
+        "unit": "vehicles/interval",
+        "site_id": "s1",
+        "step": "100",
+        "mode": "partial",
+        "neighbor_steps": "s2=99",
+        "missing_neighbors": "s3",
+    }
+
+
+def test_geojson_has_longitude_first_and_the_tags():
+    document = encode_document("format=geojson&detectors=a,b&horizons=15")
+    assert (document["type"], document["neighbor_steps"]) == ("FeatureCollection", {"s2": 99})
+    located, unlocated = document["features"]
+    assert located["geometry"] == {"type": "Point", "coordinates": [8.3, 47.05]}
+    assert unlocated["geometry"] is None
+    assert unlocated["properties"] == {"detector_id": "b", "flags": ["stuck"], "forecast_15": 7.12}

@@ -41,7 +41,12 @@ def test_every_documented_response_occurs_and_matches_its_schema(api, document, 
         check_response(encode_post(token=token))
         for path in CHECKED_PATHS - {"/v1/readings"}:
             check_response(encode_request(path, token=token))
-    for target in ("forecast?detectors=b&horizons=60", "forecast?horizons=1"):
+    for target in (
+        "forecast?detectors=b&horizons=60",
+        "forecast?horizons=1",
+        "forecast?include=typical,interval,speed",
+        "forecast?format=csv",
+    ):
         check_response(encode_request(f"/v1/{target}", token=OPERATOR_TOKEN))
     check_response(encode_post(b"timestamp,detector_id,flow\n1704699000,a,1\n1704699000,x,1\n"))
     check_response(encode_post(query="?dry_run=true"))
@@ -58,5 +63,5 @@ def test_every_documented_response_occurs_and_matches_its_schema(api, document, 
         for path, operations in document["paths"].items()
         for operation in operations.values()
         for status in operation["responses"]
-        if path in CHECKED_PATHS
+        if path in CHECKED_PATHS and status not in ("304", "429")  # test_publishing.py has these
     }

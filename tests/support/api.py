@@ -122,6 +122,7 @@ class FakeBackend:
         self.forecast = build_forecast()
         self.status = build_status()
         self.forecast_call_count = 0
+        self.forecast_future = None
         self.store_call_count = 0
         self.stored_blocks = []
         self.storage_error = None
@@ -144,6 +145,9 @@ class FakeBackend:
         forecast = self.forecast
         self.forecast_call_count += 1
         return forecast
+
+    def wait_for_forecast(self):
+        return self.forecast_future
 
     def get_status(self):
         return self.status
@@ -189,27 +193,27 @@ class RawClient:
         if certificate_path is not None:
             context = ssl.create_default_context(cafile=certificate_path)
             self.socket = context.wrap_socket(self.socket, server_hostname="127.0.0.1")
-        self._stream = self.socket.makefile("rb")
+        self.stream = self.socket.makefile("rb")
 
     def send_request(self, request):
         self.socket.sendall(request)
         return self.read_response(has_body=not request.startswith(b"HEAD"))
 
     def read_response(self, has_body=True):
-        version, status, _ = self._stream.readline().split(None, 2)
+        version, status, _ = self.stream.readline().split(None, 2)
         assert version == b"HTTP/1.1"
-        headers = http.client.parse_headers(self._stream)
-        body = self._stream.read(int(headers.get("Content-Length", 0))) if has_body else b""
+        headers = http.client.parse_headers(self.stream)
+        body = self.stream.read(int(headers.get("Content-Length", 0))) if has_body else b""
         return Response(int(status), headers, body)
 
     def read_until_closed(self):
         try:
-            return self._stream.read()
+            return self.stream.read()
         except ConnectionResetError:
             return b""
 
     def close(self):
-        self._stream.close()
+        self.stream.close()
         self.socket.close()
 
 

@@ -1,5 +1,6 @@
 """The interface between the HTTP API and the site process."""
 
+import asyncio
 from collections.abc import Mapping
 from typing import Any, Protocol
 
@@ -18,6 +19,9 @@ class SiteBackend(Protocol):
 
     def get_forecast(self) -> Forecast | None:
         """Return the forecast that is valid now, or None while the site must not answer."""
+
+    def wait_for_forecast(self) -> asyncio.Future[None] | None:
+        """Without a forecast, requests wait for the returned future. With None they get 503."""
 
     def get_status(self) -> SiteStatus:
         """Return the site's current state and counters."""

@@ -11,13 +11,14 @@ from functools import partial
 from time import monotonic
 from typing import cast
 
+from splitcast.api.endpoint import Retry
+from splitcast.api.forecast_stream import STREAM_HEAD, EventStream
 from splitcast.api.iteration_limit import MIN_CONNECTION_COUNT
 from splitcast.api.limits import ConnectionLimiter
 from splitcast.api.request_parser import MAX_FEED_BYTES, Request, RequestParser
 from splitcast.api.responses import (
     HttpError,
-    add_close_header,
-    add_date_header,
+    add_headers,
     encode_error_response,
     get_status_code,
     remove_body,
@@ -30,14 +31,15 @@ MAX_OPERATIONS_PER_CALLBACK = 32  # parser calls and responses before other conn
 
 class HttpConnection(asyncio.Protocol):
     __slots__ = (
-        "_error_response",
         "_input",
         "_is_closing",
         "_is_idle",
+        "_is_streaming",
         "_is_waiting",
         "_is_write_paused",
         "_limiter",
         "_parser",
+        "_rejection",
         "_router",
         "_transport",
         "is_authenticated",
@@ -51,11 +53,12 @@ class HttpConnection(asyncio.Protocol):
         self._limiter = limiter
         self._parser: RequestParser | None = None  # created on first use
         self._input = b""  # received and not yet parsed
-        self._error_response = b""  # sent after the responses to all earlier requests
+        self._rejection: tuple[bytes, Request] | None = None  # follows all earlier responses
         self._is_idle = True  # no transfer is registered with the limiter
         self._is_waiting = False  # for a background job or a scheduled callback
         self._is_write_paused = False
-        self._is_closing = False
+        self._is_closing = False  # input is discarded
+        self._is_streaming = False
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -65,16 +68,19 @@ class HttpConnection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self._discard_input()
         self._limiter.remove_connection(self)
+        self._router.streams.remove_stream(self)
 
     def data_received(self, data: bytes) -> None:
         router = self._router
+        if self._is_closing:
+            return
         if self._is_idle and (response := router.answer_cached_request(data)) is not None:
-            self._write_data(add_date_header(response))
+            self._write_data(response)
             self.last_request_time = monotonic()
             self.is_authenticated = True
             if self._is_write_paused:
                 self._update_flow_control()
-        elif not self._is_closing:
+        else:
             self._input += data
             self._process_input()
         if router.counters.open_connections >= MIN_CONNECTION_COUNT and self._is_idle:
@@ -98,8 +104,8 @@ class HttpConnection(asyncio.Protocol):
                 break
             if self._parser is not None and self._parser.requests:
                 self._answer_request(self._parser.requests.pop(0))
-            elif self._error_response:
-                self._write_response(self._error_response, keep_alive=False)
+            elif self._rejection:
+                self._write_response(*self._rejection)
             elif self._parser is not None and self._parser.expects_continue:
                 self._parser.expects_continue = False
                 self._write_data(b"HTTP/1.1 100 Continue\r\n\r\n")
@@ -127,9 +133,9 @@ class HttpConnection(asyncio.Protocol):
         try:
             self._parser.feed_data(data)
         except HttpError as error:
-            response = encode_error_response(error)
-            is_head = self._parser.get_partial_method() == b"HEAD"
-            self._error_response = remove_body(response) if is_head else response
+            request = self._parser.get_partial_request()
+            request.keep_alive = False
+            self._rejection = encode_error_response(error), request
 
     def _admit_body(self, request: Request) -> None:
         self._router.admit_body(request)
@@ -138,34 +144,62 @@ class HttpConnection(asyncio.Protocol):
     def _answer_request(self, request: Request) -> None:
         self.last_request_time = monotonic()
         response = self._router.answer_request(request)
-        self.is_authenticated |= request.is_authenticated
+        self.is_authenticated |= request.grant is not None
         if isinstance(response, bytes):
-            self._write_response(response, request.keep_alive, request.method)
+            self._write_response(response, request)
+        elif isinstance(response, EventStream):
+            self._start_stream(response, request)
+        elif isinstance(response, Retry):
+            self._is_waiting = True
+            response.future.add_done_callback(partial(self._repeat_request, request))
         else:
             self._is_waiting = True
-            response.add_done_callback(
-                partial(self._finish_job, request.keep_alive, request.method)
-            )
+            response.add_done_callback(partial(self._finish_job, request))
 
-    def _finish_job(self, keep_alive: bool, method: bytes, future: asyncio.Future[bytes]) -> None:
-        if not self._transport.is_closing():
-            self._write_response(future.result(), keep_alive, method)
+    def _repeat_request(self, request: Request, future: asyncio.Future[None]) -> None:
+        if self._parser is not None:
+            self._parser.requests.insert(0, request)
             self._resume_processing()
 
-    def _write_response(self, response: bytes, keep_alive: bool, method: bytes = b"") -> None:
+    def _finish_job(self, request: Request, future: asyncio.Future[bytes]) -> None:
+        if not (self._transport.is_closing() or future.cancelled()):
+            self._write_response(future.result(), request)
+            self._resume_processing()
+
+    def _start_stream(self, stream: EventStream, request: Request) -> None:
+        request.keep_alive = False  # the end of the connection ends the body
+        self._is_streaming = request.method == b"GET"
+        self._write_response(STREAM_HEAD, request)
+        if self._is_streaming:
+            self._router.streams.add_stream(self, stream)
+
+    def is_writable(self) -> bool:
+        return not (self._is_write_paused or self._transport.is_closing())
+
+    def write_event(self, event: bytes, is_last: bool = False) -> None:
+        self.last_request_time = monotonic()
+        self._write_data(event)
+        if is_last:
+            self._router.streams.remove_stream(self)
+            self._is_streaming = False
+            self._write_eof()
+        self._update_flow_control()
+
+    def _write_response(self, response: bytes, request: Request) -> None:
         self._router.counters.responses_by_status[get_status_code(response)] += 1
         if not self._is_idle:
             self._limiter.finish_transfer(self)  # each request has its own timeout
-        response = add_date_header(response)
-        if method == b"HEAD":
+        if request.method == b"HEAD":
             response = remove_body(response)
-        if keep_alive:
-            self._write_data(response)
-        else:
-            # close() with unread input sends a reset, which can destroy the response. Instead,
-            # input is discarded until the client closes or the transfer timeout expires.
-            self._discard_input()
-            self._write_data(add_close_header(response))
+        headers = self._router.get_response_headers(request)
+        if request.keep_alive:
+            self._write_data(add_headers(response, headers))
+            return
+        # close() with unread input sends a reset, which can destroy the response. Instead,
+        # input is discarded until the client closes or the transfer timeout expires.
+        self._discard_input()
+        self._write_data(add_headers(response, headers + b"Connection: close\r\n"))
+        if not self._is_streaming:
             self._write_eof()
 
     def _write_data(self, data: bytes) -> None:
@@ -178,7 +212,7 @@ class HttpConnection(asyncio.Protocol):
     def _discard_input(self) -> None:
         self._is_closing = True
         self._is_idle = False
-        self._input = self._error_response = b""
+        self._input, self._rejection = b"", None
         if self._parser is not None:
             self._parser.close()
             self._parser = None
@@ -187,7 +221,8 @@ class HttpConnection(asyncio.Protocol):
         """Pause or resume reading, and report the buffered bytes to the limiter."""
         transport, parser = self._transport, self._parser
         is_blocked = self._is_waiting or self._is_write_paused
-        is_idle = not (is_blocked or self._is_closing) and (parser is None or parser.is_idle)
+        is_closing = self._is_closing and not self._is_streaming
+        is_idle = not (is_blocked or is_closing) and (parser is None or parser.is_idle)
         if (is_idle and self._is_idle) or transport.is_closing():
             return
         self._is_idle = is_idle

@@ -3,6 +3,7 @@
 To add one, define `ENDPOINTS` in a module and list the module in `router.ENDPOINT_MODULES`.
 """
 
+import asyncio
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, Literal, TypeVar
@@ -65,6 +66,13 @@ class Call:
             return msgspec.json.decode(self.request.body or b"", type=body_type)
         except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
             raise InputError(f"invalid JSON body: {error!s:.300}") from error
+
+
+@dataclass(frozen=True, slots=True)
+class Retry:
+    """A handler's result: call the handler again once `future` is done."""
+
+    future: asyncio.Future[None]
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,151 +1,79 @@
-"""The query and the JSON response of GET /v1/forecast.
+"""Encodes forecast responses, and caches what the next request can reuse.
 
-Numbers are formatted when they change, on the next request. A response for a subset of detectors
-joins those fragments, so memory does not depend on the number of distinct queries. Most requests
-find the CPU caches cold, where each call costs microseconds (journal/serving-fast-path.md).
+Numbers are formatted when they change, on the next request. Responses for subsets of detectors are
+not cached, so memory does not depend on the number of distinct queries. Most requests find the CPU
+caches cold, where each call costs microseconds (journal/serving-fast-path.md).
 """
 
-from collections.abc import Iterable
-from operator import add
-from time import gmtime, strftime
-from urllib.parse import quote, unquote_plus
+import json
 
 import orjson
 
-from splitcast.api.responses import build_response_template
+from splitcast.api.forecast_formats import LAYOUTS, Detectors, Layout
+from splitcast.api.forecast_query import DEFAULT_VARIANT, Variant, select_entries
 from splitcast.engine.forecast import Forecast
-from splitcast.errors import InputError
-from splitcast.region.manifest import HORIZONS_MIN, UNITS
+from splitcast.region.manifest import Manifest
 
-# The percent-encoded `detectors` parameter and the horizons in minutes. None selects all.
-ForecastQuery = tuple[bytes | None, tuple[int, ...] | None]
-# The JSON between the tags and the flags; an entry '"id":[1,2,3' per percent-encoded detector id;
-# and the flags and the joined entries of the whole site.
-_Fragments = tuple[bytes, dict[bytes, bytes], bytes, bytes]
-
-_DECIMALS = {"flow": 2, "speed": 2, "occupancy": 4}
-_HORIZONS_BY_TEXT = {str(horizon): horizon for horizon in HORIZONS_MIN}
-_RESPONSE_TEMPLATE = build_response_template() + b"%b%b%b]}}"
-
-
-def parse_forecast_query(query: bytes) -> ForecastQuery:
-    """Parse a query string. The values of a repeated parameter are concatenated."""
-    detectors: bytes | None = None
-    horizons: tuple[int, ...] = ()
-    for parameter in query.split(b"&"):
-        name, _, value = parameter.partition(b"=")
-        if name == b"detectors":
-            detectors = value if detectors is None else detectors + b"," + value
-        elif name == b"horizons":
-            horizons = tuple(dict.fromkeys(horizons + _parse_horizons(value)))
-        elif parameter:
-            raise InputError(
-                f"unknown query parameter {_decode_component(name)!r:.100}; "
-                "expected detectors or horizons"
-            )
-    return detectors, horizons or None
-
-
-def _parse_horizons(value: bytes) -> tuple[int, ...]:
-    try:
-        return tuple(
-            _HORIZONS_BY_TEXT[text.strip()] for text in _decode_component(value).split(",")
-        )
-    except KeyError as error:
-        raise InputError(
-            f"unknown horizon {error.args[0]!r:.100}; expected minutes out of {list(HORIZONS_MIN)}"
-        ) from None
-
-
-def _decode_component(component: bytes) -> str:
-    return unquote_plus(component.decode(errors="replace"))
-
-
-def _format_time(timestamp: int | None) -> str | None:
-    return None if timestamp is None else strftime("%Y-%m-%dT%H:%M:%SZ", gmtime(timestamp))
-
-
-def _encode_flags(flags: dict[str, list[str]]) -> bytes:
-    return orjson.dumps(flags) + b',"forecasts":{'
+MAX_CACHED_VARIANTS = 8
 
 
 class ForecastEncoder:
-    """Encodes responses, and caches the fragments of the most recent Forecast by identity."""
+    """Recognizes the most recent Forecast by identity."""
 
     __slots__ = (
         "_content",
-        "_default_fragments",
-        "_detector_ids",
-        "_empty_flags",
-        "_entry_prefixes",
-        "_flags_by_quoted_id",
+        "_detectors",
         "_forecast",
-        "_fragments_by_horizons",
-        "_quoted_ids",
+        "_layouts",
+        "_manifest",
+        "_site_responses",
         "_tags",
-        "_unit",
-        "_whole_site_response",
     )
 
-    _default_fragments: _Fragments
-
-    def __init__(self, unit: str = UNITS["flow"][0]) -> None:
-        self._unit = unit
-        self._empty_flags = _encode_flags({})
+    def __init__(self, manifest: Manifest) -> None:
+        self._manifest = manifest
+        self._detectors = Detectors(manifest, ())
         # These change with every step.
         self._forecast: Forecast | None = None
-        self._tags = self._whole_site_response = b""
-        # These change with the content, which is everything but the tags.
+        self._tags = b""
+        self._site_responses: dict[Variant, bytes] = {}
+        # These change with the content, which is everything but the numbers of the steps.
         self._content: object = None
-        self._fragments_by_horizons: dict[tuple[int, ...], _Fragments] = {}
-        self._flags_by_quoted_id: dict[bytes, list[tuple[str, str]]] = {}  # (flag, detector id)
-        # These change with the manifest.
-        self._detector_ids: tuple[str, ...] = ()
-        self._quoted_ids: dict[str, bytes] = {}
-        self._entry_prefixes: list[bytes] = []
+        self._layouts: dict[Variant, Layout] = {}
 
     def encode_response(
-        self,
-        forecast: Forecast,
-        detectors: bytes | None = None,
-        horizons: tuple[int, ...] | None = None,
+        self, forecast: Forecast, detectors: bytes | None = None, variant: Variant = DEFAULT_VARIANT
     ) -> bytes:
         if forecast is not self._forecast:
             self._replace_forecast(forecast)
-        if horizons is not None:
-            context, entries, flags, text = self._get_fragments(forecast, horizons)
-        elif detectors is None and self._whole_site_response:
-            return self._whole_site_response
-        else:
-            context, entries, flags, text = self._default_fragments
+        if detectors is None and (response := self._site_responses.get(variant)):
+            return response
+        layout = self._layouts.get(variant) or self._create_layout(forecast, variant)
         if detectors is not None:
-            selected = {}
-            for component in detectors.split(b","):
-                if component in entries:
-                    selected[component] = entries[component]
-                else:
-                    selected |= _select_decoded_entries(entries, component)
-            flags = self._select_flags(selected) if self._flags_by_quoted_id else self._empty_flags
-            text = b"],".join(selected.values())
-        tags = self._tags
-        length = len(tags) + len(context) + len(flags) + len(text) + len(b"]}}")
-        response = _RESPONSE_TEMPLATE % (length, tags, context, flags, text)
-        if detectors is None and horizons is None:
-            self._whole_site_response = response
+            entries = select_entries(layout.entries, detectors)
+            return layout.encode_response(forecast, self._tags, entries)
+        response = layout.encode_response(forecast, self._tags, layout.entries)
+        self._site_responses[variant] = response
         return response
 
     def _replace_forecast(self, forecast: Forecast) -> None:
+        arrays = forecast.values, forecast.typical, forecast.lower, forecast.upper, forecast.speed
         content = (
-            forecast.values.tobytes(),
+            [values is None or values.tobytes() for values in arrays],
             forecast.origin,
             forecast.latest_reading,
             forecast.detector_flags,
             forecast.detector_ids,
             forecast.target,
             forecast.interval_s,
+            forecast.mode,
+            forecast.missing_neighbors,
+            tuple(forecast.neighbor_steps),
         )
         if content != self._content:
-            self._replace_content(forecast)
+            if forecast.detector_ids != self._detectors.ids:
+                self._detectors = Detectors(self._manifest, forecast.detector_ids)
+            self._layouts.clear()
             self._content = content
         tags = {
             "site_id": forecast.site_id,
@@ -154,62 +82,28 @@ class ForecastEncoder:
             "neighbor_steps": forecast.neighbor_steps,
             "missing_neighbors": forecast.missing_neighbors,
         }
-        self._tags, self._whole_site_response = orjson.dumps(tags)[:-1], b""
+        self._tags = orjson.dumps(tags)[:-1]
+        self._site_responses.clear()
         self._forecast = forecast
 
-    def _replace_content(self, forecast: Forecast) -> None:
-        if forecast.detector_ids != self._detector_ids:
-            self._detector_ids = ids = forecast.detector_ids
-            self._quoted_ids = {detector_id: quote(detector_id).encode() for detector_id in ids}
-            self._entry_prefixes = [orjson.dumps(detector_id) + b":[" for detector_id in ids]
-        flags = self._flags_by_quoted_id
-        flags.clear()
-        for flag, flagged_ids in forecast.detector_flags.items():
-            for detector_id in flagged_ids:
-                flags.setdefault(self._quoted_ids[detector_id], []).append((flag, detector_id))
-        self._fragments_by_horizons.clear()
-        self._default_fragments = self._get_fragments(forecast, HORIZONS_MIN)
-
-    def _get_fragments(self, forecast: Forecast, horizons: tuple[int, ...]) -> _Fragments:
-        if horizons not in self._fragments_by_horizons:
-            context = {
-                "origin": _format_time(forecast.origin),
-                "latest_reading": _format_time(forecast.latest_reading),
-                "unit": self._unit,
-                "interval_s": forecast.interval_s,
-                "horizons_min": horizons,
-            }
-            entries = list(map(add, self._entry_prefixes, _format_rows(forecast, horizons)))
-            self._fragments_by_horizons[horizons] = (
-                b',%b,"detector_flags":' % orjson.dumps(context)[1:-1],
-                dict(zip(self._quoted_ids.values(), entries, strict=True)),
-                _encode_flags(forecast.detector_flags),
-                b"],".join(entries),
-            )
-        return self._fragments_by_horizons[horizons]
-
-    def _select_flags(self, quoted_ids: Iterable[bytes]) -> bytes:
-        flags: dict[str, list[str]] = {}
-        for quoted_id in quoted_ids:
-            for flag, detector_id in self._flags_by_quoted_id.get(quoted_id, ()):
-                flags.setdefault(flag, []).append(detector_id)
-        return _encode_flags(flags) if flags else self._empty_flags
+    def _create_layout(self, forecast: Forecast, variant: Variant) -> Layout:
+        if len(self._layouts) >= MAX_CACHED_VARIANTS:
+            self._layouts.clear()
+            self._site_responses.clear()
+        layout = LAYOUTS[variant.format](forecast, self._detectors, variant)
+        self._layouts[variant] = layout
+        return layout
 
 
-def _format_rows(forecast: Forecast, horizons: tuple[int, ...]) -> list[bytes]:
-    values = forecast.values
-    if horizons != HORIZONS_MIN:
-        values = values[:, [HORIZONS_MIN.index(horizon) for horizon in horizons]]
-    values = values.copy(order="C").round(_DECIMALS[forecast.target])
-    return orjson.dumps(values, option=orjson.OPT_SERIALIZE_NUMPY)[2:-2].split(b"],[")
+def get_entity_tag(response: bytes) -> bytes:
+    """Return the quoted part of a forecast response's ETag."""
+    start = response.index(b'ETag: W/"') + len(b"ETag: W/")
+    return response[start : response.index(b"\r", start)]
 
 
-def _select_decoded_entries(entries: dict[bytes, bytes], component: bytes) -> dict[bytes, bytes]:
-    """Resolve another spelling of an id, or a list whose commas the client encoded."""
-    quoted = quote(_decode_component(component)).encode()
-    quoted_ids = [quoted] if quoted in entries else quoted.split(b"%2C")
-    try:
-        return {quoted_id: entries[quoted_id] for quoted_id in quoted_ids}
-    except KeyError as error:
-        detector_id = _decode_component(error.args[0])
-        raise InputError(f"unknown detector {detector_id!r:.100} in detectors") from None
+def encode_not_modified(forecast: Forecast, entity_tag: bytes) -> bytes:
+    """Return a 304. Its headers tag the client's values with the current steps (P3-P5)."""
+    return (
+        b"HTTP/1.1 304 Not Modified\r\nCache-Control: no-store\r\nETag: W/%b\r\n"
+        b"Splitcast-Step: %d\r\nSplitcast-Neighbor-Steps: %b\r\n\r\n"
+    ) % (entity_tag, forecast.step, json.dumps(forecast.neighbor_steps).encode())

@@ -1,36 +1,59 @@
 """The endpoints that depend on the current forecast."""
 
+from collections.abc import Callable
+from functools import partial
 from http import HTTPStatus
 from time import monotonic
 
 from splitcast.api import forecast_schema
+from splitcast.api.authentication import Grant
 from splitcast.api.backend import SiteBackend
-from splitcast.api.endpoint import Call, Endpoint
-from splitcast.api.forecast_encoding import ForecastEncoder, parse_forecast_query
+from splitcast.api.endpoint import Call, Endpoint, Retry
+from splitcast.api.forecast_encoding import ForecastEncoder, encode_not_modified, get_entity_tag
+from splitcast.api.forecast_query import DEFAULT_VARIANT, parse_forecast_query
+from splitcast.api.forecast_stream import EventStream
+from splitcast.api.request_parser import Request
 from splitcast.api.responses import RETRY_HEADER, HttpError, encode_error_response
 from splitcast.api.site_endpoints import Probe
 
 UNAVAILABLE_RESPONSE_TTL_S = 0.25  # its cause comes from the status, which is costly to build
+_INVALID_QUERY = "The query is invalid"
 _NOT_SERVING = "The site is recovering and serves no forecasts"
 
 
 class ForecastService:
-    def __init__(self, backend: SiteBackend) -> None:
+    def __init__(self, backend: SiteBackend, authorize: Callable[[Request], Grant]) -> None:
         self._backend = backend
-        self._encoder = ForecastEncoder(backend.configuration.manifest.parameters.unit)
+        self._authorize = authorize
         self._unavailable_response, self._unavailable_expiry = b"", 0.0
+        self.reload_manifest()
 
-    def answer_query(self, query: bytes) -> bytes:
-        detectors, horizons = parse_forecast_query(query) if query else (None, None)
+    def reload_manifest(self) -> None:
+        self._encoder = ForecastEncoder(self._backend.configuration.manifest)
+
+    def answer_query(self, query: bytes, known_tags: bytes | None = None) -> bytes | Retry:
+        """`known_tags` is the value of If-None-Match."""
+        detectors, variant = parse_forecast_query(query) if query else (None, DEFAULT_VARIANT)
         if (forecast := self._backend.get_forecast()) is None:
-            return self._get_unavailable_response()
-        return self._encoder.encode_response(forecast, detectors, horizons)
+            return self._answer_without_forecast()
+        response = self._encoder.encode_response(forecast, detectors, variant)
+        if known_tags and ((tag := get_entity_tag(response)) in known_tags or known_tags == b"*"):
+            return encode_not_modified(forecast, tag)
+        return response
 
-    def get_forecast(self, call: Call) -> bytes:
-        return self.answer_query(call.request.query)
+    def get_forecast(self, call: Call) -> bytes | Retry:
+        return self.answer_query(call.request.query, call.request.headers.get(b"if-none-match"))
+
+    def stream_forecasts(self, call: Call) -> EventStream:
+        min_interval_s = call.parse_query(forecast_schema.StreamQuery).min_interval_s
+        parameters = call.request.query.split(b"&")
+        query = b"&".join(each for each in parameters if not each.startswith(b"min_interval_s="))
+        self.answer_query(query)  # an unknown detector is a 400, and not an event
+        authorize = partial(self._authorize, call.request)
+        return EventStream(authorize, partial(self.answer_query, query), min_interval_s)
 
     def get_readiness(self, call: Call) -> object:
-        return Probe("ready") if self._backend.get_forecast() else self._get_unavailable_response()
+        return Probe("ready") if self._backend.get_forecast() else self._answer_without_forecast()
 
     def build_endpoints(self) -> list[Endpoint]:
         return [
@@ -41,7 +64,22 @@ class ForecastService:
                 summary="The current forecast, tagged with the steps that produced it",
                 query=forecast_schema.ForecastQuery,
                 response=forecast_schema.Forecast,
-                other_statuses={400: "The query is invalid", 503: _NOT_SERVING},
+                other_response_types=("text/csv", "application/geo+json"),
+                other_statuses={
+                    304: "If-None-Match lists the ETag, so only the steps have changed. "
+                    "They are in the headers Splitcast-Step and Splitcast-Neighbor-Steps",
+                    400: _INVALID_QUERY,
+                    503: _NOT_SERVING,
+                },
+            ),
+            Endpoint(
+                path="/v1/forecast/stream",
+                permission="read",
+                handler=self.stream_forecasts,
+                summary="Events: `forecast` whenever its ETag changes, `unavailable` and `error`",
+                query=forecast_schema.StreamQuery,
+                other_response_types=("text/event-stream",),
+                other_statuses={400: _INVALID_QUERY},
             ),
             Endpoint(
                 path="/readyz",
@@ -53,7 +91,9 @@ class ForecastService:
             ),
         ]
 
-    def _get_unavailable_response(self) -> bytes:
+    def _answer_without_forecast(self) -> bytes | Retry:
+        if (future := self._backend.wait_for_forecast()) is not None:
+            return Retry(future)
         if monotonic() >= self._unavailable_expiry:
             causes = "; ".join(self._backend.get_status().problems) or "no step is saved yet"
             message = f"the site is not serving forecasts: {causes}"

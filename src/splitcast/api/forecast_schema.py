@@ -3,18 +3,35 @@
 from datetime import datetime
 from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from splitcast.api.endpoint import describe
 from splitcast.engine.forecast import Mode
 
 Horizon = Literal[15, 30, 60]
+Inclusion = Literal["typical", "interval", "speed"]
+Format = Literal["json", "csv", "geojson"]
 Values = dict[str, list[float | None]]
 
 
-class ForecastQuery(Struct):
+class Selection(Struct):
     detectors: Annotated[list[str], describe("Detector ids, in the response's order")] = []
     horizons: Annotated[list[Horizon], describe("Minutes, in the response's order")] = []
+    include: Annotated[
+        list[Inclusion], describe("Adds typical; lower and upper; and speed to the response")
+    ] = []
+
+
+class ForecastQuery(Selection):
+    format: Annotated[
+        Format, describe("csv has a row per detector, and geojson a point feature")
+    ] = "json"
+
+
+class StreamQuery(Selection):
+    min_interval_s: Annotated[
+        float, Meta(ge=0, le=3600, description="The shortest time between two events, in seconds")
+    ] = 0.0
 
 
 class Forecast(Struct):
@@ -36,3 +53,7 @@ class Forecast(Struct):
             "end at origin + horizon; null if it is unknown"
         ),
     ]
+    typical: Annotated[Values, describe("With include=typical: the usual value at that time")] = {}
+    lower: Annotated[Values, describe("With include=interval: the start of an 80% interval")] = {}
+    upper: Annotated[Values, describe("With include=interval: the end of an 80% interval")] = {}
+    speed: Annotated[Values, describe("With include=speed: the forecast of the mean speed")] = {}

@@ -57,6 +57,8 @@ def _describe_operation(endpoint: Endpoint, schemas: dict[Any, JsonObject]) -> J
     if token_kinds:
         statuses[401] = "The token is missing, unknown or expired"
         statuses[403] = f"The token lacks the {endpoint.permission} permission"
+    if endpoint.permission == "read":
+        statuses[429] = "A named token exceeds its rate limit"
     content = _describe_content(schemas.get(endpoint.response), endpoint.other_response_types)
     responses: JsonObject = {"200": {"description": endpoint.summary, "content": content}}
     for status, description in sorted(statuses.items()):

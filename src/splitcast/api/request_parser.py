@@ -10,6 +10,7 @@ from http import HTTPStatus
 
 import httptools
 
+from splitcast.api.authentication import Grant
 from splitcast.api.responses import HttpError
 
 MAX_HEAD_BYTES = 64 * 1024
@@ -19,7 +20,7 @@ REQUEST_OVERHEAD_BYTES = 512  # memory of a parsed request without its variable-
 
 _RETAINED_HEADERS = frozenset(
     b"authorization connection content-encoding content-length content-type expect "
-    b"host transfer-encoding upgrade".split()
+    b"host idempotency-key if-none-match origin transfer-encoding upgrade".split()
 )
 _SINGLETON_HEADERS = frozenset(b"authorization content-type host".split())
 _HOST_PATTERN = re.compile(rb"(\[[\w:.%~-]+\]|[\w.~%!$&'()*+,;=-]*)(:\d*)?")  # RFC 3986, 3.2.2
@@ -28,8 +29,8 @@ _HOST_PATTERN = re.compile(rb"(\[[\w:.%~-]+\]|[\w.~%!$&'()*+,;=-]*)(:\d*)?")  # 
 class Request:
     __slots__ = (
         "body",
+        "grant",
         "headers",
-        "is_authenticated",
         "keep_alive",
         "method",
         "path",
@@ -48,7 +49,7 @@ class Request:
         self.headers: dict[bytes, bytes] = {}  # lower-case names in _RETAINED_HEADERS
         self.body: bytearray | None = None  # None if the head announces no body
         self.raw_bytes = b""  # set if one feed_data call held exactly this request
-        self.is_authenticated = False
+        self.grant: Grant | None = None  # set once its token is verified
 
     def get_memory_bytes(self) -> int:
         header_bytes = sum(map(len, self.headers.values()))
@@ -103,9 +104,11 @@ class RequestParser:
         if was_empty and self.is_idle and len(self.requests) == 1:
             self.requests[0].raw_bytes = data
 
-    def get_partial_method(self) -> bytes:
-        """Return the method of the request that is being received, or b"" if it is not known."""
-        return self._parser.get_method() if not self.is_idle and self._request.target else b""
+    def get_partial_request(self) -> Request:
+        """Return the method and headers that are known of the request that is being received."""
+        request = Request() if self.is_idle else self._request
+        request.method = self._parser.get_method() if request.target else b""
+        return request
 
     def get_memory_bytes(self) -> int:
         partial_bytes = 0 if self.is_idle else self._head_bytes + self._request.get_memory_bytes()

@@ -69,14 +69,11 @@ def remove_body(response: bytes) -> bytes:
     return response[: response.index(b"\r\n\r\n") + 4]
 
 
-def add_date_header(response: bytes) -> bytes:
-    return response.replace(b"\r\n", _encode_date_header(int(time())), 1)
+def add_headers(response: bytes, headers: bytes) -> bytes:
+    """Insert Date and the CRLF-terminated `headers` after the status line."""
+    return response.replace(b"\r\n", _encode_date_header(time() // 1) + headers, 1)
 
 
 @lru_cache(maxsize=1)
-def _encode_date_header(timestamp: int) -> bytes:
+def _encode_date_header(timestamp: float) -> bytes:
     return b"\r\nDate: %b\r\n" % format_date_time(timestamp).encode()
-
-
-def add_close_header(response: bytes) -> bytes:
-    return response.replace(b"\r\n", b"\r\nConnection: close\r\n", 1)

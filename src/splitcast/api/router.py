@@ -9,15 +9,18 @@ from time import monotonic
 
 import msgspec
 
-from splitcast.api.authentication import TokenVerifier
+from splitcast.api.authentication import Grant, Permission, TokenVerifier
 from splitcast.api.backend import SiteBackend
-from splitcast.api.endpoint import Call, Endpoint
+from splitcast.api.cors import encode_cors_headers, encode_options_response
+from splitcast.api.endpoint import Call, Endpoint, Retry
 from splitcast.api.forecast_endpoint import ForecastService
+from splitcast.api.forecast_stream import EventStream, StreamHub
 from splitcast.api.limits import ApiCounters
 from splitcast.api.openapi import build_openapi_document
 from splitcast.api.request_parser import MAX_FEED_BYTES, Request
 from splitcast.api.responses import (
     HttpError,
+    add_headers,
     encode_error_response,
     encode_response,
     get_status_code,
@@ -32,10 +35,11 @@ ENDPOINT_MODULES = (
     "site_endpoints",
 )
 MAX_CACHED_HEADER_BLOCKS = 128  # each at most MAX_FEED_BYTES long
+RATE_ERROR_DELAY_S = 0.25  # a 429 costs as much as a forecast, so a prompt one would limit nothing
 # The request parser accepts these bytes in a query, and passes them on unchanged.
 _QUERY_BYTES = f",-{digits}{ascii_letters}_.~%=&+:/".encode()
 
-Response = bytes | asyncio.Future[bytes]
+Response = bytes | asyncio.Future[bytes] | Retry | EventStream
 
 
 class Router:
@@ -44,18 +48,12 @@ class Router:
         self._backend = backend
         # Header blocks of forecast requests that were parsed and authorized. A client repeats
         # its block byte for byte, so both are then redundant (journal/serving-fast-path.md).
-        self._header_blocks: set[bytes] = set()
+        self._header_blocks: dict[bytes, tuple[Grant, bytes | None, bytes]] = {}
         self._deferral_end_time = 0.0
         self._ingest_worker = BackgroundWorker("ingest", job_timeout_s)
         self._query_worker = BackgroundWorker("query", job_timeout_s)
-        self.reload_configuration()
-
-    def reload_configuration(self) -> None:
-        settings = self._backend.configuration.settings
-        self._verifier = TokenVerifier(
-            settings.read_tokens, settings.write_tokens, settings.operator_tokens
-        )
-        self._forecasts = ForecastService(self._backend)
+        self.streams = StreamHub(backend)
+        self._forecasts = ForecastService(backend, partial(self._verify_token, "read"))
         self.endpoints = self._forecasts.build_endpoints()
         for name in ENDPOINT_MODULES:
             self.endpoints += import_module(f"splitcast.api.{name}").ENDPOINTS
@@ -66,6 +64,18 @@ class Router:
             if endpoint.method == "GET":
                 methods[b"HEAD"] = endpoint
         self._openapi_response = b""
+        self.reload_configuration()
+
+    def reload_configuration(self) -> None:
+        settings = self._backend.configuration.settings
+        self._verifier = TokenVerifier(
+            settings.read_tokens,
+            settings.write_tokens,
+            settings.operator_tokens,
+            settings.named_tokens,
+        )
+        self._cors_origins = frozenset(settings.cors_origins)
+        self._forecasts.reload_manifest()
         self._header_blocks.clear()
 
     def stop_workers(self) -> None:
@@ -73,34 +83,48 @@ class Router:
         self._query_worker.stop()
 
     def answer_cached_request(self, data: bytes) -> bytes | None:
-        """Return the response to a forecast request with a cached header block, or None."""
+        """Return the final response to a forecast request with a cached header block, or None."""
         line, _, header_block = data.partition(b" HTTP/1.1\r\n")
         prefix, _, query = line.partition(b"?")
         if (
-            header_block not in self._header_blocks
+            (cached := self._header_blocks.get(header_block)) is None
             or prefix != b"GET /v1/forecast"
             or len(line) > MAX_FEED_BYTES
             or query.strip(_QUERY_BYTES)
         ):
             return None
+        grant, known_tags, response_headers = cached
+        if grant.name and not grant.take_request():
+            return None
         try:
-            response = self._forecasts.answer_query(query)
-        except Exception:
-            return None  # answer_request reports the error
+            response = self._forecasts.answer_query(query, known_tags)
+        except Exception as error:
+            response = encode_error_response(error)
+        if isinstance(response, Retry):
+            return None
         if response.startswith(b"HTTP/1.1 200"):
             self.counters.cached_request_count += 1
         else:
             self.counters.responses_by_status[get_status_code(response)] += 1
-        return response
+        return add_headers(response, response_headers)
+
+    def get_response_headers(self, request: Request) -> bytes:
+        origin = request.headers.get(b"origin")
+        return b"" if origin is None else encode_cors_headers(self._cors_origins, origin)
 
     def answer_request(self, request: Request) -> Response:
         try:
+            if request.method == b"OPTIONS":
+                return encode_options_response(self._find_methods(request))
             endpoint = self._authorize_request(request)
+            if request.grant and not request.grant.take_request():
+                return _delay_response(encode_error_response(request.grant.build_rate_error()))
             if request.path == b"/v1/forecast":
                 self._cache_header_block(request)
             call = Call(request, self._backend, self.counters)
             if endpoint.thread == "loop":
-                return _run_handler(endpoint, call)
+                result = endpoint.handler(call)
+                return result if isinstance(result, Retry | EventStream) else _encode_result(result)
             if endpoint.thread == "query":
                 worker, job = self._query_worker, partial(_run_handler, endpoint, call)
             else:
@@ -119,26 +143,35 @@ class Router:
             message = "Content-Encoding is not supported; send the body uncompressed"
             raise HttpError(HTTPStatus.UNSUPPORTED_MEDIA_TYPE, message)
 
-    def _authorize_request(self, request: Request) -> Endpoint:
+    def _find_methods(self, request: Request) -> dict[bytes, Endpoint]:
         path = b"/" if request.path.startswith(b"/dashboard/") else request.path
         if (methods := self._routes.get(path)) is None:
             raise build_not_found_error(request.path)
+        return methods
+
+    def _authorize_request(self, request: Request) -> Endpoint:
+        methods = self._find_methods(request)
         if (endpoint := methods.get(request.method)) is None:
             allowed = b", ".join(methods)
             message = f"the method {request.method.decode()} is not allowed; use {allowed.decode()}"
             raise HttpError(HTTPStatus.METHOD_NOT_ALLOWED, message, b"Allow: %b\r\n" % allowed)
         if endpoint.permission is not None:
-            authorization = request.headers.get(b"authorization", b"")
-            self._verifier.verify_header(authorization, endpoint.permission)
-            request.is_authenticated = True
+            request.grant = self._verify_token(endpoint.permission, request)
         return endpoint
+
+    def _verify_token(self, permission: Permission, request: Request) -> Grant:
+        return self._verifier.verify_header(request.headers.get(b"authorization", b""), permission)
 
     def _cache_header_block(self, request: Request) -> None:
         request_line = b"GET %b HTTP/1.1\r\n" % request.target
-        if request.keep_alive and request.raw_bytes.startswith(request_line):
+        if request.grant and request.keep_alive and request.raw_bytes.startswith(request_line):
             if len(self._header_blocks) >= MAX_CACHED_HEADER_BLOCKS:
                 self._header_blocks.clear()
-            self._header_blocks.add(request.raw_bytes.removeprefix(request_line))
+            self._header_blocks[request.raw_bytes.removeprefix(request_line)] = (
+                request.grant,
+                request.headers.get(b"if-none-match"),
+                self.get_response_headers(request),
+            )
 
     def _run_ingest_handler(self, endpoint: Endpoint, call: Call, arrival_time: float) -> bytes:
         # Queued requests share one deferral, since the sum of theirs can exceed the job timeout.
@@ -166,5 +199,12 @@ def _get_static_file(call: Call) -> bytes:
 
 
 def _run_handler(endpoint: Endpoint, call: Call) -> bytes:
-    result = endpoint.handler(call)
+    return _encode_result(endpoint.handler(call))
+
+
+def _encode_result(result: object) -> bytes:
     return result if isinstance(result, bytes) else encode_response(msgspec.json.encode(result))
+
+
+def _delay_response(response: bytes) -> asyncio.Future[bytes]:
+    return asyncio.create_task(asyncio.sleep(RATE_ERROR_DELAY_S, response))

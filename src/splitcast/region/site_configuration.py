@@ -14,6 +14,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from splitcast.errors import InputError
+from splitcast.region.api_access import CorsOrigin, NamedToken, TokenName
 from splitcast.region.files import PRIVATE_MODE, read_toml, write_toml
 from splitcast.region.manifest import Manifest, SiteEntry
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
@@ -50,6 +51,8 @@ class SiteSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     read_tokens: tuple[Token, ...]
     write_tokens: tuple[Token, ...]
     operator_tokens: tuple[Token, ...] = ()  # see _derive_operator_tokens
+    named_tokens: dict[TokenName, NamedToken] = {}
+    cors_origins: tuple[CorsOrigin, ...] = ()
     fallback: Literal["partial", "strict"] = "partial"
     peer_budget_bytes_per_s: Annotated[int, Meta(ge=MIN_PEER_BUDGET)] = DEFAULT_PEER_BUDGET
     retention_days: Annotated[int, Meta(ge=1)] = 400  # imported readings are never deleted

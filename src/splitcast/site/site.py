@@ -68,6 +68,9 @@ class Site:
     def get_forecast(self) -> Forecast | None:
         return self._runtime.get_forecast()
 
+    def wait_for_forecast(self) -> None:
+        return None
+
     def get_status(self) -> SiteStatus:
         status = self._runtime.get_status()
         self._monitor.extend_status(status)

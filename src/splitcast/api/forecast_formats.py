@@ -1,0 +1,230 @@
+"""A forecast as JSON, CSV or GeoJSON.
+
+A layout holds one encoded entry per detector and none of the steps. So a response for any subset
+only joins entries, and a layout outlives its step for as long as the values are unchanged.
+"""
+
+import csv
+import io
+from abc import ABC, abstractmethod
+from collections.abc import Collection, Iterable, Sequence
+from operator import add
+from time import gmtime, strftime
+from urllib.parse import quote
+
+import numpy as np
+import orjson
+from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
+
+from splitcast.api.forecast_query import Variant
+from splitcast.api.responses import build_response_template
+from splitcast.engine.forecast import Forecast
+from splitcast.region.manifest import HORIZONS_MIN, Manifest
+from splitcast.region.table import escape_formula
+
+_DECIMALS = {"flow": 2, "speed": 2, "occupancy": 4}
+_FIELDS_BY_INCLUSION = {"typical": ["typical"], "interval": ["lower", "upper"], "speed": ["speed"]}
+_ENTITY_TAG_HEADER = b'ETag: W/"%016x"\r\n'
+
+
+class Detectors:
+    """What the layouts need of the manifest."""
+
+    def __init__(self, manifest: Manifest, detector_ids: tuple[str, ...]) -> None:
+        self.ids = detector_ids
+        self.unit = manifest.parameters.unit
+        self.coordinates = manifest.coordinates
+        self.quoted_ids = {each: quote(each).encode() for each in detector_ids}
+        self.json_prefixes = [orjson.dumps(each) + b":[" for each in detector_ids]
+
+
+class Layout(ABC):
+    """`entries` is keyed by percent-encoded detector id."""
+
+    entries: dict[bytes, bytes]
+
+    def __init__(self, forecast: Forecast, detectors: Detectors, variant: Variant) -> None:
+        context = {
+            "origin": _format_time(forecast.origin),
+            "latest_reading": _format_time(forecast.latest_reading),
+            "unit": detectors.unit,
+            "interval_s": forecast.interval_s,
+            "horizons_min": variant.horizons,
+        }
+        self._context = b",%b," % orjson.dumps(context)[1:-1]
+        # An ETag covers everything in a response but the numbers of the steps.
+        neighbors = [*forecast.neighbor_steps, forecast.mode, *forecast.missing_neighbors]
+        self._hash_seed = xxh3_64_intdigest(self._context + orjson.dumps(neighbors))
+        self._flags: dict[str, list[str]] = {}  # by detector id
+        for flag, flagged_ids in forecast.detector_flags.items():
+            for detector_id in flagged_ids:
+                self._flags.setdefault(detector_id, []).append(flag)
+        self._encode_entries(forecast, detectors, variant)
+
+    @abstractmethod
+    def _encode_entries(self, forecast: Forecast, detectors: Detectors, variant: Variant) -> None:
+        """Set `entries`."""
+
+    @abstractmethod
+    def encode_response(
+        self, forecast: Forecast, tags: bytes, entries: dict[bytes, bytes]
+    ) -> bytes:
+        """`tags` is an unclosed JSON object, and `entries` a subset of self.entries."""
+
+
+class JsonLayout(Layout):
+    _TEMPLATE = build_response_template(headers=_ENTITY_TAG_HEADER) + b"%b%b"
+
+    def _encode_entries(self, forecast: Forecast, detectors: Detectors, variant: Variant) -> None:
+        self._included = {}
+        for name, values in _select_fields(forecast, variant).items():
+            entries = map(add, detectors.json_prefixes, _format_rows(values))
+            self._included[name.encode()] = dict(
+                zip(detectors.quoted_ids.values(), entries, strict=True)
+            )
+        self.entries = self._included.pop(b"forecast")
+        self._flagged_ids = {detectors.quoted_ids[each]: each for each in self._flags}
+
+    def encode_response(
+        self, forecast: Forecast, tags: bytes, entries: dict[bytes, bytes]
+    ) -> bytes:
+        flags = self._encode_flags(entries) if self._flagged_ids else b"{}"
+        included = self._encode_included_fields(entries) if self._included else b""
+        text = b'"detector_flags":%b,"forecasts":{%b]}%b}' % (
+            flags,
+            b"],".join(entries.values()),
+            included,
+        )
+        context = self._context
+        length = len(tags) + len(context) + len(text)
+        return self._TEMPLATE % (
+            length,
+            xxh3_64_intdigest(text, self._hash_seed),
+            tags,
+            context,
+            text,
+        )
+
+    def _encode_flags(self, quoted_ids: Iterable[bytes]) -> bytes:
+        flags: dict[str, list[str]] = {}
+        for detector_id in filter(None, map(self._flagged_ids.get, quoted_ids)):
+            for flag in self._flags[detector_id]:
+                flags.setdefault(flag, []).append(detector_id)
+        return orjson.dumps(flags)
+
+    def _encode_included_fields(self, quoted_ids: Collection[bytes]) -> bytes:
+        return b"".join(
+            b',"%b":{%b]}' % (name, b"],".join(map(entries.__getitem__, quoted_ids)))
+            for name, entries in self._included.items()
+        )
+
+
+class CsvLayout(Layout):
+    """One row per detector. Every row ends with the tags, so that it can be used alone (P3)."""
+
+    _TEMPLATE = build_response_template(
+        content_type=b"text/csv; charset=utf-8", headers=_ENTITY_TAG_HEADER
+    )
+    _TAG_COLUMNS = (
+        "origin",
+        "unit",
+        "site_id",
+        "step",
+        "mode",
+        "neighbor_steps",
+        "missing_neighbors",
+    )
+
+    def _encode_entries(self, forecast: Forecast, detectors: Detectors, variant: Variant) -> None:
+        names, values = _build_table(forecast, variant)
+        self._header = b"%b\r\n" % _join_cells(["detector_id", "flags", *names, *self._TAG_COLUMNS])
+        self._unit = detectors.unit
+        self.entries = {
+            quoted_id: b"%b,%b"
+            % (_join_cells([each, " ".join(self._flags.get(each, ()))]), row.replace(b"null", b""))
+            for (each, quoted_id), row in zip(
+                detectors.quoted_ids.items(), _format_rows(values), strict=True
+            )
+        }
+
+    def encode_response(
+        self, forecast: Forecast, tags: bytes, entries: dict[bytes, bytes]
+    ) -> bytes:
+        cells = [_format_time(forecast.origin) or "", self._unit, forecast.site_id]
+        cells += [str(forecast.step), forecast.mode]
+        cells.append(" ".join(f"{name}={step}" for name, step in forecast.neighbor_steps.items()))
+        row_end = b",%b\r\n" % _join_cells([*cells, " ".join(forecast.missing_neighbors)])
+        body = b"".join((self._header, row_end.join(entries.values()), row_end))
+        digest = xxh3_64_intdigest(b"\n".join(entries.values()), self._hash_seed)
+        return self._TEMPLATE % (len(body), digest, body)
+
+
+class GeoJsonLayout(Layout):
+    """A FeatureCollection (RFC 7946) with flat properties, and the tags as foreign members."""
+
+    _TEMPLATE = build_response_template(
+        content_type=b"application/geo+json", headers=_ENTITY_TAG_HEADER
+    )
+
+    def _encode_entries(self, forecast: Forecast, detectors: Detectors, variant: Variant) -> None:
+        names, values = _build_table(forecast, variant)
+        self.entries = {}
+        rows = orjson.loads(b"[[%b]]" % b"],[".join(_format_rows(values)))
+        for (detector_id, quoted_id), row in zip(detectors.quoted_ids.items(), rows, strict=True):
+            point = detectors.coordinates.get(detector_id)
+            properties = {"detector_id": detector_id, "flags": self._flags.get(detector_id, ())}
+            feature = {
+                "type": "Feature",
+                "id": detector_id,
+                "geometry": point and {"type": "Point", "coordinates": point[::-1]},
+                "properties": properties | dict(zip(names, row, strict=True)),
+            }
+            self.entries[quoted_id] = orjson.dumps(feature)
+
+    def encode_response(
+        self, forecast: Forecast, tags: bytes, entries: dict[bytes, bytes]
+    ) -> bytes:
+        text = b'"type":"FeatureCollection","features":[%b]}' % b",".join(entries.values())
+        body = tags + self._context + text
+        return self._TEMPLATE % (len(body), xxh3_64_intdigest(text, self._hash_seed), body)
+
+
+LAYOUTS: dict[str, type[Layout]] = {"json": JsonLayout, "csv": CsvLayout, "geojson": GeoJsonLayout}
+
+
+def _format_time(timestamp: int | None) -> str | None:
+    return None if timestamp is None else strftime("%Y-%m-%dT%H:%M:%SZ", gmtime(timestamp))
+
+
+def _select_fields(forecast: Forecast, variant: Variant) -> dict[str, NDArray[np.float32]]:
+    """Return the rounded [detector, horizon] values of the forecast and of each included field."""
+    arrays = {"forecast": forecast.values}
+    for inclusion in variant.include:
+        for name in _FIELDS_BY_INCLUSION[inclusion]:
+            values = forecast.values if name == forecast.target else getattr(forecast, name)
+            arrays[name] = np.full_like(forecast.values, np.nan) if values is None else values
+    for name, values in arrays.items():
+        if variant.horizons != HORIZONS_MIN:
+            values = values[:, [HORIZONS_MIN.index(horizon) for horizon in variant.horizons]]
+        arrays[name] = values.round(_DECIMALS.get(name, _DECIMALS[forecast.target]))
+    return arrays
+
+
+def _build_table(forecast: Forecast, variant: Variant) -> tuple[list[str], NDArray[np.float32]]:
+    """Return column names, such as forecast_15, and the [detector, column] values."""
+    arrays = _select_fields(forecast, variant)
+    names = [f"{name}_{horizon}" for name in arrays for horizon in variant.horizons]
+    return names, np.hstack(list(arrays.values()))
+
+
+def _format_rows(values: NDArray[np.float32]) -> list[bytes]:
+    """Return each row as comma-separated JSON numbers. NaN becomes null."""
+    text = orjson.dumps(np.ascontiguousarray(values), option=orjson.OPT_SERIALIZE_NUMPY)
+    return text[2:-2].split(b"],[")
+
+
+def _join_cells(cells: Sequence[str]) -> bytes:
+    output = io.StringIO()
+    csv.writer(output).writerow(map(escape_formula, cells))
+    return output.getvalue().removesuffix("\r\n").encode()

@@ -1,0 +1,83 @@
+"""The query string of the forecast endpoints. forecast_schema.py documents it."""
+
+from collections.abc import Mapping
+from typing import NamedTuple, TypeVar, get_args
+from urllib.parse import quote, unquote_plus
+
+from splitcast.api.forecast_schema import Format, Inclusion
+from splitcast.errors import InputError
+from splitcast.region.manifest import HORIZONS_MIN
+
+Entry = TypeVar("Entry")
+
+
+class Variant(NamedTuple):
+    """The parameters besides `detectors`."""
+
+    horizons: tuple[int, ...] = HORIZONS_MIN
+    include: tuple[str, ...] = ()
+    format: str = "json"
+
+
+DEFAULT_VARIANT = Variant()
+_CHOICES = {
+    b"horizons": ("horizon", tuple(map(str, HORIZONS_MIN))),
+    b"include": ("include", get_args(Inclusion)),
+    b"format": ("format", get_args(Format)),
+}
+
+
+def parse_forecast_query(query: bytes) -> tuple[bytes | None, Variant]:
+    """Return the percent-encoded `detectors`, or None for all, and the other parameters.
+
+    The values of a repeated parameter are concatenated.
+    """
+    detectors: bytes | None = None
+    choices: dict[bytes, dict[str, None]] = {}
+    for parameter in query.split(b"&"):
+        name, _, value = parameter.partition(b"=")
+        if name == b"detectors":
+            detectors = value if detectors is None else detectors + b"," + value
+        elif name in _CHOICES:
+            choices.setdefault(name, {}).update(_parse_choices(value, *_CHOICES[name]))
+        elif parameter:
+            raise InputError(
+                f"unknown query parameter {_decode_component(name)!r:.100}; "
+                "expected detectors, horizons, include or format"
+            )
+    if not choices:
+        return detectors, DEFAULT_VARIANT
+    first_format, *other_formats = choices.get(b"format", [DEFAULT_VARIANT.format])
+    if other_formats:
+        raise InputError("the query parameter format takes one value")
+    horizons = tuple(map(int, choices.get(b"horizons", ()))) or HORIZONS_MIN
+    return detectors, Variant(horizons, tuple(choices.get(b"include", ())), first_format)
+
+
+def select_entries(entries: Mapping[bytes, Entry], detectors: bytes) -> dict[bytes, Entry]:
+    """Return the `entries`, keyed by percent-encoded id, that `detectors` lists, in its order."""
+    selected = {}
+    for component in detectors.split(b","):
+        if component in entries:
+            selected[component] = entries[component]
+            continue
+        # This is another spelling of an id, or a list whose commas the client encoded.
+        quoted = quote(_decode_component(component)).encode()
+        for quoted_id in [quoted] if quoted in entries else quoted.split(b"%2C"):
+            if quoted_id not in entries:
+                detector_id = _decode_component(quoted_id)
+                raise InputError(f"unknown detector {detector_id!r:.100} in detectors")
+            selected[quoted_id] = entries[quoted_id]
+    return selected
+
+
+def _parse_choices(value: bytes, label: str, allowed: tuple[str, ...]) -> dict[str, None]:
+    choices = dict.fromkeys(text.strip() for text in _decode_component(value).split(","))
+    for choice in choices:
+        if choice not in allowed:
+            raise InputError(f"unknown {label} {choice!r:.100}; expected {', '.join(allowed)}")
+    return choices
+
+
+def _decode_component(component: bytes) -> str:
+    return unquote_plus(component.decode(errors="replace"))

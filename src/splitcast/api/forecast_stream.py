@@ -1,0 +1,97 @@
+"""Server-sent events: a forecast whenever its ETag changes.
+
+Each event is computed when it is written, like a response, so P3-P5 hold for it. A client that
+reads slowly skips forecasts, and never gets queued ones.
+"""
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass
+from math import inf
+from time import monotonic
+from typing import Protocol
+
+from splitcast.api.authentication import Grant
+from splitcast.api.backend import SiteBackend
+from splitcast.api.forecast_encoding import get_entity_tag
+from splitcast.api.responses import encode_error_response, get_status_code
+
+POLL_INTERVAL_S = 0.1  # of one timer for all streams, which runs only while there are any
+HEARTBEAT_INTERVAL_S = 15.0  # below the idle timeouts of common proxies
+STREAM_HEAD = (
+    b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nCache-Control: no-store\r\n"
+    b"X-Accel-Buffering: no\r\n\r\n"
+)
+
+
+class EventSink(Protocol):
+    def is_writable(self) -> bool:
+        """Return whether all earlier events have been passed to the kernel."""
+
+    def write_event(self, event: bytes, is_last: bool = False) -> None:
+        """Write `event`, and close the connection if `is_last`."""
+
+
+@dataclass(slots=True)
+class EventStream:
+    """A response that continues until the connection closes."""
+
+    authorize: Callable[[], Grant]  # raises HttpError once the token is revoked or has expired
+    get_response: Callable[[], object]  # bytes, unless the forecast is about to change
+    min_interval_s: float
+    forecast: object = False  # the last one that was compared with `version`
+    version: bytes = b""  # the ETag of the last event
+    event_time: float = -inf
+    write_time: float = -inf
+
+    def write_due_event(self, sink: EventSink, forecast: object, now: float) -> None:
+        is_due = forecast is not self.forecast and now - self.event_time >= self.min_interval_s
+        is_silent = now - self.write_time >= HEARTBEAT_INTERVAL_S
+        if not ((is_due or is_silent) and sink.is_writable()):
+            return
+        try:
+            grant, event = self.authorize(), b":\n\n" if is_silent else b""
+            if is_due and isinstance(response := self.get_response(), bytes):
+                is_forecast = get_status_code(response) == 200
+                version = get_entity_tag(response) if is_forecast else b"unavailable"
+                if version == self.version:
+                    self.forecast = forecast
+                elif not self.version or grant.take_request():  # the request paid for the first
+                    self.forecast, self.version, self.event_time = forecast, version, now
+                    event = _encode_event(b"forecast" if is_forecast else version, response)
+        except Exception as error:
+            sink.write_event(_encode_event(b"error", encode_error_response(error)), is_last=True)
+            return
+        if event:
+            self.write_time = now
+            sink.write_event(event)
+
+
+class StreamHub:
+    def __init__(self, backend: SiteBackend) -> None:
+        self._backend = backend
+        self._streams: dict[EventSink, EventStream] = {}
+        self._timer: asyncio.TimerHandle | None = None
+
+    def add_stream(self, sink: EventSink, stream: EventStream) -> None:
+        self._streams[sink] = stream
+        stream.write_due_event(sink, self._backend.get_forecast(), monotonic())
+        self._schedule_poll()
+
+    def remove_stream(self, sink: EventSink) -> None:
+        self._streams.pop(sink, None)
+
+    def _schedule_poll(self) -> None:
+        if self._streams and self._timer is None:
+            self._timer = asyncio.get_running_loop().call_later(POLL_INTERVAL_S, self._poll_streams)
+
+    def _poll_streams(self) -> None:
+        self._timer = None
+        self._schedule_poll()
+        forecast, now = self._backend.get_forecast(), monotonic()
+        for sink, stream in list(self._streams.items()):
+            stream.write_due_event(sink, forecast, now)
+
+
+def _encode_event(name: bytes, response: bytes) -> bytes:
+    return b"event: %b\ndata: %b\n\n" % (name, response.partition(b"\r\n\r\n")[2])

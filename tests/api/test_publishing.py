@@ -1,0 +1,174 @@
+import json
+import time
+from datetime import UTC, datetime
+from hashlib import sha256
+
+import numpy as np
+import pytest
+
+from splitcast.region.api_access import NamedToken
+from tests.support.api import build_forecast, build_large_forecast, encode_post, encode_request
+from tests.support.browser import open_page
+from tests.support.cluster import wait_until
+
+PARTNER_TOKEN = "partner-token-0123456789"
+
+
+def add_partner(api, requests_per_s=1000, expires_at=None):
+    digest = sha256(PARTNER_TOKEN.encode()).hexdigest()
+    token = NamedToken(sha256=digest, requests_per_s=requests_per_s, expires_at=expires_at)
+    api.backend.update_settings(named_tokens={"partner": token})
+    api.reload_server()
+
+
+def open_stream(api, query="", **options):
+    client = api.connect()
+    response = client.send_request(encode_request(f"/v1/forecast/stream{query}", **options))
+    assert (response.status, response.headers["Content-Type"]) == (200, "text/event-stream")
+    return client
+
+
+def read_event(client):
+    name, data, empty = (client.stream.readline() for _ in range(3))
+    assert empty == b"\n"
+    return name.removeprefix(b"event: ").strip().decode(), json.loads(data.removeprefix(b"data: "))
+
+
+def test_named_token_only_reads_until_it_is_revoked(api):
+    add_partner(api)
+    client, request = api.connect(), encode_request(token=PARTNER_TOKEN)
+    assert [client.send_request(request).status for _ in range(2)] == [200, 200]
+    assert api.send_request(encode_post(token=PARTNER_TOKEN)).status == 403
+    assert api.send_request(encode_request("/v1/series", token=PARTNER_TOKEN)).status == 403
+    stream = open_stream(api, token=PARTNER_TOKEN)
+    assert read_event(stream)[0] == "forecast"
+    api.backend.update_settings(named_tokens={})
+    api.reload_server()
+    api.backend.forecast = build_forecast(origin=1704699120)
+    assert client.send_request(request).status == 401
+    assert read_event(stream) == ("error", {"error": "the bearer token is not valid for this site"})
+    assert stream.read_until_closed() == b""
+
+
+def test_named_token_expires_without_a_reload(api, monkeypatch):
+    add_partner(api, expires_at=datetime(2100, 1, 1, tzinfo=UTC))
+    client, request = api.connect(), encode_request(token=PARTNER_TOKEN)
+    assert [client.send_request(request).status for _ in range(2)] == [200, 200]
+    monkeypatch.setattr("splitcast.api.authentication.time", lambda: 5e9)
+    response = client.send_request(request)
+    assert (response.status, "expired" in response.parse_json()["error"]) == (401, True)
+
+
+def test_rate_limit_spans_connections_and_spares_other_tokens(api, monkeypatch):
+    now = [1.0]
+    monkeypatch.setattr("splitcast.api.authentication.monotonic", lambda: now[0])
+    add_partner(api, requests_per_s=2)
+    request = encode_request(token=PARTNER_TOKEN)
+    responses = [api.send_request(request) for _ in range(5)]
+    assert [response.status for response in responses] == [200] * 4 + [429]
+    assert responses[-1].headers["Retry-After"] == "1"
+    assert api.send_request(encode_request()).status == 200
+    now[0] += 0.5
+    assert api.send_request(request).status == 200
+    start = time.monotonic()
+    assert api.send_request(request).status == 429
+    assert time.monotonic() - start > 0.2
+
+
+@pytest.mark.parametrize("query", ["", "?detectors=a", "?format=csv", "?format=geojson"])
+def test_validator_matches_only_while_all_but_the_steps_is_unchanged(api, query):
+    client = api.connect()
+    entity_tag = client.send_request(encode_request(f"/v1/forecast{query}")).headers["ETag"]
+    request = encode_request(f"/v1/forecast{query}", headers=[f'If-None-Match: "x", {entity_tag}'])
+    for step in (101, 102):
+        api.backend.forecast = build_forecast(step=step, neighbor_steps={"s2": step - 1})
+        response = client.send_request(request)
+        assert (response.status, response.headers["ETag"]) == (304, entity_tag)
+        assert response.headers["Splitcast-Step"] == str(step)
+        assert json.loads(response.headers["Splitcast-Neighbor-Steps"]) == {"s2": step - 1}
+    for changes in (
+        {"values": np.ones((3, 3), np.float32)},
+        {"origin": 1704699120},
+        {"detector_flags": {"stale": ["a"]}},
+        {"mode": "local_only", "neighbor_steps": {}, "missing_neighbors": ("s2", "s3")},
+        {"neighbor_steps": {"s3": 99}, "missing_neighbors": ("s2",)},
+    ):
+        api.backend.forecast = build_forecast(**changes)
+        assert client.send_request(request).status == 200
+    api.backend.forecast = None
+    assert client.send_request(request).status == 503
+
+
+def test_stream_sends_each_change_of_the_selected_values(start_api, https):
+    api = start_api(https)
+    client = open_stream(api, "?detectors=a&horizons=15&min_interval_s=0")
+    assert read_event(client)[1]["forecasts"] == {"a": [21.4]}
+    api.backend.forecast, call_count = build_forecast(step=101), api.backend.forecast_call_count
+    wait_until(lambda: api.backend.forecast_call_count > call_count + 2)
+    api.backend.forecast = build_forecast(step=102, values=np.ones((3, 3), np.float32))
+    name, document = read_event(client)
+    assert (name, document["step"], document["forecasts"]) == ("forecast", 102, {"a": [1]})
+    api.backend.forecast = None
+    assert read_event(client)[0] == "unavailable"
+    api.backend.forecast = build_forecast(step=103)
+    assert read_event(client)[1]["step"] == 103
+    client.close()
+    wait_until(lambda: api.server.counters.open_connections == 0)
+
+
+def test_slow_stream_reader_skips_forecasts(api):
+    api.backend.forecast = build_large_forecast()
+    client = open_stream(api)
+    for step in (101, 102):
+        call_count = api.backend.forecast_call_count
+        api.backend.forecast = build_forecast(step=step, origin=60 * step)
+        wait_until(lambda count=call_count: api.backend.forecast_call_count > count + 1)
+    assert [read_event(client)[1]["step"] for _ in range(2)] == [100, 102]
+
+
+def test_stream_outlives_the_transfer_timeout_with_heartbeats(start_api, monkeypatch):
+    monkeypatch.setattr("splitcast.api.forecast_stream.HEARTBEAT_INTERVAL_S", 0.4)
+    client = open_stream(start_api(transfer_timeout_s=0.2))
+    read_event(client)
+    assert client.stream.read(3) == b":\n\n"
+
+
+@pytest.mark.parametrize("query", ["detectors=x", "format=csv", "min_interval_s=-1"])
+def test_invalid_stream_query_is_rejected(api, query):
+    assert api.send_request(encode_request(f"/v1/forecast/stream?{query}")).status == 400
+
+
+def test_request_waits_for_a_forecast_that_is_about_to_change(api):
+    client = api.connect()
+    assert client.send_request(encode_request()).status == 200
+    for forecast, expected_status in ((build_forecast(step=101), 200), (None, 503)):
+        future = api.loop.create_future()
+        api.backend.forecast, api.backend.forecast_future = None, future
+        client.socket.sendall(encode_request())
+        assert api.send_request(encode_request("/healthz")).status == 200
+        api.backend.forecast, api.backend.forecast_future = forecast, None
+        api.loop.call_soon_threadsafe(future.set_result, None)
+        assert client.read_response().status == expected_status
+
+
+def test_browser_reads_forecasts_only_from_an_allowed_origin(start_api):
+    api, other = start_api(), start_api()
+    url, origin = (
+        f"http://127.0.0.1:{each.backend.configuration.settings.api_port}" for each in (api, other)
+    )
+    script = """([url, token]) => fetch(url, {headers: {Authorization: `Bearer ${token}`}})
+        .then((response) => [response.status, response.headers.has("ETag")])"""
+    add_partner(api)
+    api.backend.update_settings(cors_origins=("https://example.org",))
+    api.reload_server()
+    for method in ("OPTIONS", "GET"):
+        response = api.send_request(encode_request(method=method, headers=[f"Origin: {origin}"]))
+        assert "Access-Control-Allow-Origin" not in response.headers
+    with open_page() as page:
+        page.goto(f"{origin}/healthz")
+        arguments = [f"{url}/v1/forecast", PARTNER_TOKEN]
+        for allowed in (origin, "*"):
+            api.backend.update_settings(cors_origins=("https://example.org", allowed))
+            api.reload_server()
+            assert [page.evaluate(script, arguments) for _ in range(2)] == [[200, True]] * 2
+            assert page.evaluate(script, [arguments[0], "unknown"]) == [401, False]
