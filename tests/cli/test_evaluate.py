@@ -52,7 +52,7 @@ def test_tables_and_plot(tmp_path):
 def test_leakage_prints_each_case_in_each_table(tmp_path):
     result = invoke_command(report_leakage, write_inputs(tmp_path, hours=72), "--site=b")
     assert result.stdout.startswith("Site b, observed by its neighbor a")
-    assert result.stdout.count("whole site") == 3
+    assert result.stdout.count("whole site") == 4
 
 
 @pytest.mark.parametrize(

@@ -19,8 +19,8 @@ def test_default_embeddings_carry_nothing_of_a_lone_detector(tmp_path):
 
 def test_report_exposes_a_configuration_without_pooling(tmp_path):
     [case] = measure_cases(tmp_path, ModelConfig(group_size=1), "1 detector").values()
-    errors = {name: item["mae"] for name, item in case["one_known_day"].items()}
-    assert errors["embeddings"] < 0.8 * errors["unaided"]
+    for attack in ("one_known_day", "known_encoder"):
+        assert case[attack]["embeddings"]["mae"] < 0.8 * case[attack]["unaided"]["mae"]
 
 
 def test_short_readings_and_unknown_sites_are_rejected(tmp_path):

@@ -90,12 +90,6 @@ def add_backtest_options(command: Callable[..., None]) -> Callable[..., None]:
         ),
         click.option("--time-zone", default="UTC", help="IANA name of the region's time zone."),
         click.option(
-            "--initial-updates",
-            type=click.IntRange(min=1),
-            default=DEFAULT_INITIAL_UPDATES,
-            help="Updates on the first 60% of the readings.",
-        ),
-        click.option(
             "--model",
             multiple=True,
             metavar="FIELD=VALUE",
@@ -148,6 +142,12 @@ def show_progress(description: str) -> Iterator[ProgressCallback]:
     type=click.Choice(get_args(Span)),
     default="last",
     help="The 20% of the readings to score. Tune on the middle only.",
+)
+@click.option(
+    "--initial-updates",
+    type=click.IntRange(min=1),
+    default=DEFAULT_INITIAL_UPDATES,
+    help="Updates on the first 60% of the readings.",
 )
 @click.option(
     "--updates-per-hour",

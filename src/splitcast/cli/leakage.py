@@ -8,7 +8,7 @@ from rich.console import Console
 
 from splitcast.cli.evaluate import add_backtest_options, show_progress
 from splitcast.evaluation.backtest import load_inputs
-from splitcast.evaluation.leakage import measure_leakage
+from splitcast.evaluation.leakage import DEFAULT_UPDATE_COUNT, measure_leakage
 from splitcast.evaluation.site_runner import RunOptions
 from splitcast.evaluation.tables import build_leakage_tables
 from splitcast.model.config import ModelConfig
@@ -16,11 +16,17 @@ from splitcast.model.config import ModelConfig
 
 @click.command(context_settings={"show_default": True})
 @add_backtest_options
+@click.option(
+    "--initial-updates",
+    type=click.IntRange(min=1),
+    default=DEFAULT_UPDATE_COUNT,
+    help="Updates of the two sites.",
+)
 @click.option("--site", "site_id", help="The observed site.  [default: the most linked]")
 @click.option(
     "--untrained",
     is_flag=True,
-    help="Apply no returned gradient, which keeps the encoder of a new site: a known linear map.",
+    help="Apply no returned gradient, which keeps the published encoder of a new site.",
 )
 def report_leakage(
     site_id: str | None,

@@ -1,5 +1,8 @@
 """Measures how well a curious neighbor reconstructs a site's readings from the frames it gets."""
 
+from collections.abc import Generator, Sequence
+from functools import partial
+from itertools import compress
 from typing import Any
 
 import numpy as np
@@ -8,10 +11,11 @@ from splitcast.errors import InputError
 from splitcast.evaluation.backtest import plan_jobs
 from splitcast.evaluation.cases import Backtest
 from splitcast.evaluation.dataset import Dataset
+from splitcast.evaluation.inversion import invert_encoder
 from splitcast.evaluation.leakage_cases import CASES, build_case, choose_edge
 from splitcast.evaluation.leakage_observer import Observations, observe_neighbor
 from splitcast.evaluation.metrics import Float64s
-from splitcast.evaluation.parallel import ProgressCallback, run_jobs
+from splitcast.evaluation.parallel import Frames, Job, ProgressCallback, run_jobs
 from splitcast.evaluation.reconstruction import (
     find_max_correlation,
     reconstruct_blind,
@@ -19,15 +23,17 @@ from splitcast.evaluation.reconstruction import (
     standardize_columns,
 )
 from splitcast.evaluation.schedule import Schedule
+from splitcast.evaluation.series import Series, compute_window_means, fill_missing
 from splitcast.evaluation.site_runner import RunOptions
 from splitcast.history.time_grid import DAY_S
-from splitcast.protocol.messages import MessageKind
+from splitcast.protocol.messages import BATCH_SIZE, MessageKind
 from splitcast.region.manifest import HORIZONS_MIN, Manifest
 
 REPORT_VERSION = 1
 MIN_DAYS = 3
 TRAINED_DAYS = 28
 ATTACKED_DAYS = 7
+DEFAULT_UPDATE_COUNT = 96_000 // BATCH_SIZE  # the neighbor sees a 5-minute row several times
 MIN_COVERAGE = 0.5  # detectors with fewer of their readings present are not scored
 HARMONIC_COUNT = 12
 EMBEDDING_LAGS = range(-2, 4)  # in intervals, around the first sample that contains a reading
@@ -53,7 +59,11 @@ def measure_leakage(
     site_id, observer_id = choose_edge(manifest, site_id)
     schedule = Schedule(row_count, range(row_count, row_count + 1), update_count)
     backtests = {
-        name: Backtest(*build_case(manifest, dataset, site_id, observer_id, CASES[name]), schedule)
+        name: Backtest(
+            *build_case(manifest, dataset, site_id, observer_id, CASES[name]),
+            schedule,
+            member_ids=(site_id,),
+        )
         for name in case_names
     }
     jobs = [
@@ -61,11 +71,19 @@ def measure_leakage(
         for name, backtest in backtests.items()
         for job in plan_jobs(name, backtest, options, observe_neighbor)
     ]
-    cases = {
-        name: _attack_site(backtests[name], site_id, observer_id, observations)
-        for name, recipient_id, observations in run_jobs(jobs, report_progress)
-        if recipient_id == observer_id
+    observations = {
+        (name, owner_id): result
+        for name, owner_id, result in run_jobs(jobs, lambda done: report_progress(done / 2))
     }
+    jobs = []
+    for name, backtest in backtests.items():
+        observed = observations[name, observer_id]._replace(
+            sent_live=observations[name, site_id].sent_live
+        )
+        program = partial(_attack_site, backtest, site_id, observer_id, observed)
+        jobs.append(Job(name, {site_id: program}, {site_id: ()}, round_count=1, cost=1))
+    results = run_jobs(jobs, lambda done: report_progress((1 + done) / 2))
+    cases = {name: result for name, _, result in results}
     return {
         "format_version": REPORT_VERSION,
         "site": site_id,
@@ -76,31 +94,34 @@ def measure_leakage(
 
 def _attack_site(
     backtest: Backtest, site_id: str, observer_id: str, observations: Observations
-) -> dict[str, Any]:
+) -> Generator[Frames, Frames, dict[str, Any]]:
     """Return {} if the case leaves the site no detector to score."""
-    dataset, sites = backtest.dataset, backtest.manifest.sites
-    interval_s = dataset.parameters.interval_s
+    yield {}
+    interval_s = backtest.dataset.parameters.interval_s
     day_rows = DAY_S // interval_s
     rows = slice(-ATTACKED_DAYS * day_rows, None)
-    readings, observer_readings = (
-        dataset.select_detectors(sites[name].detectors).target_values[rows].astype(float)
-        for name in (site_id, observer_id)
-    )
+    dataset = backtest.select_sites(site_id)
+    readings = dataset.target_values[rows].astype(float)
     is_scored = np.isfinite(readings).mean(axis=0) >= MIN_COVERAGE
-    readings = readings[:, is_scored & (standardize_columns(readings).std(axis=0) > 0.5)]
-    if not readings.size:
+    is_scored &= standardize_columns(readings).std(axis=0) > 0.5
+    if not is_scored.any():
         return {}
+    readings = readings[:, is_scored]
+    dataset = dataset.select_detectors(tuple(compress(dataset.detector_ids, is_scored)))
+    observer = backtest.select_sites(observer_id)
 
-    embeddings = observations[MessageKind.TRAINING_EMBEDDING][rows]
-    gradients = observations[MessageKind.GRADIENT][rows]
+    embeddings = observations.received[MessageKind.TRAINING_EMBEDDING][rows]
+    gradients = observations.received[MessageKind.GRADIENT]
     label_lags = [0, *(-60 * horizon // interval_s for horizon in HORIZONS_MIN)]
+    gradients = _stack_lags(gradients, [a + b for a in label_lags for b in GRADIENT_LAGS])
     sources = {
         "unaided": np.empty((len(readings), 0)),
-        "embeddings": _stack_lags(embeddings, list(EMBEDDING_LAGS)),
-        "gradients": _stack_lags(gradients, [a + b for a in label_lags for b in GRADIENT_LAGS]),
+        "embeddings": _stack_lags(embeddings, EMBEDDING_LAGS),
+        "gradients": gradients[rows],
     }
     sources["both"] = np.hstack([sources["embeddings"], sources["gradients"]])
-    own = _build_own_columns(observer_readings, day_rows)
+    own = _build_own_columns(observer.target_values[rows].astype(float), day_rows)
+    assert observations.sent_live is not None
     return {
         "scored_detectors": readings.shape[1],
         "mean_reading": float(np.nanmean(readings)),
@@ -120,10 +141,43 @@ def _attack_site(
             name: _attack_with_known_day(own, received, readings, day_rows)
             for name, received in sources.items()
         },
+        "known_encoder": _attack_with_encoder(dataset, observer, observations.sent_live, gradients),
     }
 
 
-def _stack_lags(values: Float64s, lags: list[int]) -> Float64s:
+def _attack_with_encoder(
+    dataset: Dataset, observer: Dataset, embeddings: Float64s, gradients: Float64s
+) -> dict[str, dict[str, float]]:
+    """Grant the observer the encoder, and all readings before the attacked days to run it on."""
+    day_rows = DAY_S // dataset.parameters.interval_s
+    known_count = max(dataset.row_count - ATTACKED_DAYS * day_rows, 2 * day_rows)
+    readings = dataset.target_values.astype(float)
+    profile = _compute_known_profile(dataset, known_count)
+    deviations = observer.target_values - _compute_known_profile(observer, known_count)
+    sources = {"unaided": _build_own_columns(deviations, day_rows)}
+    sources["embeddings"] = np.hstack([sources["unaided"], _stack_lags(embeddings, EMBEDDING_LAGS)])
+    sources["both"] = np.hstack([sources["embeddings"], gradients])
+    scores = {
+        name: _score_estimates(
+            invert_encoder(columns, readings, profile, known_count), readings[known_count:]
+        )
+        for name, columns in sources.items()
+    }
+    scores["both"] = min(scores["both"], scores["embeddings"], key=lambda score: score["mae"])
+    return scores
+
+
+def _compute_known_profile(dataset: Dataset, known_count: int) -> Float64s:
+    """Return [row, detector]: the mean of the other days before row `known_count`."""
+    known = dataset.select_detectors(dataset.detector_ids)  # a copy
+    known.target_values[known_count:] = np.nan
+    series = Series(known, dataset.parameters.target)
+    profile = series.average_days(series.day_weights * (series.ages != 0))
+    profile = compute_window_means(profile, -1, 1)
+    return fill_missing(profile[1 : dataset.row_count + 1], 0).astype(float)
+
+
+def _stack_lags(values: Float64s, lags: Sequence[int]) -> Float64s:
     standardized = standardize_columns(values)
     return np.hstack([np.roll(standardized, -lag, axis=0) for lag in lags])
 

@@ -1,15 +1,16 @@
 """Collects the embeddings and gradients that a curious neighbor receives."""
 
 from collections.abc import Generator
-from typing import Any
+from typing import NamedTuple
 
 import numpy as np
 
 from splitcast.evaluation.dataset import Dataset
+from splitcast.evaluation.feeds import Feed
 from splitcast.evaluation.metrics import Float64s
 from splitcast.evaluation.parallel import Frames
 from splitcast.evaluation.schedule import Schedule
-from splitcast.evaluation.site_runner import RunOptions, run_site
+from splitcast.evaluation.site_runner import BacktestSite, RunOptions
 from splitcast.protocol.batch_schedule import get_batch_origins
 from splitcast.protocol.messages import (
     BATCH_SIZE,
@@ -18,13 +19,17 @@ from splitcast.protocol.messages import (
     MessageKind,
     decode_frames,
 )
-from splitcast.protocol.quantization import dequantize_payloads
+from splitcast.protocol.quantization import dequantize_payloads, quantize_payloads
 from splitcast.region.manifest import Manifest
 
 BATCH_OFFSETS = {MessageKind.TRAINING_EMBEDDING: PIPELINE_DEPTH, MessageKind.GRADIENT: 0}
 
-# Per kind, [row, EMBEDDING_SIZE]: the mean payload of the sample whose newest input is that row.
-Observations = dict[MessageKind, Float64s]
+
+class Observations(NamedTuple):
+    """Each array is [row, EMBEDDING_SIZE], for the sample whose newest input is that row."""
+
+    received: dict[MessageKind, Float64s]  # the mean payloads of the training messages
+    sent_live: Float64s | None  # the site's own live embeddings, if it is scored
 
 
 def observe_neighbor(
@@ -34,10 +39,11 @@ def observe_neighbor(
     sums = {kind: np.zeros((dataset.row_count, EMBEDDING_SIZE)) for kind in BATCH_OFFSETS}
     counts = {kind: np.zeros((dataset.row_count, 1)) for kind in BATCH_OFFSETS}
     origin = dataset.get_time(dataset.row_count)
-    site = run_site(manifest, site_id, dataset, schedule, options)
-    received: Any = None
+    history = Feed(dataset).advance_to(dataset.row_count)
+    site = BacktestSite(manifest, site_id, history, options)
+    site.engine.publisher.observe_origin(origin, origin)
     for round_index in range(schedule.initial_updates):
-        received = yield site.send(received)
+        received = yield from site.run_round(is_paused=False)
         if round_index < schedule.initial_updates // 2:
             continue
         frames, _ = decode_frames(b"".join(received.values()))
@@ -51,4 +57,17 @@ def observe_neighbor(
             is_informative = (rows >= 0) & values.any(axis=1)
             np.add.at(sums[message.kind], rows[is_informative], values[is_informative])
             np.add.at(counts[message.kind], rows[is_informative], 1)
-    return {kind: sums[kind] / np.maximum(counts[kind], 1) for kind in BATCH_OFFSETS}
+    return Observations(
+        {kind: sums[kind] / np.maximum(counts[kind], 1) for kind in BATCH_OFFSETS},
+        _replay_live_embeddings(site, dataset) if options.is_scored else None,
+    )
+
+
+def _replay_live_embeddings(site: BacktestSite, dataset: Dataset) -> Float64s:
+    """Return what the trained encoder sends to the only neighbor as each row arrives."""
+    forecaster, feed = site.engine.model.create_forecaster(), Feed(dataset)
+    payloads: list[bytes | None] = []
+    for row in range(1, dataset.row_count + 1):
+        encoding = forecaster.encode_live(feed.advance_to(row), dataset.get_time(row))
+        payloads += quantize_payloads(encoding.embeddings)
+    return dequantize_payloads(payloads, 1)[:, 0].astype(float)

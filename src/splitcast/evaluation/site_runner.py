@@ -75,11 +75,12 @@ class BacktestSite:
         self._advance_clock(1)
         self._frozen_inputs: Frames | None = None
 
-    def run_round(self, is_paused: bool) -> Generator[Frames, Frames, None]:
+    def run_round(self, is_paused: bool) -> Generator[Frames, Frames, Frames]:
+        """Return the received frames."""
         self._advance_clock(1)
         if is_paused:
             yield {}
-            return
+            return {}
         if self.engine.run_step(self._now):
             self.engine.confirm_step()
             self.engine.publish_step()
@@ -90,6 +91,7 @@ class BacktestSite:
                     kept = [item for item in frame.messages if item.kind != MessageKind.GRADIENT]
                     frame = replace(frame, messages=tuple(kept))
                 self.engine.receive_frame(sender, frame, self._now)
+        return received
 
     def exchange_frozen_embeddings(self, origin: int) -> Generator[Frames, Frames, None]:
         """Run a round in which the last saved weights send only their live embeddings."""

@@ -70,8 +70,8 @@ def build_tables(report: dict[str, Any]) -> Iterator[Table]:
 
 
 def build_leakage_tables(report: dict[str, Any]) -> Iterator[Table]:
-    sources = ["unaided", "embeddings", "gradients", "both"]
-    for key in ("no_known_readings", "one_known_day"):
+    for key in ("no_known_readings", "one_known_day", "known_encoder"):
+        sources = list({name: None for case in report["cases"].values() for name in case[key]})
         yield create_table(
             f"{key.replace('_', ' ').capitalize()}: MAE of the estimates (share that is exact)",
             ["case", "mean", *sources],
@@ -83,7 +83,7 @@ def build_leakage_tables(report: dict[str, Any]) -> Iterator[Table]:
         )
     yield create_table(
         "Largest correlation of one value with one detector (levels / changes)",
-        ["case", *sources[:3]],
+        ["case", "unaided", "embeddings", "gradients"],
         [
             [name, *map("{level:.2f} / {change:.2f}".format_map, case["max_correlation"].values())]
             for name, case in report["cases"].items()
