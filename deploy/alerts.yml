@@ -1,4 +1,4 @@
-# Prometheus alert rules for sites scraped under job="splitcast". See docs/operations.md.
+# Prometheus alert rules for sites scraped under job="splitcast". See docs/problems.md.
 groups:
   - name: splitcast
     rules:
@@ -25,20 +25,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} cannot store readings. The feed must send them again."
-      - alert: SplitcastProblemReported
-        expr: splitcast_problems > 0
-        for: 5m
-        labels: {severity: warning}
+      - alert: SplitcastProblemReported  # it has the problem's code, severity and subject as labels
+        expr: splitcast_problem{severity!="info", code!~"feed_stopped|no_readings"}
+        for: 1m
         annotations:
-          summary: "{{ $labels.instance }} reports a problem. Run splitcast site doctor."
+          summary: "{{ $labels.instance }} reports {{ $labels.code }}. splitcast site doctor gives the remedy."
       - alert: SplitcastFeedLate
-        expr: >-
-          splitcast_origin_timestamp_seconds - splitcast_latest_reading_timestamp_seconds > 1800
-          or (splitcast_origin_timestamp_seconds unless splitcast_latest_reading_timestamp_seconds)
-        for: 5m
-        labels: {severity: warning}
+        expr: splitcast_problem{code=~"feed_stopped|no_readings"}
+        for: 1m
         annotations:
-          summary: "{{ $labels.instance }} has no reading from the last 30 minutes."
+          summary: "{{ $labels.instance }} gets no readings: {{ $labels.code }}."
       - alert: SplitcastNeighborMissing
         expr: splitcast_neighbor_fresh == 0
         for: 15m
@@ -52,11 +48,13 @@ groups:
         annotations:
           summary: "The wall clocks of {{ $labels.instance }} and {{ $labels.neighbor }} differ."
       - alert: SplitcastPeerBudgetSaturated
-        expr: rate(splitcast_peer_bytes_sent_total[5m]) > 0.85 * splitcast_peer_budget_bytes_per_second
+        expr: >-
+          rate(splitcast_peer_bytes_sent_total[5m]) > 0.5 * splitcast_peer_budget_bytes_per_second
+          and sum without (reason) (rate(splitcast_drops_total{reason=~"outbound_.*"}[5m])) > 0.1
         for: 1h
         labels: {severity: info}
         annotations:
-          summary: "{{ $labels.instance }} is at its peer budget and may drop training traffic."
+          summary: "{{ $labels.instance }} is near its peer budget and drops training traffic."
       - alert: SplitcastWorseThanProfile
         expr: >-
           splitcast_forecast_mae{predictor="served"}

@@ -5,9 +5,9 @@ so no field may contain a reading.
 """
 
 from collections.abc import Callable, Iterable
-from typing import Literal, get_args
+from typing import Annotated, Literal, get_args
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 Severity = Literal[
     "critical",  # forecasts are not served, or data is not saved
@@ -17,11 +17,11 @@ Severity = Literal[
 
 
 class Problem(Struct, frozen=True):
-    code: str  # stable across releases
-    severity: Severity
-    message: str  # what is wrong, in the operator's terms
-    remedy: str
-    subject: str = ""  # distinguishes problems with the same code, such as a neighbor's site_id
+    code: Annotated[str, Meta(description="The kind of problem; stable across releases")]
+    severity: Annotated[Severity, Meta(description="info raises no alert")]
+    message: Annotated[str, Meta(description="What is wrong")]
+    remedy: Annotated[str, Meta(description="What the operator can do")]
+    subject: Annotated[str, Meta(description="The neighbor or replica concerned, if any")] = ""
 
 
 # Runs on the event loop for each status request, so it must not block.

@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from splitcast.engine.report import build_status
+from splitcast.site.neighbor_problems import list_neighbor_problems
 from tests.support.engine import FIRST, SECOND, START_WALL, EngineDriver
 
 
@@ -51,7 +52,7 @@ def test_wall_clock_skew_excludes_the_neighbor_and_is_reported(driver):
     status = build_status(driver.engine, driver.now)
     assert status.mode == "local_only"
     assert [item.state for item in status.neighbors.values()] == ["wall_clock_skew", "silent"]
-    assert "90.0 s" in status.problems[0]
+    assert "90.0 s" in next(list_neighbor_problems(status)).message
 
 
 def test_replay_origin_is_the_newest_known_in_the_region():

@@ -56,12 +56,27 @@ def _collect_site_metrics(status: SiteStatus) -> Iterator[Metric]:
         ("latest_reading_timestamp_seconds", "Newest reading", status.latest_reading),
         ("peer_bytes_sent_total", "Wire bytes sent to neighbors", status.peer_bytes_sent),
         ("peer_budget_bytes_per_second", "Peer traffic limit", status.peer_budget_bytes_per_s),
+        ("commit_seconds_total", "Time spent saving steps", status.commit_time_s),
+        ("accepted_rows_total", "Posted rows that were accepted", status.accepted_rows),
+        (
+            "overwritten_readings_total",
+            "Stored readings that posts changed",
+            status.overwritten_readings,
+        ),
     ]:
         yield _build_metric(name, documentation, [], {(): value})
     modes = {(mode,): mode == status.mode for mode in get_args(Mode)}
     yield _build_metric("mode", "1 for the current forecast mode", ["mode"], modes)
-    drops = {(reason,): count for reason, count in status.drop_counts.items()}
-    yield _build_metric("drops_total", "Dropped peer messages", ["reason"], drops)
+    problems = {(item.code, item.severity, item.subject): 1 for item in status.problem_details}
+    labels = ["code", "severity", "subject"]
+    yield _build_metric("problem", "1 for each current problem", labels, problems)
+    for name, documentation, label, counts in [
+        ("drops_total", "Dropped peer messages", "reason", status.drop_counts),
+        ("rejected_rows_total", "Posted rows that were rejected", "cause", status.rejected_rows),
+        ("flagged_detectors", "Detectors that have a flag", "flag", status.flagged_detectors),
+    ]:
+        values = {(key,): count for key, count in counts.items()}
+        yield _build_metric(name, documentation, [label], values)
     errors = {
         (predictor, str(horizon)): error
         for predictor, horizon_errors in status.errors.items()

@@ -31,8 +31,8 @@ def run_doctor(directory: Path, as_json: bool) -> None:
         click.echo(msgspec.json.encode({"findings": findings}))
     else:
         for finding in findings:
-            verdict = "ok  " if finding.ok else click.style("FAIL", fg="red")
-            click.echo(f"{verdict}  {finding.subject}: {finding.cause} ({finding.detail})")
+            label = "ok  " if finding.ok else click.style("FAIL", fg="red")
+            click.echo(f"{label}  {finding.subject}: {finding.cause} ({finding.detail})")
     sys.exit(0 if all(finding.ok for finding in findings) else 1)
 
 

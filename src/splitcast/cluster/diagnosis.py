@@ -1,6 +1,5 @@
-"""The checks of `site doctor`. Each failed check names a cause and a remedy."""
+"""The checks of `site doctor`: the running site's problems, and what it cannot check itself."""
 
-import shutil
 import socket
 import ssl
 from collections.abc import Iterator
@@ -13,6 +12,7 @@ import msgspec
 from splitcast.cluster.api_client import send_request
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import CorruptStoreError, InputError, StorageError
+from splitcast.problems import Problem
 from splitcast.protocol.messages import HELLO_SIZE, ProtocolError, compute_edge_digest, decode_hello
 from splitcast.region.approval import review_manifest
 from splitcast.region.site_configuration import (
@@ -23,6 +23,11 @@ from splitcast.region.site_configuration import (
     format_address,
     get_api_url,
 )
+from splitcast.site.feed_monitor import describe_future_readings
+from splitcast.site.history_loader import get_loadable_end
+from splitcast.site.loss_monitor import list_loss_problems, read_loss
+from splitcast.site.monitor import list_space_problems
+from splitcast.site.neighbor_problems import CAUSES, list_neighbor_problems
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.environment import DATA_FILE
 from splitcast.storage.readings import ReadingStore
@@ -30,21 +35,7 @@ from splitcast.transport.handshake import classify_error
 from splitcast.transport.identity import TlsIdentity
 
 PROBE_TIMEOUT_S = 5.0
-MIN_FREE_BYTES = 500_000_000
-MAX_FEED_DELAY_S = 1800
-REMEDIES = {
-    "unreachable": "check that it is running, its advertised address, and the firewalls",
-    "certificate_rejected": "both sites must join the same manifest and approve each other",
-    "manifest_mismatch": "both sites must join the same manifest",
-    "version_mismatch": "upgrade the older site; until then both serve without this edge",
-    "outdated_epoch": "stop the replica that was replaced, or recover the site with a higher epoch",
-    "duplicate_identity": "two processes use one site's key; stop the copy",
-    "silent": "no frame has arrived from it yet",
-    "recovering": "it is connected but not serving yet",
-    "stale": "its embeddings are too old: it is paused, overloaded or unable to save steps",
-    "clock_ignored": "its region clock is fast, erratic or out of range",
-    "wall_clock_skew": "the wall clocks differ by more than one interval; enable NTP on both hosts",
-}
+PROBED_STATES = ("unreachable", "certificate_rejected", "manifest_mismatch")
 
 
 class Finding(msgspec.Struct, frozen=True):
@@ -64,7 +55,7 @@ def diagnose_site(configuration: SiteConfiguration) -> list[Finding]:
         status = None
         detail = f"{url}: {error}; is `splitcast site run` running?"
         findings.append(Finding("site", False, "unreachable", detail))
-    findings.append(_check_stores(configuration))
+    findings += _check_stores(configuration, is_running=status is not None)
     neighbor_ids = configuration.manifest.sites[configuration.site_id].neighbors
     with ThreadPoolExecutor(len(neighbor_ids) or 1) as executor:
         findings += executor.map(partial(diagnose_neighbor, configuration, status), neighbor_ids)
@@ -80,10 +71,13 @@ def diagnose_neighbor(
     if neighbor_id not in configuration.peers:
         return Finding(subject, False, "not_approved", "approve it with `splitcast site join`")
     neighbor = status.neighbors.get(neighbor_id) if status else None
-    if neighbor and neighbor.connection == "connected":
-        if neighbor.state == "fresh":
+    if status and neighbor and neighbor.connection not in PROBED_STATES:
+        is_connected = neighbor.connection == "connected"
+        cause: str = neighbor.state if is_connected else neighbor.connection
+        if cause == "fresh":
             return Finding(subject, True, "fresh", f"step {neighbor.step}")
-        return Finding(subject, False, neighbor.state, REMEDIES[neighbor.state])
+        problems = (item for item in list_neighbor_problems(status) if item.subject == neighbor_id)
+        return Finding(subject, False, cause, "; ".join(map(_format_problem, problems)))
     # Only the end that dials an edge learns why it fails, so the other end needs a probe.
     peer = configuration.peers[neighbor_id]
     address = format_address(peer.host, peer.peer_port)
@@ -91,7 +85,7 @@ def diagnose_neighbor(
         _probe_neighbor(configuration, neighbor_id)
     except (OSError, ProtocolError) as error:
         cause = classify_error(error)
-        return Finding(subject, False, cause, f"{address}: {error}; {REMEDIES[cause]}")
+        return Finding(subject, False, cause, f"{address}: {error}; {CAUSES[cause].remedy}")
     if status is None:
         return Finding(subject, True, "reachable", f"{address} accepts this site")
     own_entry = configuration.manifest.sites[configuration.site_id]
@@ -110,16 +104,12 @@ def _check_directory(configuration: SiteConfiguration) -> Iterator[Finding]:
     for path in (directory / name for name in (SETTINGS_FILE, IDENTITY_FILE, API_KEY_FILE)):
         if path.exists() and path.stat().st_mode & 0o077:
             yield Finding("secrets", False, "exposed", f"run chmod 600 {path}")
-    free_bytes = shutil.disk_usage(directory).free
-    has_space = free_bytes >= MIN_FREE_BYTES
-    cause = "available" if has_space else "nearly_full"
-    yield Finding("disk", has_space, cause, f"{free_bytes / 1e9:.1f} GB free")
 
 
-def _check_stores(configuration: SiteConfiguration) -> Finding:
+def _check_stores(configuration: SiteConfiguration, is_running: bool) -> Iterator[Finding]:
     directory = configuration.state_directory
     interval_s = configuration.manifest.parameters.interval_s
-    step = interval_count = 0
+    step = interval_count = latest_timestamp = 0
     try:  # opening an absent store would create it
         if (directory / "checkpoints" / DATA_FILE).exists():
             with closing(CheckpointStore(directory)) as checkpoints:
@@ -127,26 +117,42 @@ def _check_stores(configuration: SiteConfiguration) -> Finding:
         if (directory / "readings" / DATA_FILE).exists():
             with closing(ReadingStore(directory, interval_s)) as readings:
                 interval_count = readings.verify_content()
+                latest_timestamp = readings.get_latest_timestamp() or 0
     except CorruptStoreError as error:
-        return Finding("state", False, "corrupt", f"{error}; {error.remedy}")
+        yield Finding("state", False, "corrupt", f"{error}; {error.remedy}")
     except (StorageError, OSError) as error:
-        return Finding("state", False, "unreadable", str(error))
-    return Finding("state", True, "intact", f"step {step}, {interval_count} intervals of readings")
+        yield Finding("state", False, "unreadable", str(error))
+    else:
+        detail = f"step {step}, {interval_count} intervals of readings"
+        yield Finding("state", True, "intact", detail)
+    if not is_running:
+        problems = list_space_problems(directory if directory.exists() else directory.parent)
+        problems += list_loss_problems(read_loss(directory))
+        if latest_timestamp >= get_loadable_end():
+            problems.append(describe_future_readings(latest_timestamp))
+        yield from map(_convert_problem, problems)
 
 
 def _check_status(status: SiteStatus, url: str) -> Iterator[Finding]:
     yield Finding(
         "site", status.serving, status.mode or "not_serving", f"step {status.step}, {url}"
     )
-    for problem in status.problems:
-        yield Finding("site", False, "problem", problem)
-    if status.latest_reading is None:
-        yield Finding("feed", False, "empty", "use `splitcast site import` or POST /v1/readings")
-    else:
-        delay_s = status.origin - status.latest_reading
-        is_live = delay_s <= MAX_FEED_DELAY_S
-        detail = f"the newest reading is {delay_s // 60} min old"
-        yield Finding("feed", is_live, "live" if is_live else "late", detail)
+    for problem in status.problem_details:
+        if not problem.code.startswith("neighbor_"):  # diagnose_neighbor reports those
+            yield _convert_problem(problem)
+    is_stopped = any(problem.code == "feed_stopped" for problem in status.problem_details)
+    if status.latest_reading is not None and not is_stopped:
+        age_min = max(status.origin - status.latest_reading, 0) // 60
+        yield Finding("feed", True, "live", f"the newest reading is {age_min} min old")
+
+
+def _convert_problem(problem: Problem) -> Finding:
+    is_ok = problem.severity == "info"
+    return Finding("note" if is_ok else "problem", is_ok, problem.code, _format_problem(problem))
+
+
+def _format_problem(problem: Problem) -> str:
+    return f"{problem.message}; {problem.remedy}"
 
 
 def _fetch_status(configuration: SiteConfiguration) -> SiteStatus:

@@ -41,7 +41,7 @@ def build_status(engine: Engine, now: Instant) -> SiteStatus:
         neighbors=neighbors,
         peer_budget_bytes_per_s=engine.options.budget_bytes_per_s,
     )
-    status.add_problems(_list_problems(engine, neighbors))
+    status.add_problems(_list_problems(engine))
     return status
 
 
@@ -60,22 +60,10 @@ def _classify_neighbor(
     return "stale" if neighbor.frame.serving else "recovering"
 
 
-def _list_problems(engine: Engine, neighbors: dict[str, NeighborStatus]) -> Iterator[Problem]:
+def _list_problems(engine: Engine) -> Iterator[Problem]:
     if not engine.recovery.is_complete:
         remedy = "wait for a neighbor; if none is serving, see `splitcast site force-recovery`"
         yield Problem("recovering", "critical", engine.recovery.describe_wait(), remedy)
     if commit_error := engine.commit_error:
         message = f"training is suspended: {commit_error}"
         yield Problem("training_suspended", "critical", message, "free or replace the disk")
-    for neighbor_id, status in neighbors.items():
-        if status.state == "wall_clock_skew":
-            message = (
-                f"the wall clock of {neighbor_id} differs from the local one by "
-                f"{status.wall_clock_skew_s} s, more than one interval"
-            )
-            remedy = "enable NTP on both hosts"
-            yield Problem("wall_clock_skew", "warning", message, remedy, neighbor_id)
-        elif status.state == "clock_ignored":
-            message = f"the region clock of {neighbor_id} is fast, erratic or out of range"
-            remedy = "ask its operator to check the host's clock and to restart the site"
-            yield Problem("neighbor_clock_ignored", "warning", message, remedy, neighbor_id)

@@ -1,9 +1,9 @@
 """The body of `GET /v1/status`."""
 
 from collections.abc import Iterable
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
 from splitcast.engine.forecast import Mode
 from splitcast.problems import Problem, sort_problems
@@ -29,41 +29,63 @@ ConnectionState = Literal[
 
 
 class NeighborStatus(Struct, kw_only=True):
-    state: NeighborState
-    step: int | None  # tag of its newest live embedding
-    staleness: int | None  # clock_step - step
-    wall_clock_skew_s: float | None
-    gradients_applied: int
-    connection: ConnectionState = "connected"
-    connection_error: str | None = None
-    bytes_sent: int = 0
+    state: Annotated[
+        NeighborState, Meta(description="fresh if its embedding is usable, else why not")
+    ]
+    step: Annotated[int | None, Meta(description="The step of its newest live embedding")]
+    staleness: Annotated[int | None, Meta(description="clock_step minus step")]
+    wall_clock_skew_s: Annotated[
+        float | None, Meta(description="Its wall clock minus the local one")
+    ]
+    gradients_applied: Annotated[int, Meta(description="Its gradients that this site has applied")]
+    connection: Annotated[ConnectionState, Meta(description="The state of the connection")] = (
+        "connected"
+    )
+    connection_error: Annotated[str | None, Meta(description="Why the connection last failed")] = (
+        None
+    )
+    bytes_sent: Annotated[int, Meta(description="Wire bytes sent to it since the start")] = 0
 
 
 class SiteStatus(Struct, kw_only=True):
-    site_id: str
-    serving: bool
-    problems: list[str] = []  # the messages of problem_details, without the severity "info"
-    problem_details: list[Problem] = []  # most severe first
-    mode: Mode | None
-    step: int
-    clock_step: int
-    update_count: int
-    gradients_applied: int
-    incarnation: str
-    model_id: str
-    loss: float | None
-    origin: int  # Unix seconds
-    latest_reading: int | None  # Unix seconds
-    drop_counts: dict[str, int]  # by reason, since this process started
-    neighbors: dict[str, NeighborStatus]
-    peer_budget_bytes_per_s: int
-    peer_bytes_sent: int = 0  # wire bytes, since this process started
-    errors: dict[str, list[float | None]] = {}  # running MAE per predictor and horizon
-    commit_time_s: float = 0.0
-    flagged_detectors: dict[str, int] = {}
-    accepted_rows: int = 0
-    rejected_rows: dict[str, int] = {}
-    overwritten_readings: int = 0
+    site_id: Annotated[str, Meta(description="This site")]
+    serving: Annotated[bool, Meta(description="Whether forecasts are served")]
+    problems: Annotated[list[str], Meta(description="The messages of the problems above info")] = []
+    problem_details: Annotated[
+        list[Problem], Meta(description="All problems, most severe first")
+    ] = []
+    mode: Annotated[Mode | None, Meta(description="The mode of the current forecast")]
+    step: Annotated[int, Meta(description="The last saved step")]
+    clock_step: Annotated[int, Meta(description="The current step of the region clock")]
+    update_count: Annotated[int, Meta(description="Saved optimizer updates")]
+    gradients_applied: Annotated[int, Meta(description="Neighbor gradients applied")]
+    incarnation: Annotated[str, Meta(description="A random id that changes at each start")]
+    model_id: Annotated[str, Meta(description="A random id that changes if the weights are lost")]
+    loss: Annotated[float | None, Meta(description="The loss of the last batch")]
+    origin: Annotated[int, Meta(description="The forecast origin, in Unix seconds")]
+    latest_reading: Annotated[
+        int | None, Meta(description="The newest reading's time, in Unix seconds")
+    ]
+    drop_counts: Annotated[
+        dict[str, int], Meta(description="Messages dropped since the start, by reason")
+    ]
+    neighbors: Annotated[dict[str, NeighborStatus], Meta(description="By site_id")]
+    peer_budget_bytes_per_s: Annotated[int, Meta(description="The limit on outbound peer traffic")]
+    peer_bytes_sent: Annotated[
+        int, Meta(description="Wire bytes sent to neighbors since the start")
+    ] = 0
+    errors: Annotated[
+        dict[str, list[float | None]], Meta(description="Running MAE per predictor and horizon")
+    ] = {}
+    commit_time_s: Annotated[float, Meta(description="Time spent saving steps since the start")] = (
+        0.0
+    )
+    flagged_detectors: Annotated[dict[str, int], Meta(description="Detector counts by flag")] = {}
+    accepted_rows: Annotated[int, Meta(description="Posted rows accepted since the start")] = 0
+    rejected_rows: Annotated[
+        dict[str, int], Meta(description="Posted rows rejected, by cause")
+    ] = {}
+    overwritten_readings: Annotated[int, Meta(description="Stored readings that posts changed")] = 0
 
     def add_problems(self, problems: Iterable[Problem]) -> None:
         self.problem_details = sort_problems([*self.problem_details, *problems])

@@ -97,18 +97,22 @@ class FeedMonitor:
             )
             yield Problem("feed_stopped", "warning", f"no readings since {end}", remedy)
         if future_timestamp:
-            message = (
-                f"stored readings up to {format_timestamp(future_timestamp)} are ahead of this "
-                "host's clock, and are ignored"
-            )
-            remedy = "correct the clock; if it is right, use `splitcast site undo` or `site delete`"
-            yield Problem("future_readings", "warning", message, remedy)
+            yield describe_future_readings(future_timestamp)
         since = time.monotonic() - REPORT_DURATION_S
         if (overwrite := self._last_overwrite) and overwrite[0] > since:
             yield overwrite[1]
         if (rejection := self._last_rejection) and rejection[0] > since:
             is_refused = self._last_acceptance_time < since
             yield replace(rejection[1], severity="warning" if is_refused else "info")
+
+
+def describe_future_readings(latest_timestamp: int) -> Problem:
+    message = (
+        f"stored readings up to {format_timestamp(latest_timestamp)} are ahead of this host's "
+        "clock, and are ignored"
+    )
+    remedy = "correct the clock; if it is right, use `splitcast site undo` or `site delete`"
+    return Problem("future_readings", "warning", message, remedy)
 
 
 def list_detector_problems(

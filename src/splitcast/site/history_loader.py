@@ -30,7 +30,7 @@ class HistoryLoader:
     def load_changes(self, after_block: Callable[[], None] = lambda: None) -> None:
         """Merge new and corrected readings into the history."""
         with self._lock:
-            version, end = self._store.get_version(), _get_loadable_end()
+            version, end = self._store.get_version(), get_loadable_end()
             for block in self._read_changes(version, end):
                 self.history.add_readings(block)
                 after_block()
@@ -43,7 +43,7 @@ class HistoryLoader:
 
         Its profiles and screening then equal those of a restarted site. Posts are not delayed.
         """
-        has_future_reading = (self.history.latest_timestamp or 0) >= _get_loadable_end()
+        has_future_reading = (self.history.latest_timestamp or 0) >= get_loadable_end()
         if self._store.get_rewrite_version() == self._rewrite_version and not has_future_reading:
             return
         rebuilt = HistoryLoader(self._store, self._create_history)
@@ -72,5 +72,5 @@ class HistoryLoader:
             yield from self._store.read_blocks(max(start, self._loaded_end), end=end)
 
 
-def _get_loadable_end() -> int:
+def get_loadable_end() -> int:
     return int(time.time()) + MAX_READING_LEAD_S

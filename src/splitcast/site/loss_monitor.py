@@ -8,6 +8,7 @@ the next step, so the finding is saved in a file.
 import logging
 import time
 from collections.abc import Iterator
+from pathlib import Path
 
 import msgspec
 
@@ -47,7 +48,7 @@ class LossMonitor:
             self._complete_until = self._first_missing + MAX_FEED_DELAY_S  # readings were kept
         self._seen_span: LostSpan | None = None
         self._checked_version = readings.get_version()
-        self._loss = self._saved_loss = self._read_loss()
+        self.loss = self._saved_loss = read_loss(self._path.parent)
         if self._checked_version < self._mark.version:
             self._add_loss(self._first_missing or 0, int(time.time()))
 
@@ -58,38 +59,22 @@ class LossMonitor:
             if start < span.end or not self._complete_until:
                 self._add_loss(start, span.end)
         version = self._readings.get_version()
-        if self._loss != self._saved_loss:
-            replace_file(self._path, msgspec.json.encode(self._loss))
-        elif self._loss:
-            if version != self._checked_version and self._is_repaired(self._loss):
+        if self.loss != self._saved_loss:
+            replace_file(self._path, msgspec.json.encode(self.loss))
+        elif self.loss:
+            if version != self._checked_version and self._is_repaired(self.loss):
                 self._path.unlink(missing_ok=True)
             if not self._path.exists():
-                self._loss = None
-        self._saved_loss, self._checked_version = self._loss, version
+                self.loss = None
+        self._saved_loss, self._checked_version = self.loss, version
         self._checkpoints.readings_mark = ReadingsMark(version, self._mark.restore_time)
-
-    def list_problems(self) -> Iterator[Problem]:
-        if loss := self._loss:
-            end = format_timestamp(loss.end)
-            if loss.first_missing is None:
-                message = f"the site's state was lost, with all readings acknowledged before {end}"
-                remedy = "restore a backup or import the history, and send the later readings again"
-            else:
-                message = (
-                    f"the site's state is an old copy: readings acknowledged from "
-                    f"{format_timestamp(loss.start)} to {end} are lost"
-                )
-                first = format_timestamp(min(loss.start, loss.first_missing))
-                remedy = f"send the readings from {first} to {end} again, and repeat any import"
-            remedy += f"; if this problem remains afterwards, delete state/{LOSS_FILE}"
-            yield Problem("readings_lost", "critical", message, remedy)
 
     def _add_loss(self, start: int, end: int) -> None:
         first_missing = self._first_missing
-        if earlier := self._loss:
+        if earlier := self.loss:
             start, end = min(start, earlier.start), max(end, earlier.end)
             first_missing = first_missing and earlier.first_missing
-        self._loss = Loss(start, end, first_missing)
+        self.loss = Loss(start, end, first_missing)
         span = {"start": format_timestamp(start), "end": format_timestamp(end)}
         logger.error("acknowledged readings are lost", extra=span)
 
@@ -101,8 +86,26 @@ class LossMonitor:
         blocks = self._readings.read_blocks(start, end=end)
         return 0 < (end - start) // interval_s == sum(len(block.timestamps) for block in blocks)
 
-    def _read_loss(self) -> Loss | None:
-        try:
-            return msgspec.json.decode(self._path.read_bytes(), type=Loss)
-        except (FileNotFoundError, msgspec.DecodeError):
-            return None
+
+def read_loss(state_directory: Path) -> Loss | None:
+    try:
+        return msgspec.json.decode((state_directory / LOSS_FILE).read_bytes(), type=Loss)
+    except (FileNotFoundError, msgspec.DecodeError):
+        return None
+
+
+def list_loss_problems(loss: Loss | None) -> Iterator[Problem]:
+    if loss:
+        end = format_timestamp(loss.end)
+        if loss.first_missing is None:
+            message = f"the site's state was lost, with all readings acknowledged before {end}"
+            remedy = "restore a backup or import the history, and send the later readings again"
+        else:
+            message = (
+                f"the site's state is an old copy: readings acknowledged from "
+                f"{format_timestamp(loss.start)} to {end} are lost"
+            )
+            first = format_timestamp(min(loss.start, loss.first_missing))
+            remedy = f"send the readings from {first} to {end} again, and repeat any import"
+        remedy += f"; if this problem remains afterwards, delete state/{LOSS_FILE}"
+        yield Problem("readings_lost", "critical", message, remedy)

@@ -1,18 +1,22 @@
 """Finds the problems of a running site that its engine cannot see."""
 
+import shutil
 import time
 from collections import deque
 from collections.abc import Iterator
+from pathlib import Path
 from typing import NamedTuple
 
 from splitcast.engine.status import SiteStatus
 from splitcast.problems import Problem
 from splitcast.site.feed_monitor import FeedMonitor, list_detector_problems
-from splitcast.site.loss_monitor import LossMonitor
+from splitcast.site.loss_monitor import LossMonitor, list_loss_problems
+from splitcast.site.neighbor_problems import list_neighbor_problems
 from splitcast.site.runtime import SiteRuntime
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.readings import ReadingStore
 
+MIN_FREE_BYTES = 500_000_000
 MIN_UPDATE_SHARE = 0.75  # of the steps; a loaded but healthy host reaches 0.95
 MIN_WINDOW_S = 20
 MAX_SAMPLE_COUNT = 60  # one per second
@@ -29,10 +33,11 @@ class SiteMonitor:
         self, runtime: SiteRuntime, checkpoints: CheckpointStore, readings: ReadingStore
     ) -> None:
         self.feed = FeedMonitor(readings.interval_s)
-        self._loss = LossMonitor(checkpoints, readings, runtime.loader.history.latest_timestamp)
+        self._losses = LossMonitor(checkpoints, readings, runtime.loader.history.latest_timestamp)
         self._runtime = runtime
         self._checkpoints = checkpoints
         self._samples: deque[_Sample] = deque(maxlen=MAX_SAMPLE_COUNT)
+        self._space_problems: list[Problem] = []
 
     def observe_site(self) -> None:
         """Call it once a second, on a thread that may wait for the disk."""
@@ -42,7 +47,8 @@ class SiteMonitor:
         )
         if engine.recovery.is_complete:
             self._samples.append(self._take_sample())
-        self._loss.check_stores(engine.recovery.lost_span)
+        self._space_problems = list_space_problems(self._checkpoints.directory)
+        self._losses.check_stores(engine.recovery.lost_span)
 
     def extend_status(self, status: SiteStatus) -> None:
         """Add counters and problems, without blocking."""
@@ -53,7 +59,10 @@ class SiteMonitor:
         self.feed.extend_status(status, self._runtime.loader.future_timestamp)
         if forecast and not self.feed.is_stopped(status.origin, status.latest_reading):
             status.add_problems(list_detector_problems(flags, len(forecast.detector_ids)))
-        status.add_problems([*self._list_training_problems(), *self._loss.list_problems()])
+        status.add_problems(
+            [*self._list_training_problems(), *list_loss_problems(self._losses.loss)]
+        )
+        status.add_problems([*list_neighbor_problems(status), *self._space_problems])
 
     def _take_sample(self) -> _Sample:
         update_count = self._runtime.engine.checkpoint.update_count
@@ -78,3 +87,10 @@ class SiteMonitor:
         else:
             remedy = "give the site more CPU time; it is overloaded or was paused"
             yield Problem("training_slow", "warning", effect, remedy)
+
+
+def list_space_problems(directory: Path) -> list[Problem]:
+    if (free_bytes := shutil.disk_usage(directory).free) >= MIN_FREE_BYTES:
+        return []
+    message = f"the disk is nearly full: {free_bytes / 1e6:.0f} MB are free"
+    return [Problem("disk_nearly_full", "warning", message, "free space on the disk of state/")]

@@ -1,0 +1,81 @@
+"""Why a neighbor's embedding is missing, in the operator's terms."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from splitcast.engine.status import SiteStatus
+from splitcast.problems import Problem, Severity
+
+
+class Cause(NamedTuple):
+    severity: Severity
+    condition: str
+    remedy: str
+
+
+# By connection state or neighbor state. Neighbors stop and start routinely, so that is "info".
+CAUSES = {
+    "unreachable": Cause(
+        "info",
+        "is unreachable",
+        "check that it is running, its advertised address, and the firewalls",
+    ),
+    "not_approved": Cause(
+        "info",
+        "is blocked or not approved",
+        "approve it with `splitcast site join`, or use `site unblock`",
+    ),
+    "certificate_rejected": Cause(
+        "warning",
+        "and this site do not accept each other's certificates",
+        "both sites must join the same manifest and approve each other",
+    ),
+    "manifest_mismatch": Cause(
+        "warning",
+        "has other region parameters",
+        "both sites must join the same manifest",
+    ),
+    "version_mismatch": Cause(
+        "warning",
+        "runs a release with another wire format",
+        "upgrade the older site; until then both serve without this edge",
+    ),
+    "outdated_epoch": Cause(
+        "warning",
+        "or this site is a replica that was replaced as trainer",
+        "stop the replica that was replaced, or recover the site with a higher epoch",
+    ),
+    "duplicate_identity": Cause(
+        "warning",
+        "or this site runs twice",
+        "two processes use one site's key; stop the copy",
+    ),
+    "wall_clock_skew": Cause(
+        "warning",
+        "has a wall clock that differs from the local one by {skew_s} s, more than one interval",
+        "enable NTP on both hosts",
+    ),
+    "clock_ignored": Cause(
+        "warning",
+        "has a region clock that is fast, erratic or out of range",
+        "ask its operator to check the host's clock and to restart the site",
+    ),
+    "silent": Cause("info", "has sent nothing yet", "wait a few seconds"),
+    "recovering": Cause("info", "is connected but not serving yet", "wait, or ask its operator"),
+    "stale": Cause(
+        "info",
+        "sends no fresh embedding",
+        "ask its operator: it is paused, overloaded or unable to save steps",
+    ),
+}
+
+
+def list_neighbor_problems(status: SiteStatus) -> Iterator[Problem]:
+    for neighbor_id, neighbor in status.neighbors.items():
+        cause = neighbor.state if neighbor.connection == "connected" else neighbor.connection
+        if cause in CAUSES:
+            severity, condition, remedy = CAUSES[cause]
+            message = (
+                f"neighbor {neighbor_id} {condition.format(skew_s=neighbor.wall_clock_skew_s)}"
+            )
+            yield Problem(f"neighbor_{cause}", severity, message, remedy, neighbor_id)

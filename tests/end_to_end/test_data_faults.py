@@ -1,0 +1,170 @@
+"""Wrong, misdated and lost readings at a running site: what it reports, and how it recovers."""
+
+import shutil
+import signal
+import time
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from splitcast.ingest.timestamps import format_timestamp
+from splitcast.storage.readings import ReadingStore
+from tests.support.cluster import (
+    create_two_site_region,
+    run_cluster,
+    run_command,
+    send_request,
+    start_command,
+    wait_until,
+)
+from tests.support.readings import START, create_block
+
+DETECTOR_IDS = [f"a{index}" for index in range(6)]
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with run_cluster(create_two_site_region(tmp_path), "--no-restart") as cluster:
+        cluster.wait_until_joint()
+        yield cluster
+
+
+@pytest.fixture
+def site(cluster):
+    return Path(cluster.sites["a"].directory)
+
+
+def get_problem(cluster, code):
+    problems = cluster.get_status("a")["problem_details"]
+    return next((problem for problem in problems if problem["code"] == code), None)
+
+
+def wait_until_reported(cluster, site, code):
+    """Return the problem, once the status, the doctor and the metrics all name it."""
+    problem = wait_until(lambda: get_problem(cluster, code))
+    assert problem["message"] in cluster.get_status("a")["problems"]
+    diagnosis = run_command("site", "doctor", site, check=False)
+    assert diagnosis.returncode == 1 and f"FAIL  problem: {code} (" in diagnosis.stdout
+    metrics = send_request(cluster.sites["a"], "/metrics").body.decode()
+    assert f'splitcast_problem{{code="{code}",severity="{problem["severity"]}"' in metrics
+    return problem
+
+
+def post_flows(cluster, timestamps, flow, detector_ids=DETECTOR_IDS):
+    rows = [
+        {"timestamp": timestamp, "detector_id": detector_id, "flow": flow + timestamp // 60 % 5}
+        for timestamp in timestamps
+        for detector_id in detector_ids
+    ]
+    return cluster.post_readings("a", rows).json()
+
+
+def kill_site(cluster):
+    cluster.send_signal("a", signal.SIGKILL)
+    wait_until(lambda: cluster.sites["a"].pid is None)
+
+
+def get_mean_forecast(cluster):
+    return sum(values[0] for values in cluster.get_forecast("a")["forecasts"].values()) / 6
+
+
+def test_running_site_follows_an_overwrite_an_undo_a_deletion_and_a_restore(
+    cluster, site, tmp_path
+):
+    expected, latest = (
+        run_command("site", "export", site).stdout,
+        cluster.get_status("a")["latest_reading"],
+    )
+    run_command("site", "backup", site, tmp_path / "backup.zip")
+    reply = post_flows(cluster, range(latest - 179 * 60, latest + 1, 60), 60)
+    assert reply["overwritten"] == cluster.get_status("a")["overwritten_readings"] == 1080
+    assert reply["change_id"] in get_problem(cluster, "readings_overwritten")["message"]
+    wait_until(lambda: get_mean_forecast(cluster) > 40)
+    run_command("site", "undo", site, reply["change_id"])
+    assert run_command("site", "export", site).stdout == expected
+    wait_until(lambda: 17 < get_mean_forecast(cluster) < 23)
+
+    end = format_timestamp(latest - 3600)
+    run_command("site", "delete", site, "--start", end, "--yes")
+    assert (
+        wait_until_reported(cluster, site, "feed_stopped")["message"] == f"no readings since {end}"
+    )
+    run_command("site", "restore", site, tmp_path / "backup.zip", "--readings-only")
+    assert run_command("site", "export", site).stdout == expected
+    wait_until(lambda: cluster.get_status("a")["latest_reading"] == latest)
+    assert get_problem(cluster, "feed_stopped") is None
+
+    post_flows(cluster, [latest], 1, ["x", "y"])
+    metrics = send_request(cluster.sites["a"], "/metrics").body.decode()
+    assert 'splitcast_rejected_rows_total{cause="unknown_detector"} 2.0' in metrics
+    assert 'splitcast_flagged_detectors{flag="warming_up"} 6.0' in metrics
+
+
+def test_future_reading_and_rejected_interval_do_not_affect_the_feed(cluster, site):
+    kill_site(cluster)
+    now = int(time.time()) // 60 * 60
+    with closing(ReadingStore(site / "state", 60)) as store:
+        store.write(create_block([(now - START) // 60 + 40 * 1440], ["a0"], flow=5), True)
+    with start_command("site", "run", site):
+        wait_until(lambda: cluster.get_forecast("a"))
+        wait_until_reported(cluster, site, "future_readings")
+        manifest_path = site / "region.toml"
+        manifest = manifest_path.read_text()
+        manifest_path.write_text(manifest.replace("interval_s = 60", "interval_s = 300"))
+        wait_until(lambda: get_problem(cluster, "configuration_rejected"))
+        timestamp = now if now % 300 else now - 60  # not the start of a 300 s interval
+        assert post_flows(cluster, [timestamp], 20)["accepted"] == 6
+        assert timestamp <= cluster.get_status("a")["latest_reading"] <= now
+        assert 17 < get_mean_forecast(cluster) < 23
+
+        manifest_path.write_text(manifest)
+        run_command("site", "delete", site, "--start", format_timestamp(now + 3600), "--yes")
+        wait_until(lambda: cluster.get_status("a")["problems"] == [])
+
+
+@pytest.mark.parametrize("name", ["state", "state/readings", "empty disk"])
+def test_lost_readings_are_reported_until_they_are_sent_again(cluster, site, tmp_path, name):
+    latest = cluster.get_status("a")["latest_reading"]
+    first_lost = latest - 540
+    run_command("site", "delete", site, "--start", format_timestamp(first_lost), "--yes")
+    path = site / ("state" if name == "empty disk" else name)
+    pid = cluster.send_signal("a", signal.SIGSTOP)
+    shutil.copytree(path, tmp_path / "copy")
+    assert cluster.send_signal("a", signal.SIGCONT) == pid
+    post_flows(cluster, range(first_lost, latest + 1, 60), 20)
+    step = cluster.get_status("a")["step"]
+    wait_until(lambda: cluster.get_status("a")["step"] > step + 4)
+    kill_site(cluster)
+    shutil.rmtree(path)
+    if name != "empty disk":
+        shutil.copytree(tmp_path / "copy", path)
+
+    with start_command("site", "run", site):
+        problem = wait_until_reported(cluster, site, "readings_lost")
+        wait_until(lambda: (site / "state/lost-readings.json").exists())
+    expected = "restore a backup" if name == "empty disk" else format_timestamp(first_lost)
+    assert expected in problem["remedy"]
+    with start_command("site", "run", site):
+        assert (
+            wait_until(lambda: get_problem(cluster, "readings_lost"))["remedy"] == problem["remedy"]
+        )
+        start = latest - 86_400 if name == "empty disk" else first_lost
+        post_flows(cluster, range(start, int(time.time()), 60), 20)
+        wait_until(lambda: get_problem(cluster, "readings_lost") is None)
+
+
+def test_crash_restore_and_lost_checkpoint_report_no_lost_readings(cluster, site, tmp_path):
+    run_command("site", "backup", site, tmp_path / "backup.zip")
+    kill_site(cluster)
+    for prepare_start in (
+        lambda: None,
+        lambda: run_command("site", "restore", site, tmp_path / "backup.zip"),
+        lambda: shutil.rmtree(site / "state/checkpoints"),
+    ):
+        prepare_start()
+        with start_command("site", "run", site) as process:
+            step = wait_until(lambda: cluster.get_forecast("a"))["step"]
+            wait_until(lambda step=step: cluster.get_status("a")["step"] > step + 3)
+            assert cluster.get_status("a")["problems"] == []
+            process.kill()

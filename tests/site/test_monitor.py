@@ -1,0 +1,110 @@
+import time
+from contextlib import ExitStack, closing
+from functools import partial
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from splitcast.history.history import History
+from splitcast.site.feed_monitor import FeedMonitor, list_detector_problems
+from splitcast.site.history_loader import HistoryLoader
+from splitcast.site.monitor import SiteMonitor
+from splitcast.storage.changes import ChangePlanner, run_operations
+from splitcast.storage.readings import ReadingStore
+from tests.support.api import build_status
+from tests.support.readings import START, create_block, create_parameters
+from tests.support.runtime import create_configurations, open_runtime
+
+
+@pytest.fixture
+def store(tmp_path):
+    with closing(ReadingStore(tmp_path, 60)) as store:
+        yield store
+
+
+def create_loader(store):
+    loader = HistoryLoader(store, partial(History, create_parameters(), ("a", "b")))
+    loader.load_changes()
+    return loader
+
+
+@pytest.mark.parametrize(
+    ("delays_min", "batch_min", "expected_min"), [([0], 1, 6), ([2, 8, 5], 1, 16), ([0], 15, 31)]
+)
+def test_stopped_feed_is_reported_relative_to_its_usual_delay(delays_min, batch_min, expected_min):
+    monitor, latest = FeedMonitor(60), -60
+    arrivals = {
+        minute: (minute // batch_min + 1) * batch_min + delays_min[minute % len(delays_min)]
+        for minute in range(240)
+    }
+    for minute in range(max(arrivals.values()) + 1):
+        assert not monitor.is_stopped(60 * minute, latest)
+        latest = 60 * max((key for key, due in arrivals.items() if due <= minute), default=-1)
+        monitor.observe_age(60 * minute, latest)
+    silent_min = next(n for n in range(99) if monitor.is_stopped(latest + 60 + 60 * n, latest))
+    assert silent_min == expected_min
+
+
+def test_rejections_are_a_warning_only_while_nothing_is_accepted():
+    monitor, severities = FeedMonitor(60), []
+    for accepted_count in (0, 1):
+        monitor.count_rows(accepted_count, {"future": 3})
+        monitor.extend_status(status := build_status(), None)
+        severities += [item.severity for item in status.problem_details if "future" in item.message]
+    assert (severities, status.rejected_rows) == (["warning", "info"], {"future": 6})
+
+
+def test_flags_become_problems_of_bounded_length():
+    flags = {"implausible": list("abcdefg"), "stale": ["h"], "warming_up": ["i"]}
+    implausible, silent = list_detector_problems(flags, 9)
+    assert implausible.message.endswith("a, b, c, d, e and 2 more")
+    assert (implausible.severity, silent.severity) == ("warning", "info")
+
+
+@pytest.mark.parametrize(
+    ("update_rate", "disk_share", "expected"),
+    [(0.36, 0.9, ["slow_disk"]), (0.36, 0.01, ["training_slow"]), (1.9, 0.5, [])],
+)
+def test_slow_training_names_its_cause(tmp_path, monkeypatch, update_rate, disk_share, expected):
+    with ExitStack() as stack:
+        runtime = open_runtime(stack, create_configurations(tmp_path)[0])
+        checkpoints, engine = runtime._checkpoints, runtime.engine
+        monitor = SiteMonitor(runtime, checkpoints, runtime._readings)
+        engine.recovery.is_complete = True
+        monitor.observe_site()
+        monkeypatch.setattr(time, "monotonic", partial(float, time.monotonic() + 50))
+        monkeypatch.setattr(checkpoints, "get_commit_time_s", lambda: 50 * disk_share)
+        engine.checkpoint = replace(engine.checkpoint, update_count=int(50 * update_rate))
+        monitor.extend_status(status := runtime.get_status())
+    assert [item.code for item in status.problem_details if "slow" in item.code] == expected
+
+
+def test_history_after_an_undo_equals_one_that_never_saw_the_import(store):
+    flows = np.random.default_rng(0).poisson(30, (4000, 2))
+    store.write(create_block(range(4000), "ab", flow=flows), imported=True)
+    clean, loader, planner = create_loader(store), create_loader(store), ChangePlanner(store, 2)
+    wrong_block = create_block(range(300, 4300), "ab", flow=flows + 9)
+    run_operations(store.apply_operation, planner.plan_import([wrong_block], "wrong"))
+    loader.load_changes()
+    origins = START + 60 * np.arange(1000, 4000, 250)
+    loader.history.read_window(origins)
+    version = loader.history.version
+    run_operations(store.apply_operation, planner.plan_reversal(store.list_changes()[0], True))
+    loader.rebuild_if_outdated()
+    assert loader.history.version > version
+    assert loader.history.latest_timestamp == clean.history.latest_timestamp
+    for read in (History.get_labels, lambda history, times: history.read_window(times).profile):
+        np.testing.assert_array_equal(read(loader.history, origins), read(clean.history, origins))
+
+
+def test_history_follows_a_clock_that_is_corrected_in_either_direction(store, monkeypatch):
+    future_minute = 40 * 1440
+    store.write(create_block([0, 1, future_minute], flow=5), imported=False)
+    loader = create_loader(store)
+    for minute, expected_minute in [(2, 1), (future_minute + 1, future_minute), (2, 1)]:
+        monkeypatch.setattr(time, "time", partial(float, START + 60 * minute))
+        loader.load_changes()
+        loader.rebuild_if_outdated()
+        assert loader.history.latest_timestamp == START + 60 * expected_minute
+        assert bool(loader.future_timestamp) == (expected_minute == 1)
