@@ -25,3 +25,45 @@ def sum_trailing_rows(values: NDArray[Any], row_count: int) -> NDArray[Any]:
     sums = np.cumsum(values, axis=0, dtype=values.dtype)
     sums[row_count:] = sums[row_count:] - sums[:-row_count]
     return sums
+
+
+def compute_quantiles(values: Floats, fractions: tuple[float, ...]) -> list[Floats]:
+    """Return the nearest-rank quantiles along axis 0, ignoring NaN. NaN if there is no value."""
+    ordered = np.ascontiguousarray(values.reshape(len(values), -1).T)
+    ordered = np.sort(ordered, axis=1)  # NaN sorts last
+    last_ranks = np.maximum((values == values).sum(axis=0, dtype=np.int32).ravel() - 1, 0)
+    starts = np.arange(len(ordered)) * len(values)
+    return [
+        ordered.take(starts + (last_ranks * fraction + 0.5).astype(np.int64)).reshape(
+            values.shape[1:]
+        )
+        for fraction in fractions
+    ]
+
+
+def fill_forward(values: NDArray[Any], is_set: Booleans, initial: NDArray[Any]) -> NDArray[Any]:
+    """Return [1 + row, D]: initial [D], then for each row the last of values where is_set."""
+    filled = np.concatenate([initial[None], values])
+    # The gaps, ordered by column and row, so that each one's first row names its source.
+    columns, rows = np.divmod(np.flatnonzero(~is_set.T), len(values))
+    if len(rows):
+        keys = columns * (len(values) + 1) + rows
+        is_first = np.concatenate([[True], keys[1:] != keys[:-1] + 1])
+        sources = rows[is_first][np.cumsum(is_first) - 1]
+        filled[rows + 1, columns] = filled[sources, columns]
+    return filled
+
+
+def sum_runs(terms: NDArray[Any], is_start: Booleans, initial: NDArray[Any]) -> NDArray[Any]:
+    """Return the running sums of integer terms >= 0 [row, D], which restart where is_start."""
+    totals = np.cumsum(terms, axis=0, dtype=terms.dtype)
+    totals += initial
+    totals -= np.maximum.accumulate((totals - terms) * is_start, axis=0)
+    return totals
+
+
+def average_present(values: Floats) -> Floats:
+    """Return the mean of values >= 0 along axis 0, NaN if there is none."""
+    with np.errstate(invalid="ignore"):
+        means: Floats = np.fmax(values, 0).sum(axis=0) / (values >= 0).sum(axis=0, dtype=np.float32)
+    return means

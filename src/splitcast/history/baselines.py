@@ -1,29 +1,78 @@
-"""Forecasts that need no training."""
+"""Forecasts that need no training. They are NaN for a detector without a usable reading."""
 
 import numpy as np
 
-from splitcast.history.arrays import Floats, replace_nan
+from splitcast.history.arrays import (
+    Floats,
+    Integers,
+    compute_quantiles,
+    replace_nan,
+)
 from splitcast.history.history import History
-from splitcast.history.window import LiveWindow
+from splitcast.history.time_grid import DAY_S, SATURDAY
 from splitcast.region.manifest import HORIZONS_MIN
+
+SMOOTHING_KERNEL = np.array([1, 2, 3, 2, 1], np.float32)
+SAME_WEEKDAY_WEIGHT = 2.0
+OTHER_WEEKEND_DAY_WEIGHT = 0.3
+OTHER_DAY_TYPE_WEIGHT = 0.005
+DAILY_DECAY = 0.97
+MAX_DEVIATIONS = 2.0  # median absolute deviations by which one day can differ from the median
+PERSISTENCE_BINS = 12
+
+
+def compute_typical(history: History, end_times: Integers) -> Floats:
+    """Return [len(end_times), D]: the usual mean of the bin that ends at each time, or NaN.
+
+    It is a weighted mean of the same local time on earlier days. Each day is first clipped to the
+    spread of the days of the same type, which bounds the influence of any one of them.
+    """
+    grid = history.grid
+    first_ages = (
+        1
+        + np.maximum(end_times - grid.interval_s - (history.latest_timestamp or 0) - 1, 0) // DAY_S
+    )
+    ages = np.arange(history.parameters.history_days)[:, None]
+    local_times = grid.convert_to_local(end_times) - DAY_S * (first_ages + ages)  # [day, T]
+    times = end_times - DAY_S * (first_ages + ages)
+    times += local_times - grid.convert_to_local(times.ravel()).reshape(times.shape)
+    offsets = grid.bin_s * (np.arange(len(SMOOTHING_KERNEL)) - len(SMOOTHING_KERNEL) // 2)
+    means = history.read_means(np.add.outer(offsets, times))  # [bin, day, T, D]
+    coverage = np.tensordot(SMOOTHING_KERNEL, (means >= 0).astype(np.float32), 1)
+
+    weekdays = grid.get_weekdays((local_times - 1) // DAY_S)
+    weekday = grid.get_weekdays((local_times[0] - 1) // DAY_S + first_ages)
+    is_same_type = (weekdays >= SATURDAY) == (weekday >= SATURDAY)
+    similarity = np.where(weekday >= SATURDAY, OTHER_WEEKEND_DAY_WEIGHT, 1.0) * is_same_type
+    similarity[weekdays == weekday] = SAME_WEEKDAY_WEIGHT
+    similarity = np.maximum(similarity, OTHER_DAY_TYPE_WEIGHT) * DAILY_DECAY**ages
+    weights = similarity.astype(np.float32)[:, :, None] * coverage
+    with np.errstate(invalid="ignore"):
+        days = np.tensordot(SMOOTHING_KERNEL, np.fmax(means, 0), 1) / coverage
+        similar_days = np.where(is_same_type[:, :, None], days, np.float32(np.nan))
+        (median,) = compute_quantiles(similar_days, (0.5,))
+        (spread,) = compute_quantiles(np.abs(similar_days - median), (0.5,))
+        limit = MAX_DEVIATIONS * spread
+        days = np.fmin(np.fmax(days, median - limit), median + limit)
+        typical: Floats = (np.fmax(days, 0) * weights).sum(axis=0) / weights.sum(axis=0)
+    return typical
 
 
 def predict_profile(history: History, origin: int) -> Floats:
-    """Return [D, 3]: the typical value at each horizon, or persistence if there is no profile."""
-    live = history.read_live_window(origin)
-    profile = live.window.profile[: len(HORIZONS_MIN), 0]
-    return np.where(live.window.has_profile, profile, _get_latest_values(live)).T.copy()
+    """Return [D, 3]: the typical value at each horizon, or persistence where there is none."""
+    values = compute_typical(history, origin + history.grid.label_ends_s).T.copy()
+    if np.isnan(values).any():
+        replace_nan(values, predict_persistence(history, origin))
+    return values
 
 
 def predict_persistence(history: History, origin: int) -> Floats:
-    """Return [D, 3]: the newest bin mean of the input window, or the profile at origin if none."""
-    live = history.read_live_window(origin)
-    return np.repeat(_get_latest_values(live)[:, None], len(HORIZONS_MIN), axis=1)
-
-
-def _get_latest_values(live: LiveWindow) -> Floats:
-    window = live.window
-    present = window.validity[:, 0] > 0  # [L, D]
-    newest = window.values[present.argmax(axis=0), 0, np.arange(present.shape[1])]
-    values = np.where(present.any(axis=0), newest, window.profile[len(HORIZONS_MIN), 0])
-    return replace_nan(live.stuck_values.copy(), values)
+    """Return [D, 3]: the newest mean of the last 12 bins, or else the typical value at origin."""
+    bin_s = history.grid.bin_s
+    means = history.read_means(origin - bin_s * np.arange(PERSISTENCE_BINS))
+    values = means[(means >= 0).argmax(axis=0), np.arange(means.shape[1])]
+    if np.isnan(values).any():
+        replace_nan(values, compute_typical(history, np.array([origin]))[0])
+    if np.isnan(values).any():
+        replace_nan(values, history.get_mean_values())
+    return np.repeat(values[:, None], len(HORIZONS_MIN), axis=1)

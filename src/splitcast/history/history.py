@@ -1,292 +1,179 @@
-"""A site's bounded, thread-safe window of readings, and the samples that it yields."""
+"""A site's bounded, thread-safe window of screened readings."""
 
 import threading
-import zlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from itertools import pairwise
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers
-from splitcast.history.profile import Profile, find_stuck_at_zero
-from splitcast.history.reading_buffer import (
-    COVARIATES,
-    ReadingBuffer,
-    average_or_nan,
-    average_usable,
-)
-from splitcast.history.ring import Ring
-from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
-from splitcast.history.window import ANALOG_PAST_BINS, COVARIATE_BINS, PAST_BINS, LiveWindow, Window
-from splitcast.region.manifest import Quantity, RegionParameters
+from splitcast.history.annotations import Annotation, mark_periods, resolve_annotations
+from splitcast.history.arrays import Floats, Integers
+from splitcast.history.feed_health import FeedHealth, ScreeningReport, Span, find_suspect_spans
+from splitcast.history.legacy import LegacyHistory
+from splitcast.history.screened_readings import ScreenedReadings
+from splitcast.history.screening.closures import find_nearby_detectors
+from splitcast.history.time_grid import DAY_S, TimeGrid
+from splitcast.history.window import LiveWindow, Window
+from splitcast.region.manifest import Link, Quantity, RegionParameters
 from splitcast.region.readings import ReadingBlock
-
-COVARIATE_SAMPLE_COUNT = 499
-STALE_AFTER_S = 900
-WARM_UP_DAYS = 1.5
 
 
 class History:
-    """The last history_days of readings. One thread may write while others read."""
+    """The last history_days of readings. Any thread may write or read."""
 
-    def __init__(self, parameters: RegionParameters, detector_ids: Sequence[str]) -> None:
+    def __init__(
+        self, parameters: RegionParameters, detector_ids: Sequence[str], links: Iterable[Link] = ()
+    ) -> None:
+        """links are the region's road graph, which tells a closure from a dead detector."""
         self.parameters = parameters
         self.detector_ids = tuple(detector_ids)
         self.grid = TimeGrid(parameters)
         self.version = 0
         self.latest_timestamp: int | None = None
         self._columns = {detector_id: index for index, detector_id in enumerate(detector_ids)}
-        self._buffer = ReadingBuffer(parameters, len(detector_ids))
-        seed = zlib.crc32("".join(detector_ids).encode())
-        self._profile = Profile(self.grid, parameters.history_days, len(detector_ids), seed)
-        self._covariate_means: Floats = np.zeros((len(COVARIATES), len(detector_ids)), np.float32)
-        past_rows = -1 - np.arange(PAST_BINS * self.grid.rows_per_bin).reshape(PAST_BINS, -1).T
-        self._row_offsets = np.hstack([self.grid.label_rows, past_rows])[:, :, None]
-        self._bin_offsets = np.concatenate([self.grid.label_bins, -1 - np.arange(PAST_BINS)])
-        # The last stuck value of each detector, or NaN: its level if it has no usable reading.
-        self._stuck_levels = np.full(len(detector_ids), np.nan, np.float32)
-        self._needs_refresh = False
-        self._refresh_delay_rows = seed % self.grid.rows_per_bin
-        self._hour_bins = max(2, HOUR_S // self.grid.bin_s)
-        self._live_window: tuple[object, LiveWindow] | None = None
-        self._lock = threading.Lock()
-        self._covariates: dict[Quantity, Ring] = {}
-        self._means: dict[Quantity, Ring] = {}
+        nearby = find_nearby_detectors(detector_ids, links)
+        self._readings = ScreenedReadings(parameters, self.grid, nearby)
+        self._health: FeedHealth | None = None
+        self._lock = threading.RLock()
+        self._legacy = LegacyHistory(parameters, detector_ids)
+
+    def read_live_window(self, origin: int) -> LiveWindow:
+        return self._legacy.read_live_window(origin)
+
+    def read_window(self, origins: Integers, hidden_s: Integers | int = 0) -> Window:
+        return self._legacy.read_window(origins, hidden_s)
 
     def add_readings(self, block: ReadingBlock) -> None:
         """Merge block. NaN values, unknown detectors and rows before the window are ignored."""
-        sources = [i for i, name in enumerate(block.detector_ids) if name in self._columns]
-        columns = [self._columns[block.detector_ids[index]] for index in sources]
-        has_reading = np.zeros(len(block.timestamps), np.bool_)
-        aligned = dict(block.values)
-        for quantity, values in block.values.items():
-            if block.detector_ids != self.detector_ids:
-                aligned[quantity] = np.full((len(values), len(self._columns)), np.nan, np.float32)
-                aligned[quantity][:, columns] = values[:, sources]
-            if not has_reading.all():
-                has_reading |= np.isfinite(aligned[quantity]).any(axis=1)
-        if not has_reading.any():
-            return
-        rows = block.timestamps[has_reading] // self.grid.interval_s
-        if not has_reading.all():
-            aligned = {name: values.compress(has_reading, 0) for name, values in aligned.items()}
+        self.add_blocks([block])
+
+    def add_blocks(self, blocks: Iterable[ReadingBlock]) -> None:
+        """Merge blocks. Corrections of many days are screened once, after the last block."""
+        is_changed = False
+        try:
+            for block in blocks:
+                self._legacy.add_readings(block)
+                rows, values = self._align_block(block)
+                day_starts = np.flatnonzero(
+                    np.diff(rows * self.grid.interval_s // DAY_S, prepend=-1)
+                )
+                for start, stop in pairwise([*day_starts, len(rows)]):
+                    day_values = {quantity: item[start:stop] for quantity, item in values.items()}
+                    with self._lock:
+                        is_changed |= self._readings.write_rows(rows[start:stop], day_values)
+        finally:
+            if is_changed:
+                self._publish_changes()
+
+    def set_annotations(self, annotations: Sequence[Annotation]) -> None:
+        """Replace the operator's annotations, and screen the affected readings again."""
+        periods = resolve_annotations(annotations, self._columns, self.grid.interval_s)
         with self._lock:
-            previous_row = self._buffer.latest_row
-            if changed_rows := self._buffer.write(rows, aligned):
-                self._update_profile(changed_rows)
-                self._update_means(rows, aligned, changed_rows)
-                self._needs_refresh |= self._is_refresh_due(previous_row, rows)
-                self.latest_timestamp = self._buffer.latest_row * self.grid.interval_s
-                self.version += 1
+            if periods != self._readings.screener.periods:
+                self._readings.set_periods(periods)
+                self._publish_changes()
+
+    def replace_state(self, other: "History") -> None:
+        """Take over the readings of other, which has the same parameters and detectors."""
+        with self._lock:
+            other._readings.set_periods(self._readings.screener.periods)
+            self._readings, self._legacy = other._readings, other._legacy
+            self._publish_changes()
 
     def has_quantity(self, quantity: Quantity) -> bool:
         """Return whether any reading of quantity was added."""
-        return quantity in self._means
+        return quantity in self._readings.means
 
     def read_means(self, end_times: Integers, quantity: Quantity | None = None) -> Floats:
         """Return [*end_times.shape, D]: the mean usable reading in the bin before each end time.
 
         The result is a new float32 array, NaN without a usable reading. quantity defaults to the
-        target.
+        target. The readings of a closure or a declared event are usable only while it lasts.
         """
-        ring = self._means.get(quantity or self.parameters.target)
+        ring = self._readings.means.get(quantity or self.parameters.target)
         if ring is None:
             return np.full((*end_times.shape, len(self.detector_ids)), np.nan, np.float32)
         with self._lock:
             means = ring.read_rows(end_times // self.grid.interval_s - 1)
         return means.astype(np.float32, copy=False)
 
-    def adjust_forecasts(self, origin: int, values: Floats) -> Floats:
-        """Return the forecasts [D, 3] to serve at origin, given the model's values [D, 3]."""
-        stuck_values = self.read_live_window(origin).stuck_values[:, None]
-        return np.where(np.isnan(stuck_values), values, stuck_values)
-
-    def _update_means(self, rows: Integers, values: dict[Quantity, Floats], changed: range) -> None:
-        target, width, margin = self.parameters.target, len(self._columns), self.grid.rows_per_bin
-        capacity, latest_row = self._buffer.capacity, self._buffer.latest_row
-        for quantity, new_values in values.items():
-            if quantity not in self._means and np.isfinite(new_values).any():
-                dtype = np.float32 if quantity == target else np.float16
-                self._means[quantity] = Ring(capacity + margin - 1, width, dtype)
-                if quantity != target:
-                    self._covariates[quantity] = Ring(capacity, width, dtype)
-        for quantity, ring in self._covariates.items():
-            ring.advance(latest_row)
-            if (update := values.get(quantity)) is not None:
-                ring.write_rows(rows, np.where(np.isfinite(update), update, ring.read_rows(rows)))
-        mean_rows = np.arange(changed.start, changed.stop + margin - 1)
-        bin_rows = mean_rows - np.arange(margin)[:, None]
-        for quantity, ring in self._means.items():
-            readings = self._buffer.read_targets(bin_rows)
-            if quantity != target:
-                covariates = self._covariates[quantity].read_rows(bin_rows)
-                readings = np.where(readings < 0, readings, covariates)
-            ring.advance(latest_row + margin - 1)
-            ring.write_rows(mean_rows, average_or_nan(readings))
-
-    def replace_state(self, other: "History") -> None:
-        """Take over the readings and statistics of `other`, which must not be used afterwards."""
-        with self._lock:
-            vars(self).update(vars(other), _lock=self._lock, version=self.version + 1)
-
     def get_labels(self, origins: Integers) -> Floats:
-        """Return [len(origins), D, 3]: the actual value at each horizon, NaN if unknown."""
-        first_rows = np.asarray(origins, np.int64) // self.grid.interval_s
-        targets = self._read_targets(first_rows + self.grid.label_rows[:, :, None])
-        return average_or_nan(np.abs(targets)).transpose(1, 2, 0)
+        """Return [len(origins), D, 3]: the value at each horizon, NaN if missing or suspect."""
+        end_times = np.asarray(origins, np.int64)[:, None] + self.grid.label_ends_s
+        with self._lock:
+            values = self._readings.read_actual_values(end_times // self.grid.interval_s - 1)
+        return values.swapaxes(1, 2)
 
     def get_observed_days(self) -> float:
         """Return the days of usable readings of the detector that has the most."""
         with self._lock:
-            self._refresh_statistics()
-            return float(self._profile.observed_days.max())
+            return float(self._readings.get_observed_days().max())
+
+    def get_mean_values(self) -> Floats:
+        """Return [D]: the mean usable reading of the window, NaN if there is none."""
+        with self._lock:
+            return self._readings.get_mean_values()
+
+    def adjust_forecasts(self, origin: int, values: Floats) -> Floats:
+        """Return the forecasts [D, 3] of the target to serve at origin, given the model's values.
+
+        A closed road stays closed, a planned closure is 0 while it lasts, and a detector without
+        a usable reading is NaN.
+        """
+        health = self._get_health(origin)
+        values = np.minimum(values, health.limits[:, None])
+        periods = self._readings.screener.periods
+        if periods and self.parameters.target != "speed":
+            label_rows = origin // self.grid.interval_s + self.grid.label_rows
+            rows, indices = np.unique(label_rows, return_inverse=True)
+            is_open = ~mark_periods(periods, "closure", rows, len(self.detector_ids))
+            values *= is_open[indices.reshape(label_rows.shape)].mean(axis=0).T
+        return values
 
     def get_detector_flags(self, origin: int) -> dict[str, list[str]]:
-        """Return the ids of the stale, stuck and warming_up detectors. Omits empty lists."""
-        live, observed_days = self.read_live_window(origin), self._profile.observed_days
-        masks = {
-            "stale": live.is_stale,
-            "stuck": np.isfinite(live.stuck_values),
-            "warming_up": observed_days < min(WARM_UP_DAYS, self.parameters.history_days / 2),
-        }
+        """Return the detector ids under each flag that applies at origin. Omits empty lists."""
         return {
             flag: [self.detector_ids[index] for index in np.flatnonzero(mask)]
-            for flag, mask in masks.items()
+            for flag, mask in self._get_health(origin).flags.items()
             if mask.any()
         }
 
-    def read_live_window(self, origin: int) -> LiveWindow:
-        """Return the window at origin: the same object until origin or the readings change."""
-        key = (self.version, origin)
-        entry = self._live_window  # read once, because another thread may replace it
-        if entry is None or entry[0] != key:
-            entry = self._live_window = key, self._build_live_window(origin)
-        return entry[1]
-
-    def read_window(self, origins: Integers, hidden_s: Integers | int = 0) -> Window:
-        """Return the window at origins [B], without the readings of the last hidden_s [B]."""
-        grid = self.grid
-        rows = origins // grid.interval_s + self._row_offsets  # [rows_per_bin, 3 + L, B]
-        past_rows = rows[:, -PAST_BINS:]
-        past_rows[past_rows >= (origins - hidden_s) // grid.interval_s] = -1
-        local_times = grid.convert_to_local(origins)
+    def get_screening_report(self, origin: int) -> ScreeningReport:
+        """Return what screening found in the day before origin."""
         with self._lock:
-            self._refresh_statistics()
-            targets = self._buffer.read_targets(rows)
-            codes = self._buffer.read_covariates(past_rows[:, :COVARIATE_BINS])
-            profiles, has_profile = self._read_profiles(local_times)
-            analogs, analog_similarity = self._profile.read_analog_days(
-                (local_times + grid.bin_s // 2) // grid.bin_s,
-                self._bin_offsets[: len(grid.label_bins) + ANALOG_PAST_BINS],
-            )
-            # Trends end where the readings do, in a real outage as in a simulated one.
-            silent_s = np.maximum(
-                hidden_s, origins - (self._buffer.latest_row + 1) * grid.interval_s
-            )
-            trends = self._profile.read_trends((local_times - silent_s) // grid.bin_s)
-            confidences = self._profile.read_confidences(local_times // DAY_S)
-            mean, scale, code_means = self._profile.mean, self._profile.scale, self._covariate_means
-        values, counts = average_usable(targets)
-        validity = counts / grid.rows_per_bin
-        last_hour = slice(len(grid.label_bins), len(grid.label_bins) + self._hour_bins)
-        is_stuck_at_zero = has_profile & find_stuck_at_zero(
-            values[last_hour], validity[last_hour], profiles[last_hour], grid.rows_per_bin
-        )
-        if is_stuck_at_zero.any():
-            values *= ~is_stuck_at_zero
-            validity *= ~is_stuck_at_zero
-            codes *= ~is_stuck_at_zero[:, None]
-        code_counts = (codes > 0).astype(np.float32).sum(axis=0)
-        code_totals = codes.astype(np.float32).sum(axis=0) - code_counts * code_means
-        return Window(
-            labels=values[:-PAST_BINS],
-            has_label=validity[:-PAST_BINS] > 0,
-            values=values[-PAST_BINS:],
-            validity=validity[-PAST_BINS:],
-            covariates=code_totals / (code_counts + 1e-20),
-            profile=profiles,
-            has_profile=has_profile,
-            profile_confidence=confidences * has_profile,
-            is_stuck_at_zero=is_stuck_at_zero,
-            analogs=analogs,
-            analog_similarity=analog_similarity,
-            trends=trends,
-            day_fractions=(local_times % DAY_S / DAY_S).astype(np.float32),
-            weekdays=grid.get_weekdays(local_times // DAY_S),
-            mean=mean,
-            scale=scale,
-            grid=grid,
-        )
+            return self._get_health(origin).report
 
-    def _build_live_window(self, origin: int) -> LiveWindow:
-        interval_s = self.grid.interval_s
-        window = self.read_window(np.array([origin]))
-        rows = origin // interval_s - 1 - np.arange(max(2, HOUR_S // interval_s))
-        targets = self._read_targets(rows)  # [row, D] newest first
-        present = np.isfinite(targets)
-        newest = targets[present.argmax(axis=0), np.arange(targets.shape[1])]
-        is_stuck = (newest < 0) | window.is_stuck_at_zero[0]
-        is_stale = present[: max(2, STALE_AFTER_S // interval_s)].sum(axis=0) == 0
-        return LiveWindow(window, np.where(is_stuck, np.abs(newest), np.nan), is_stale)
-
-    def _read_targets(self, rows: Integers) -> Floats:
+    def get_suspect_spans(self, detector_id: str, start: int, end: int) -> list[Span]:
+        """Return the spans of suspect readings between the Unix times start and end."""
         with self._lock:
-            return self._buffer.read_targets(rows)
+            return find_suspect_spans(self._readings, self._columns[detector_id], start, end)
 
-    def _read_profiles(self, local_times: Integers) -> tuple[Floats, Booleans]:
-        """Return the finite profile [3 + L, B, D] and has_profile [B, D]."""
-        bins, remainders_s = np.divmod(local_times, self.grid.bin_s)
-        profiles = self._profile.read_profiles(bins, self._bin_offsets)
-        if self.grid.rows_per_bin > 1:  # interpolate, because an origin may lie inside a bin
-            steps = self._profile.read_profiles(bins + 1, self._bin_offsets)
-            steps -= profiles
-            steps *= (remainders_s / self.grid.bin_s).astype(np.float32)[:, None]
-            profiles += steps
-        has_profile = np.isfinite(profiles.sum(axis=0))
-        if not has_profile.all():
-            is_only_stuck = (self._profile.observed_days == 0) & (self._stuck_levels > 0)
-            levels = np.where(is_only_stuck, self._stuck_levels, self._profile.mean)
-            np.copyto(profiles, levels, where=~has_profile)
-        return profiles, has_profile
+    def _get_health(self, origin: int) -> FeedHealth:
+        with self._lock:
+            if self._health is None or self._health.origin != origin:
+                self._health = FeedHealth(self._readings, origin)
+            return self._health
 
-    def _update_profile(self, rows: range) -> None:
-        """Rewrite the local-time bins that overlap rows."""
-        grid = self.grid
-        bins = np.arange(rows[0] // grid.rows_per_bin, rows[-1] // grid.rows_per_bin + 1)
-        bin_rows = bins * grid.rows_per_bin + np.arange(grid.rows_per_bin)[:, None]
-        targets = self._buffer.read_targets(bin_rows)
-        lowest = np.fmin.reduce(np.fmin.reduce(targets))
-        np.negative(lowest, out=self._stuck_levels, where=lowest < 0)
-        means = average_or_nan(targets)
-        self._profile.write(grid.convert_to_local(bins * grid.bin_s) // grid.bin_s, means)
+    def _publish_changes(self) -> None:
+        with self._lock:
+            self._readings.update_means()
+            latest_row = self._readings.targets.latest_row
+            self.latest_timestamp = latest_row * self.grid.interval_s if latest_row >= 0 else None
+            self._health = None
+            self.version += 1
 
-    def _is_refresh_due(self, previous_row: int, written_rows: Integers) -> bool:
-        """Trends read only complete blocks, so a live feed refreshes the statistics twice in each.
-
-        That is in a block's last bin and, for late readings, in the next bin. A few corrected
-        rows wait until then; an import does not.
-        """
-        grid, bins_per_block = self.grid, self._profile.bins_per_block
-        rows = np.array([previous_row, self._buffer.latest_row]) - self._refresh_delay_rows
-        previous_bin, latest_bin = (
-            grid.convert_to_local(rows * grid.interval_s) // grid.bin_s
-        ).tolist()
-        is_block_end = (latest_bin + 1) // bins_per_block > previous_bin // bins_per_block
-        return (
-            (is_block_end and (latest_bin != previous_bin or grid.rows_per_bin == 1))
-            or self._profile.is_wholly_outdated()
-            or len(written_rows) * grid.interval_s > STALE_AFTER_S
-            or bool(self._profile.observed_days.max() < WARM_UP_DAYS)
-        )
-
-    def _refresh_statistics(self) -> None:
-        if not self._needs_refresh:
-            return
-        self._needs_refresh = False
-        self._profile.refresh()
-        # A fixed sample of the ring keeps the means steady; the newest row covers a new site.
-        capacity, latest_row = self._buffer.capacity, self._buffer.latest_row
-        indices = np.arange(COVARIATE_SAMPLE_COUNT) * capacity // COVARIATE_SAMPLE_COUNT
-        ages = np.append((latest_row - indices) % capacity, 0)
-        codes = self._buffer.read_covariates(latest_row - ages)
-        counts = np.maximum((codes > 0).sum(axis=0, dtype=np.float32), 1)
-        self._covariate_means = codes.sum(axis=0, dtype=np.float32) / counts
+    def _align_block(self, block: ReadingBlock) -> tuple[Integers, dict[Quantity, Floats]]:
+        """Return the rows of block that have a reading, and their values in this site's columns."""
+        aligned = dict(block.values)
+        if block.detector_ids != self.detector_ids:
+            sources = [i for i, name in enumerate(block.detector_ids) if name in self._columns]
+            columns = [self._columns[block.detector_ids[index]] for index in sources]
+            for quantity, values in block.values.items():
+                aligned[quantity] = np.full((len(values), len(self._columns)), np.nan, np.float32)
+                aligned[quantity][:, columns] = values[:, sources]
+        has_reading = np.zeros(len(block.timestamps), np.bool_)
+        for values in aligned.values():
+            has_reading |= (values >= 0).any(axis=1)
+        if not has_reading.all():
+            aligned = {name: values.compress(has_reading, 0) for name, values in aligned.items()}
+        return block.timestamps[has_reading] // self.grid.interval_s, aligned

@@ -27,10 +27,13 @@ class Ring:
             self._values[reused % self.capacity] = self._fill_value
             self.latest_row = row
 
-    def read_rows(self, rows: Integers) -> NDArray[Any]:
-        """Return a new array [*rows.shape, width]."""
+    def read_rows(self, rows: Integers, column: int | None = None) -> NDArray[Any]:
+        """Return a new array [*rows.shape, width], or [*rows.shape, 1] for one column."""
         is_inside = (self.latest_row - rows).view(np.uint64) < self.capacity
-        return self._values.take(np.where(is_inside, rows % self.capacity, self.capacity), axis=0)
+        indices = np.where(is_inside, rows % self.capacity, self.capacity)
+        if column is not None:
+            return self._values[indices, column, None]
+        return self._values.take(indices, axis=0)
 
     def write_rows(self, rows: Integers, values: NDArray[Any]) -> None:
         """Store values [len(rows), width]. Rows outside the window are ignored."""

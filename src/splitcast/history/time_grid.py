@@ -51,7 +51,7 @@ class TimeGrid:
 
     def get_weekdays(self, days: Integers) -> Integers:
         """Return 0 (Monday) to 6 for local day numbers. A holiday counts as a Sunday."""
-        first = _EPOCH.weekday()
-        return np.array(
-            [SUNDAY if day in self._holidays else (day + first) % 7 for day in days.tolist()]
-        )
+        weekdays = (days + _EPOCH.weekday()) % 7
+        for holiday in self._holidays:
+            weekdays[days == holiday] = SUNDAY
+        return weekdays

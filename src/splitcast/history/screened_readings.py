@@ -1,0 +1,169 @@
+"""The readings of the window, their causes, and the bin means of the usable ones."""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from splitcast.history.annotations import Period
+from splitcast.history.arrays import Floats, Integers, average_present
+from splitcast.history.ring import Ring
+from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
+from splitcast.history.screening.screener import NOT_CLOSED, Screener
+from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
+from splitcast.region.manifest import Quantity, RegionParameters
+
+MAX_COVARIATE = 250.0  # above any speed or occupancy; 255 is a common error code
+RUN_CAUSES = (Cause.STUCK, Cause.DEAD, Cause.CLOSED)
+
+
+class ScreenedReadings:
+    """Call write_rows, then update_means. Not thread-safe."""
+
+    def __init__(self, parameters: RegionParameters, grid: TimeGrid, nearby: Integers) -> None:
+        self.grid, self._target, self._width = grid, parameters.target, len(nearby)
+        self._rows_per_day = DAY_S // grid.interval_s
+        self.window_days = parameters.history_days
+        self.window_rows = parameters.history_days * self._rows_per_day
+        self._run_rows = max(6, HOUR_S // grid.interval_s)
+        # One more day, because screening can resume only at the start of the window's first day.
+        self.targets = Ring(self.window_rows + self._rows_per_day, self._width, np.float32)
+        self._readings: dict[Quantity, Ring] = {self._target: self.targets}
+        self.means: dict[Quantity, Ring] = {}  # of the bin that ends with each row
+        self.screener = Screener(grid, self._target, self._readings, nearby)
+        self._changed_row: int | None = None
+        self._first_row = NOT_CLOSED
+        self._ongoing_rows = np.full(self._width, NOT_CLOSED)
+
+    def write_rows(self, rows: Integers, values: Mapping[Quantity, Floats]) -> bool:
+        """Merge values [len(rows), D] of at most one day. Return false if all have expired."""
+        latest_row = self.targets.latest_row
+        window_start = latest_row + 1 - self.window_rows
+        if rows[-1] < window_start:
+            return False
+        if rows[-1] > latest_row:
+            self.update_means()  # before rows that wait for screening expire
+        elif rows[0] < window_start + self._rows_per_day // 2 and self._first_row < window_start:
+            # The history is being replaced, so what its expired part taught may be wrong.
+            self.screener.discard_checkpoints()
+            self._changed_row = window_start
+        for quantity, update in values.items():
+            is_present = update >= 0
+            if quantity not in self.means and is_present.any():
+                self._add_quantity(quantity)
+            if quantity not in self._readings:
+                continue
+            ring = self._readings[quantity]
+            if quantity != self._target:
+                update = np.where(update > MAX_COVARIATE, np.float32(np.nan), update)
+            if rows[0] <= ring.latest_row or not is_present.all():
+                update = np.where(is_present, update, ring.read_rows(rows))
+            ring.advance(int(rows[-1]))
+            ring.write_rows(rows, update)
+        for ring in self._readings.values():
+            ring.advance(int(rows[-1]))
+        self._first_row = min(self._first_row, int(rows[0]))
+        self._invalidate_from(int(rows[0]))
+        return True
+
+    def set_periods(self, periods: frozenset[Period]) -> None:
+        for period in periods ^ self.screener.periods:
+            self._invalidate_from(period.first_row)
+        self.screener.periods = periods
+
+    def update_means(self) -> None:
+        """Screen the rows that changed, and recompute the means that depend on them."""
+        if self._changed_row is None:
+            return
+        changed_row, self._changed_row = self._changed_row, None
+        self.screener.screen_from(changed_row)
+        # A closure or an event is visible to the model while it lasts, and hidden afterwards.
+        latest_row = self.targets.latest_row
+        ongoing_rows = self.screener.state.closed_rows - self._run_rows
+        for period in self.screener.periods:
+            if period.kind == "event" and period.first_row <= latest_row < period.stop_row:
+                columns = list(period.columns)
+                ongoing_rows[columns] = np.minimum(ongoing_rows[columns], period.first_row)
+        toggled = np.minimum(ongoing_rows, self._ongoing_rows)[ongoing_rows != self._ongoing_rows]
+        self._ongoing_rows = ongoing_rows
+        start = toggled.min(initial=changed_row - self._run_rows)
+        stop = latest_row + self.grid.rows_per_bin
+        for ring in self.means.values():
+            ring.advance(stop - 1)
+        for row in range(
+            max(start, latest_row + 1 - self.window_rows), stop, 2 * self._rows_per_day
+        ):
+            self._write_means(row, min(row + 2 * self._rows_per_day, stop))
+
+    def read_causes(self, start: int, stop: int, column: int | None = None) -> Causes:
+        """Return [stop - start, D]. A proven run of one value includes its first rows."""
+        rows = np.arange(start, stop + self._run_rows)
+        causes: Causes = self.screener.causes.read_rows(rows, column)
+        is_onset = causes[1:] != causes[:-1]
+        onsets, columns = np.divmod(np.flatnonzero(is_onset), causes.shape[1])
+        is_run = np.isin(causes[onsets + 1, columns], RUN_CAUSES)
+        if is_run.any():
+            onsets, columns = onsets[is_run, None] + 1, columns[is_run, None]
+            earlier = onsets - np.arange(self._run_rows + 1)
+            values = self.targets.read_rows(rows, column)[earlier.clip(0), columns]
+            is_same = values == values[:, :1]
+            is_same &= np.logical_and.accumulate(is_same | np.isnan(values), axis=1) & (
+                earlier >= 0
+            )
+            is_same &= causes[earlier.clip(0), columns] == Cause.NONE
+            runs, ages = np.nonzero(is_same)
+            # Reversed, so that the nearest onset wins, whichever range is read.
+            marks = causes[onsets, columns][runs, 0]
+            causes[earlier[runs, ages][::-1], columns[runs, 0][::-1]] = marks[::-1]
+        return causes[: stop - start]
+
+    def read_actual_values(self, last_rows: Integers) -> Floats:
+        """Return [*last_rows.shape, D]: the bin means of the readings that are not suspect."""
+        rows = np.add.outer(-np.arange(self.grid.rows_per_bin), last_rows)
+        values = self.targets.read_rows(rows)
+        values[self.screener.causes.read_rows(rows) >= FIRST_SUSPECT] = np.nan
+        return average_present(values)
+
+    def get_observed_days(self) -> Floats:
+        """Return [D]: the days of usable readings in the window."""
+        counts = self.screener.state.usable_counts - self.screener.get_first_state().usable_counts
+        return np.minimum(counts / self._rows_per_day, self.window_days)
+
+    def get_mean_values(self) -> Floats:
+        """Return [D]: the mean usable reading in the window, NaN if there is none."""
+        first, last = self.screener.get_first_state(), self.screener.state
+        counts = last.usable_counts - first.usable_counts
+        totals = last.usable_totals - first.usable_totals
+        means: Floats = totals / np.where(counts > 0, counts, np.nan)
+        return means.astype(np.float32)
+
+    def _invalidate_from(self, row: int) -> None:
+        latest_row = self.targets.latest_row
+        row = max(row, latest_row + 1 - self.window_rows, self._first_row)
+        if row <= latest_row:
+            self._changed_row = row if self._changed_row is None else min(row, self._changed_row)
+
+    def _add_quantity(self, quantity: Quantity) -> None:
+        dtype = np.float32 if quantity == self._target else np.float16
+        self._readings.setdefault(quantity, Ring(self.targets.capacity, self._width, dtype))
+        self.means[quantity] = Ring(
+            self.window_rows + self.grid.rows_per_bin - 1, self._width, dtype
+        )
+
+    def _write_means(self, start: int, stop: int) -> None:
+        margin = self.grid.rows_per_bin - 1
+        rows = np.arange(start - margin, stop)
+        causes = self.read_causes(start - margin, stop)
+        is_hidden = causes != Cause.NONE
+        if self._ongoing_rows.min() < stop:
+            is_hidden &= (causes >= FIRST_SUSPECT) | (rows[:, None] < self._ongoing_rows)
+        for quantity, ring in self.means.items():
+            values = self._readings[quantity].read_rows(rows).astype(np.float32, copy=False)
+            values[is_hidden] = np.nan
+            if margin:
+                terms = np.array([np.fmax(values, 0), values >= 0])
+                totals = terms[:, margin:].copy()
+                for offset in range(margin):
+                    totals += terms[:, offset : offset - margin]
+                with np.errstate(invalid="ignore"):
+                    values = totals[0] / totals[1]
+            ring.write_rows(rows[margin:], values)

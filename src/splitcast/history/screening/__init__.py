@@ -1,0 +1,11 @@
+"""Decides which readings the model may see, from each detector's own earlier readings.
+
+The cause of a row depends only on the rows up to it, so the result is the same for any order and
+any block size in which readings arrive. All run lengths and evidence sums are integers for that.
+
+reference   what earlier days say about each hour of this day
+rules       per detector: spikes, excess levels, repeats and zeros
+scale       per site: a wrong unit or period
+closures    which runs of zeros are a closed road
+screener    applies them in order, and resumes from checkpoints after a late reading
+"""

@@ -1,0 +1,159 @@
+"""Hourly statistics of a day, and the reference that earlier days give for the next one.
+
+Days and hours are UTC. The limits span three hours, which absorbs a daylight saving change.
+"""
+
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from splitcast.history.arrays import Booleans, Floats, compute_quantiles, replace_nan
+from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
+from splitcast.region.manifest import Quantity
+
+HOURS = 24
+REFERENCE_DAYS = 21
+MATURE_DAYS = 7  # before a detector has seen each weekday, its peak may be far from the highest
+IMMATURE_CEILING_FACTOR = 3
+MIN_CEILING_HOURS = 20
+MAX_EXCESS_HOURS = 2  # a day with more of them contributes nothing, so no excess is learned
+
+
+class Tolerances(NamedTuple):
+    spike_factor: float  # a smaller multiple of the preceding readings is no spike
+    level_factor: float  # a larger multiple of the detector's peak needs confirmation
+    scale_up: float  # a larger site-wide step is a wrong unit
+    scale_down: float
+    min_noise: float  # in square roots of the unit
+    is_count: bool
+
+
+TOLERANCES: dict[Quantity, Tolerances] = {
+    "flow": Tolerances(1.5, 2.5, 3.0, 4.0, 0.35, True),
+    "speed": Tolerances(1.5, 1.4, 1.4, 1.45, 0.0, False),
+    "occupancy": Tolerances(12.0, 8.0, 8.0, 8.0, 0.0, False),
+}
+
+
+class Statistics(NamedTuple):
+    """Each is [hour, D], and NaN for an hour without a usable reading."""
+
+    mean: Floats
+    noise: Floats  # root mean square change between the square roots of consecutive readings
+    repeat_rate: Floats
+    zero_rate: Floats
+    floor: Floats  # the day's lowest reading, if it repeats
+
+
+@dataclass(frozen=True, slots=True)
+class Reference:
+    """Each is [hour, D] unless noted, and NaN where no earlier day has readings."""
+
+    typical: Floats  # median of the days of the same type
+    low: Floats
+    high: Floats
+    noise: Floats
+    repeat_rate: Floats
+    zero_rate: Floats
+    peak: Floats  # [D] the highest hourly mean ever reached on two days; NaN until mature
+    ceiling: Floats  # [D]
+    # [D] The lowest reading, if the detector rests at it on several days. A station that adds a
+    # constant for a failed lane reports it whenever the other lanes are empty, for any duration.
+    floor: Floats
+
+
+def summarize_day(values: Floats, causes: Causes) -> Floats:
+    """Return the Statistics [5, hour, D] of a whole day's values and causes [row, D]."""
+    rows_per_hour = len(values) // HOURS
+    is_learned = (causes < FIRST_SUSPECT) & (causes != Cause.PLANNED)
+    excess_counts = (causes == Cause.EXCESS).sum(axis=0, dtype=np.int32)
+    is_learned &= excess_counts <= MAX_EXCESS_HOURS * rows_per_hour
+    usable = np.where(is_learned, values, np.float32(np.nan))
+    roots = np.sqrt(usable)
+    changes = np.square(roots - np.roll(roots, 1, axis=0))
+    ones = np.ones(rows_per_hour, np.float32)
+
+    def sum_hours(terms: Floats | Booleans) -> Floats:
+        totals: Floats = ones @ terms.astype(np.float32, copy=False).reshape(HOURS, len(ones), -1)
+        return totals
+
+    counts, pair_counts = sum_hours(usable >= 0), sum_hours(changes >= 0)
+    lowest = np.fmin.reduce(usable)
+    has_floor = sum_hours((changes == 0) & (usable == lowest)) > 0
+    with np.errstate(invalid="ignore", divide="ignore"):
+        statistics = Statistics(
+            mean=sum_hours(np.fmax(usable, 0)) / counts,
+            noise=np.sqrt(sum_hours(np.fmax(changes, 0)) / pair_counts),
+            repeat_rate=sum_hours((changes == 0) & (usable > 0)) / pair_counts,
+            zero_rate=np.where(counts > 0, sum_hours(values == 0) / sum_hours(values >= 0), np.nan),
+            floor=np.where(has_floor, lowest, np.nan),
+        )
+    return np.array(statistics)
+
+
+def build_reference(
+    summaries: Floats,
+    is_same_type: Booleans,
+    previous: Reference | None,
+    is_reset: Booleans,
+    tolerances: Tolerances,
+    rows_per_hour: int,
+) -> Reference:
+    """Return the reference for a day.
+
+    summaries [day, 5, hour, D] are those of earlier days. is_same_type [day, hour] compares their
+    day type (weekend or workday) with this day's.
+    Where they have no reading, previous is carried over, except for the detectors in is_reset [D].
+    """
+    days = Statistics(*summaries.swapaxes(0, 1))  # each [day, hour, D]
+    low, median, high = compute_quantiles(days.mean, (0.25, 0.5, 0.9))
+    (typical,) = compute_quantiles(np.where(is_same_type[:, :, None], days.mean, np.nan), (0.5,))
+    (noise,) = compute_quantiles(days.noise, (0.75,))
+    (zero_rate,) = compute_quantiles(days.zero_rate, (0.75,))
+    day_counts = _combine_adjacent_hours(np.add, (days.repeat_rate >= 0).sum(0, dtype=np.float32))
+    repeats = _combine_adjacent_hours(np.add, np.fmax(days.repeat_rate, 0).sum(axis=0))
+    repeat_rate = (repeats * rows_per_hour + 1) / (day_counts * rows_per_hour + 2)
+
+    daily_peaks = np.sort(np.fmax(np.fmax.reduce(days.mean, axis=1), 0), axis=0)
+    is_mature = (daily_peaks > 0).sum(axis=0) >= MATURE_DAYS
+    hourly = {
+        "typical": replace_nan(typical, median),
+        "low": _combine_adjacent_hours(np.fmin, low),
+        "high": _combine_adjacent_hours(np.fmax, high),
+        "noise": _combine_adjacent_hours(np.fmax, noise),
+        "repeat_rate": np.where(day_counts > 0, repeat_rate, np.nan),
+        "zero_rate": _combine_adjacent_hours(np.fmax, zero_rate),
+    }
+    peak = np.where(is_mature, daily_peaks[-2:][0], np.nan)
+    if previous is not None:
+        for name, values in hourly.items():
+            np.copyto(values, getattr(previous, name), where=np.isnan(values) & ~is_reset)
+        peak = np.where(is_reset, peak, np.fmax(peak, previous.peak))
+    has_ceiling = (days.mean > 0).sum(axis=(0, 1)) >= MIN_CEILING_HOURS
+    early_peak = np.where(has_ceiling, IMMATURE_CEILING_FACTOR * daily_peaks[-1], np.nan)
+    min_noise = np.fmax(0.02 * np.sqrt(daily_peaks[-1]), tolerances.min_noise)
+    hourly["noise"] = np.maximum(hourly["noise"], min_noise)
+    level = tolerances.level_factor * replace_nan(peak.copy(), early_peak)
+    (usual_noise,) = compute_quantiles(hourly["noise"], (0.5,))
+    ceiling = np.square(np.sqrt(level) + 3 * usual_noise)
+    floors = np.fmin.reduce(days.floor, axis=1)
+    (floor,) = compute_quantiles(floors, (0.25,))
+    floor[(floors == floor).sum(axis=0) < 2] = np.nan
+    return Reference(**hourly, peak=peak, ceiling=ceiling, floor=floor)
+
+
+def interpolate_typical(reference: Reference, hours: Floats) -> Floats:
+    """Return [len(hours), D]: the typical value at fractional hours of the day."""
+    earlier = np.floor(hours - 0.5).astype(np.int64)
+    before, after = reference.typical[earlier], reference.typical[(earlier + 1) % HOURS]
+    values: Floats = before + (hours - 0.5 - earlier).astype(np.float32)[:, None] * (after - before)
+    if np.isnan(reference.typical).any():
+        replace_nan(values, reference.typical[hours.astype(np.int64)])
+    return values
+
+
+def _combine_adjacent_hours(function: np.ufunc, values: Floats) -> Floats:
+    combined: Floats = function(np.roll(values, 1, axis=0), np.roll(values, -1, axis=0))
+    function(combined, values, out=combined)
+    return combined

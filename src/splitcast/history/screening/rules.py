@@ -1,0 +1,125 @@
+"""The rules that look at one detector at a time. Arrays are [row, D] unless noted.
+
+Differences are measured between square roots, where the noise of a count is the same at any level.
+A comparison with NaN is false, so a rule without a reference masks nothing.
+"""
+
+import numpy as np
+
+from splitcast.history.arrays import (
+    Booleans,
+    Floats,
+    Integers,
+    fill_forward,
+    replace_nan,
+    sum_runs,
+)
+from splitcast.history.screening.reference import Reference, Tolerances
+
+EVIDENCE_PER_NAT = 16  # evidence is a negative log probability, as an integer
+RECENT_ROWS = 2
+SPIKE_DEVIATIONS = 6.0
+UNKNOWN_NOISE_SPIKE_FACTOR = 4.0
+EXCESS_JUMP_FACTOR = 2.0  # times level_factor, above the highest level of that hour
+STUCK_EVIDENCE = 16 * EVIDENCE_PER_NAT
+MAX_JUMP_EVIDENCE = 13 * EVIDENCE_PER_NAT  # a jump alone is not a stuck run
+STOPPED_EVIDENCE = 20 * EVIDENCE_PER_NAT
+STOPPED_FRACTION = 0.08  # of the low reference: a closed road still counts a few vehicles
+NONCOUNT_ZERO_NATS = 5.0
+
+
+class DetectorRules:
+    """The thresholds of one day, each [hour, D]."""
+
+    def __init__(self, reference: Reference, tolerances: Tolerances) -> None:
+        self.reference = reference
+        self._tolerances = tolerances
+        factor, noise = tolerances.level_factor, reference.noise
+        self._low_roots, self._high_roots = np.sqrt(reference.low), np.sqrt(reference.high)
+        self._jump_limits = np.where(
+            reference.high > 0, EXCESS_JUMP_FACTOR * factor * reference.high, np.nan
+        )
+        self._release_limits = replace_nan(
+            np.square(np.sqrt(factor * reference.typical) + noise), reference.ceiling
+        )
+        self._stopped_limits = np.fmax(reference.low * (STOPPED_FRACTION * tolerances.is_count), 0)
+        self._repeat_evidence = _convert_to_evidence(-np.log(reference.repeat_rate))
+        # Half the Poisson exponent, since traffic is burstier; less where zeros are routine.
+        zero_nats = (
+            reference.low / 2 if tolerances.is_count else NONCOUNT_ZERO_NATS * (reference.low > 0)
+        )
+        routine_nats = -np.log(np.where(reference.zero_rate > 0, reference.zero_rate, np.nan))
+        self._zero_evidence = _convert_to_evidence(np.fmin(zero_nats, routine_nats))
+
+    def find_spikes(self, values: Floats, hours: Integers) -> tuple[Booleans, Floats]:
+        """Return is_spike, and each reading's change in units of noise.
+
+        values starts RECENT_ROWS rows before hours.
+        After a gap or an unusually low level, any level that is usual for the hour is no spike.
+        """
+        all_roots = np.sqrt(values)
+        roots, noise = all_roots[RECENT_ROWS:], self.reference.noise[hours]
+        recent = np.fmax(all_roots[1:-1], all_roots[:-RECENT_ROWS])
+        jumps = np.abs(roots - all_roots[1:-1]) / noise
+        is_usual = recent >= self._low_roots[hours] - noise
+        expected = np.where(is_usual, recent, np.fmax(recent, self._high_roots[hours]))
+        limits = np.maximum(
+            expected * self._tolerances.spike_factor**0.5, expected + SPIKE_DEVIATIONS * noise
+        )
+        if self._tolerances.is_count and np.isnan(self.reference.noise).any():
+            # Zeros before it may have been a closure, which says nothing about the level.
+            default_limits = expected * UNKNOWN_NOISE_SPIKE_FACTOR**0.5 + SPIKE_DEVIATIONS / 2
+            np.copyto(limits, default_limits, where=np.isnan(noise) & (expected > 0))
+        return roots > limits, jumps
+
+    def find_excess(
+        self, values: Floats, hours: Integers, is_spike: Booleans, was_excess: Booleans
+    ) -> Booleans:
+        """Return where a level is excessive: from the reading that proves it until a usual one."""
+        is_excess: Booleans = values > self.reference.ceiling
+        if is_spike.any():
+            is_excess |= is_spike & (values > self._jump_limits[hours])
+        columns = np.flatnonzero(is_excess.any(axis=0) | was_excess)
+        if len(columns):
+            values, is_set = values[:, columns], is_excess[:, columns]
+            is_released = (values >= 0) & ~(values > self._release_limits[:, columns][hours])
+            is_excess[:, columns] = fill_forward(is_set, is_set | is_released, was_excess[columns])[
+                1:
+            ]
+        return is_excess
+
+    def sum_repeat_evidence(
+        self, values: Floats, previous: Floats, hours: Integers, jumps: Floats, initial: Integers
+    ) -> tuple[Booleans, Integers]:
+        """Return is_stuck, and the evidence [D] that the last run of equal values is no chance.
+
+        previous holds the last reading before each row.
+        """
+        is_repeat = (values == previous) & (values > 0)
+        is_start = (values >= 0) & ~is_repeat
+        jump_evidence = np.fmin(
+            np.fmax(jumps * jumps * (EVIDENCE_PER_NAT / 4), 0), MAX_JUMP_EVIDENCE
+        )
+        terms = self._repeat_evidence[hours] * is_repeat + jump_evidence.astype(np.int32) * is_start
+        evidence = sum_runs(terms, is_start, initial)
+        is_stuck = is_repeat & (evidence >= STUCK_EVIDENCE) & (values != self.reference.floor)
+        return is_stuck, np.minimum(evidence[-1], STUCK_EVIDENCE)
+
+    def sum_zero_evidence(
+        self, values: Floats, hours: Integers, initial: Integers
+    ) -> tuple[Booleans, Integers]:
+        """Return where traffic has stopped against expectation, and the evidence [D] at the end."""
+        limits = self._stopped_limits[hours]
+        is_zero = values <= limits
+        is_stopped, final = np.zeros(values.shape, np.bool_), initial.copy()
+        columns = np.flatnonzero(is_zero.any(axis=0) | (initial > 0))
+        if len(columns):
+            terms = self._zero_evidence[:, columns][hours] * is_zero[:, columns]
+            evidence = sum_runs(terms, (values > limits)[:, columns], initial[columns])
+            is_stopped[:, columns] = evidence >= STOPPED_EVIDENCE
+            final[columns] = np.minimum(evidence[-1], STOPPED_EVIDENCE)
+        return is_stopped, final
+
+
+def _convert_to_evidence(nats: Floats) -> Integers:
+    return (np.fmin(np.fmax(nats, 0), 100) * EVIDENCE_PER_NAT).astype(np.int32)

@@ -1,0 +1,220 @@
+"""Applies the rules to a window of readings, and again from a checkpoint when a reading changes."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from splitcast.history.annotations import Period, mark_periods
+from splitcast.history.arrays import Booleans, Floats, Integers, fill_forward
+from splitcast.history.ring import Ring
+from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
+from splitcast.history.screening.closures import BLOCKED_OCCUPANCY, find_closures
+from splitcast.history.screening.reference import (
+    HOURS,
+    REFERENCE_DAYS,
+    TOLERANCES,
+    Reference,
+    Statistics,
+    build_reference,
+    interpolate_typical,
+    summarize_day,
+)
+from splitcast.history.screening.rules import RECENT_ROWS, DetectorRules
+from splitcast.history.screening.scale import ScaleState, find_wrong_scale
+from splitcast.history.time_grid import DAY_S, HOUR_S, SATURDAY, TimeGrid
+from splitcast.region.manifest import Quantity
+
+CHECKPOINT_ROWS = 16  # a reading that is later than this is screened from the start of its day
+NOT_CLOSED = np.iinfo(np.int64).max
+
+
+@dataclass(frozen=True, slots=True)
+class ScreeningState:
+    """All that the rules remember of the rows before some row. Arrays are [D]."""
+
+    reference: Reference | None
+    scale: ScaleState
+    last_values: Floats
+    is_excess: Booleans
+    repeat_evidence: Integers
+    zero_evidence: Integers
+    closed_rows: Integers  # the first row of an ongoing closure, or NOT_CLOSED
+    usable_counts: Integers  # since the first row
+    usable_totals: Floats
+
+
+class Screener:
+    """Writes `causes` for the target in `readings`. Not thread-safe."""
+
+    def __init__(
+        self,
+        grid: TimeGrid,
+        target: Quantity,
+        readings: Mapping[Quantity, Ring],
+        nearby: Integers,
+    ) -> None:
+        self._grid, self._readings, self._nearby = grid, readings, nearby
+        self._targets, self._tolerances = readings[target], TOLERANCES[target]
+        self._width = width = len(nearby)
+        self._rows_per_day = DAY_S // grid.interval_s
+        self.causes = Ring(self._targets.capacity, width, np.uint8, Cause.NONE)
+        self.periods: frozenset[Period] = frozenset()
+        self._empty_state = self.state = ScreeningState(
+            reference=None,
+            scale=ScaleState(),
+            last_values=np.full(width, np.nan, np.float32),
+            is_excess=np.zeros(width, np.bool_),
+            repeat_evidence=np.zeros(width, np.int32),
+            zero_evidence=np.zeros(width, np.int32),
+            closed_rows=np.full(width, NOT_CLOSED),
+            usable_counts=np.zeros(width, np.int64),
+            usable_totals=np.zeros(width),
+        )
+        self._checkpoints: dict[int, ScreeningState] = {}  # row -> the state before it; ascending
+        self._summaries: dict[int, Floats] = {}  # day -> Statistics
+        self._rules: DetectorRules | None = None
+
+    def screen_from(self, changed_row: int) -> None:
+        """Screen the rows from changed_row to the latest one."""
+        day_rows, stop = self._rows_per_day, self._targets.latest_row + 1
+        oldest_row = stop - self._targets.capacity
+        start = max((row for row in self._checkpoints if row <= changed_row), default=None)
+        state = self._empty_state if start is None else self._checkpoints[start]
+        start = max(changed_row // day_rows * day_rows if start is None else start, oldest_row)
+        recent_row = (stop // CHECKPOINT_ROWS - 1) * CHECKPOINT_ROWS
+        self._checkpoints = {
+            row: checkpoint
+            for row, checkpoint in self._checkpoints.items()
+            if oldest_row <= row < start and (row % day_rows == 0 or row >= recent_row)
+        } | {start: state}
+        self._summaries = {
+            day: summary
+            for day, summary in self._summaries.items()
+            if oldest_row // day_rows - REFERENCE_DAYS <= day < start // day_rows
+        }
+        self.causes.advance(stop - 1)
+        confirmations = [period for period in self.periods if period.kind == "confirmed_level"]
+        boundaries = {recent_row, stop, *(period.first_row for period in confirmations)}
+        boundaries.update(range(start // day_rows * day_rows, stop, day_rows))
+        for end in sorted(row for row in boundaries if start < row <= stop):
+            state = self._begin_rows(start, state, confirmations)
+            self.state = self._checkpoints[end] = state = self._screen_rows(start, end, state)
+            if end % day_rows == 0:
+                rows = np.arange(end - day_rows, end)
+                summary = summarize_day(self._targets.read_rows(rows), self.causes.read_rows(rows))
+                self._summaries[end // day_rows - 1] = summary
+            start = end
+
+    def get_first_state(self) -> ScreeningState:
+        """Return the state at the start of the window's first day."""
+        return next(iter(self._checkpoints.values()), self._empty_state)
+
+    def discard_checkpoints(self) -> None:
+        """Forget what expired readings taught. The next screen_from must cover every row."""
+        self._checkpoints, self._summaries = {}, {}
+
+    def _begin_rows(
+        self, row: int, state: ScreeningState, confirmations: list[Period]
+    ) -> ScreeningState:
+        """Return state with the reference that applies from row on."""
+        is_reset = np.zeros(self._width, np.bool_)
+        for period in confirmations:
+            is_reset[list(period.columns)] |= period.first_row == row
+        if is_reset.any():
+            state = replace(
+                state,
+                scale=ScaleState(),
+                is_excess=state.is_excess & ~is_reset,
+                zero_evidence=state.zero_evidence * ~is_reset,
+            )
+        elif state.reference is not None and row % self._rows_per_day:
+            return state
+        today = row // self._rows_per_day
+        days = [day for day in self._summaries if day >= today - REFERENCE_DAYS]
+        # The empty last summary stands for today.
+        empty = np.full((len(Statistics._fields), HOURS, self._width), np.nan, np.float32)
+        summaries = np.array([*(self._summaries[day] for day in days), empty])
+        times = np.array([*days, today])[:, None] * DAY_S + np.arange(HOURS) * HOUR_S
+        for period in confirmations:
+            if period.first_row <= row:
+                day_indices, hours = np.nonzero(times < period.first_row * self._grid.interval_s)
+                summaries[day_indices[:, None], :, hours[:, None], list(period.columns)] = np.nan
+        offset_s = self._grid.convert_to_local(times[-1, :1]) - times[-1, 0]
+        is_weekend = self._grid.get_weekdays((times + offset_s) // DAY_S) >= SATURDAY
+        reference = build_reference(
+            summaries,
+            is_weekend == is_weekend[-1],
+            state.reference,
+            is_reset,
+            self._tolerances,
+            self._rows_per_day // HOURS,
+        )
+        return replace(state, reference=reference)
+
+    def _screen_rows(self, start: int, stop: int, state: ScreeningState) -> ScreeningState:
+        assert state.reference is not None
+        if self._rules is None or self._rules.reference is not state.reference:
+            self._rules = DetectorRules(state.reference, self._tolerances)
+        rules, rows = self._rules, np.arange(start - RECENT_ROWS, stop)
+        extended = self._targets.read_rows(rows)
+        is_planned = mark_periods(self.periods, "closure", rows, self._width)
+        extended[is_planned] = np.nan
+        values, rows = extended[RECENT_ROWS:], rows[RECENT_ROWS:]
+        fractional_hours = (rows % self._rows_per_day + 0.5) * (HOURS / self._rows_per_day)
+        hours, is_present = fractional_hours.astype(np.int64), values >= 0
+
+        is_spike, jumps = rules.find_spikes(extended, hours)
+        is_excess = rules.find_excess(values, hours, is_spike, state.is_excess)
+        filled = fill_forward(values, is_present, state.last_values)
+        is_stuck, repeat_evidence = rules.sum_repeat_evidence(
+            values, filled[:-1], hours, jumps, state.repeat_evidence
+        )
+        typical = interpolate_typical(state.reference, fractional_hours)
+        directions, scale = find_wrong_scale(
+            values, typical, start, self._grid.interval_s, self._tolerances, state.scale
+        )
+        causes: Causes = np.zeros(values.shape, np.uint8)
+        causes[is_spike] = Cause.SPIKE
+        causes[is_excess] = Cause.EXCESS
+        causes[is_stuck] = Cause.STUCK
+        causes[directions != 0] = Cause.WRONG_SCALE
+
+        # A suspect reading does not end a run of zeros, and a zero is a zero in any larger unit.
+        is_ignored = (causes != Cause.NONE) & ((values > 0) | (directions < 0)[:, None])
+        trusted = np.where(is_ignored, np.float32(np.nan), values)
+        is_stopped, zero_evidence = rules.sum_zero_evidence(trusted, hours, state.zero_evidence)
+        closed_rows = self._empty_state.closed_rows
+        if is_stopped.any():
+            is_reduced = is_stopped | (trusted < state.reference.low[hours] / 2) & (trusted > 0)
+            is_flowing = (filled[1:] > 0) & ~is_reduced & ~is_stuck
+            is_blocked = np.zeros_like(is_stopped)
+            if occupancies := self._readings.get("occupancy"):
+                is_blocked = occupancies.read_rows(rows) >= BLOCKED_OCCUPANCY
+            is_closed = find_closures(is_stopped, is_reduced, is_flowing, is_blocked, self._nearby)
+            causes[is_stopped & (trusted == 0)] = Cause.DEAD
+            causes[is_closed & ~is_ignored] = Cause.CLOSED
+            closed_rows = np.where(
+                is_closed.all(axis=0),
+                np.minimum(state.closed_rows, start),
+                stop - is_closed[::-1].argmin(axis=0),
+            )
+            closed_rows[~is_closed[-1]] = NOT_CLOSED
+        if self.periods:
+            is_event = mark_periods(self.periods, "event", rows, self._width)
+            causes[is_event & (causes < FIRST_SUSPECT)] = Cause.PLANNED
+        causes *= is_present
+        causes[is_planned[RECENT_ROWS:]] = Cause.PLANNED
+        self.causes.write_rows(rows, causes)
+        is_usable = is_present & (causes < FIRST_SUSPECT)
+        return ScreeningState(
+            reference=state.reference,
+            scale=scale,
+            last_values=filled[-1].copy(),
+            is_excess=is_excess[-1].copy(),
+            repeat_evidence=repeat_evidence,
+            zero_evidence=zero_evidence,
+            closed_rows=closed_rows,
+            usable_counts=state.usable_counts + is_usable.sum(axis=0, dtype=np.int32),
+            usable_totals=state.usable_totals + (np.fmax(values, 0) * is_usable).sum(axis=0),
+        )

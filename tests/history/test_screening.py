@@ -1,0 +1,261 @@
+from itertools import pairwise
+
+import numpy as np
+import pytest
+from numpy.testing import assert_allclose, assert_array_equal
+
+from splitcast.history.baselines import predict_persistence, predict_profile
+from tests.history.support import DAY_S, HOUR_S, NOON, Road
+
+
+def test_clean_readings_are_not_masked():
+    road = Road()
+    road.feed(DAY_S)
+    assert road.get_flags() == {}
+    assert sum(road.get_report().masked_counts.values()) == 0
+    assert not np.isnan(road.history.read_means(road.now - 300 * np.arange(8 * 288))).any()
+
+
+@pytest.mark.parametrize("start_s", [0, 12 * HOUR_S])
+@pytest.mark.parametrize(
+    ("interval_s", "factor"), [(60, 60), (60, 5), (300, 12), (300, 1 / 5), (900, 4)]
+)
+def test_hour_in_a_wrong_unit_is_flagged_at_once_and_equals_an_outage(interval_s, factor, start_s):
+    dirty, missing = (Road(interval_s) for _ in range(2))
+    for road, value in ((dirty, factor), (missing, np.nan)):
+        road.feed(start_s)
+        road.feed(interval_s, factor=value)
+    assert dirty.get_flags() == {"implausible": dirty.ids}
+    assert dirty.get_report().scale_factor == pytest.approx(factor, rel=0.25)
+    for road, value in ((dirty, factor), (missing, np.nan)):
+        road.feed(HOUR_S - interval_s, factor=value)
+        road.feed(interval_s)
+    assert dirty.get_flags() == {}
+    assert dirty.get_report().last_wrong_scale_time == dirty.now - 2 * interval_s
+    for road in (dirty, missing):
+        road.feed(2 * DAY_S)
+    assert_array_equal(dirty.read_all_means(), missing.read_all_means())
+
+
+def test_wrong_unit_is_found_on_the_first_day():
+    road = Road(day_count=0)
+    road.feed(2 * HOUR_S)
+    road.feed(HOUR_S, factor=60)
+    assert road.get_flags()["implausible"] == road.ids
+    road.feed(60)
+    assert "implausible" not in road.get_flags()
+
+
+@pytest.mark.parametrize("day_count", [0, 8])
+@pytest.mark.parametrize("value", [255, 999, 4095])
+def test_spike_is_masked_and_counted(value, day_count):
+    road = Road(day_count=day_count, mean=14)
+    road.feed(HOUR_S)
+    road.feed(60, columns=[0], value=value)
+    road.feed(60)
+    assert predict_persistence(road.history, road.now)[0, 0] < 40
+    assert sum(road.get_report().masked_counts.values()) == 1
+    ((start, end, _),) = road.history.get_suspect_spans("d0", NOON, road.now)
+    assert (start, end) == (road.now - 120, road.now - 60)
+
+
+@pytest.mark.parametrize(
+    ("columns", "value", "duration_s"),
+    [([0], 4095, 1500), (slice(None), 255, 5400), ([0], 17, 5400), (slice(None), 0, 5400)],
+)
+def test_constant_error_value_equals_an_outage(columns, value, duration_s):
+    dirty, missing = Road(), Road()
+    dirty.feed(duration_s, columns=columns, value=value)
+    missing.feed(duration_s, columns=columns, value=np.nan)
+    flags = dirty.get_flags()
+    assert {*flags.get("stuck", []), *flags.get("implausible", [])} == {
+        *np.array(dirty.ids)[columns]
+    }
+    assert "closed" not in flags
+    for road in (dirty, missing):
+        road.feed(DAY_S)
+    assert_array_equal(dirty.read_all_means(), missing.read_all_means())
+
+
+def test_correction_removes_the_mask():
+    road, clean = Road(), Road()
+    road.feed(HOUR_S, columns=[0], value=17)
+    road.now -= HOUR_S
+    road.feed(HOUR_S)
+    clean.feed(HOUR_S)
+    assert road.get_flags() == {}
+    assert_array_equal(road.read_all_means(), clean.read_all_means())
+
+
+def test_steady_feed_is_flagged_but_usable():
+    road = Road(day_count=0)
+    road.feed(4 * DAY_S, value=24)
+    road.feed(HOUR_S, value=24 * 60)
+    road.feed(DAY_S, value=24)
+    assert road.get_flags() == {"stuck": road.ids}
+    assert_allclose(predict_profile(road.history, road.now - HOUR_S), 24, rtol=1e-5)
+
+
+@pytest.mark.parametrize("interval_s", [60, 300, 900])
+def test_quiet_detector_that_reads_zero_is_flagged_for_days(interval_s):
+    road = Road(interval_s, mean=1.55)
+    for duration_s in (2 * HOUR_S, 3 * DAY_S):
+        road.feed(duration_s, columns=[3], value=0)
+        assert road.get_flags() == {"stuck": ["d3"]}
+    assert predict_profile(road.history, road.now)[3].min() > interval_s / 60
+
+
+def test_zeros_of_low_counts_and_of_a_nightly_closure_are_usable():
+    road = Road(day_count=0, mean=0.2)
+    for _ in range(8):
+        road.feed(20 * HOUR_S)
+        road.feed(4 * HOUR_S, columns=[0], value=0)
+    assert not np.isnan(road.read_all_means()[: 8 * 1440]).any()
+
+
+@pytest.mark.parametrize("interval_s", [60, 120, 300])
+def test_closure_is_served_while_it_lasts_and_then_leaves_no_trace(interval_s):
+    closed, missing = Road(interval_s, mean=77), Road(interval_s, mean=77)
+    columns, model_values = slice(2, 8), np.full((len(closed.ids), 3), 50, np.float32)
+    for duration_s in (600, 3 * HOUR_S):
+        closed.feed(duration_s, columns=columns, value=0)
+        missing.feed(duration_s, columns=columns, value=np.nan)
+        assert closed.get_flags() == {"closed": closed.ids[columns]}
+        assert_array_equal(
+            closed.history.read_means(closed.now - np.array([0, 240]))[:, columns], 0
+        )
+        served = closed.history.adjust_forecasts(closed.now, model_values)
+        assert served[:, 0].tolist() == [50] * 2 + [0] * 6 + [50] * 8
+    for road in (closed, missing):
+        road.feed(interval_s)
+    assert closed.get_flags() == {}
+    assert_array_equal(closed.history.adjust_forecasts(closed.now, model_values), 50)
+    assert_array_equal(closed.read_all_means(), missing.read_all_means())
+    assert_array_equal(closed.history.get_labels(np.array([NOON]))[0, columns], 0)
+
+
+def test_spike_does_not_reopen_a_closed_road():
+    road = Road()
+    road.feed(600, columns=slice(2, 8), value=0)
+    road.feed(60, columns=slice(2, 8), value=[0, 0, 999, 0, 0, 0])
+    assert road.get_flags() == {"closed": road.ids[2:8]}
+
+
+@pytest.mark.parametrize(("occupancy", "flag"), [(0.0, "stuck"), (0.9, "closed")])
+def test_occupancy_tells_a_blocked_road_from_dead_detectors(occupancy, flag):
+    road = Road()
+    road.feed(600, columns=[4, 5], value=0, occupancy=occupancy)
+    assert road.get_flags() == {flag: ["d4", "d5"]}
+
+
+@pytest.mark.parametrize("columns", [[0], slice(None)])
+@pytest.mark.parametrize("factor", [0.4, 1.5, 2])
+def test_plausible_change_of_level_is_accepted(factor, columns):
+    road = Road()
+    road.feed(3 * DAY_S, columns=columns, factor=factor)
+    assert not np.isnan(road.read_all_means()[: 3 * 1440 - 10]).any()
+
+
+@pytest.mark.parametrize(
+    ("columns", "factor"), [([0], 5), ([0], 60), (slice(None), 4), (slice(None), 0.2)]
+)
+def test_lasting_wrong_unit_outlives_the_window_until_it_is_confirmed(columns, factor):
+    road = Road(300, history_days=10)
+    road.feed(40 * DAY_S, columns=columns, factor=factor)
+    ids = np.array(road.ids)[columns].tolist()
+    assert road.get_flags()["implausible"] == ids
+    assert np.isnan(road.read_all_means()[:, columns]).all()
+    road.annotate("confirmed_level", columns, road.now - 3 * DAY_S)
+    road.feed(9 * DAY_S, columns=columns, factor=factor)
+    assert road.get_flags() == {}
+    assert not np.isnan(road.read_all_means()).any()
+    road.feed(HOUR_S, columns=columns, factor=12 * factor)
+    assert road.get_flags() == {"implausible": ids}
+
+
+def test_replacing_the_whole_history_forgets_its_wrong_unit():
+    road = Road(300, day_count=0, history_days=10)
+    road.feed(20 * DAY_S, factor=12)
+    road.now = NOON
+    road.feed(20 * DAY_S)
+    assert not np.isnan(road.read_all_means()).any()
+
+
+def test_five_minute_totals_at_a_minute_site_are_masked_and_reported():
+    road = Road()
+    for _ in range(4):
+        road.feed(60, factor=5)
+        road.now += 240
+    report = road.get_report()
+    assert (report.reading_period_s, round(report.scale_factor)) == (300, 5)
+    assert np.isnan(road.history.read_means(road.now - 60 * np.arange(15))).all()
+
+
+def test_detector_without_readings_gets_no_forecast():
+    road, values = Road(day_count=0), np.ones((16, 3), np.float32)
+    assert np.isnan(road.history.adjust_forecasts(NOON, values)).all()
+    road.feed(60, columns=[0], value=np.nan)
+    assert (
+        np.isnan(road.history.adjust_forecasts(NOON, values)[:, 0]).tolist()
+        == [True] + [False] * 15
+    )
+    assert road.get_flags()["no_readings"] == ["d0"]
+
+
+def test_planned_closure_is_forecast_ahead_and_stays_out_of_the_history():
+    road, values = Road(), np.full((16, 3), 50, np.float32)
+    road.annotate("closure", [1], NOON + 1200, NOON + 2700)
+    assert road.get_flags() == {"planned": ["d1"]}
+    assert road.history.adjust_forecasts(NOON, values)[:2].tolist() == [[50, 50, 50], [50, 0, 50]]
+    road.feed(1200)
+    road.feed(1500, columns=[1], value=0)
+    assert road.get_flags() == {}
+    assert np.isnan(road.read_all_means()[:20, 1]).all()
+
+
+def test_event_is_followed_while_it_lasts_and_hidden_afterwards():
+    road = Road()
+    road.annotate("event", [1], NOON, NOON + HOUR_S)
+    road.feed(HOUR_S - 60, columns=[1], factor=0.5)
+    assert road.get_flags() == {"planned": ["d1"]}
+    assert not np.isnan(road.read_all_means()[:55]).any()
+    road.feed(120)
+    assert np.isnan(road.read_all_means()[1:55, 1]).all()
+    road.history.set_annotations([])
+    assert not np.isnan(road.read_all_means()[:55]).any()
+
+
+@pytest.mark.parametrize(("seed", "interval_s"), [(0, 60), (1, 300), (2, 120), (3, 3600)])
+def test_result_does_not_depend_on_the_order_or_size_of_blocks(seed, interval_s):
+    generator = np.random.default_rng(seed)
+    bulk, live, shuffled = roads = [Road(interval_s, day_count=0) for _ in range(3)]
+    hour = HOUR_S // interval_s
+    flows = bulk.generate_flows(NOON, 4 * DAY_S)
+    for start in generator.integers(0, len(flows) - 3 * hour, 40):
+        column, rows = generator.integers(16), slice(start, start + generator.integers(1, 3 * hour))
+        columns = [[column], slice(column, column + 5), slice(None)][generator.integers(3)]
+        flows[rows, columns] = flows[rows, columns] * generator.choice(
+            [0, 0, 12, np.nan]
+        ) + generator.choice([0, 0, 9])
+    flows[-2 * hour :, 3:8] = 0
+    flows[generator.random(flows.shape) < 0.01] = 255
+    flows[generator.random(flows.shape) < 0.02] = np.nan
+    for road in roads:
+        road.annotate("confirmed_level", [1], NOON + 2 * DAY_S)
+        road.annotate("event", [2], NOON + DAY_S, NOON + DAY_S + 2 * HOUR_S)
+        road.now = NOON + 4 * DAY_S
+    bulk.add_flows(NOON, flows)
+    first_live_row = len(flows) - 14 * hour
+    live.add_flows(NOON, flows[:first_live_row])
+    arrivals = np.arange(len(flows))[:, None] + generator.integers(0, 5, flows.shape)
+    for row in range(first_live_row, len(flows) + 4):
+        arrived = np.where(arrivals == row, flows, np.nan)[row - 4 : row + 1]
+        live.add_flows(NOON + (row - 4) * interval_s, arrived)
+    blocks = list(pairwise(np.unique([0, *generator.integers(0, len(flows), 30), len(flows)])))
+    for start, stop in generator.permutation(blocks):
+        shuffled.add_flows(NOON + start * interval_s, 3 * flows[start:stop])
+        shuffled.add_flows(NOON + start * interval_s, flows[start:stop])
+    assert sum(bulk.get_report().masked_counts.values()) > 0
+    for road in (live, shuffled):
+        assert_array_equal(road.read_all_means(), bulk.read_all_means())
+        assert (road.get_flags(), road.get_report()) == (bulk.get_flags(), bulk.get_report())
