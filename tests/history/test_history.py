@@ -96,7 +96,7 @@ def test_stuck_readings_are_flagged_and_excluded_until_corrected():
     add_flows(history, NOON, [[42, np.nan]] * 24)
     origins = np.array([NOON - 3600])
     assert history.get_detector_flags(NOON) == {"stuck": ["a"]}
-    assert history.get_labels(origins)[0, 0].tolist() == [42, 42, 42]
+    assert np.isnan(history.get_labels(origins)[0, 0]).all()
     assert history.read_window(origins).has_label[:, 0].tolist() == [[False, True]] * 3
     assert history.read_window(origins).validity.sum(axis=0).tolist() == [[0, 12]]
     add_flows(history, NOON, flows[-24:])

@@ -120,6 +120,7 @@ class ScreenedReadings:
         """Return [*last_rows.shape, D]: the bin means of the readings that are not suspect."""
         rows = np.add.outer(-np.arange(self.grid.rows_per_bin), last_rows)
         values = self.targets.read_rows(rows)
+        values[rows <= self.targets.latest_row - self.window_rows] = np.nan
         values[self.screener.causes.read_rows(rows) >= FIRST_SUSPECT] = np.nan
         return average_present(values)
 

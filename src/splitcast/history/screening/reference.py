@@ -41,9 +41,10 @@ class Statistics(NamedTuple):
 
     mean: Floats
     noise: Floats  # root mean square change between the square roots of consecutive readings
-    repeat_rate: Floats
+    repeat_rate: Floats  # of the readings above 0
     zero_rate: Floats
     floor: Floats  # the day's lowest reading, if it repeats
+    is_excessive: Floats  # 1 in each hour of a day with over MAX_EXCESS_HOURS, else 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,14 +62,16 @@ class Reference:
     # [D] The lowest reading, if the detector rests at it on several days. A station that adds a
     # constant for a failed lane reports it whenever the other lanes are empty, for any duration.
     floor: Floats
+    was_excessive: Booleans  # [D] yesterday
 
 
 def summarize_day(values: Floats, causes: Causes) -> Floats:
-    """Return the Statistics [5, hour, D] of a whole day's values and causes [row, D]."""
+    """Return the Statistics [6, hour, D] of a whole day's values and causes [row, D]."""
     rows_per_hour = len(values) // HOURS
     is_learned = (causes < FIRST_SUSPECT) & (causes != Cause.PLANNED)
     excess_counts = (causes == Cause.EXCESS).sum(axis=0, dtype=np.int32)
-    is_learned &= excess_counts <= MAX_EXCESS_HOURS * rows_per_hour
+    is_excessive = excess_counts > MAX_EXCESS_HOURS * rows_per_hour
+    is_learned &= ~is_excessive
     usable = np.where(is_learned, values, np.float32(np.nan))
     roots = np.sqrt(usable)
     changes = np.square(roots - np.roll(roots, 1, axis=0))
@@ -85,9 +88,10 @@ def summarize_day(values: Floats, causes: Causes) -> Floats:
         statistics = Statistics(
             mean=sum_hours(np.fmax(usable, 0)) / counts,
             noise=np.sqrt(sum_hours(np.fmax(changes, 0)) / pair_counts),
-            repeat_rate=sum_hours((changes == 0) & (usable > 0)) / pair_counts,
+            repeat_rate=sum_hours((changes == 0) & (usable > 0)) / sum_hours((changes >= 0) & (usable > 0)),
             zero_rate=np.where(counts > 0, sum_hours(values == 0) / sum_hours(values >= 0), np.nan),
             floor=np.where(has_floor, lowest, np.nan),
+            is_excessive=np.tile(is_excessive.astype(np.float32), (HOURS, 1)),
         )
     return np.array(statistics)
 
@@ -102,7 +106,7 @@ def build_reference(
 ) -> Reference:
     """Return the reference for a day.
 
-    summaries [day, 5, hour, D] are those of earlier days. is_same_type [day, hour] compares their
+    summaries [day, 6, hour, D] are those of earlier days. is_same_type [day, hour] compares their
     day type (weekend or workday) with this day's.
     Where they have no reading, previous is carried over, except for the detectors in is_reset [D].
     """
@@ -131,16 +135,19 @@ def build_reference(
             np.copyto(values, getattr(previous, name), where=np.isnan(values) & ~is_reset)
         peak = np.where(is_reset, peak, np.fmax(peak, previous.peak))
     has_ceiling = (days.mean > 0).sum(axis=(0, 1)) >= MIN_CEILING_HOURS
-    early_peak = np.where(has_ceiling, IMMATURE_CEILING_FACTOR * daily_peaks[-1], np.nan)
+    early_peak = np.maximum(IMMATURE_CEILING_FACTOR * daily_peaks[-1], daily_peaks[-1].mean())
+    early_peak[~has_ceiling] = np.nan
     min_noise = np.fmax(0.02 * np.sqrt(daily_peaks[-1]), tolerances.min_noise)
     hourly["noise"] = np.maximum(hourly["noise"], min_noise)
     level = tolerances.level_factor * replace_nan(peak.copy(), early_peak)
     (usual_noise,) = compute_quantiles(hourly["noise"], (0.5,))
     ceiling = np.square(np.sqrt(level) + 3 * usual_noise)
     floors = np.fmin.reduce(days.floor, axis=1)
-    (floor,) = compute_quantiles(floors, (0.25,))
-    floor[(floors == floor).sum(axis=0) < 2] = np.nan
-    return Reference(**hourly, peak=peak, ceiling=ceiling, floor=floor)
+    frequencies = (floors == floors[:, None]).sum(axis=0, dtype=np.uint8)
+    floor = floors[frequencies.argmax(axis=0), np.arange(len(peak))]
+    floor[frequencies.max(axis=0) < 2] = np.nan
+    was_excessive = (days.is_excessive[-2:, 0] > 0).any(axis=0)
+    return Reference(**hourly, peak=peak, ceiling=ceiling, floor=floor, was_excessive=was_excessive)
 
 
 def interpolate_typical(reference: Reference, hours: Floats) -> Floats:

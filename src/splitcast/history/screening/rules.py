@@ -42,6 +42,7 @@ class DetectorRules:
         self._release_limits = replace_nan(
             np.square(np.sqrt(factor * reference.typical) + noise), reference.ceiling
         )
+        self._ceilings = np.where(reference.was_excessive, np.fmin(self._release_limits, reference.ceiling), reference.ceiling)
         self._stopped_limits = np.fmax(reference.low * (STOPPED_FRACTION * tolerances.is_count), 0)
         self._repeat_evidence = _convert_to_evidence(-np.log(reference.repeat_rate))
         # Half the Poisson exponent, since traffic is burstier; less where zeros are routine.
@@ -51,8 +52,8 @@ class DetectorRules:
         routine_nats = -np.log(np.where(reference.zero_rate > 0, reference.zero_rate, np.nan))
         self._zero_evidence = _convert_to_evidence(np.fmin(zero_nats, routine_nats))
 
-    def find_spikes(self, values: Floats, hours: Integers) -> tuple[Booleans, Floats]:
-        """Return is_spike, and each reading's change in units of noise.
+    def find_spikes(self, values: Floats, hours: Integers, typical: Floats) -> tuple[Booleans, Floats]:
+        """Return is_spike, and each reading's jump away from typical, in units of noise.
 
         values starts RECENT_ROWS rows before hours.
         After a gap or an unusually low level, any level that is usual for the hour is no spike.
@@ -60,7 +61,7 @@ class DetectorRules:
         all_roots = np.sqrt(values)
         roots, noise = all_roots[RECENT_ROWS:], self.reference.noise[hours]
         recent = np.fmax(all_roots[1:-1], all_roots[:-RECENT_ROWS])
-        jumps = np.abs(roots - all_roots[1:-1]) / noise
+        jumps = np.minimum(np.abs(roots - all_roots[1:-1]), np.abs(roots - np.sqrt(typical))) / noise
         is_usual = recent >= self._low_roots[hours] - noise
         expected = np.where(is_usual, recent, np.fmax(recent, self._high_roots[hours]))
         limits = np.maximum(
@@ -76,7 +77,7 @@ class DetectorRules:
         self, values: Floats, hours: Integers, is_spike: Booleans, was_excess: Booleans
     ) -> Booleans:
         """Return where a level is excessive: from the reading that proves it until a usual one."""
-        is_excess: Booleans = values > self.reference.ceiling
+        is_excess: Booleans = values > self._ceilings[hours]
         if is_spike.any():
             is_excess |= is_spike & (values > self._jump_limits[hours])
         columns = np.flatnonzero(is_excess.any(axis=0) | was_excess)

@@ -164,13 +164,13 @@ class Screener:
         fractional_hours = (rows % self._rows_per_day + 0.5) * (HOURS / self._rows_per_day)
         hours, is_present = fractional_hours.astype(np.int64), values >= 0
 
-        is_spike, jumps = rules.find_spikes(extended, hours)
+        typical = interpolate_typical(state.reference, fractional_hours)
+        is_spike, jumps = rules.find_spikes(extended, hours, typical)
         is_excess = rules.find_excess(values, hours, is_spike, state.is_excess)
         filled = fill_forward(values, is_present, state.last_values)
         is_stuck, repeat_evidence = rules.sum_repeat_evidence(
             values, filled[:-1], hours, jumps, state.repeat_evidence
         )
-        typical = interpolate_typical(state.reference, fractional_hours)
         directions, scale = find_wrong_scale(
             values, typical, start, self._grid.interval_s, self._tolerances, state.scale
         )
