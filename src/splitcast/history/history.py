@@ -73,10 +73,18 @@ class History:
                 self._readings.set_periods(periods)
                 self._publish_changes()
 
+    def set_links(self, links: Iterable[Link]) -> None:
+        """Replace the road graph, and screen the window again if this site's part differs."""
+        nearby = find_nearby_detectors(self.detector_ids, links)
+        with self._lock:
+            self._readings.set_nearby(nearby)
+            self._publish_changes()
+
     def replace_state(self, other: "History") -> None:
-        """Take over the readings of other, which has the same parameters and detectors."""
+        """Take over the readings of other. The annotations and links stay."""
         with self._lock:
             other._readings.set_periods(self._readings.screener.periods)
+            other._readings.set_nearby(self._readings.screener.nearby)
             self._readings, self._legacy = other._readings, other._legacy
             self._publish_changes()
 

@@ -70,6 +70,11 @@ class ScreenedReadings:
             self._invalidate_from(period.first_row)
         self.screener.periods = periods
 
+    def set_nearby(self, nearby: Integers) -> None:
+        if not np.array_equal(nearby, self.screener.nearby):
+            self.screener.nearby = nearby
+            self._invalidate_from(0)
+
     def update_means(self) -> None:
         """Screen the rows that changed, and recompute the means that depend on them."""
         if self._changed_row is None:

@@ -56,7 +56,9 @@ class SimulatedSite:
         self._manifest = manifest
         self._readings = readings
         self._feed_time = -math.inf
-        self._history = History(manifest.parameters, manifest.sites[site_id].detectors)
+        self._history = History(
+            manifest.parameters, manifest.sites[site_id].detectors, manifest.links
+        )
         self._generator = random.Random(f"{schedule.seed}:{site_id}")
         self._options = EngineOptions(
             strict_fallback=schedule.strict_fallback,

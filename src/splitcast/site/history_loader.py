@@ -31,9 +31,13 @@ class HistoryLoader:
         """Merge new and corrected readings into the history."""
         with self._lock:
             version, end = self._store.get_version(), get_loadable_end()
-            for block in self._read_changes(version, end):
-                self.history.add_readings(block)
-                after_block()
+
+            def read_blocks() -> Iterator[ReadingBlock]:
+                for block in self._read_changes(version, end):
+                    yield block
+                    after_block()
+
+            self.history.add_blocks(read_blocks())
             self._loaded_version, self._loaded_end = version, end
             newest = self._store.get_latest_timestamp() or 0
             self.future_timestamp = newest if newest >= end else None

@@ -89,7 +89,9 @@ class SiteRuntime:
             and manifest.sites[previous.site_id].detectors == previous.history.detector_ids
         )
         loader = self.loader
-        if not keeps_history:
+        if keeps_history:
+            loader.history.set_links(manifest.links)
+        else:
             loader = self._create_loader(configuration)
             loader.load_changes()
         engine = previous.create_successor(manifest, loader.history, options, read_instant())
@@ -143,7 +145,9 @@ class SiteRuntime:
     def _create_loader(self, configuration: SiteConfiguration) -> HistoryLoader:
         manifest = configuration.manifest
         detector_ids = manifest.sites[configuration.site_id].detectors
-        return HistoryLoader(self._readings, partial(History, manifest.parameters, detector_ids))
+        return HistoryLoader(
+            self._readings, partial(History, manifest.parameters, detector_ids, manifest.links)
+        )
 
     def _commit_step(self, pending: PendingStep) -> None:
         was_failing = self.engine.commit_error is not None

@@ -88,7 +88,8 @@ def summarize_day(values: Floats, causes: Causes) -> Floats:
         statistics = Statistics(
             mean=sum_hours(np.fmax(usable, 0)) / counts,
             noise=np.sqrt(sum_hours(np.fmax(changes, 0)) / pair_counts),
-            repeat_rate=sum_hours((changes == 0) & (usable > 0)) / sum_hours((changes >= 0) & (usable > 0)),
+            repeat_rate=sum_hours((changes == 0) & (usable > 0))
+            / sum_hours((changes >= 0) & (usable > 0)),
             zero_rate=np.where(counts > 0, sum_hours(values == 0) / sum_hours(values >= 0), np.nan),
             floor=np.where(has_floor, lowest, np.nan),
             is_excessive=np.tile(is_excessive.astype(np.float32), (HOURS, 1)),

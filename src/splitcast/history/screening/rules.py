@@ -42,7 +42,11 @@ class DetectorRules:
         self._release_limits = replace_nan(
             np.square(np.sqrt(factor * reference.typical) + noise), reference.ceiling
         )
-        self._ceilings = np.where(reference.was_excessive, np.fmin(self._release_limits, reference.ceiling), reference.ceiling)
+        self._ceilings = np.where(
+            reference.was_excessive,
+            np.fmin(self._release_limits, reference.ceiling),
+            reference.ceiling,
+        )
         self._stopped_limits = np.fmax(reference.low * (STOPPED_FRACTION * tolerances.is_count), 0)
         self._repeat_evidence = _convert_to_evidence(-np.log(reference.repeat_rate))
         # Half the Poisson exponent, since traffic is burstier; less where zeros are routine.
@@ -52,7 +56,9 @@ class DetectorRules:
         routine_nats = -np.log(np.where(reference.zero_rate > 0, reference.zero_rate, np.nan))
         self._zero_evidence = _convert_to_evidence(np.fmin(zero_nats, routine_nats))
 
-    def find_spikes(self, values: Floats, hours: Integers, typical: Floats) -> tuple[Booleans, Floats]:
+    def find_spikes(
+        self, values: Floats, hours: Integers, typical: Floats
+    ) -> tuple[Booleans, Floats]:
         """Return is_spike, and each reading's jump away from typical, in units of noise.
 
         values starts RECENT_ROWS rows before hours.
@@ -61,7 +67,9 @@ class DetectorRules:
         all_roots = np.sqrt(values)
         roots, noise = all_roots[RECENT_ROWS:], self.reference.noise[hours]
         recent = np.fmax(all_roots[1:-1], all_roots[:-RECENT_ROWS])
-        jumps = np.minimum(np.abs(roots - all_roots[1:-1]), np.abs(roots - np.sqrt(typical))) / noise
+        jumps = (
+            np.minimum(np.abs(roots - all_roots[1:-1]), np.abs(roots - np.sqrt(typical))) / noise
+        )
         is_usual = recent >= self._low_roots[hours] - noise
         expected = np.where(is_usual, recent, np.fmax(recent, self._high_roots[hours]))
         limits = np.maximum(

@@ -54,7 +54,7 @@ class Screener:
         readings: Mapping[Quantity, Ring],
         nearby: Integers,
     ) -> None:
-        self._grid, self._readings, self._nearby = grid, readings, nearby
+        self._grid, self._readings, self.nearby = grid, readings, nearby
         self._targets, self._tolerances = readings[target], TOLERANCES[target]
         self._width = width = len(nearby)
         self._rows_per_day = DAY_S // grid.interval_s
@@ -191,7 +191,7 @@ class Screener:
             is_blocked = np.zeros_like(is_stopped)
             if occupancies := self._readings.get("occupancy"):
                 is_blocked = occupancies.read_rows(rows) >= BLOCKED_OCCUPANCY
-            is_closed = find_closures(is_stopped, is_reduced, is_flowing, is_blocked, self._nearby)
+            is_closed = find_closures(is_stopped, is_reduced, is_flowing, is_blocked, self.nearby)
             causes[is_stopped & (trusted == 0)] = Cause.DEAD
             causes[is_closed & ~is_ignored] = Cause.CLOSED
             closed_rows = np.where(
