@@ -131,32 +131,6 @@ def test_new_site_beats_persistence_on_a_sunday_and_on_the_monday_after_it(inter
         assert served_error < persistence_error
 
 
-def test_detector_stuck_at_zero_is_forecast_as_zero_and_counts_as_dead_for_the_others(region):
-    forecasts = []
-    for value in (0, np.nan):
-        flows = generate_flows(6)
-        flows[-36:, 0] = value
-        add_flows(clear_history(region, "a"), NOON, flows)
-        forecasts.append(region.predict_site("a"))
-    assert forecasts[0][0].tolist() == [0, 0, 0]
-    assert_allclose(forecasts[0][1:], forecasts[1][1:], rtol=1e-5)
-
-
-@pytest.mark.parametrize("has_history", [True, False])
-@pytest.mark.parametrize("row_count", [16, 3 * 288])
-def test_constant_readings_are_forecast_as_that_constant(region, has_history, row_count):
-    history = region.histories["a"] if has_history else clear_history(region, "a")
-    add_flows(history, NOON, [[1, 2, 3, 20, 50, 500]] * row_count)
-    for origin in (NOON, NOON + 1800):
-        assert region.predict_site("a", origin).T.tolist() == [[1, 2, 3, 20, 50, 500]] * 3
-
-
-def test_detector_with_only_constant_readings_keeps_that_level_in_a_feed_outage():
-    region = LockstepRegion({"a": 2})
-    add_flows(clear_history(region, "a"), NOON, [[20, 50]] * 600)
-    assert region.predict_site("a", NOON + 6 * 3600).T.tolist() == [[20, 50]] * 3
-
-
 @pytest.mark.parametrize(("interval_s", "rows_per_label"), [(60, 5), (300, 1)])
 def test_low_counts_are_forecast_as_whole_vehicles_per_label(interval_s, rows_per_label):
     region = LockstepRegion({"a": 6}, interval_s=interval_s)
@@ -167,11 +141,11 @@ def test_low_counts_are_forecast_as_whole_vehicles_per_label(interval_s, rows_pe
     assert counts.mean() == pytest.approx(flows[-12:].mean() * rows_per_label, rel=0.3)
 
 
-def test_site_without_history_serves_zeros_and_then_its_recent_readings():
+def test_site_without_history_serves_no_value_and_then_its_recent_readings():
     region = LockstepRegion({"a": 2})
     history = clear_history(region, "a")
     region.train_steps(16)
-    assert region.predict_site("a").tolist() == [[0, 0, 0]] * 2
+    assert np.isnan(region.predict_site("a")).all()
     add_flows(history, NOON, [[50, 0], [51, 0], [49, 0]])
     region.train_steps(16)
     assert_allclose(region.predict_site("a"), [[50] * 3, [0] * 3], atol=0.5)

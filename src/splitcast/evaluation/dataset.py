@@ -9,7 +9,14 @@ from numpy.typing import NDArray
 
 from splitcast.errors import InputError
 from splitcast.history.time_grid import DAY_S, HOUR_S
-from splitcast.region.manifest import HORIZONS_MIN, Manifest, Quantity, RegionParameters, SiteEntry
+from splitcast.region.manifest import (
+    HORIZONS_MIN,
+    Link,
+    Manifest,
+    Quantity,
+    RegionParameters,
+    SiteEntry,
+)
 from splitcast.region.readings import ReadingBlock
 
 LABEL_WINDOW_S = 300
@@ -25,6 +32,7 @@ class Dataset:
     start: int
     detector_ids: tuple[str, ...]
     values: dict[Quantity, NDArray[np.float32]]  # each [row, detector]; NaN is missing
+    links: tuple[Link, ...] = ()
 
     @property
     def target_values(self) -> NDArray[np.float32]:
@@ -112,7 +120,8 @@ def build_dataset(manifest: Manifest, block: ReadingBlock) -> Dataset:
     for name, array in block.values.items():
         values[name] = np.full((row_count, len(detector_ids)), np.nan, np.float32)
         values[name][np.ix_(rows, columns)] = array[:, block_columns]
-    return Dataset(parameters, int(intervals[0]) * parameters.interval_s, detector_ids, values)
+    start = int(intervals[0]) * parameters.interval_s
+    return Dataset(parameters, start, detector_ids, values, manifest.links)
 
 
 def restrict_manifest(manifest: Manifest, site_detectors: dict[str, tuple[str, ...]]) -> Manifest:

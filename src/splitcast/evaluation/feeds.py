@@ -12,7 +12,7 @@ class Feed:
     """Hidden and future readings are never added to `history`, so no feature can contain them."""
 
     def __init__(self, dataset: Dataset, hidden_row_count: int = 0) -> None:
-        self.history = History(dataset.parameters, dataset.detector_ids)
+        self.history = History(dataset.parameters, dataset.detector_ids, dataset.links)
         self.revealed_row_count = 0
         self._dataset = dataset
         self._hidden_row_count = hidden_row_count

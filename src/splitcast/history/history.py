@@ -60,7 +60,11 @@ class History:
                 for start, stop in pairwise([*day_starts, len(rows)]):
                     day_values = {quantity: item[start:stop] for quantity, item in values.items()}
                     with self._lock:
+                        is_newer = rows[start] > self._readings.targets.latest_row
                         is_changed |= self._readings.write_rows(rows[start:stop], day_values)
+                        if is_newer:
+                            self._publish_changes()
+                            is_changed = False
         finally:
             if is_changed:
                 self._publish_changes()

@@ -147,7 +147,7 @@ def build_reference(
     frequencies = (floors == floors[:, None]).sum(axis=0, dtype=np.uint8)
     floor = floors[frequencies.argmax(axis=0), np.arange(len(peak))]
     floor[frequencies.max(axis=0) < 2] = np.nan
-    was_excessive = (days.is_excessive[-2:, 0] > 0).any(axis=0)
+    was_excessive = (days.is_excessive[-2:, 0] > 0).sum(axis=0) > 0
     return Reference(**hourly, peak=peak, ceiling=ceiling, floor=floor, was_excessive=was_excessive)
 
 
