@@ -6,6 +6,7 @@ from functools import reduce
 from operator import add
 
 from benchmarks.accuracy.runs import Run, load_backtests
+from splitcast.evaluation.forecasts import Forecasts
 from splitcast.evaluation.metrics import compute_gain
 from splitcast.evaluation.scores import (
     COVERAGE_KEYS,
@@ -47,7 +48,7 @@ def score_runs(data_directory, results_directory, name, span, case, layout):
         has_mean = results.keys() >= set(MEAN_MEMBERS)
         for variant, sites in results.items():
             for site_id, forecasts in sites.items():
-                scorer.add_forecasts(variant, site_id, forecasts)
+                scorer.add_forecasts(variant, site_id, Forecasts(*forecasts))
         for variant in [*results, *[MEAN_VARIANT] * has_mean]:
             keys = {key for site in scorer.scores.totals[variant].values() for key in site}
             totals[variant][seed] = {key: scorer.scores.sum_sites(variant, key) for key in keys}
