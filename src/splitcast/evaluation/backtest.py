@@ -195,7 +195,6 @@ def _plan_tree_job(key: RunKey, backtest: Backtest, site_id: str) -> Job:
         run_trees,
         backtest.select_sites(site_id),
         backtest.select_sites(*site.neighbors) if is_shared else None,
-        backtest.manifest.links,
         backtest.schedule.scored_rows,
     )
     cost = TREE_COST_ROUNDS * len(site.detectors)

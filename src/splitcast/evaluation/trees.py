@@ -6,7 +6,7 @@ readings always follow the feed.
 """
 
 import warnings
-from collections.abc import Generator, Iterable, Sequence
+from collections.abc import Generator, Iterable
 from itertools import chain, pairwise
 from typing import NamedTuple
 
@@ -20,7 +20,7 @@ from splitcast.evaluation.parallel import Frames
 from splitcast.evaluation.series import compute_window_means, fill_missing, shift_rows
 from splitcast.evaluation.tree_features import Deviations
 from splitcast.history.arrays import Floats, Integers
-from splitcast.region.manifest import HORIZONS_MIN, Link
+from splitcast.region.manifest import HORIZONS_MIN
 
 # (samples per horizon, trees) for each condition. Less history gets proportionally fewer trees.
 MODEL_SIZES = {"all": (250_000, 360), "feed_late": (80_000, 120), "feed_outage": (125_000, 180)}
@@ -54,7 +54,7 @@ class Problem(NamedTuple):
 
 
 def run_trees(
-    own: Dataset, neighbors: Dataset | None, links: Sequence[Link], scored_rows: range
+    own: Dataset, neighbors: Dataset | None, scored_rows: range
 ) -> Generator[Frames, Frames, Forecasts]:
     """Run one round per condition, sending nothing. `neighbors` stay live in every condition."""
     shape = len(scored_rows), len(HIDDEN_S), len(own.detector_ids), len(HORIZONS_MIN)
@@ -65,7 +65,7 @@ def run_trees(
         fit_rows.append(min(2 * fit_rows[-1] - first_row, scored_rows.stop))
     with warnings.catch_warnings(action="ignore", category=RuntimeWarning):  # means of only NaN
         fits = {
-            (start, stop): TreeInputs(own, neighbors, links, range(first_row, stop), start)
+            (start, stop): TreeInputs(own, neighbors, range(first_row, stop), start)
             for start, stop in pairwise(fit_rows)
         }
         for index, (name, lag) in enumerate(zip(HIDDEN_S, count_hidden_rows(own), strict=True)):
@@ -86,12 +86,12 @@ class TreeInputs:
         self,
         own: Dataset,
         neighbors: Dataset | None,
-        links: Sequence[Link],
         rows: range,
         fit_row: int,
     ) -> None:
         self._origins = np.arange(fit_row, rows.stop) - rows.start
         self._fit_row = fit_row = fit_row - rows.start
+        links = own.links
         own, target = own.select_rows(rows.start, rows.stop), own.parameters.target
         self._series = Deviations(own, target, fit_row)
         covariates = [Deviations(own, name, fit_row) for name in own.values if name != target]
