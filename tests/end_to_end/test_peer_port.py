@@ -19,7 +19,7 @@ from splitcast.protocol.messages import (
 )
 from splitcast.region.certificates import generate_peer_identity
 from splitcast.region.site_configuration import load_site_configuration
-from splitcast.transport.handshake import MAX_INBOUND_ATTEMPTS
+from splitcast.transport.machine import MAX_INBOUND_ATTEMPTS
 from tests.support.cluster import create_region, get_json, start_command, wait_until
 
 

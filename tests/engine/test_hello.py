@@ -8,7 +8,9 @@ from tests.support.engine import FIRST, INCARNATION, SECOND, START_WALL, EngineD
 
 
 def deliver_hello(driver, neighbor_id=FIRST, **fields):
-    accept_hello(driver.engine, neighbor_id, replace(create_hello(driver.engine), **fields))
+    accept_hello(
+        driver.engine, neighbor_id, replace(create_hello(driver.engine, neighbor_id), **fields)
+    )
 
 
 def restart_engine(driver):

@@ -27,6 +27,7 @@ def draw_frame(draw):
     kinds = [kind for kind in (LIVE, GRADIENT, TRAINING) if draw(strategies.booleans())]
     return create_frame(
         serving=draw(strategies.booleans()),
+        has_duplicate=draw(strategies.booleans()),
         **{name: draw(TIMES) for name in ("region_time", "monotonic", "wall")},
         **{name: draw(UINT64) for name in ("incarnation", "model_id", "receiver_step")},
         messages=tuple(create_message(kind, draw(UINT64), draw(UINT64)) for kind in kinds),
@@ -66,7 +67,7 @@ def test_invalid_header_names_the_cause(index, cause):
 
 
 def test_hello_round_trips_and_carries_the_version():
-    hello = Hello(2**64 - 1, 5, 6, 7, 12, PeerRecord(8, 9, 10, -11))
+    hello = Hello(2**64 - 1, 5, 6, 7, 12, 13, PeerRecord(8, 9, 10, -11))
     data = encode_hello(hello)
     assert decode_hello(data) == hello
     assert decode_hello(data[:-1]) is None

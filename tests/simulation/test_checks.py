@@ -120,7 +120,7 @@ def forget_neighbor_steps(original, self, clock_offset, record):
 @patch_function(Engine, "create_successor")
 def refill_budget(original, self, *arguments):
     successor = original(self, *arguments)
-    successor.bucket.burst *= 1.1  # one burst of the right size per step stays within P7
+    successor.bucket.burst *= 1.2  # one burst of the right size per step stays within P7
     successor.bucket.charge_bytes(-successor.bucket.burst)
     successor.bucket.unacknowledged_limit = math.inf  # it would bound each step too
     return successor

@@ -9,15 +9,15 @@ from splitcast.protocol.messages import BATCH_SIZE, EMBEDDING_SIZE
 from verification.harness.tls_stream import StreamError
 
 WIRE_VERSION = 2
-# Version, digest, frame interval, incarnation, epoch, kept incarnation; then the receiver's epoch,
-# incarnation, saved step and the wall time of that step.
-HELLO_SIZE = struct.calcsize("<BQBQQQQQQq")
+# Version, digest, frame interval, incarnation, epoch, refused incarnation, layout digest; then the
+# receiver's epoch, incarnation, saved step and the wall time of that step.
+HELLO_SIZE = struct.calcsize("<BQBQQQQQQQq")
 # Version, flags, incarnation, model id; then three times, the receiver's incarnation and its step.
 FRAME_HEADER = struct.Struct("<BBQQ40x")
 MESSAGE_HEADER_SIZE = 24  # step, origin, incarnation
 ROW_SIZE = EMBEDDING_SIZE + 2  # int8 values and a bfloat16 scale
 ROW_COUNTS = (1, BATCH_SIZE, BATCH_SIZE)  # per flag bit: live embedding, gradient, training one
-FLAG_LIMIT = 16  # the fourth bit tells whether the sender is serving
+FLAG_LIMIT = 32  # two more bits: the sender is serving; it has seen a duplicate of the receiver
 
 
 def get_frame_size(flags: int) -> int:

@@ -31,7 +31,7 @@ from splitcast.site.neighbor_problems import CAUSES, list_neighbor_problems
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.environment import DATA_FILE
 from splitcast.storage.readings import ReadingStore
-from splitcast.transport.handshake import classify_error
+from splitcast.transport.errors import classify_error
 from splitcast.transport.identity import TlsIdentity
 
 PROBE_TIMEOUT_S = 5.0
@@ -78,7 +78,7 @@ def diagnose_neighbor(
             return Finding(subject, True, "fresh", f"step {neighbor.step}")
         problems = (item for item in list_neighbor_problems(status) if item.subject == neighbor_id)
         return Finding(subject, False, cause, "; ".join(map(_format_problem, problems)))
-    # Only the end that dials an edge learns why it fails, so the other end needs a probe.
+    # The site may be stopped, or its last attempt may predate a change of the configuration.
     peer = configuration.peers[neighbor_id]
     address = format_address(peer.host, peer.peer_port)
     try:

@@ -37,6 +37,7 @@ from splitcast.model.forecaster import LiveEncoding
 from splitcast.model.site_model import SiteModel
 from splitcast.protocol.budget import FRAME_OVERHEAD, TokenBucket
 from splitcast.protocol.clock import Instant, RegionClock, compute_phase
+from splitcast.protocol.layout import compute_layout_digests
 from splitcast.protocol.messages import (
     PIPELINE_DEPTH,
     Frame,
@@ -46,7 +47,7 @@ from splitcast.protocol.messages import (
     compute_edge_digest,
     encode_frame,
 )
-from splitcast.protocol.outbox import Outbox, SendWindow, is_expired
+from splitcast.protocol.outbox import Outbox, SendWindow, get_frame_cost, is_expired
 from splitcast.protocol.quantization import quantize_payloads
 from splitcast.region.manifest import Manifest
 from splitcast.region.site_configuration import DEFAULT_PEER_BUDGET
@@ -99,6 +100,7 @@ class Engine:
             )
             for name in manifest.sites[site_id].neighbors
         }
+        self.layout_digests = compute_layout_digests(manifest, site_id)
         # A site without neighbors has only its wall clock to catch up with.
         provenance = saved_state.provenance if self.neighbors else Provenance.SAVED
         self.recovery = Recovery(self.clock, self.checkpoint, provenance, now)
@@ -124,7 +126,7 @@ class Engine:
             self.drop_counts,
         )
         self._trainer = SplitTrainer(parameters, self.model, history, self.neighbors, self._stash)
-        self._outbox = Outbox(self.bucket.refill_rate * parameters.step_period_s, self.drop_counts)
+        self.outbox = Outbox(self.bucket.refill_rate * parameters.step_period_s, self.drop_counts)
         self._phase = compute_phase(site_id)
         self._last_slot = self.checkpoint.step
         self._last_send_time = -math.inf
@@ -158,6 +160,8 @@ class Engine:
             successor._is_serving = self._is_serving
             for neighbor_id in successor.neighbors.keys() & self.neighbors.keys():
                 successor.neighbors[neighbor_id] = self.neighbors[neighbor_id]
+                if successor.layout_digests[neighbor_id] != self.layout_digests[neighbor_id]:
+                    self.neighbors[neighbor_id].discard_messages()
         return successor
 
     def receive_frame(self, neighbor_id: str, frame: Frame, arrival: Instant) -> bool:
@@ -211,7 +215,7 @@ class Engine:
         neighbor_model_ids = self._reset_replaced_neighbors()
         update = self._trainer.run_update(step, self.publisher.get_origin(now.wall))
         for neighbor_id, message in update.messages:
-            self._outbox.offer_message(neighbor_id, message)
+            self.outbox.offer_message(neighbor_id, message)
         publication = self._prepare_publication(step, now)
         self._select_messages(step, now, window)
         pending = self._build_pending_step(step, now, update, neighbor_model_ids)
@@ -236,18 +240,22 @@ class Engine:
         """Return to the last saved step. The gradients that the step consumed stay consumed."""
         self.model.load_state(unpack_arrays(self.checkpoint.model_state))
         self._stash.entries.clear()
-        self._outbox.clear()
+        self.outbox.clear()
         self._selected = {neighbor_id: [] for neighbor_id in self._selected}
         self._pending = None
         self.commit_error = cause
 
-    def take_frames(self, now: Instant) -> dict[str, bytes]:
-        """Return one encoded frame per neighbor, charged to the budget, to be sent at once."""
+    def take_frames(self, now: Instant, byte_limit: float = math.inf) -> dict[str, bytes]:
+        """Return the step's next frames up to `byte_limit`, charged as if they are sent now."""
         assert self._pending is None, "the step was neither confirmed nor aborted"
         step = self.clock.get_step(now.monotonic, self._phase)
         self.bucket.get_tokens(now.monotonic)  # a slow commit must not refill after the charge
         frames = {}
-        for neighbor_id, selected in self._selected.items():
+        for neighbor_id, selected in list(self._selected.items()):
+            byte_limit -= get_frame_cost(selected)
+            if byte_limit < 0:
+                break
+            del self._selected[neighbor_id]
             messages = []
             for message in selected:
                 if is_expired(message, step):
@@ -258,8 +266,10 @@ class Engine:
                     self._stash.entries[message.step + PIPELINE_DEPTH].awaited.add(neighbor_id)
             frames[neighbor_id] = self._encode_frame(neighbor_id, tuple(messages), now)
             self.bucket.charge_bytes(len(frames[neighbor_id]) + FRAME_OVERHEAD)
-        self._selected = {}
         return frames
+
+    def count_unsent_bytes(self) -> int:
+        return sum(map(get_frame_cost, self._selected.values()))
 
     def _reset_replaced_neighbors(self) -> dict[str, int]:
         model_ids = dict(self.checkpoint.neighbor_model_ids)
@@ -284,7 +294,7 @@ class Engine:
             self._live_encoding = publication.encoding
             self._live_payloads = quantize_payloads(publication.encoding.embeddings)
         for neighbor_id, payload in zip(self.neighbors, self._live_payloads, strict=True):
-            self._outbox.offer_message(
+            self.outbox.offer_message(
                 neighbor_id,
                 Message(MessageKind.LIVE_EMBEDDING, step, origin, self.incarnation, payload),
             )
@@ -292,8 +302,14 @@ class Engine:
 
     def _select_messages(self, step: int, now: Instant, window: SendWindow | None) -> None:
         window = window or SendWindow(self.neighbors, math.inf)
-        byte_limit = min(window.byte_limit, self.bucket.get_tokens(now.monotonic))
-        self._selected = self._outbox.select_messages(step, window._replace(byte_limit=byte_limit))
+        allowance = self.bucket.get_step_allowance(now.monotonic, self.clock.step_period_s)
+        byte_limit = min(window.byte_limit, allowance)
+        unsent = self._selected
+        selected = self.outbox.select_messages(step, window._replace(byte_limit=byte_limit))
+        if unsent:  # these neighbors go first, so that a narrow window starves none
+            self.drop_counts["outbound_unsent"] += sum(map(len, unsent.values()))
+            selected = {key: selected[key] for key in unsent if key in selected} | selected
+        self._selected = selected
 
     def _build_pending_step(
         self, step: int, now: Instant, update: Update, neighbor_model_ids: dict[str, int]
@@ -351,5 +367,6 @@ class Engine:
             receiver_incarnation=neighbor.frame.incarnation if neighbor.frame else 0,
             receiver_step=int(previous_time / self.clock.step_period_s),
             messages=messages,
+            has_duplicate=neighbor.has_duplicate,
         )
         return encode_frame(frame)

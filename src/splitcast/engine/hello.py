@@ -22,15 +22,23 @@ def create_hello(engine: Engine, neighbor_id: str | None = None) -> Hello:
     )
     if neighbor_id is None:
         return hello
-    return replace(hello, receiver_record=engine.neighbors[neighbor_id].record)
+    return replace(
+        hello,
+        layout_digest=engine.layout_digests[neighbor_id],
+        receiver_record=engine.neighbors[neighbor_id].record,
+    )
 
 
 def accept_hello(engine: Engine, neighbor_id: str, hello: Hello) -> None:
     """Raise ProtocolError if the connection must be refused. Epoch 0 is never outdated."""
     if hello.edge_digest != compute_edge_digest(engine.parameters):
         raise ProtocolError("the region parameters of the two manifests differ")
-    engine.recovery.compare_record(hello.receiver_record, engine.incarnation)
     neighbor = engine.neighbors[neighbor_id]
+    if neighbor.frame is None:  # a later record may stem from a duplicate that runs concurrently
+        engine.recovery.compare_record(hello.receiver_record, engine.incarnation)
+    engine.recovery.remembered_epoch = max(
+        engine.recovery.remembered_epoch, hello.receiver_record.epoch
+    )
     for subject, epoch, newest_epoch in (
         ("the neighbor", hello.epoch, neighbor.record.epoch),
         ("this site", engine.options.epoch, hello.receiver_record.epoch),
@@ -38,3 +46,7 @@ def accept_hello(engine: Engine, neighbor_id: str, hello: Hello) -> None:
         if 0 < epoch < newest_epoch:
             raise EpochError(f"{subject} is in epoch {epoch}, but has been in epoch {newest_epoch}")
     neighbor.record = replace(neighbor.record, epoch=hello.epoch)
+    # The edge stays open with another layout, because recovery needs its clocks and steps (P5).
+    neighbor.has_other_layout = hello.layout_digest != engine.layout_digests[neighbor_id]
+    if neighbor.has_other_layout:
+        neighbor.discard_messages()

@@ -16,6 +16,8 @@ class Neighbor:
         self.wall_clock_skew_s = 0.0
         self.clock_monitor: ClockMonitor | None = None
         self.is_clock_ignored = False
+        self.has_duplicate = False  # two processes use its identity
+        self.has_other_layout = False  # its manifest gives the embeddings another meaning
         # Highest region time minus local monotonic time: overall, and before its newest start.
         self.clock_offset = self.previous_clock_offset = clock_offset
         self.live_message: Message | None = None
@@ -37,12 +39,15 @@ class Neighbor:
             self.clock_monitor = ClockMonitor(frame, arrival.monotonic)
             self.previous_clock_offset = self.clock_offset
         if previous and previous.model_id != frame.model_id:
-            self.live_message = None
-            self.training_messages.clear()
+            self.discard_messages()
         self.frame = frame
         self.arrival = arrival.monotonic
         self.wall_clock_skew_s = frame.wall - arrival.wall
         return self.clock_monitor
+
+    def discard_messages(self) -> None:
+        self.live_message = None
+        self.training_messages.clear()
 
     def reset_replay_filter(self) -> None:
         self._send_times.clear()

@@ -84,7 +84,8 @@ class FrameReceiver:
             elif message.step > newest_step:
                 self._drop_counts["future_step"] += 1
             else:
-                self._buffer_message(neighbor_id, message, clock_step, arrival.wall)
+                if not neighbor.has_other_layout:
+                    self._buffer_message(neighbor_id, message, clock_step, arrival.wall)
                 if message.step > neighbor.record.saved_step:
                     neighbor.record = PeerRecord(
                         neighbor.record.epoch, frame.incarnation, message.step, int(frame.wall)

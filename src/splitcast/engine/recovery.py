@@ -54,7 +54,6 @@ class Recovery:
 
     def compare_record(self, record: PeerRecord, incarnation: int) -> None:
         """A step is saved before it is sent, so a later step of another process was lost (P1)."""
-        self.remembered_epoch = max(self.remembered_epoch, record.epoch)
         step_count = record.saved_step - self._saved_step
         known_count = self.lost_span.step_count if self.lost_span else 0
         if record.incarnation != incarnation and step_count > known_count:

@@ -51,6 +51,10 @@ def _classify_neighbor(
     message = neighbor.live_message
     if engine.has_wall_clock_skew(neighbor):
         return "wall_clock_skew"
+    if neighbor.has_duplicate or (neighbor.frame and neighbor.frame.has_duplicate):
+        return "duplicate_identity"
+    if neighbor.has_other_layout:
+        return "layout_mismatch"
     if message and engine.publisher.is_usable(message, engine.checkpoint.step, clock_step, origin):
         return "fresh"
     if neighbor.is_clock_ignored:
@@ -67,3 +71,7 @@ def _list_problems(engine: Engine) -> Iterator[Problem]:
     if commit_error := engine.commit_error:
         message = f"training is suspended: {commit_error}"
         yield Problem("training_suspended", "critical", message, "free or replace the disk")
+    if engine.outbox.saturation > 0.5:
+        message = "most steps drop peer messages, which do not fit the byte budget"
+        remedy = "raise `peer_budget_bytes_per_s` to apply more gradients"
+        yield Problem("peer_budget_saturated", "info", message, remedy)

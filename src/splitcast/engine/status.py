@@ -14,6 +14,8 @@ NeighborState = Literal[
     "recovering",  # connected, not serving yet
     "stale",  # its newest embedding is too old
     "clock_ignored",  # its region clock is fast, erratic or out of range
+    "duplicate_identity",  # a second process of either site is being refused; the edge works
+    "layout_mismatch",  # the two manifests list different detectors or links for the two sites
     "wall_clock_skew",  # the two wall clocks differ by more than one interval
 ]
 ConnectionState = Literal[

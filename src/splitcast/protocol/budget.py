@@ -2,7 +2,7 @@
 
 With a budget of B bytes/s the bucket admits at most 9.06 B in 10 s and 1.32 B in 1 s. The rest of
 the limits (10 B and 2 B) covers what the kernel sends before it can be charged: acknowledgments,
-and retransmissions. TCP can send unacknowledged data four times in 1 s, so that is limited too.
+and retransmissions. `transport/flow_control.py` limits those.
 """
 
 import math
@@ -11,14 +11,13 @@ REFILL_FRACTION = 0.86
 BURST_FRACTION = 0.46
 UNACKNOWLEDGED_FRACTION = 0.36
 ACKNOWLEDGMENT_FRACTION = 0.32
-BACKLOG_FRACTION = 0.75
+RETRANSMISSION_COUNT = 3  # within 1 s of a send, if nothing is acknowledged
+BACKLOG_FRACTION = UNACKNOWLEDGED_FRACTION * RETRANSMISSION_COUNT / 2
 
 SEGMENT_OVERHEAD = 66  # Ethernet, IPv4 and TCP headers with timestamps
 TLS_RECORD_OVERHEAD = 22
 SEGMENTS_PER_FRAME = 2
 FRAME_OVERHEAD = TLS_RECORD_OVERHEAD + SEGMENTS_PER_FRAME * SEGMENT_OVERHEAD
-# After a long delay, eight copies of a frame can arrive at once, and each gets an ACK with a SACK.
-BACKLOG_ACKNOWLEDGMENT_BYTES = 8 * (SEGMENT_OVERHEAD + 12)
 
 
 class TokenBucket:
@@ -38,6 +37,10 @@ class TokenBucket:
             self._refilled_at = monotonic
         self._tokens = min(self._tokens, self.burst)
         return self._tokens
+
+    def get_step_allowance(self, monotonic: float, step_period_s: float) -> float:
+        """Return the bytes that a step may send. A refill that exceeds the burst is paced."""
+        return self.get_tokens(monotonic) + max(self.refill_rate * step_period_s - self.burst, 0.0)
 
     def get_refill_time(self, monotonic: float, token_count: float = 0.0) -> float:
         """Return the time, from `monotonic` on, at which the bucket has `token_count` tokens."""

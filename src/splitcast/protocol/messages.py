@@ -56,6 +56,7 @@ class Frame(Struct, frozen=True):
     receiver_incarnation: int  # echoed, so that a restarted receiver can tell that a frame is fresh
     receiver_step: int  # the clock step that earlier incarnations of the receiver would have now
     messages: tuple[Message, ...] = ()
+    has_duplicate: bool = False  # the sender has seen two processes with the receiver's identity
 
 
 class PeerRecord(Struct, frozen=True, array_like=True):
@@ -72,14 +73,16 @@ class Hello(Struct, frozen=True):
     frame_interval: int  # minimum number of steps between frames that the sender can acknowledge
     incarnation: int = 0
     epoch: int = 0  # in which the sender's replicas elected it; 0 without replicas
-    kept_incarnation: int = 0  # if two processes use the receiver's identity: the accepted one
+    refused_incarnation: int = 0  # of a second process that uses the receiver's identity
+    layout_digest: int = 0
     receiver_record: PeerRecord = PeerRecord()
 
 
-_HELLO = struct.Struct("<BQBQQQQQQq")
+_HELLO = struct.Struct("<BQBQQQQQQQq")
 _HEADER = struct.Struct("<BBQQqqqQQ")
 _MESSAGE_HEADER = struct.Struct("<QQQ")
 _SERVING_FLAG = 1 << len(MessageKind)
+_DUPLICATE_FLAG = 2 * _SERVING_FLAG
 _PAYLOAD_SIZES = {
     MessageKind.LIVE_EMBEDDING: ROW_SIZE,
     MessageKind.GRADIENT: BATCH_SIZE * ROW_SIZE,
@@ -91,7 +94,7 @@ HEADER_SIZE = _HEADER.size
 MESSAGE_SIZES = {kind: _MESSAGE_HEADER.size + size for kind, size in _PAYLOAD_SIZES.items()}
 _FRAME_SIZES = [
     HEADER_SIZE + sum(size for kind, size in MESSAGE_SIZES.items() if flags >> kind & 1)
-    for flags in range(2 * _SERVING_FLAG)
+    for flags in range(2 * _DUPLICATE_FLAG)
 ]
 
 
@@ -124,12 +127,12 @@ def decode_hello(data: bytes) -> Hello | None:
         )
     if len(data) < HELLO_SIZE:
         return None
-    _, digest, frame_interval, incarnation, epoch, kept, *record = _HELLO.unpack_from(data)
-    return Hello(digest, frame_interval, incarnation, epoch, kept, PeerRecord(*record))
+    _, edge, frame_interval, incarnation, epoch, refused, layout, *record = _HELLO.unpack_from(data)
+    return Hello(edge, frame_interval, incarnation, epoch, refused, layout, PeerRecord(*record))
 
 
 def encode_frame(frame: Frame) -> bytes:
-    flags = _SERVING_FLAG if frame.serving else 0
+    flags = _SERVING_FLAG * frame.serving | _DUPLICATE_FLAG * frame.has_duplicate
     parts = [b""] * len(_PAYLOAD_SIZES)
     for message in frame.messages:
         flags |= 1 << message.kind
@@ -181,6 +184,7 @@ def decode_frames(data: bytes) -> tuple[list[Frame], bytes]:
                 receiver_incarnation=echoed[0],
                 receiver_step=echoed[1],
                 messages=tuple(messages),
+                has_duplicate=bool(flags & _DUPLICATE_FLAG),
             )
         )
     return frames, data[offset:]

@@ -16,8 +16,10 @@ from splitcast.protocol.messages import (
 
 EMPTY_FRAME_COST = HEADER_SIZE + FRAME_OVERHEAD
 TRAINING_FRAME_COST = EMPTY_FRAME_COST + MESSAGE_SIZES[MessageKind.GRADIENT]
+FULL_FRAME_COST = EMPTY_FRAME_COST + sum(MESSAGE_SIZES.values())
 # Share of the refill that live embeddings cannot use, so that training never starves.
 TRAINING_FRACTION = 0.4
+SATURATION_STEP_COUNT = 60
 
 # Age in steps from which the receiver may no longer be able to use a message.
 _EXPIRY_AGES = {
@@ -41,6 +43,10 @@ def is_expired(message: Message, step: int) -> bool:
     return step - message.step >= _EXPIRY_AGES[message.kind]
 
 
+def get_frame_cost(messages: list[Message]) -> int:
+    return EMPTY_FRAME_COST + sum(MESSAGE_SIZES[message.kind] for message in messages)
+
+
 class Outbox:
     def __init__(self, refill_per_step: float, drop_counts: Counter[str]) -> None:
         self._refill_per_step = refill_per_step
@@ -48,6 +54,7 @@ class Outbox:
         self._slots: dict[tuple[str, MessageKind], Message] = {}
         self._last_selected: Counter[tuple[str, MessageKind]] = Counter()
         self._training_reserve = 0.0
+        self.saturation = 0.0  # moving average of the steps in which a message did not fit
 
     def offer_message(self, neighbor_id: str, message: Message) -> None:
         if (neighbor_id, message.kind) in self._slots:
@@ -65,6 +72,7 @@ class Outbox:
         """
         neighbor_ids, byte_limit, throttled_ids = window
         selected: dict[str, list[Message]] = {}
+        is_saturated = False
         self._training_reserve = min(
             self._training_reserve + TRAINING_FRACTION * self._refill_per_step, TRAINING_FRAME_COST
         )
@@ -85,6 +93,7 @@ class Outbox:
                     continue
                 cost = MESSAGE_SIZES[kind] + (0 if neighbor_id in selected else EMPTY_FRAME_COST)
                 if cost > byte_limit - reserve:
+                    is_saturated = True
                     break
                 byte_limit -= cost
                 self._last_selected[key] = step
@@ -93,4 +102,5 @@ class Outbox:
                     messages.append(self._slots.pop(key))
                 if keys is training_keys:
                     self._training_reserve = 0.0
+        self.saturation += (is_saturated - self.saturation) / SATURATION_STEP_COUNT
         return selected

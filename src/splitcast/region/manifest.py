@@ -48,6 +48,7 @@ class SiteEntry(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     host: str = "127.0.0.1"  # advertised peer address
     peer_port: int = 0
     certificates: tuple[str, ...] = ()  # PEM; more than one during a rotation
+    replica_addresses: tuple[tuple[str, int], ...] = ()  # further (host, peer_port) pairs
 
 
 class Link(Struct, frozen=True, array_like=True):

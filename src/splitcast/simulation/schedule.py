@@ -13,8 +13,8 @@ SITES_PER_FAULT = 4
 class FaultKind(StrEnum):
     """The comments give the meaning of `Fault.magnitude`."""
 
-    LOSS = auto()  # probability per frame
-    DELAY = auto()  # seconds, the same for each frame
+    LOSS = auto()  # probability per packet
+    DELAY = auto()  # seconds, the same for each packet
     REORDERING = auto()  # maximum random delay in seconds
     DUPLICATION = auto()  # maximum delay of the copy in seconds
     REPLAY = auto()  # maximum delay of the copy in seconds
@@ -38,6 +38,7 @@ class FaultKind(StrEnum):
     ABSURD_STEPS = auto()
     ABSURD_TIMES = auto()  # seconds added to the region time of each frame
     RESENT_MESSAGES = auto()  # old messages in new frames
+    DELAY_SPIKE = auto()  # packets are held, and all delivered when the fault ends
 
 
 class CrashPoint(StrEnum):
@@ -63,12 +64,15 @@ CLOCK_KINDS = (
     FaultKind.WALL_JUMP,
     FaultKind.ABSURD_TIMES,
 )
+# A seed keeps its faults, since tests name seeds; delay spikes are drawn after all others.
+_DRAWN_KINDS: list[FaultKind] = [kind for kind in FaultKind if kind is not FaultKind.DELAY_SPIKE]
 _GROUP_KINDS = (
     FaultKind.PARTITION,
     FaultKind.ONE_WAY_PARTITION,
     FaultKind.PAUSE,
     FaultKind.CRASH,
     FaultKind.RECONFIGURATION,
+    FaultKind.DELAY_SPIKE,
 )
 _MAGNITUDES: dict[FaultKind, tuple[float, ...]] = {
     FaultKind.LOSS: (0.01, 0.3, 0.9),
@@ -129,8 +133,11 @@ def generate_schedule(
     generator = random.Random(seed)
     site_count = site_count or generator.randint(2, 6)
     fault_count = generator.randint(1, 8) + site_count // SITES_PER_FAULT
-    faults = [_generate_fault(generator, site_count) for _ in range(fault_count)]
+    faults = [_generate_fault(generator, site_count, _DRAWN_KINDS) for _ in range(fault_count)]
     is_constrained = generator.random() < 0.1
+    spike_generator = random.Random(f"{seed}:spike")
+    if spike_generator.random() < 0.25:
+        faults.append(_generate_fault(spike_generator, site_count, [FaultKind.DELAY_SPIKE]))
     return Schedule(
         seed=seed,
         site_count=site_count,
@@ -144,8 +151,8 @@ def generate_schedule(
     )
 
 
-def _generate_fault(generator: random.Random, site_count: int) -> Fault:
-    kind = generator.choice(list(FaultKind))
+def _generate_fault(generator: random.Random, site_count: int, kinds: list[FaultKind]) -> Fault:
+    kind = generator.choice(kinds)
     group_size = generator.randint(1, min(site_count, 12)) if kind in _GROUP_KINDS else 1
     first_index = generator.randrange(site_count)
     start = generator.uniform(0.0, FAULT_PHASE_S - 2.0)

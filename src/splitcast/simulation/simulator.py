@@ -6,6 +6,7 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
+from functools import partial
 
 from splitcast.simulation import liveness_checks
 from splitcast.simulation.host import Host
@@ -21,7 +22,6 @@ from splitcast.simulation.schedule import (
 )
 from splitcast.simulation.site import SimulatedSite
 from splitcast.simulation.violations import ViolationError
-from splitcast.transport.edge import RECONNECT_DELAY_RANGE_S
 
 MAX_REQUEST_GAP_S = 0.8
 TAG_CORRUPTING_KINDS = (FaultKind.ABSURD_STEPS, FaultKind.WRONG_SIZES)
@@ -38,32 +38,48 @@ class Outcome:
 class Simulator:
     def __init__(self, schedule: Schedule) -> None:
         self.schedule = schedule
-        self.time = 0.0
         self._generator = random.Random(f"{schedule.seed}:tasks")
         self._sequence_numbers = itertools.count()
         self._events: list[tuple[float, int, SimulatedSite, Task, bool]] = []
-        self.sites = _create_sites(schedule)
+        self._sleeping_trainers: dict[SimulatedSite, tuple[int, Task]] = {}
+        self._cancelled_numbers: set[int] = set()
+        self.network, self.sites = _create_sites(schedule)
         for site in self.sites.values():
             self._add_task(0.0, site, self._feed_readings(site))
             self._add_task(0.0, site, site.start_process(FaultKind.CRASH))
             self._add_task(0.0, site, self._request_forecasts(site))
-            self._add_task(0.0, site, self._dial_neighbors(site))
+            site.transport.on_wake = partial(self._wake_trainer, site)
             for fault in site.host.faults:
                 if fault.kind in RESTART_KINDS:
                     self._add_task(fault.start, site, self._restart_site(site, fault), False)
 
+    @property
+    def time(self) -> float:
+        return self.network.time
+
     def run_until(self, end_time: float) -> None:
         """Raise ViolationError at the first failed check."""
-        while self._events[0][0] <= end_time:
-            self.time, _, site, task, is_pausable = heapq.heappop(self._events)
+        while min(self._events[0][0], self.network.get_next_time()) <= end_time:
+            if self.network.get_next_time() < self._events[0][0]:
+                self.network.run_next_event()
+                continue
+            self.network.time, number, site, task, is_pausable = heapq.heappop(self._events)
+            if number in self._cancelled_numbers:
+                self._cancelled_numbers.remove(number)
+                continue
+            if self._sleeping_trainers.get(site, (None,))[0] == number:
+                del self._sleeping_trainers[site]
             if is_pausable and (pause := site.host.find_fault(FaultKind.PAUSE, self.time)):
                 # The threads of a resumed process run in any order.
                 self._add_task(pause.end + self._generator.uniform(0, 1e-3), site, task)
                 continue
             site.time = self.time
+            site.is_polling = False
             if (sleep_s := next(task, None)) is not None:
-                self._add_task(self.time + sleep_s, site, task, is_pausable)
-        self.time = end_time
+                number = self._add_task(self.time + sleep_s, site, task, is_pausable)
+                if site.is_polling:
+                    self._sleeping_trainers[site] = (number, task)
+        self.network.time = end_time
         for site in self.sites.values():
             site.time = end_time
 
@@ -89,8 +105,15 @@ class Simulator:
 
     def _add_task(
         self, time: float, site: SimulatedSite, task: Task, is_pausable: bool = True
-    ) -> None:
-        heapq.heappush(self._events, (time, next(self._sequence_numbers), site, task, is_pausable))
+    ) -> int:
+        number = next(self._sequence_numbers)
+        heapq.heappush(self._events, (time, number, site, task, is_pausable))
+        return number
+
+    def _wake_trainer(self, site: SimulatedSite) -> None:
+        if sleeping := self._sleeping_trainers.pop(site, None):
+            self._cancelled_numbers.add(sleeping[0])
+            self._add_task(self.time, site, sleeping[1])
 
     def _feed_readings(self, site: SimulatedSite) -> Task:
         while True:
@@ -103,13 +126,6 @@ class Simulator:
             site.request_forecast()
             liveness_checks.check_progress(site)
             yield self._generator.uniform(0, MAX_REQUEST_GAP_S)
-
-    def _dial_neighbors(self, site: SimulatedSite) -> Task:
-        while True:
-            yield self._generator.uniform(*RECONNECT_DELAY_RANGE_S)
-            for neighbor_id in site.neighbor_ids:
-                if site.site_id < neighbor_id:
-                    site.transport.try_connect(self.sites[neighbor_id].transport, self.time)
 
     def _restart_site(self, site: SimulatedSite, fault: Fault) -> Task:
         site.crash_point = fault.crash_point
@@ -147,7 +163,7 @@ def _check_without_copies(simulator: Simulator) -> None:
         site.steps.require(is_identical, "P2", "has other weights without duplicates and replays")
 
 
-def _create_sites(schedule: Schedule) -> dict[str, SimulatedSite]:
+def _create_sites(schedule: Schedule) -> tuple[SimulatedNetwork, dict[str, SimulatedSite]]:
     region = build_region(schedule)
     faults = defaultdict(list)
     for fault in schedule.faults:
@@ -164,7 +180,8 @@ def _create_sites(schedule: Schedule) -> dict[str, SimulatedSite]:
     }
     for site in sites.values():
         site.rollbacks.neighbors = {key: sites[key].rollbacks for key in site.neighbor_ids}
+        site.transport.neighbors = {key: sites[key].transport for key in site.neighbor_ids}
         if not any(fault.kind in TAG_CORRUPTING_KINDS for fault in site.host.faults):
             for neighbor_id in site.neighbor_ids:
                 sites[neighbor_id].steps.neighbors[site.site_id] = site.steps
-    return sites
+    return network, sites

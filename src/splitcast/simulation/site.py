@@ -23,7 +23,7 @@ from splitcast.simulation.observed_model import ObservedModel
 from splitcast.simulation.region import select_readings
 from splitcast.simulation.schedule import CrashPoint, FaultKind, Schedule
 from splitcast.simulation.step_checks import SavedStep, StepChecker
-from splitcast.simulation.transport import SimulatedTransport
+from splitcast.simulation.transport import ObservedMachine, SimulatedTransport
 
 COMMIT_DURATION_RANGE_S = (0.001, 0.02)
 
@@ -46,9 +46,10 @@ class SimulatedSite:
         max_reading = float(np.nanmax(readings.values["flow"]))
         self.forecasts = ForecastChecker(self.steps, schedule, max_reading)
         self.rollbacks = self.forecasts.rollbacks
-        self.transport = SimulatedTransport(host, network, self.steps, self.rollbacks)
+        self.transport = SimulatedTransport(network, self.steps, self.rollbacks)
         self.engine: Engine | None = None
         self.crash_point: CrashPoint | None = None  # at which the process will crash
+        self.is_polling = False  # the last sleep is the trainer's, which a ready link ends
         self.start_time = 0.0
         self.save_time = 0.0
         self.degraded_time = 0.0  # of the newest request without a joint forecast
@@ -71,7 +72,7 @@ class SimulatedSite:
         self.crash_process()
         self.host.reboot(kind)
         saved_state = self.host.saved_state
-        self.engine = self.transport.engine = Engine(
+        self.engine = Engine(
             self._manifest,
             self.site_id,
             self._history,
@@ -83,11 +84,11 @@ class SimulatedSite:
         self.start_time = self.time
         self.steps.check_resumed_state(self.get_model(), saved_state.checkpoint)
         self.rollbacks.record_start(saved_state, self.engine.incarnation)
-        return self._run_trainer(self.engine)
+        return self._run_trainer(self.engine, self.transport.start_machine(self.engine))
 
     def crash_process(self) -> None:
         self.engine = self.crash_point = None
-        self.transport.close()
+        self.transport.stop_machine()
 
     def force_recovery(self) -> None:
         """Do what `splitcast site force-recovery` does."""
@@ -115,30 +116,33 @@ class SimulatedSite:
         assert self.engine is not None and isinstance(self.engine.model, ObservedModel)
         return self.engine.model
 
-    def _run_trainer(self, engine: Engine) -> Iterator[float]:
+    def _run_trainer(self, engine: Engine, machine: ObservedMachine) -> Iterator[float]:
         while self.engine is engine:
-            remaining_s = engine.get_next_step_time() - self._read_clocks().monotonic
-            if remaining_s > 0:
+            timer, monotonic = self.transport.poll_connections(), self._read_clocks().monotonic
+            if monotonic < engine.get_next_step_time():
+                remaining_s = max(min(timer, engine.get_next_step_time()) - monotonic, 0.0)
                 fault = self.host.find_fault(FaultKind.CLOCK_RATE, self.time)
+                self.is_polling = True
                 yield min(remaining_s, 0.5) / max(fault.magnitude if fault else 1, 1) + 1e-4
             else:
                 fault = self.host.find_fault(FaultKind.RECONFIGURATION, self.time)
                 if fault and self._generator.random() < fault.magnitude:
                     engine = self._replace_engine(engine)
-                yield from self._run_step(engine)
+                    machine.set_engine(engine, self._read_clocks())
+                yield from self._run_step(engine, machine)
                 yield 1e-4
 
     def _replace_engine(self, engine: Engine) -> Engine:
         predictions = self.get_model().predictions  # the replaced model serves until the next save
-        self.engine = self.transport.engine = engine.create_successor(
+        self.engine = engine.create_successor(
             self._manifest, self._history, self._options, self._read_clocks()
         )
         self.get_model().predictions = predictions
         self.steps.check_resumed_state(self.get_model(), self.host.saved_state.checkpoint)
         return self.engine
 
-    def _run_step(self, engine: Engine) -> Iterator[float]:
-        window = self.transport.receive_frames(self.time)
+    def _run_step(self, engine: Engine, machine: ObservedMachine) -> Iterator[float]:
+        window = machine.receive_frames(self._read_clocks())
         if self._crash_at(CrashPoint.AFTER_RECEIVE):
             return
         if pending := engine.run_step(self._read_clocks(), window):
@@ -146,10 +150,9 @@ class SimulatedSite:
         if self.engine is not engine:
             return
         self.request_forecast()
-        frames = engine.take_frames(self._read_clocks())
         if self.crash_point is CrashPoint.DURING_SEND:
-            frames = {key: data for key, data in frames.items() if self._generator.random() < 0.5}
-        self.transport.send_frames(frames, self.time)
+            machine.drop_probability = 0.5
+        machine.send_frames(self._read_clocks())
         if not self._crash_at(CrashPoint.DURING_SEND):
             engine.publish_step()
             if pending and not engine.commit_error:
@@ -163,14 +166,12 @@ class SimulatedSite:
         saved_step = SavedStep(digest, self.time, self.host.get_local_time(self.time))
         self.rollbacks.record_checkpoint(pending.checkpoint)
         self.request_forecast()
-        self.transport.is_blocked = True
         if fault := self.host.find_fault(FaultKind.SLOW_DISK, self.time):
             yield min(fault.magnitude, fault.end - self.time)
         else:
             yield self._generator.uniform(*COMMIT_DURATION_RANGE_S)
         if self.engine is not engine:
             return
-        self.transport.is_blocked = False
         if self._crash_at(CrashPoint.BEFORE_COMMIT):
             return
         fault = self.host.find_fault(FaultKind.FULL_DISK, self.time)

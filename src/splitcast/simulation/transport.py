@@ -1,151 +1,156 @@
-"""One site's end of its simulated connections. It counts frames and ACKs, but no handshakes."""
+"""Drives the production transport over simulated links, and shows its frames to the checkers."""
 
-from dataclasses import dataclass, field
+import random
+from collections.abc import Callable
 
 from splitcast.engine.engine import Engine
-from splitcast.protocol.budget import FRAME_OVERHEAD, SEGMENT_OVERHEAD, compute_frame_interval
-from splitcast.protocol.messages import Frame, ProtocolError, decode_frames
+from splitcast.protocol.clock import Instant
+from splitcast.protocol.messages import Frame, decode_frames
 from splitcast.protocol.outbox import SendWindow
 from splitcast.simulation.corruption import FrameCorrupter
-from splitcast.simulation.host import Host
-from splitcast.simulation.network import Packet, SimulatedNetwork
-from splitcast.simulation.region import PARAMETERS
+from splitcast.simulation.link import SimulatedLink
+from splitcast.simulation.network import SimulatedNetwork
 from splitcast.simulation.rollback_checks import RollbackChecker
-from splitcast.simulation.schedule import FaultKind
+from splitcast.simulation.schedule import REPEAT_KINDS, FaultKind
 from splitcast.simulation.step_checks import StepChecker
-from splitcast.transport.network import SILENCE_TIMEOUT_S
+from splitcast.transport.edge import Connection
+from splitcast.transport.link import Link
+from splitcast.transport.machine import PeerMachine
 
-MAX_SEGMENT_SIZE = 1448
-
-
-@dataclass
-class Endpoint:
-    session: object  # the same at both ends of a connection
-    frame_interval: int
-    timeout_s: float
-    receive_time: float
-    send_monotonic: float = 0.0
-    buffer: bytes = b""
-    has_first_frame: bool = False
-    # A copy repeats whole frames: repeating part of one would be corruption, not duplication.
-    decoded_frames: dict[bytes, list[Frame]] = field(default_factory=dict)
+POWER_LOSS_PROBABILITY = 0.5  # of a crash; otherwise the kernel resets the connections
 
 
 class SimulatedTransport:
+    """One host's kernel and listener, which outlive the site's processes."""
+
     def __init__(
-        self, host: Host, network: SimulatedNetwork, steps: StepChecker, rollbacks: RollbackChecker
+        self, network: SimulatedNetwork, steps: StepChecker, rollbacks: RollbackChecker
     ) -> None:
-        self.engine: Engine | None = None
-        self.is_blocked = False  # handshakes run on the trainer thread, so a commit delays them
-        self._site_id = steps.site_id
-        self._host = host
-        self._network = network
-        self._steps = steps
-        self._rollbacks = rollbacks
-        self._corrupter = FrameCorrupter(host.generator)
-        self._endpoints: dict[str, Endpoint] = {}
+        self.site_id = steps.site_id
+        self.network = network
+        self.steps = steps
+        self.rollbacks = rollbacks
+        self.host = network.hosts[self.site_id]
+        self.neighbors: dict[str, SimulatedTransport] = {}
+        self.machine: ObservedMachine | None = None
+        self.on_wake: Callable[[], None] = lambda: None
+        self._links: list[SimulatedLink] = []
+        self._backlog: list[SimulatedLink] = []
+        self._is_powered_off = False
 
-    def close(self) -> None:
-        """Lose all connections. Frames in flight still reach the neighbors."""
-        self.engine = None
-        self.is_blocked = False
-        self._endpoints.clear()
+    def start_machine(self, engine: Engine) -> "ObservedMachine":
+        for link in self._links:
+            link.is_powered_off = False  # the rebooted kernel answers their segments with a reset
+        self._links, self._is_powered_off = [], False
+        self.machine = ObservedMachine(engine, self)
+        self.machine.set_neighbors(engine.neighbors, self.read_clocks())
+        return self.machine
 
-    def try_connect(self, other: "SimulatedTransport", time: float) -> None:
-        """Open a session if either end has none, and both can complete a handshake."""
-        directions = ((self, other), (other, self))
-        if all(remote._site_id in local._endpoints for local, remote in directions):
+    def stop_machine(self) -> None:
+        """Frames in flight still reach the neighbors."""
+        if self.machine:
+            self._is_powered_off = self.host.generator.random() < POWER_LOSS_PROBABILITY
+            self._links = [link for link in self._links if not link.is_closed]
+            for link in self._links:
+                link.is_powered_off = self._is_powered_off
+                link.close()
+            self.machine, self._backlog = None, []
+
+    def poll_connections(self) -> float:
+        """Handle all ready links and timers. Return the monotonic time of the next timer."""
+        assert self.machine
+        now = self.read_clocks()
+        while self._backlog:
+            self.machine.accept_link(self._backlog.pop(0), now)
+        while True:
+            timer = self.machine.handle_timers(now)
+            ready = [link for link in self._links if link.is_ready()]
+            if not ready:
+                return timer
+            for link in ready:
+                self.machine.handle_ready(link, now)
+
+    def dial_neighbor(self, neighbor_id: str) -> list[Link]:
+        link = self._add_link(SimulatedLink(self.network, self, neighbor_id, is_client=True))
+        link.connect(lambda client: self.neighbors[neighbor_id]._accept_link(client, self.site_id))
+        return [link]
+
+    def record_packet(self, byte_count: int) -> None:
+        self.steps.record_sent_bytes(byte_count, self.host.get_local_time(self.network.time))
+
+    def wake_trainer(self) -> None:
+        self.on_wake()
+
+    def read_clocks(self) -> Instant:
+        return self.host.read_clocks(self.network.time)
+
+    def _add_link(self, link: SimulatedLink) -> SimulatedLink:
+        self._links = [*(item for item in self._links if not item.is_closed), link]
+        return link
+
+    def _accept_link(self, client: SimulatedLink, client_id: str) -> None:
+        if self._is_powered_off:
             return
-        if not all(local._can_reach(remote._site_id, time) for local, remote in directions):
+        server = client.peer or SimulatedLink(self.network, self, client_id, is_client=False)
+        if self.machine is None:
+            server.is_closed = True
+        elif client.peer is None:
+            self._backlog.append(self._add_link(server))
+            self.wake_trainer()
+        client.answer_connect(server)
+
+
+class ObservedMachine(PeerMachine):
+    """Corrupts and repeats frames as the faults say. TLS would not let a network do either."""
+
+    def __init__(self, engine: Engine, transport: SimulatedTransport) -> None:
+        generator = random.Random(engine.incarnation)
+        super().__init__(engine, transport.dial_neighbor, generator, transport.read_clocks())
+        self.drop_probability = 0.0  # per frame, when the process crashes between two sends
+        self._transport = transport
+        self._corrupter = FrameCorrupter(transport.host.generator)
+        # Separate, so that removing the copies from a schedule changes no other random draw.
+        self._copy_generator = random.Random(engine.incarnation + 1)
+        self._copies: list[tuple[float, str, Frame]] = []
+
+    def receive_frames(self, now: Instant) -> SendWindow:
+        window = super().receive_frames(now)
+        self._deliver_copies(self._transport.network.time)
+        return window
+
+    def _deliver_copies(self, time: float) -> None:
+        for copy_time, neighbor_id, frame in self._copies:
+            if copy_time <= time:
+                arrival = self._transport.host.read_clocks(copy_time)
+                self._engine.receive_frame(neighbor_id, frame, arrival)
+        self._copies = [copy for copy in self._copies if copy[0] > time]
+
+    def _send_hello(self, attempt: Connection, neighbor_id: str, now: Instant) -> None:
+        # Like TLS, never deliver a frame in a later session.
+        self._copies = [copy for copy in self._copies if copy[1] != neighbor_id]
+        super()._send_hello(attempt, neighbor_id, now)
+
+    def _deliver_frame(self, connection: Connection, frame: Frame) -> bool:
+        assert connection.edge and isinstance(connection.link, SimulatedLink)
+        transport, neighbor_id = self._transport, connection.edge.neighbor_id
+        self._deliver_copies(connection.link.arrival_time)
+        transport.steps.record_received_frame(neighbor_id, frame)
+        transport.rollbacks.record_received_frame(neighbor_id, frame)
+        for fault in transport.network.list_faults(transport.site_id, neighbor_id):
+            if fault.kind in REPEAT_KINDS:
+                delay_s = self._copy_generator.uniform(0, fault.magnitude)
+                self._copies.append((connection.link.arrival_time + delay_s, neighbor_id, frame))
+        return super()._deliver_frame(connection, frame)
+
+    def _write_frame(self, connection: Connection, frame: bytes, prefix: bytes = b"") -> None:
+        assert connection.edge
+        host, time = self._transport.host, self._transport.network.time
+        if self.drop_probability and self._generator.random() < self.drop_probability:
             return
-        session = object()
-        frame_interval = {local: local._compute_frame_interval() for local, _ in directions}
-        timeout_s = SILENCE_TIMEOUT_S * max(frame_interval.values())
-        for local, remote in directions:
-            assert local.engine is not None
-            if remote._site_id in local._endpoints:
-                local.receive_frames(time)  # a connection is read before it is replaced
-            endpoint = Endpoint(session, frame_interval[remote], timeout_s, receive_time=time)
-            local._endpoints[remote._site_id] = endpoint
-            data = local.engine.open_edge(remote._site_id, local._host.read_clocks(time))
-            local.engine.bucket.charge_bytes(len(data) + FRAME_OVERHEAD)
-            local.send_frames({remote._site_id: data}, time)
-
-    def receive_frames(self, time: float) -> SendWindow:
-        assert self.engine is not None
-        acknowledgment_bytes = 0
-        for packet in self._network.receive_packets(self._site_id, time):
-            endpoint = self._endpoints.get(packet.sender_id)
-            if endpoint and endpoint.session is packet.session:
-                self._read_packet(self.engine, endpoint, packet, time)
-                if not packet.is_copy:
-                    segment_count = -(-len(packet.data) // MAX_SEGMENT_SIZE)
-                    acknowledgment_bytes += segment_count * SEGMENT_OVERHEAD
-                    local_time = self._host.get_local_time(packet.arrival_time)
-                    self._steps.record_sent_bytes(segment_count * SEGMENT_OVERHEAD, local_time)
-        monotonic = self._host.read_clocks(time).monotonic
-        self.engine.bucket.get_tokens(monotonic)
-        self.engine.bucket.charge_bytes(acknowledgment_bytes)
-
-        writable_ids, throttled_ids = [], []
-        for neighbor_id, endpoint in sorted(self._endpoints.items()):
-            elapsed_steps = round((monotonic - endpoint.send_monotonic) / PARAMETERS.step_period_s)
-            if time - endpoint.receive_time > endpoint.timeout_s:
-                del self._endpoints[neighbor_id]
-            elif max(elapsed_steps, 1) >= endpoint.frame_interval:
-                writable_ids.append(neighbor_id)
-            else:
-                throttled_ids.append(neighbor_id)
-        return SendWindow(writable_ids, self.engine.bucket.unacknowledged_limit, throttled_ids)
-
-    def send_frames(self, frames: dict[str, bytes], time: float) -> None:
-        local_time = self._host.get_local_time(time)
-        byte_count = sum(len(data) + FRAME_OVERHEAD for data in frames.values())
-        self._steps.record_sent_bytes(byte_count, local_time)
-        self._steps.check_budget(local_time)
-        for neighbor_id, data in frames.items():
-            self._steps.check_sent_frame(decode_frames(data)[0][0])
-            for fault in self._host.list_active_faults(time):
-                data = self._corrupter.corrupt_frame(neighbor_id, data, fault)
-            if self._host.find_fault(FaultKind.WRONG_SIZES, time):
-                data = self._corrupter.resize_frame(data)
-            endpoint = self._endpoints[neighbor_id]
-            endpoint.send_monotonic = self._host.read_clocks(time).monotonic
-            self._network.send_packet(self._site_id, neighbor_id, endpoint.session, data, time)
-
-    def _read_packet(self, engine: Engine, endpoint: Endpoint, packet: Packet, time: float) -> None:
-        try:
-            if packet.is_copy:
-                frames = endpoint.decoded_frames.get(packet.data, [])
-            else:
-                frames, endpoint.buffer = decode_frames(endpoint.buffer + packet.data)
-        except ProtocolError:
-            del self._endpoints[packet.sender_id]
-            return
-        if packet.has_copy:
-            endpoint.decoded_frames[packet.data] = frames
-        arrival = self._host.read_clocks(packet.arrival_time)
-        for frame in frames:
-            if not packet.is_copy:
-                self._steps.record_received_frame(packet.sender_id, frame)
-                self._rollbacks.record_received_frame(packet.sender_id, frame)
-            if engine.receive_frame(packet.sender_id, frame, arrival):
-                endpoint.receive_time = time
-        if frames and not packet.is_copy and not endpoint.has_first_frame:
-            endpoint.has_first_frame = True
-            now = self._host.read_clocks(time)
-            self.send_frames(engine.answer_neighbor(packet.sender_id, now), time)
-
-    def _can_reach(self, neighbor_id: str, time: float) -> bool:
-        return (
-            self.engine is not None
-            and not self.is_blocked
-            and not self._host.find_fault(FaultKind.PAUSE, time)
-            and self._network.is_reachable(self._site_id, neighbor_id, time)
-            and self.engine.bucket.get_tokens(self._host.read_clocks(time).monotonic) >= 0
-        )
-
-    def _compute_frame_interval(self) -> int:
-        assert self.engine is not None
-        budget = self.engine.options.budget_bytes_per_s
-        return compute_frame_interval(len(self.engine.neighbors), budget, PARAMETERS.step_period_s)
+        self._transport.steps.check_sent_frame(decode_frames(frame)[0][0])
+        for fault in host.list_active_faults(time):
+            frame = self._corrupter.corrupt_frame(connection.edge.neighbor_id, frame, fault)
+        if host.find_fault(FaultKind.WRONG_SIZES, time):
+            frame = self._corrupter.resize_frame(frame)
+        super()._write_frame(connection, frame, prefix)
+        self._transport.steps.check_budget(host.get_local_time(time))

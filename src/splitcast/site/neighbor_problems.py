@@ -50,6 +50,11 @@ CAUSES = {
         "or this site runs twice",
         "two processes use one site's key; stop the copy",
     ),
+    "layout_mismatch": Cause(
+        "warning",
+        "is not used, because its manifest lists other detectors or links for the two sites",
+        "both sites must join the same manifest",
+    ),
     "wall_clock_skew": Cause(
         "warning",
         "has a wall clock that differs from the local one by {skew_s} s, more than one interval",

@@ -115,7 +115,7 @@ class SiteRuntime:
         pending = engine.run_step(read_instant(), window)
         if pending:
             self._commit_step(pending)
-        self.network.send_frames(engine.take_frames(read_instant()))
+        self.network.send_frames()
         was_serving = engine.serving_publisher.snapshot is not None
         engine.publish_step()
         if engine.publisher.snapshot:

@@ -1,75 +1,73 @@
-"""The transport state of one graph edge."""
+"""The transport state of one graph edge and of its connections."""
 
 import math
-import random
-import socket
-import threading
-from dataclasses import dataclass
-from operator import attrgetter
-from typing import Any
+from dataclasses import dataclass, field
 
 from splitcast.engine.status import ConnectionState
-from splitcast.region.manifest import SiteEntry
-from splitcast.transport.connection import Connection
+from splitcast.protocol.messages import Hello, ProtocolError
+from splitcast.transport.link import Link, LinkStatistics
+from splitcast.transport.states import SOCKET_MODES, TRANSITIONS, Event, State
 
-# A restarted neighbor listens for 2 s, and must be reached well within that time.
-RECONNECT_DELAY_RANGE_S = (0.25, 0.75)
 
-Address = tuple[socket.AddressFamily, Any]
+class DuplicateIdentityError(ProtocolError):
+    """Two running processes use the key of one site."""
+
+
+@dataclass(eq=False)
+class Connection:
+    link: Link
+    edge: "Edge | None"  # of an inbound connection: unknown until its certificate is verified
+    state: State
+    creation_time: float
+    is_inbound: bool
+    deadline: float = math.inf
+    admission_time: float = 0.0  # the earliest time at which it leaves the queue
+    statistics: LinkStatistics = field(default_factory=LinkStatistics)
+    measured_bytes: int = 0
+    charged_bytes: int = 0  # to the site's budget: `measured_bytes`, and estimates of new frames
+    prepaid_bytes: int = 0  # to the handshakes' share of the budget
+    buffer: bytes = b""  # plaintext that does not form a complete record yet
+
+    def apply_event(self, event: Event) -> None:
+        self.state = TRANSITIONS[self.state, event]
+        self.link.set_mode(SOCKET_MODES[self.state])
 
 
 @dataclass(eq=False)
 class Edge:
     neighbor_id: str
-    peer: SiteEntry
-    is_dialer: bool  # the site with the lower id connects
-    connection: Connection | None = None
+    dial_time: float
+    connection: Connection | None = None  # the open one
+    open_time: float = -math.inf
     state: ConnectionState = "unreachable"
     error: str | None = "no connection yet"
-    uses_fallback_context: bool = False
-    has_timed_out: bool = False  # the last connection or attempt ended in silence
+    has_timed_out: bool = False  # its last connection or attempt ended in silence
     bytes_sent: int = 0
-    unmeasured_bytes: int = 0  # estimated size of the frames sent since the last measurement
-    frame_interval: int = 1
-    last_receive_time: float = 0.0
-    last_send_time: float = 0.0
-    stall_time: float = math.inf  # when other edges were found to work while the frame is in flight
-    next_dial_time: float = 0.0
-    _addresses: tuple[Address, ...] = ()
-    _attempt_count: int = 0
-    _resolver: threading.Thread | None = None
+    frame_interval: int = 1  # that the neighbor asked for
+    send_time: float = 0.0
+    incarnation: int = 0  # of the neighbor's newest accepted process
+    duplicate_incarnation: int = 0  # a second process with the neighbor's identity
+    duplicate_time: float = -math.inf  # when it was last seen
+    _replaced_incarnation: int = 0
+    _replacement_time: float = math.inf
 
-    def has_endpoint(self, peer: SiteEntry | None) -> bool:
-        get_endpoint = attrgetter("host", "peer_port", "certificates")
-        return peer is not None and get_endpoint(peer) == get_endpoint(self.peer)
+    def get_refused_incarnation(self) -> int:
+        return self.duplicate_incarnation if self.connection else 0
 
-    def record_failure(self, state: ConnectionState, error: Exception, monotonic: float) -> None:
-        self.has_timed_out = isinstance(error, TimeoutError)
-        if self.connection is None:
-            self.state, self.error = state, str(error)
-        self.next_dial_time = monotonic + random.uniform(*RECONNECT_DELAY_RANGE_S)
+    def accept_incarnation(self, hello: Hello, creation_time: float, monotonic: float) -> None:
+        """A new process replaces the previous one. If that one connects again, both are running.
 
-    def is_frame_due(self, monotonic: float, step_period_s: float) -> bool:
-        elapsed_steps = round((monotonic - self.last_send_time) / step_period_s)
-        return max(elapsed_steps, 1) >= self.frame_interval
-
-    def get_address(self) -> Address | None:
-        """Return the next known address. A host name is resolved again in the background (P8)."""
-        if not self._resolve_address(socket.AI_NUMERICHOST) and not (
-            self._resolver and self._resolver.is_alive()
+        Then the earlier one is kept for as long as it stays connected.
+        """
+        if hello.incarnation == self.get_refused_incarnation() != 0:
+            self.duplicate_time = monotonic
+            raise DuplicateIdentityError("a second process uses the neighbor's identity")
+        if hello.incarnation == self.incarnation:
+            return
+        self.duplicate_incarnation = 0
+        if hello.incarnation == self._replaced_incarnation and (
+            creation_time > self._replacement_time and self.connection
         ):
-            self._resolver = threading.Thread(target=self._resolve_address, args=(0,), daemon=True)
-            self._resolver.start()
-        self._attempt_count += 1
-        addresses = self._addresses  # the resolver thread replaces the attribute
-        return addresses[self._attempt_count % len(addresses)] if addresses else None
-
-    def _resolve_address(self, flags: int) -> bool:
-        try:
-            results = socket.getaddrinfo(
-                self.peer.host.encode(), self.peer.peer_port, type=socket.SOCK_STREAM, flags=flags
-            )
-        except OSError:
-            return False
-        self._addresses = tuple(sorted((family, address) for family, *_, address in results))
-        return True
+            self.duplicate_incarnation, self.duplicate_time = self.incarnation, monotonic
+        self._replaced_incarnation, self._replacement_time = self.incarnation, monotonic
+        self.incarnation = hello.incarnation

@@ -8,6 +8,7 @@ from splitcast.errors import InputError
 from splitcast.region.manifest import SiteEntry
 
 VERIFY_NO_CHECK_TIME = 0x200000  # X509_V_FLAG_NO_CHECK_TIME, which the ssl module does not name
+NO_SHARED_GROUP_ALERT = "ALERT_HANDSHAKE_FAILURE"
 
 
 def can_select_group(name: str) -> bool:
@@ -27,6 +28,7 @@ PREFERS_X25519 = ssl.OPENSSL_VERSION_INFO[:2] < (3, 5) and can_select_group("X25
 class TlsIdentity:
     def __init__(self, identity_path: Path, peers: dict[str, SiteEntry]) -> None:
         self._identity_path = identity_path
+        self.fallback_ids: set[str] = set()  # neighbors that refused `client_context`
         self.pin_certificates(peers)
         try:
             self.client_context = self._create_context(ssl.PROTOCOL_TLS_CLIENT)
@@ -43,6 +45,15 @@ class TlsIdentity:
     def fallback_context(self) -> ssl.SSLContext:
         """A client context with the host's groups, for a neighbor whose host excludes X25519."""
         return self._create_context(ssl.PROTOCOL_TLS_CLIENT)
+
+    def select_context(self, dialed_id: str | None) -> ssl.SSLContext:
+        if dialed_id is None:
+            return self.server_context
+        return self.fallback_context if dialed_id in self.fallback_ids else self.client_context
+
+    def record_failure(self, dialed_id: str | None, error: ssl.SSLError) -> None:
+        if dialed_id and NO_SHARED_GROUP_ALERT in str(error):
+            self.fallback_ids ^= {dialed_id}
 
     def pin_certificates(self, peers: dict[str, SiteEntry]) -> None:
         self.neighbor_ids = {

@@ -1,0 +1,43 @@
+"""What the state machine needs of one connection. A socket or the simulator provides it."""
+
+from typing import Protocol
+
+from msgspec import Struct
+
+from splitcast.protocol.clock import Instant
+from splitcast.transport.states import SocketMode
+
+
+class LinkStatistics(Struct, frozen=True, gc=False):
+    wire_bytes: int = 0  # sent so far, with headers, acknowledgments and retransmissions
+    unacknowledged_bytes: int = 0
+    round_trip_s: float = 0.0
+    retransmission_timeout_s: float = 0.0  # doubles with each retransmission
+    send_idle_s: float = 0.0  # since data was last sent or retransmitted
+    silence_s: float = 0.0  # since any segment arrived
+    arrival: Instant = Instant(0.0, 0.0)  # of the newest data; never before the true arrival
+
+
+class Link(Protocol):
+    """No method blocks. Any but `read_statistics`, `set_mode` and `close` may raise OSError."""
+
+    def set_mode(self, mode: SocketMode) -> None: ...
+
+    def raise_pending_error(self) -> None: ...
+
+    def start_tls(self) -> None: ...
+
+    def continue_handshake(self) -> str | None:
+        """Return the neighbor's site_id once its certificate is verified."""
+
+    def limit_retransmission(self, timeout_s: float) -> None:
+        """Give up on unacknowledged data after `timeout_s`, even while the process is paused."""
+
+    def receive_plaintext(self) -> bytes: ...
+
+    def send_plaintext(self, plaintext: bytes) -> None: ...
+
+    def read_statistics(self) -> LinkStatistics: ...
+
+    def close(self) -> None:
+        """Reset the connection, so that nothing is retransmitted unmetered afterward."""

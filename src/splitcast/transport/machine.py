@@ -1,0 +1,416 @@
+"""The peer transport of one site, without I/O. `states.py` has the table that it follows.
+
+The live site (`network.py`) and the simulator drive it alike:
+
+    accept_link(link, now)      a connection has arrived
+    handle_ready(link, now)     a watched socket is ready
+    handle_timers(now)          at the latest at the time that it last returned
+    receive_frames(now)         before each step
+    send_frames(now)            after each step; `handle_timers` sends what does not fit at once
+
+Either end may dial, so a started site reaches its neighbors without waiting for them (P5). The end
+with the lower id dials sooner, and its connection is kept if both succeed.
+"""
+
+import math
+import random
+from collections.abc import Callable, Collection
+
+from msgspec.structs import replace
+
+from splitcast.engine.engine import Engine
+from splitcast.engine.hello import accept_hello, create_hello
+from splitcast.protocol.budget import FRAME_OVERHEAD, SEGMENT_OVERHEAD, TokenBucket
+from splitcast.protocol.clock import Instant
+from splitcast.protocol.messages import (
+    HELLO_SIZE,
+    Frame,
+    ProtocolError,
+    decode_frames,
+    decode_hello,
+    encode_hello,
+)
+from splitcast.protocol.outbox import FULL_FRAME_COST, SendWindow
+from splitcast.transport.edge import Connection, DuplicateIdentityError, Edge
+from splitcast.transport.errors import classify_error
+from splitcast.transport.flow_control import get_acknowledgment_delay, update_window
+from splitcast.transport.link import Link
+from splitcast.transport.states import SOCKET_MODES, Event, State
+
+# A timeout is the largest of its minimum, its steps and TIMEOUT_ROUND_TRIPS round trips.
+HANDSHAKE_TIMEOUT_S = 3.0
+SILENCE_TIMEOUT_S = 5.0
+SILENCE_TIMEOUT_STEPS = 10
+TIMEOUT_ROUND_TRIPS = 4
+# Mean delays before the next dial. The slow one is for the end with the higher id, or a refusal.
+DIAL_DELAY_S = 0.5
+SLOW_DIAL_DELAY_S = 4.0
+# After an outage all edges reconnect at once, which can saturate a machine with many sites (P8).
+MAX_OUTAGE_DELAY_S = 0.75 * HANDSHAKE_TIMEOUT_S
+# Handshakes prepay a share of the budget, so that they cannot displace the frames of open edges.
+HANDSHAKE_BUDGET_FRACTION = 0.5
+DIAL_COST = 2 * SEGMENT_OVERHEAD
+TLS_HANDSHAKE_COST = 2600  # covers an ML-KEM key share; corrected when the attempt ends
+MAX_INBOUND_ATTEMPTS = 64
+MAX_FRAMES_PER_STEP = 64
+
+
+class PeerMachine:
+    def __init__(
+        self,
+        engine: Engine,
+        dial_neighbor: Callable[[str], list[Link]],
+        generator: random.Random,
+        now: Instant,
+    ) -> None:
+        """`dial_neighbor` returns a link per host of the neighbor, or raises OSError."""
+        self.edges: dict[str, Edge] = {}
+        self.attempts: dict[Link, Connection] = {}  # the connections that are not open yet
+        self.bytes_sent = 0
+        self.on_change: Callable[[Edge], None] = lambda edge: None  # it has opened or closed
+        self._dial_neighbor = dial_neighbor
+        self._generator = generator
+        self._window = 0.0
+        self._step_time = self._measurement_time = now.monotonic
+        self._engine = engine
+        self.set_engine(engine, now)
+
+    def set_engine(self, engine: Engine, now: Instant) -> None:
+        """Connections stay open unless the `Hello` that began them is outdated."""
+        outdated_ids = [
+            key
+            for key in self.edges
+            if key not in engine.neighbors
+            or create_hello(engine, key) != create_hello(self._engine, key)
+        ]
+        self.close_connections(outdated_ids, now)
+        self._engine, self._hello = engine, create_hello(engine)
+        self.edges = {key: edge for key, edge in self.edges.items() if key in engine.neighbors}
+        budget = HANDSHAKE_BUDGET_FRACTION * engine.options.budget_bytes_per_s
+        self._handshake_bucket = TokenBucket(budget, now.monotonic)
+        self._send_time = math.inf  # of the step's frames that have not fit yet
+
+    def set_neighbors(self, neighbor_ids: Collection[str], now: Instant) -> None:
+        """Keep the edges to `neighbor_ids`. Those without a connection are dialed again soon."""
+        self.close_connections(self.edges.keys() - neighbor_ids, now)
+        edges = {}
+        for neighbor_id in neighbor_ids:
+            edge = edges[neighbor_id] = self.edges.get(neighbor_id) or Edge(neighbor_id, 0.0)
+            edge.dial_time = now.monotonic + (0 if self._dials_first(edge) else DIAL_DELAY_S / 4)
+        self.edges = edges  # other threads read it
+
+    def close_connections(self, neighbor_ids: Collection[str], now: Instant) -> None:
+        """Close all attempts, and the open connections of `neighbor_ids`."""
+        connections = [self.edges[neighbor_id].connection for neighbor_id in neighbor_ids]
+        for connection in (*self.attempts.values(), *filter(None, connections)):
+            self._close_connection(connection, ConnectionAbortedError("closed by this site"), now)
+
+    def accept_link(self, link: Link, now: Instant) -> None:
+        inbound = [attempt for attempt in self.attempts.values() if attempt.is_inbound]
+        if len(inbound) >= MAX_INBOUND_ATTEMPTS:
+            least_advanced = min(inbound, key=lambda attempt: attempt.state)
+            self._close_connection(least_advanced, ConnectionAbortedError("too many attempts"), now)
+        self._add_attempt(link, None, now)
+
+    def handle_ready(self, link: Link, now: Instant) -> None:
+        if attempt := self.attempts.get(link):
+            self._advance_attempt(attempt, now)
+
+    def handle_timers(self, now: Instant) -> float:
+        """Return the monotonic time of the next timer."""
+        monotonic = now.monotonic
+        if monotonic >= self._send_time:
+            self.send_frames(now)
+        for attempt in list(self.attempts.values()):
+            if attempt.state is not State.CLOSED and monotonic >= attempt.deadline:
+                self._close_connection(attempt, TimeoutError("connection attempt timed out"), now)
+            elif attempt.state is State.QUEUED and monotonic >= attempt.admission_time:
+                self._admit_attempt(attempt, now)
+        for edge in sorted(self._list_idle_edges(), key=lambda edge: edge.dial_time):
+            if monotonic >= max(edge.dial_time, self._get_budget_time(monotonic)):
+                self._dial_edge(edge, now)
+
+        attempts = self.attempts.values()
+        start_times = [edge.dial_time for edge in self._list_idle_edges()]
+        start_times += [item.admission_time for item in attempts if item.state is State.QUEUED]
+        timers = [self._send_time, *(attempt.deadline for attempt in attempts)]
+        if start_times:
+            timers.append(max(min(start_times), self._get_budget_time(monotonic)))
+        return min(timers)
+
+    def receive_frames(self, now: Instant) -> SendWindow:
+        """Pass all received frames to the engine, and return what may be sent in this step."""
+        engine, step_period_s = self._engine, self._engine.parameters.step_period_s
+        self._step_time, self._send_time = now.monotonic, math.inf
+        for connection in self._list_open_connections():
+            self._read_frames(connection, now)
+        self._update_window(now)
+        writable_ids: list[str] = []
+        throttled_ids: list[str] = []
+        for neighbor_id, edge in self.edges.items():
+            is_recent = now.monotonic - edge.duplicate_time < 5 * SLOW_DIAL_DELAY_S
+            engine.neighbors[neighbor_id].has_duplicate = is_recent
+            # One frame in flight per edge bounds what TCP retransmits, or delivers after a heal.
+            if edge.connection and not edge.connection.statistics.unacknowledged_bytes:
+                step_count = max(round((now.monotonic - edge.send_time) / step_period_s), 1)
+                is_due = step_count >= edge.frame_interval
+                (writable_ids if is_due else throttled_ids).append(neighbor_id)
+        # The window reopens with each round trip, but a frame that never fits would block the rest.
+        round_count = step_period_s // get_acknowledgment_delay(self._list_open_connections())
+        byte_limit = self._window * (max(round_count, 1) if self._window >= FULL_FRAME_COST else 1)
+        return SendWindow(writable_ids, byte_limit, throttled_ids)
+
+    def send_frames(self, now: Instant) -> None:
+        """Send those of the step's frames that fit the window and the bucket."""
+        engine = self._engine
+        delay_s = get_acknowledgment_delay(self._list_open_connections())
+        if self._send_time < math.inf or now.monotonic - self._measurement_time > delay_s:
+            self._measure_connections(now)
+        byte_limit = min(self._window, engine.bucket.get_tokens(now.monotonic))
+        self._write_frames(engine.take_frames(now, byte_limit), now)
+        self._send_time = math.inf
+        if unsent_bytes := engine.count_unsent_bytes():
+            token_count = min(unsent_bytes, engine.bucket.unacknowledged_limit)
+            refill_time = engine.bucket.get_refill_time(now.monotonic, token_count)
+            self._send_time = max(now.monotonic + delay_s, refill_time)
+
+    # Attempts
+
+    def _dials_first(self, edge: Edge) -> bool:
+        """A replica does, since its neighbors may not know its address."""
+        return self._engine.site_id < edge.neighbor_id or self._hello.epoch > 0
+
+    def _list_idle_edges(self) -> list[Edge]:
+        busy_edges = {attempt.edge for attempt in self.attempts.values()}
+        return [edge for edge in self.edges.values() if not (edge.connection or edge in busy_edges)]
+
+    def _get_budget_time(self, monotonic: float) -> float:
+        buckets = (self._handshake_bucket, self._engine.bucket)
+        return max(bucket.get_refill_time(monotonic) for bucket in buckets)
+
+    def _dial_edge(self, edge: Edge, now: Instant) -> None:
+        try:
+            links = self._dial_neighbor(edge.neighbor_id)
+        except OSError as error:
+            self._record_failure(edge, error, now)
+            return
+        for link in links:
+            attempt = self._add_attempt(link, edge, now)
+            self._prepay_bytes(attempt, DIAL_COST)
+            self._measure_connection(attempt, now)
+
+    def _add_attempt(self, link: Link, edge: Edge | None, now: Instant) -> Connection:
+        state = State.CONNECTING if edge else State.ACCEPTED
+        attempt = self.attempts[link] = Connection(link, edge, state, now.monotonic, edge is None)
+        link.set_mode(SOCKET_MODES[state])
+        self._restart_deadline(attempt, now)
+        return attempt
+
+    def _restart_deadline(self, connection: Connection, now: Instant) -> None:
+        connection.deadline = now.monotonic + self._get_timeout(connection)
+
+    def _get_timeout(self, connection: Connection) -> float:
+        timeout_s, frame_interval = HANDSHAKE_TIMEOUT_S, self._hello.frame_interval
+        if connection.state >= State.OPEN:
+            assert connection.edge
+            steps_s = SILENCE_TIMEOUT_STEPS * self._engine.parameters.step_period_s
+            timeout_s = max(SILENCE_TIMEOUT_S, steps_s)
+            frame_interval = max(frame_interval, connection.edge.frame_interval)
+        round_trips_s = TIMEOUT_ROUND_TRIPS * connection.statistics.round_trip_s
+        return max(timeout_s * frame_interval, round_trips_s)
+
+    def _admit_attempt(self, attempt: Connection, now: Instant) -> None:
+        """Start TLS if both buckets and the window allow its first flight."""
+        if self._get_budget_time(now.monotonic) > now.monotonic:
+            return
+        self._measure_connections(now)
+        has_room = self._window >= min(
+            TLS_HANDSHAKE_COST, self._engine.bucket.unacknowledged_limit / 2
+        )
+        if has_room and self._get_budget_time(now.monotonic) <= now.monotonic:
+            self._advance_attempt(attempt, now)
+        else:
+            attempt.admission_time = now.monotonic + get_acknowledgment_delay([attempt])
+
+    def _advance_attempt(self, attempt: Connection, now: Instant) -> None:
+        link, edge, previous_state = attempt.link, attempt.edge, attempt.state
+        try:
+            if attempt.state <= State.QUEUED:
+                link.raise_pending_error()  # in later states, the bytes before a reset name a cause
+            if attempt.state < State.QUEUED:
+                attempt.apply_event(Event.READY)
+                if edge and edge.has_timed_out and self._engine.recovery.is_complete:
+                    delay_s = self._generator.uniform(0, MAX_OUTAGE_DELAY_S)
+                    attempt.admission_time = now.monotonic + delay_s
+            elif attempt.state is State.QUEUED:
+                attempt.apply_event(Event.ADMITTED)
+                self._prepay_bytes(attempt, TLS_HANDSHAKE_COST)
+                link.start_tls()
+            if attempt.state is State.TLS and (neighbor_id := link.continue_handshake()):
+                self._send_hello(attempt, neighbor_id, now)
+            self._measure_connection(attempt, now)
+            if attempt.state is not previous_state:
+                self._restart_deadline(attempt, now)
+            if attempt.state is State.HELLO:
+                self._receive_hello(attempt, now)
+        except (OSError, ProtocolError) as error:
+            self._close_connection(attempt, error, now)
+
+    def _send_hello(self, attempt: Connection, neighbor_id: str, now: Instant) -> None:
+        if (edge := self.edges.get(neighbor_id)) is None:
+            raise ConnectionAbortedError(f"{neighbor_id} is not a neighbor")
+        attempt.edge = edge
+        attempt.apply_event(Event.AUTHENTICATED)
+        hello = replace(
+            create_hello(self._engine, neighbor_id),
+            refused_incarnation=edge.get_refused_incarnation(),
+        )
+        frame = self._engine.open_edge(neighbor_id, now)
+        self._write_frame(attempt, frame, prefix=encode_hello(hello))
+
+    def _receive_hello(self, attempt: Connection, now: Instant) -> None:
+        edge = attempt.edge
+        assert edge
+        attempt.buffer += attempt.link.receive_plaintext()
+        if (hello := decode_hello(attempt.buffer)) is None:
+            return
+        if hello.refused_incarnation == self._engine.incarnation:
+            raise DuplicateIdentityError(
+                "the neighbor is connected to another process with this site's identity"
+            )
+        accept_hello(self._engine, edge.neighbor_id, hello)
+        rivals = [item for item in self.attempts.values() if item.edge is edge]
+        rivals.remove(attempt)
+        if attempt.is_inbound and self._engine.site_id < edge.neighbor_id:
+            # The neighbor keeps the last connection to open, so this end decides for both.
+            has_lost = edge.open_time > attempt.creation_time and edge.connection
+            if (has_lost and hello.incarnation == edge.incarnation) or any(
+                item.state is State.HELLO and not item.is_inbound for item in rivals
+            ):
+                raise ConnectionAbortedError("both ends dialed at once")
+        edge.accept_incarnation(hello, attempt.creation_time, now.monotonic)
+
+        error = ConnectionAbortedError("replaced by a new connection")
+        if edge.connection:
+            self._drain_connection(edge.connection, error, now)
+        self._remove_attempt(attempt)
+        attempt.apply_event(Event.HELLO_ACCEPTED)
+        attempt.buffer = attempt.buffer[HELLO_SIZE:]
+        edge.connection, edge.state, edge.error = attempt, "connected", None
+        edge.open_time, edge.frame_interval = now.monotonic, hello.frame_interval
+        for rival in rivals:
+            if not rival.is_inbound:
+                self._close_connection(rival, error, now)
+        self.on_change(edge)
+        attempt.link.limit_retransmission(self._get_timeout(attempt))
+        self._restart_deadline(attempt, now)
+        self._read_frames(attempt, now)
+        self._write_frames(self._engine.answer_neighbor(edge.neighbor_id, now), now)
+
+    def _prepay_bytes(self, attempt: Connection, byte_count: int) -> None:
+        attempt.prepaid_bytes += byte_count
+        self._handshake_bucket.charge_bytes(byte_count)
+
+    def _remove_attempt(self, attempt: Connection) -> None:
+        del self.attempts[attempt.link]
+        self._handshake_bucket.charge_bytes(attempt.charged_bytes - attempt.prepaid_bytes)
+
+    # Open connections
+
+    def _list_open_connections(self) -> list[Connection]:
+        return [edge.connection for edge in self.edges.values() if edge.connection]
+
+    def _read_frames(self, connection: Connection, now: Instant) -> None:
+        assert connection.edge
+        try:
+            data = connection.buffer + connection.link.receive_plaintext()
+            frames, connection.buffer = decode_frames(data)
+        except (OSError, ProtocolError) as error:
+            self._close_connection(connection, error, now)
+            return
+        self._measure_connection(connection, now)
+        accepted = [self._deliver_frame(connection, item) for item in frames[-MAX_FRAMES_PER_STEP:]]
+        if any(accepted):
+            self._restart_deadline(connection, now)
+        elif now.monotonic > connection.deadline:
+            message = f"no valid frame for {self._get_timeout(connection):.3g} s"
+            self._close_connection(connection, TimeoutError(message), now)
+
+    def _deliver_frame(self, connection: Connection, frame: Frame) -> bool:
+        assert connection.edge
+        arrival = connection.statistics.arrival
+        return self._engine.receive_frame(connection.edge.neighbor_id, frame, arrival)
+
+    def _write_frames(self, frames: dict[str, bytes], now: Instant) -> None:
+        """The engine has charged an estimate for each frame, which a measurement corrects."""
+        for neighbor_id, frame in frames.items():
+            edge = self.edges.get(neighbor_id)
+            if edge and (connection := edge.connection):
+                edge.send_time = self._step_time
+                connection.charged_bytes += len(frame) + FRAME_OVERHEAD
+                try:
+                    self._write_frame(connection, frame)
+                except OSError as error:
+                    self._drain_connection(connection, error, now)
+
+    def _write_frame(self, connection: Connection, frame: bytes, prefix: bytes = b"") -> None:
+        connection.link.send_plaintext(prefix + frame)
+
+    def _drain_connection(self, connection: Connection, error: Exception, now: Instant) -> None:
+        """The last frames of a crashed neighbor may be the only record of its steps (P5)."""
+        self._read_frames(connection, now)
+        self._close_connection(connection, error, now)
+
+    # All connections
+
+    def _measure_connections(self, now: Instant) -> None:
+        for connection in self._list_open_connections():
+            self._measure_connection(connection, now)
+        self._update_window(now)
+
+    def _update_window(self, now: Instant) -> None:
+        attempts = self.attempts.values()
+        for attempt in attempts:
+            self._measure_connection(attempt, now)
+        frame_period_s = self._hello.frame_interval * self._engine.parameters.step_period_s
+        connections = self._list_open_connections()
+        self._window = update_window(self._engine.bucket, connections, attempts, frame_period_s)
+        self._measurement_time = now.monotonic
+
+    def _measure_connection(self, connection: Connection, now: Instant, extra: int = 0) -> None:
+        """Charge the bytes that have left, and `extra` bytes that are about to."""
+        connection.statistics = connection.link.read_statistics()
+        wire_bytes = connection.statistics.wire_bytes + extra
+        if connection.edge is None:
+            # The kernel answers any segment. Charging that would let anyone starve the edges.
+            wire_bytes = min(wire_bytes, connection.prepaid_bytes)
+        else:
+            connection.edge.bytes_sent += wire_bytes - connection.measured_bytes
+        self._engine.bucket.get_tokens(now.monotonic)  # an earlier refill must not cover them
+        self._engine.bucket.charge_bytes(wire_bytes - connection.charged_bytes)
+        self.bytes_sent += wire_bytes - connection.measured_bytes
+        connection.charged_bytes = connection.measured_bytes = wire_bytes
+
+    def _close_connection(self, connection: Connection, error: Exception, now: Instant) -> None:
+        if connection.state is State.CLOSED:
+            return
+        self._measure_connection(connection, now, extra=SEGMENT_OVERHEAD)  # the reset
+        edge = connection.edge
+        if connection.state < State.OPEN:
+            self._remove_attempt(connection)
+        connection.apply_event(Event.FAILED)
+        connection.link.close()
+        if edge and edge.connection is connection:
+            edge.connection = None
+            self._record_failure(edge, error, now)
+            self.on_change(edge)
+        elif edge and not edge.connection:
+            self._record_failure(edge, error, now)
+
+    def _record_failure(self, edge: Edge, error: Exception, now: Instant) -> None:
+        edge.state, edge.error = classify_error(error), str(error)
+        edge.has_timed_out = isinstance(error, TimeoutError)
+        is_urgent = self._dials_first(edge) or not self._engine.recovery.is_complete
+        is_fast = is_urgent and not isinstance(error, ProtocolError)
+        delay_s = DIAL_DELAY_S if is_fast else SLOW_DIAL_DELAY_S
+        edge.dial_time = now.monotonic + self._generator.uniform(0.5, 1.5) * delay_s
