@@ -128,7 +128,9 @@ def main(detector_count, day_count):
                 times = [f"{np.datetime64(moment, 's')}Z" for moment in (first, end)]
                 span = ("--start", times[0], "--end", times[1])
                 time_command(label, *feed, "delete", site, *span, "--yes")
-                time_command(f"undo {label}", *feed, "undo", site, store.list_changes()[-1].change_id)
+                time_command(
+                    f"undo {label}", *feed, "undo", site, store.list_changes()[-1].change_id
+                )
                 assert compute_digest(store, end) == expected
         time_command("restore", None, (), "restore", site, backup)
 

@@ -1,23 +1,33 @@
 import json
 import os
+import pkgutil
 import pty
+import shutil
 import signal
 import subprocess
 from contextlib import closing
 
 import numpy as np
 import pytest
+from click.testing import CliRunner
 
+from splitcast.cli.main import SITE_COMMANDS
+from splitcast.errors import InputError
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.storage.readings import ReadingStore
-from tests.support.cluster import COMMAND, run_command, start_command, wait_until
+from tests.support.cluster import COMMAND, start_command, wait_until
 from tests.support.readings import START, create_block, create_sites
 
 WRONG_ZONE = ("--time-zone", "Europe/Amsterdam")
 
 
+@pytest.fixture(scope="module")
+def sites(tmp_path_factory):
+    return create_sites(tmp_path_factory.mktemp("region"))
+
+
 @pytest.fixture
-def site(tmp_path):
+def site(sites, tmp_path):
     """A site that has imported 180 minutes of two detectors from history.csv."""
     rows = [
         f"{format_timestamp(START + 60 * minute)[:-1]},{detector_id},{minute}\n"
@@ -25,75 +35,86 @@ def site(tmp_path):
         for detector_id in "ab"
     ]
     (tmp_path / "history.csv").write_text("".join(["timestamp,detector_id,flow\n", *rows]))
-    site = create_sites(tmp_path) / "north"
-    run_command("site", "import", site, tmp_path / "history.csv")
+    site = shutil.copytree(sites / "north", tmp_path / "north")
+    invoke_command("import", site, tmp_path / "history.csv")
     return site
 
 
+def invoke_command(name, *arguments):
+    """Run `splitcast site NAME` in this process, without a terminal. Return all of its output."""
+    command = pkgutil.resolve_name(f"splitcast.cli.{SITE_COMMANDS[name]}")
+    result = CliRunner().invoke(command, list(map(str, arguments)), catch_exceptions=False)
+    assert result.exit_code == 0, result.output
+    return result.output
+
+
 def export_readings(site):
-    return run_command("site", "export", site).stdout
+    return invoke_command("export", site)
 
 
 def list_changes(site):
-    return json.loads(run_command("site", "changes", site, "--json").stdout)["changes"]
+    return json.loads(invoke_command("changes", site, "--json"))["changes"]
 
 
 def test_wrong_import_is_counted_needs_consent_and_can_be_undone(site, tmp_path):
-    expected, command = export_readings(site), ("site", "import", site, tmp_path / "history.csv")
-    dry_run = run_command(*command, *WRONG_ZONE, "--dry-run")
-    assert "120 readings added, 240 readings overwritten" in dry_run.stdout
-    refusal = run_command(*command, *WRONG_ZONE, check=False, stdin=subprocess.DEVNULL)
-    assert refusal.returncode == 1 and "240" in refusal.stderr and "--overwrite" in refusal.stderr
+    expected, command = export_readings(site), ("import", site, tmp_path / "history.csv")
+    dry_run = invoke_command(*command, *WRONG_ZONE, "--dry-run")
+    assert "120 readings added, 240 readings overwritten" in dry_run
+    with pytest.raises(InputError, match=r"overwrite 240 stored readings.*--overwrite"):
+        invoke_command(*command, *WRONG_ZONE)
     assert export_readings(site) == expected
 
-    report = run_command(*command, *WRONG_ZONE, "--overwrite").stderr
-    run_command(*command, "--overwrite")  # repairs the overwritten rows, but not the added ones
+    report = invoke_command(*command, *WRONG_ZONE, "--overwrite")
+    invoke_command(*command, "--overwrite")  # repairs the overwritten rows, but not the added ones
     wrong_import = list_changes(site)[1]
     assert wrong_import["change_id"] in report and wrong_import["description"] == "history.csv"
     assert (wrong_import["start"], wrong_import["overwritten"]) == ("2024-03-14T07:00:00Z", 240)
-    assert (
-        "120 readings deleted"
-        in run_command("site", "undo", site, wrong_import["change_id"]).stdout
-    )
+    assert "120 readings deleted" in invoke_command("undo", site, wrong_import["change_id"])
     assert export_readings(site) == expected
-    assert "import (undone)" in run_command("site", "changes", site).stdout
-    assert "no change 'x'" in run_command("site", "redo", site, "x", check=False).stderr
+    assert "import (undone)" in invoke_command("changes", site)
+    assert "120 readings added" in invoke_command("redo", site, wrong_import["change_id"])
+    with pytest.raises(InputError, match="no change 'x'"):
+        invoke_command("redo", site, "x")
 
 
 def test_restore_reverses_a_wrong_import_and_keeps_later_readings(site, tmp_path):
     expected = export_readings(site) + "2024-03-14T11:20:00Z,a,7,,\n2024-03-14T11:21:00Z,a,8,,\n"
-    run_command("site", "backup", site, tmp_path / "backup.zip")
-    run_command("site", "import", site, tmp_path / "history.csv", *WRONG_ZONE, "--overwrite")
+    invoke_command("backup", site, tmp_path / "backup.zip")
+    invoke_command("import", site, tmp_path / "history.csv", *WRONG_ZONE, "--overwrite")
     with closing(ReadingStore(site / "state", 60)) as store:
         store.write(create_block([200], flow=7), imported=False)
     (tmp_path / "later.csv").write_text("timestamp,detector_id,flow\n2024-03-14T11:21:00Z,a,8\n")
-    run_command("site", "import", site, tmp_path / "later.csv")
-    assert "Undid import" in run_command("site", "restore", site, tmp_path / "backup.zip").stdout
+    invoke_command("import", site, tmp_path / "later.csv")
+    assert "Undid import" in invoke_command("restore", site, tmp_path / "backup.zip")
     assert export_readings(site) == expected
+
+
+def test_restore_over_an_older_store_does_not_bring_back_deleted_readings(site, tmp_path):
+    old_site = shutil.copytree(site, tmp_path / "old")
+    invoke_command("delete", site, "--detectors", "b", "--yes")
+    invoke_command("backup", site, tmp_path / "backup.zip")
+    invoke_command("restore", old_site, tmp_path / "backup.zip")
+    assert export_readings(old_site) == export_readings(site)
+    assert [change["kind"] for change in list_changes(old_site)] == ["import", "delete"]
 
 
 def test_deletion_asks_on_a_terminal_and_removes_only_its_range(site):
     lines = export_readings(site).splitlines()
-    selection = (
-        "--start",
-        "2024-03-14T09:10+01:00",
-        "--end",
-        "2024-03-14T09:00",
-        "--detectors",
-        "b",
-    )
-    command = ["site", "delete", str(site), *selection]
-    assert "50 readings deleted" in run_command(*command, "--dry-run").stdout
-    assert "--yes" in run_command(*command, check=False, stdin=subprocess.DEVNULL).stderr
+    span = ("--start", "2024-03-14T09:10+01:00", "--end", "2024-03-14T09:00")
+    command = ["delete", str(site), *span, "--detectors", "b"]
+    assert "50 readings deleted" in invoke_command(*command, "--dry-run")
+    with pytest.raises(InputError, match="--yes"):
+        invoke_command(*command)
     for answer, expected_count in ((b"n\n", 0), (b"y\n", 50)):
         controller, terminal = pty.openpty()
         os.write(controller, answer)
-        subprocess.run([*COMMAND, *command], stdin=terminal, stderr=terminal, timeout=60)
+        subprocess.run([*COMMAND, "site", *command], stdin=terminal, stderr=terminal, timeout=60)
         os.close(terminal), os.close(controller)
         removed = sorted(set(lines) - set(export_readings(site).splitlines()))
         assert len(removed) == expected_count
     assert removed[::49] == ["2024-03-14T08:10:00Z,b,10,,", "2024-03-14T08:59:00Z,b,59,,"]
-    assert "not a time" in run_command("site", "delete", site, "--end", "3/4", check=False).stderr
+    with pytest.raises(InputError, match="not a time"):
+        invoke_command("delete", site, "--end", "3/4")
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGHUP])

@@ -42,6 +42,10 @@ def run_operations(writer: OperationWriter, operations: Iterable[Operation]) -> 
     return sum(map(writer, operations), OperationResult())
 
 
+def is_past_undo_period(change: Change, now: float) -> bool:
+    return now - change.updated_at > UNDO_PERIOD_DAYS * 86_400
+
+
 def plan_post(
     block: ReadingBlock, parts: Iterable[ReadingParts] = (), request_id: str = ""
 ) -> StoreReadings:
@@ -102,7 +106,7 @@ class ChangePlanner:
     def plan_retention(self, readings_before: int, now: float) -> Iterator[Operation]:
         """Finalize the changes past the undo period; expire the chunks that end by a timestamp."""
         for change in self.store.list_changes():
-            if now - change.updated_at > UNDO_PERIOD_DAYS * 86_400:
+            if is_past_undo_period(change, now):
                 for start, end in self._list_change_spans(change):
                     yield FinalizeChange(time=now, change_id=change.change_id, start=start, end=end)
         limit = readings_before - readings_before % self.store.chunk_span_s

@@ -1,5 +1,6 @@
 """Combines the readings of a backup with those of a site. The backup's values always win."""
 
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -8,7 +9,12 @@ import numpy as np
 
 from splitcast.errors import CorruptStoreError
 from splitcast.region.readings import ReadingBlock
-from splitcast.storage.changes import ChangePlanner, OperationWriter, run_operations
+from splitcast.storage.changes import (
+    ChangePlanner,
+    OperationWriter,
+    is_past_undo_period,
+    run_operations,
+)
 from splitcast.storage.chunks import expand_block, find_readings, merge_blocks, remove_empty_rows
 from splitcast.storage.operations import OperationResult
 from splitcast.storage.readings import ReadingStore
@@ -25,7 +31,8 @@ def has_all_changes(store: ReadingStore, backup: ReadingStore) -> bool:
     """Return whether `store` continues the history of `backup`, rather than being an older copy."""
     change_ids = {change.change_id for change in store.list_changes()}
     return store.get_version() >= backup.get_version() and all(
-        change.change_id in change_ids for change in backup.list_changes()
+        change.change_id in change_ids or is_past_undo_period(change, time.time())
+        for change in backup.list_changes()
     )
 
 
