@@ -1,0 +1,116 @@
+"""The log's entries and the messages between replicas.
+
+A time in a message is a reading of one replica's monotonic clock. Other replicas only return it.
+"""
+
+from enum import IntEnum
+
+from msgspec import Struct
+
+
+class Member(Struct, frozen=True, kw_only=True):
+    host: str
+    port: int
+    is_voter: bool = True  # False for a serving replica
+    has_vote: bool = False  # a new voter gets its vote once it has caught up
+
+
+class Group(Struct, frozen=True):
+    """The site's replicas by name. A group is in effect as soon as it is in a replica's log."""
+
+    members: dict[str, Member] = {}
+    is_founding: bool = False  # a voter has yet to be admitted, so the log holds no data
+
+    def list_voters(self) -> list[str]:
+        return [name for name, member in self.members.items() if member.has_vote]
+
+
+class Step(Struct, frozen=True, array_like=True):
+    number: int
+    forecast: bytes
+    checkpoint: tuple[bytes, ...]  # in parts, so that an unchanged one is not sent or written again
+
+
+class Entry(Struct, frozen=True, array_like=True):
+    epoch: int
+    command: bytes = b""
+    group: Group | None = None
+    step: Step | None = None  # removed once a later step is committed
+
+    def count_bytes(self) -> int:
+        return len(self.command) + sum(map(len, self.step.checkpoint if self.step else ()))
+
+
+class Standing(IntEnum):
+    """How far a replica's disk can be trusted to hold what the replica has acknowledged."""
+
+    EMPTY = 0
+    SUSPECT = 1  # it may be an old copy
+    ADMITTED = 2
+
+
+class _Message(Struct, frozen=True, array_like=True, tag=True):
+    epoch: int
+
+
+class VoteRequest(_Message, frozen=True):
+    is_prevote: bool  # changes no state, so that an isolated replica cannot raise the epoch
+    sent_at: float
+    last_entry: tuple[int, int]  # (epoch, index)
+
+
+class Vote(_Message, frozen=True):
+    request: VoteRequest
+    is_granted: bool
+    standing: Standing
+
+
+class Append(_Message, frozen=True):
+    """Entries, or a heartbeat. Either asks the follower for a promise."""
+
+    sent_at: float
+    incarnation: int  # of the follower, as far as the leader knows; else 0
+    first_index: int
+    entries: list[Entry]
+    last_index: int
+    commit_index: int
+    needs_snapshot: bool
+    lease_generation: int  # read leases of earlier generations are revoked
+
+
+class Acknowledgment(_Message, frozen=True):
+    """The answer to `Append`, and a request for a read lease."""
+
+    incarnation: int
+    sent_at: float
+    append_sent_at: float  # the promise lasts for Timing.lease_s from no earlier than this
+    matched_entry: tuple[int, int]  # (epoch, index) up to which the log equals the leader's
+    durable_index: int
+    is_admitted: bool
+    lease_generation: int
+    publication_version: int
+
+
+class LeaseGrant(_Message, frozen=True):
+    """Permission to serve one forecast. Both durations count from `requested_at`."""
+
+    incarnation: int
+    requested_at: float
+    duration_s: float
+    input_validity_s: float
+    lease_generation: int
+    publication_version: int
+    step: int
+    forecast: bytes | None  # None if the follower has this version
+
+
+class Proposal(_Message, frozen=True):
+    """A follower's request for an entry. It may be lost, so the follower repeats it."""
+
+    command: bytes
+    group: Group | None = None
+    group_index: int = 0  # of the group that `group` replaces
+
+
+Message = VoteRequest | Vote | Append | Acknowledgment | LeaseGrant | Proposal
+Outbox = list[tuple[str, Message]]  # (recipient, message)

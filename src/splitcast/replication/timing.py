@@ -1,0 +1,21 @@
+"""The protocol's durations. All replicas of a site must use the same ones."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Timing:
+    # Bounds the serving gap when a replica fails during a switch, which must stay below 1 s.
+    lease_s: float = 0.8
+    heartbeat_period_s: float = 0.25
+    # A duration on one clock is shortened by this factor on another: clocks may be 1% off.
+    drift_factor: float = 0.97
+    mean_vote_period_s: float = 0.05
+    election_timeout_s: float = 3.0  # includes two durable writes
+    resend_timeout_s: float = 1.0
+    switch_timeout_s: float = 0.01  # for the slowest follower, after the fastest has answered
+    disk_timeout_s: float = 3.0  # a leader whose write takes longer resigns
+    # A restarted replica's disk may be an old image that passes every local check. For this long,
+    # its vote counts only in a unanimous election.
+    restart_grace_s: float = 3.0
+    max_forecast_age_s: float = 30.0  # a new leader does not serve its predecessor's older forecast

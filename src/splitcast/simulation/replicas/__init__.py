@@ -1,0 +1,1 @@
+"""A seeded simulator of one site's replicas, which drives `replication` with faults."""

@@ -1,0 +1,83 @@
+"""Seeded fault schedules for one replicated site."""
+
+import random
+from dataclasses import dataclass
+from typing import Literal, get_args
+
+FaultKind = Literal[
+    "crash",
+    "crash_all",
+    "pause",
+    "isolate",
+    "cut_inbound",
+    "cut_outbound",
+    "cut_random_links",
+    "delay_links",
+    "stall_disk",
+    "empty_disk",
+    "old_disk",
+    "add_replica",
+    "remove_replica",
+]
+SINGLE_FAULT_KINDS: tuple[FaultKind, ...] = ("crash", "pause", "isolate", "empty_disk")
+FAULT_START_S = 3.0
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: FaultKind
+    time: float
+    duration_s: float
+    targets_leader: bool
+    # If set, the fault waits for the next step and then this many events: a point of its switch.
+    event_count: int | None
+
+
+@dataclass(frozen=True)
+class Schedule:
+    seed: int
+    voter_count: int
+    reader_count: int
+    faults: tuple[Fault, ...]
+    fault_end: float
+    mean_delay_s: float = 0.0005
+    mean_write_s: float = 0.002
+    loss_rate: float = 0.0
+    max_clock_error: float = 0.01
+    # Old disks pass every local check. The restart grace is then unlimited.
+    has_silent_rollbacks: bool = False
+    max_serving_gap_s: float = float("inf")
+
+
+def generate_schedule(seed: int) -> Schedule:
+    """Every fifth schedule has one fault in a healthy site, and limits the serving gap."""
+    generator = random.Random(seed)
+    voter_count, reader_count = generator.choice([3, 3, 5]), generator.choice([0, 0, 1, 2])
+
+    def draw_fault(kinds: tuple[FaultKind, ...], latest_time: float) -> Fault:
+        return Fault(
+            kind=generator.choice(kinds),
+            time=generator.uniform(FAULT_START_S, latest_time),
+            duration_s=0.02 * 300 ** generator.random(),
+            targets_leader=generator.random() < 0.5,
+            event_count=generator.randrange(14 * voter_count) if generator.random() < 0.6 else None,
+        )
+
+    if seed % 5 == 0:
+        fault = draw_fault(SINGLE_FAULT_KINDS, FAULT_START_S + 1)
+        return Schedule(seed, 3, reader_count, (fault,), fault_end=10.0, max_serving_gap_s=1.0)
+    kinds = tuple(generator.sample(get_args(FaultKind), generator.randint(2, 9)))
+    faults = [draw_fault(kinds, 18.0) for _ in range(generator.randint(3, 24))]
+    if generator.random() < 0.2:
+        faults.append(Fault(generator.choice(kinds), generator.uniform(0.8, 1.3), 1.0, True, None))
+    return Schedule(
+        seed,
+        voter_count,
+        reader_count,
+        tuple(faults),
+        fault_end=20.0,
+        mean_delay_s=generator.choice([0.0005, 0.005, 0.03]),
+        mean_write_s=generator.choice([0.002, 0.02, 0.1]),
+        loss_rate=generator.choice([0.0, 0.0, 0.02, 0.15]),
+        has_silent_rollbacks=generator.random() < 0.3,
+    )

@@ -1,0 +1,75 @@
+"""The simulator passes the protocol, and catches each safeguard's removal."""
+
+import inspect
+import sys
+import textwrap
+
+import pytest
+
+from splitcast.replication.follower import Follower
+from splitcast.replication.leader import Leader
+from splitcast.replication.leases import LeaseGrantor, LeaseHolder
+from splitcast.replication.node import Node
+from splitcast.simulation.replicas.schedule import generate_schedule
+from splitcast.simulation.replicas.simulator import run_schedule
+
+# name: (class, method, source text, replacement, first seed to try)
+BROKEN_BUILDS = {
+    "no_lease_wait_in_election": (
+        Node,
+        "_make_promise",
+        "now + self._timing.lease_s",
+        "now + 0.3",
+        0,
+    ),
+    "no_lease_wait_in_switch": (LeaseGrantor, "advance_switch", "not self._grants or", "1 or", 0),
+    "no_lease_wait_after_restart": (Node, "__init__", "started_at + timing", "started_at - 9 + timing", 0),
+    "no_revocation": (LeaseHolder, "observe_generation", "generation, None", "generation, self.lease", 0),
+    "no_fencing": (Node, "receive_message", "message.epoch == self.log.vote.epoch", "True", 0),
+    "no_drift_margin": (Leader, "_renew_lease", "* self._timing.drift_factor", "* 1.02", 0),
+    "minority_acknowledgment": (Leader, "_commit_entries", "get_majority_value(", "max(", 0),
+    "acknowledgment_before_write": (
+        Follower,
+        "build_acknowledgment",
+        "min(self._matched_index, log.durable_index)",
+        "self._matched_index",
+        0,
+    ),
+    "vote_without_admission": (Node, "get_standing", "self.log.vote.standing", "Standing(2)", 0),
+    "no_restart_grace": (Node, "get_standing", "now < self._grace_end", "False", 0),
+    "input_expiry_from_arrival": (
+        LeaseGrantor,
+        "grant_lease",
+        "(self.active.input_expiry - received_at) * timing.drift_factor",
+        "self.active.input_expiry - received_at + 0.05",
+        0,
+    ),
+}
+MAX_SEED_COUNT = 1500
+
+
+@pytest.mark.parametrize("first_seed", [0, 20])
+def test_schedules_keep_the_promises(first_seed):
+    for seed in range(first_seed, first_seed + 20):
+        outcome = run_schedule(generate_schedule(seed))
+        assert outcome.violation is None, seed
+        assert outcome.counts["steps"] >= 2
+
+
+@pytest.mark.parametrize("name", BROKEN_BUILDS)
+def test_broken_build_is_caught(name, monkeypatch):
+    owner, method_name, text, replacement, first_seed = BROKEN_BUILDS[name]
+    source = textwrap.dedent(inspect.getsource(getattr(owner, method_name)))
+    assert text in source
+    namespace = dict(vars(sys.modules[owner.__module__]))
+    exec(source.replace(text, replacement), namespace)
+    monkeypatch.setattr(owner, method_name, namespace[method_name])
+    for seed in range(first_seed, first_seed + MAX_SEED_COUNT):
+        try:
+            violation = run_schedule(generate_schedule(seed)).violation
+        except AssertionError as error:  # one of the protocol's own invariants
+            violation = f"assertion {error}"
+        if violation and "liveness" not in violation:
+            print(f"{name}: seed {seed}: {violation}")
+            return
+    pytest.fail(f"{MAX_SEED_COUNT} schedules passed")
