@@ -157,6 +157,10 @@ class Node:
     def get_deadline(self) -> float:
         return self.leader.get_deadline() if self.leader else self._vote_time
 
+    def is_promised(self, now: float) -> bool:
+        """Return whether this replica has recently heard from a leader or a candidate."""
+        return self._promised_to is not None and now < self._promise_expiry
+
     def get_standing(self, now: float) -> Standing:
         standing = self.log.vote.standing
         return min(standing, Standing.SUSPECT) if now < self._grace_end else standing
@@ -220,10 +224,10 @@ class Node:
 
     def _answer_vote_request(self, sender: str, request: VoteRequest, now: float) -> None:
         vote = self.log.vote
-        is_promised = now < self._promise_expiry and self._promised_to != sender
+        is_bound = now < self._promise_expiry and self._promised_to != sender
         is_candidate = self._campaign is not None and not self._campaign.is_prevote
         is_granted = (
-            not (self.leader or is_promised or (is_candidate and request.is_prevote))
+            not (self.leader or is_bound or (is_candidate and request.is_prevote))
             and request.last_entry >= self.log.get_last_position()
             and (
                 request.epoch > vote.epoch

@@ -3,8 +3,11 @@
 import asyncio
 import logging
 import math
+import os
 import secrets
+import socket
 import threading
+from concurrent.futures import Future
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -16,8 +19,7 @@ from splitcast.errors import StorageError
 from splitcast.region.replica_settings import ReplicaSettings
 from splitcast.replication.follower import Follower
 from splitcast.replication.leases import Publication, ReadLease
-from splitcast.replication.log import Log
-from splitcast.replication.messages import Message, Step
+from splitcast.replication.messages import Group, Message, Step
 from splitcast.replication.node import Node
 from splitcast.replication.timing import Timing
 from splitcast.site.replica.commands import ChangeFile, ChangeReadings
@@ -50,19 +52,19 @@ class ReplicaService:
         directory: Path,
         settings: ReplicaSettings,
         stores: ReplicaStores,
-        log: Log,
+        loop: asyncio.AbstractEventLoop,
         started_at: float,
         on_applied: Callable[[], object],
     ) -> None:
-        self.loop = asyncio.get_running_loop()
+        self.loop, log = loop, stores.load_log()
         self.node = Node(settings.name, log, Timing(), secrets.randbits(63) + 1, started_at)
         self.links = ReplicaLinks(directory, settings, self._receive_message)
         self.links.services["snapshot"] = self._serve_snapshot
         self.storage = StorageThread(self.loop)
         self.lease: ReadLease | None = None
+        self.recent_forecasts = b"", b""  # of the last two publications, newest first
         self.role_changed = threading.Event()
         self.trainer_lease: tuple[int, float] | None = None  # (epoch, expiry) while it may train
-        self.is_current = False  # it is admitted, and has applied every committed command
         self._stores = stores
         self._on_applied = on_applied
         self._timer: asyncio.TimerHandle | None = None
@@ -70,12 +72,27 @@ class ReplicaService:
         self._served_until = -math.inf
         self._led_until = read_monotonic()  # when this replica last knew of a leader
         self._lease_waiter: asyncio.Future[None] | None = None
-        self._step_waiter: tuple[int, int, asyncio.Future[bool]] | None = None
+        self._step_waiter: tuple[int, int, Future[bool]] | None = None
         self._result_waiters: dict[str, asyncio.Future[CommandResult]] = {}
         self._submitted_index = self._scanned_index = log.commit_index
         self._unflushed_bytes = self._apply_job_count = 0
         self._flush_time = read_monotonic() + FLUSH_PERIOD_S
         self._is_fetching = False
+
+    @property
+    def is_current(self) -> bool:
+        """Whether this replica is admitted by a live leader. Any thread may ask."""
+        follower = self.node.follower
+        is_following = follower and follower.has_caught_up and self.node.is_promised(read_monotonic())
+        return bool(is_following or self.trainer_lease)
+
+    @property
+    def has_applied_commands(self) -> bool:
+        return not self._apply_job_count and self.node.log.durable_index >= self.node.log.commit_index
+
+    def start_protocol(self, listener: socket.socket) -> None:
+        self.links.start_task(self.links.listen(listener))
+        self._run_node()
 
     def wait_for_lease(self) -> asyncio.Future[None] | None:
         """Return a future that ends with the present gap in the lease, or None after a long gap."""
@@ -86,18 +103,24 @@ class ReplicaService:
             waiter.add_done_callback(lambda _: timer.cancel())
         return self._lease_waiter
 
-    async def commit_step(self, epoch: int, step: Step, command: bytes) -> bool:
-        """Return whether the step was committed before the leadership of `epoch` ended."""
-        if (index := self.node.propose_step(epoch, step, command, read_monotonic())) is None:
-            return False
-        future: asyncio.Future[bool] = self.loop.create_future()
-        self._step_waiter = epoch, index, future
-        self.advance()
-        return await future
+    def submit_step(self, epoch: int, step: Step, command: bytes) -> Future[bool]:
+        """Thread-safe. The result is whether the step was committed within `epoch`."""
+        future: Future[bool] = Future()
+
+        def propose_step(now: float) -> None:
+            if (index := self.node.propose_step(epoch, step, command, now)) is None:
+                future.set_result(False)
+            else:
+                self._step_waiter = epoch, index, future
+
+        self.loop.call_soon_threadsafe(self._run_node, propose_step)
+        return future
 
     def publish_forecast(self, epoch: int, publication: Publication) -> None:
-        self.node.publish_forecast(epoch, publication, read_monotonic())
-        self.advance()
+        self._run_node(partial(self.node.publish_forecast, epoch, publication))
+
+    def propose_group(self, group: Group) -> None:
+        self._run_node(partial(self.node.propose_group, group))
 
     async def commit_command(
         self, command: ChangeReadings | ChangeFile, timeout_s: float
@@ -112,10 +135,9 @@ class ReplicaService:
                 if now > min(deadline, self._led_until + MAX_LEADERLESS_S):
                     cause = "the replicas are too slow" if now > deadline else NO_MAJORITY_MESSAGE
                     raise StorageError(f"{cause}; the change is not confirmed, and can be repeated")
-                if (self.lease or self.trainer_lease) and (epoch != sent_epoch or now > resend_time):
-                    self.node.propose_command(data, now)
+                if self.is_current and (epoch != sent_epoch or now > resend_time):
+                    self._run_node(partial(self.node.propose_command, data))
                     sent_epoch, resend_time = epoch, now + PROPOSAL_RESEND_PERIOD_S
-                    self.advance()
                 await asyncio.wait([future], timeout=PROPOSAL_POLL_PERIOD_S)
         finally:
             del self._result_waiters[command.command_id]
@@ -125,8 +147,18 @@ class ReplicaService:
         self._submit_entries()
         await self.storage.run_job(self._stores.flush_state)
 
-    def advance(self) -> None:
-        node, now = self.node, read_monotonic()
+    def _run_node(self, action: Callable[[float], object] | None = None) -> None:
+        try:
+            now = read_monotonic()
+            if action:
+                action(now)
+            self._advance_node(now)
+        except Exception:  # the loop would log it, and go on with a node in an unknown state
+            logger.exception("replication failed")
+            os._exit(1)
+
+    def _advance_node(self, now: float) -> None:
+        node = self.node
         node.advance(now)
         for recipient, message in node.outbox:
             self.links.send_message(recipient, node.log.group.members.get(recipient), message)
@@ -146,21 +178,21 @@ class ReplicaService:
 
     def _handle_timer(self) -> None:
         self._timer_deadline = math.inf
-        self.advance()
+        self._run_node()
 
     def _receive_message(self, sender: str, message: Message) -> None:
-        self.node.receive_message(sender, message, read_monotonic())
-        self.advance()
+        self._run_node(partial(self.node.receive_message, sender, message))
 
     def _confirm_write(self, _: None) -> None:
-        self.node.confirm_write(read_monotonic())
-        self.advance()
+        self._run_node(self.node.confirm_write)
 
     def _update_leases(self, now: float) -> None:
         leader = self.node.leader
         self.lease = self.node.get_read_lease()
         if self.lease and now < self.lease.expiry:
             self._served_until = self._led_until = self.lease.expiry
+            if (forecast := self.lease.publication.forecast) is not self.recent_forecasts[0]:
+                self.recent_forecasts = forecast, self.recent_forecasts[0]
             self._release_requests()
         else:
             self._served_until = min(self._served_until, now)
@@ -169,20 +201,15 @@ class ReplicaService:
         is_trainer = leader is not None and leader.is_ready
         self.trainer_lease = (leader.epoch, leader.lease_expiry) if leader and is_trainer else None
         epoch = self.trainer_lease and self.trainer_lease[0]
-        if epoch:
-            self._led_until = now
+        if self.is_current:
+            self._led_until = max(self._led_until, now)
         if epoch != previous_epoch:
             self.role_changed.set()
         if self._step_waiter:
             step_epoch, index, future = self._step_waiter
             if step_epoch != epoch or self.node.log.commit_index >= index:
                 self._step_waiter = None
-                if not future.done():
-                    future.set_result(step_epoch == epoch)
-        if self.lease or epoch:
-            self.is_current = not self._apply_job_count
-        elif now > self._served_until + MAX_HOLD_S:
-            self.is_current = False
+                future.set_result(step_epoch == epoch)
 
     def _release_requests(self) -> None:
         if self._lease_waiter:
@@ -218,7 +245,6 @@ class ReplicaService:
             if (future := self._result_waiters.get(command_id)) and not future.done():
                 future.set_result(result)
         if results:
-            self._update_leases(read_monotonic())
             self._on_applied()
 
     def _compact_log(self, applied: AppliedState) -> None:
@@ -255,7 +281,7 @@ class ReplicaService:
                 link.close()
             if self.node.install_snapshot(follower, snapshot.header.base, snapshot):
                 self._submitted_index = self._scanned_index = snapshot.header.base.index
-                self.advance()
+                self._run_node()
                 while self.node.log.durable_index < snapshot.header.base.index:
                     await asyncio.sleep(PROPOSAL_POLL_PERIOD_S)
                 logger.info("snapshot installed", extra={"index": snapshot.header.base.index})

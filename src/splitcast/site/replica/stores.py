@@ -55,7 +55,6 @@ class ReplicaStores:
         self.checkpoints = checkpoints
         self.readings = readings
         self.transfer_directory = state_directory / TRANSFER_DIRECTORY
-        self.snapshot_count = 0
         self._log_store = ReplicaLogStore(state_directory)
         self._audit_records: dict[int, AuditRecord] = {}  # by index; not flushed yet
         self._unflushed_step: tuple[int, Step] | None = None
@@ -88,7 +87,6 @@ class ReplicaStores:
         self.checkpoints.set_provenance(header.saved_state.provenance)
         self._log_store.write_log(write, header.applied)
         self.applied, self._audit_records, self._unflushed_step = header.applied, {}, None
-        self.snapshot_count += 1
 
     def apply_entries(self, first_index: int, entries: list[Entry]) -> dict[str, CommandResult]:
         """Return the first result of each command id."""

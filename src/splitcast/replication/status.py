@@ -1,0 +1,56 @@
+"""The roles and the lag of a site's replicas, for the operator."""
+
+from typing import Annotated, Literal
+
+from msgspec import Meta, Struct
+
+from splitcast.replication.leader import Progress
+from splitcast.replication.messages import Member
+from splitcast.replication.node import Node
+
+SILENCE_TIMEOUT_S = 2.0
+
+Role = Literal["trainer", "follower", "catching_up", "unreachable"]
+
+
+class MemberStatus(Struct, frozen=True, kw_only=True):
+    host: Annotated[str, Meta(description="Its host.")]
+    port: Annotated[int, Meta(description="Its replication port.")]
+    role: Annotated[Role, Meta(description="As the trainer sees it.")]
+    has_vote: Annotated[bool, Meta(description="False for a serving replica, or a new voter.")]
+    lag_entries: Annotated[
+        int | None, Meta(description="Committed log entries that are not on its disk yet.")
+    ]
+
+
+class ReplicationStatus(Struct, frozen=True, kw_only=True):
+    name: Annotated[str, Meta(description="The replica that answered.")]
+    role: Annotated[Role, Meta(description="Its role; unreachable without a majority.")]
+    epoch: Annotated[int, Meta(description="Rises with every election.")]
+    bytes_sent: Annotated[int, Meta(description="To other replicas since its start, without TLS.")]
+    replicas: Annotated[dict[str, MemberStatus], Meta(description="All replicas, by name.")]
+
+
+def describe_members(node: Node, now: float) -> dict[str, MemberStatus]:
+    """Only the leader knows more than the members' addresses. Any thread may call this."""
+    leader, commit_index = node.leader, node.log.commit_index
+    followers = leader.followers if leader else {}
+
+    def describe_member(name: str, member: Member) -> MemberStatus:
+        progress = followers.get(name) or Progress()
+        role: Role = "follower" if progress.is_admitted else "catching_up"
+        lag_entries = max(commit_index - progress.durable_index, 0)
+        if leader and name == node.name:
+            role, lag_entries = "trainer", max(commit_index - node.log.durable_index, 0)
+        elif now - progress.received_at > SILENCE_TIMEOUT_S:
+            role = "unreachable"
+        is_known = role == "trainer" or progress.acknowledgment is not None
+        return MemberStatus(
+            host=member.host,
+            port=member.port,
+            role=role,
+            has_vote=member.has_vote,
+            lag_entries=lag_entries if is_known else None,
+        )
+
+    return {name: describe_member(name, member) for name, member in node.log.group.members.items()}
