@@ -2,20 +2,31 @@
 
 import fcntl
 import ssl
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from splitcast.errors import InputError
 from splitcast.region.files import PRIVATE_MODE, replace_file
 from splitcast.region.manifest import SiteEntry
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
-from splitcast.region.site_configuration import API_CERTIFICATE_FILE, get_api_url, read_settings
+from splitcast.region.replica_settings import read_replica_settings
+from splitcast.region.site_configuration import API_CERTIFICATE_FILE, REPLICA_FILE, SiteSettings, get_api_url, read_settings
 
 INVENTORY_VERSION = 1
 INVENTORY_FILE = "cluster.json"
 SITES_DIRECTORY = "sites"
+REPLICAS_DIRECTORY = "replicas"  # has SITE_ID/NAME for each replica but a site's first
+
+
+class ClusterReplica(msgspec.Struct, frozen=True, kw_only=True):
+    url: str
+    host: str
+    pid: int | None = None
+    directory: str
+    ca_file: str | None = None
 
 
 class ClusterSite(msgspec.Struct, frozen=True, kw_only=True):
@@ -30,6 +41,7 @@ class ClusterSite(msgspec.Struct, frozen=True, kw_only=True):
     operator_token: str = ""  # empty in a file that 0.3.0 wrote
     neighbors: tuple[str, ...]
     ca_file: str | None = None  # the certificate to trust if url is https
+    replicas: tuple[ClusterReplica, ...] = ()  # the fields above describe the first
 
     def create_tls_context(self) -> ssl.SSLContext | None:
         return ssl.create_default_context(cafile=self.ca_file) if self.ca_file else None
@@ -56,25 +68,57 @@ def select_sites(directory: Path, host: str | None = None) -> dict[Path, SiteEnt
     return selected
 
 
-def describe_site(site_directory: Path, entry: SiteEntry) -> ClusterSite:
+def list_site_directories(directory: Path, site_id: str) -> list[Path]:
+    """Return the absolute directories of the site's replicas, the first replica's first."""
+    first = directory.resolve() / SITES_DIRECTORY / site_id
+    others = (first.parent.parent / REPLICAS_DIRECTORY / site_id).glob(f"*/{REPLICA_FILE}")
+    paths = sorted((path.parent for path in others), key=lambda path: (len(path.name), path))
+    return [first, *paths] if first.exists() else paths
+
+
+def describe_site(site_directory: Path, entry: SiteEntry, *other_directories: Path) -> ClusterSite:
     settings = read_settings(site_directory)
+    first = _describe_replica(site_directory, settings, entry)
+    others = [_describe_replica(path, read_settings(path), entry) for path in other_directories]
     return ClusterSite(
         site_id=settings.site_id,
-        url=get_api_url(settings, entry.host),
-        host=entry.host,
         peer_port=settings.peer_port,
-        directory=str(site_directory),
         read_token=next(iter(settings.read_tokens), ""),
         write_token=next(iter(settings.write_tokens), ""),
         operator_token=next(iter(settings.operator_tokens), ""),
         neighbors=entry.neighbors,
-        ca_file=str(site_directory / API_CERTIFICATE_FILE) if settings.uses_https else None,
+        replicas=(first, *others),
+        **msgspec.structs.asdict(first),
     )
 
 
 def build_inventory(directory: Path, host: str | None = None) -> list[ClusterSite]:
-    """Describe the sites from their directories, whether or not they run. Every pid is None."""
-    return [describe_site(path, entry) for path, entry in select_sites(directory, host).items()]
+    """Describe the sites (with a replica on `host`) from their directories. Every pid is None."""
+    if not (directory / REPLICAS_DIRECTORY).is_dir():
+        return [describe_site(path, entry) for path, entry in select_sites(directory, host).items()]
+    sites = []
+    for site_id, entry in read_manifest(directory / MANIFEST_FILE).sites.items():
+        paths = list_site_directories(directory, site_id)
+        if any(host in (None, get_replica_host(path, entry)) for path in paths):
+            sites.append(describe_site(paths[0], entry, *paths[1:]))
+    if not sites:
+        raise InputError(f"{directory} has no site or replica on host {host!r}")
+    return sites
+
+
+def get_replica_host(directory: Path, entry: SiteEntry) -> str:
+    replica = read_replica_settings(directory)
+    return replica.host if replica else entry.host
+
+
+def _describe_replica(directory: Path, settings: SiteSettings, entry: SiteEntry) -> ClusterReplica:
+    host = get_replica_host(directory, entry)
+    return ClusterReplica(
+        url=get_api_url(settings, host),
+        host=host,
+        directory=str(directory),
+        ca_file=str(directory / API_CERTIFICATE_FILE) if settings.uses_https else None,
+    )
 
 
 def encode_inventory(sites: Iterable[ClusterSite]) -> bytes:
@@ -95,8 +139,10 @@ def read_inventory(path: Path) -> list[ClusterSite]:
     return inventory.sites
 
 
-def update_inventory(directory: Path, sites: Iterable[ClusterSite]) -> None:
-    """Replace the entries of `sites`, keeping those of other supervisors of this directory."""
+def update_inventory(
+    directory: Path, sites: Iterable[ClusterSite], pids: Mapping[str, int | None] = {}
+) -> None:
+    """Replace the entries of `sites`, and the `pids` by directory. Other supervisors' stay."""
     with (directory / f".{INVENTORY_FILE}.lock").open("a") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         try:
@@ -104,4 +150,12 @@ def update_inventory(directory: Path, sites: Iterable[ClusterSite]) -> None:
         except InputError:  # absent or damaged; all of its content is derived
             previous_sites = []
         merged = {site.site_id: site for site in (*previous_sites, *sites)}
-        replace_file(directory / INVENTORY_FILE, encode_inventory(merged.values()), PRIVATE_MODE)
+        all_pids = {each.directory: each.pid for site in previous_sites for each in site.replicas}
+        all_pids.update(pids)
+        content = encode_inventory(_set_pids(site, all_pids) for site in merged.values())
+        replace_file(directory / INVENTORY_FILE, content, PRIVATE_MODE)
+
+
+def _set_pids(site: ClusterSite, pids: Mapping[str, int | None]) -> ClusterSite:
+    replicas = tuple(replace(each, pid=pids.get(each.directory)) for each in site.replicas)
+    return replace(site, pid=pids.get(site.directory, site.pid), replicas=replicas)

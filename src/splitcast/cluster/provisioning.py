@@ -1,26 +1,31 @@
 """Creation of a whole region by one party: the manifest and every site directory."""
 
-import ipaddress
 import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from splitcast.cluster.inventory import SITES_DIRECTORY
-from splitcast.cluster.site_directory import create_settings, initialize_site_directory
+from splitcast.cluster.inventory import REPLICAS_DIRECTORY, SITES_DIRECTORY
+from splitcast.cluster.replica_directory import copy_replica, found_group, get_listen_host
+from splitcast.cluster.site_directory import create_settings, initialize_site_directory, write_api_identity
 from splitcast.cluster.workers import create_worker_pool
 from splitcast.errors import InputError
 from splitcast.region.approval import install_manifest
 from splitcast.region.manifest import Manifest
 from splitcast.region.manifest_file import MANIFEST_FILE, validate_manifest, write_manifest
 from splitcast.region.membership import SiteCard
+from splitcast.region.replica_settings import ReplicaSettings
+from splitcast.replication.messages import Member
 from splitcast.region.site_configuration import DEFAULT_PEER_BUDGET, HttpsMode, SiteSettings
 from splitcast.region.topology import extract_site_manifests
 
 DEFAULT_BASE_PORT = 7100  # 2,000 sites stay below every common ephemeral port range
+MAX_VOTER_COUNT = 5
 
 
 @dataclass(frozen=True)
@@ -32,12 +37,20 @@ class Deployment:
     https: HttpsMode = "auto"
     fallback: str = "partial"
     peer_budget_bytes_per_s: int = DEFAULT_PEER_BUDGET
+    replica_count: int = 1
+    replicated_sites: tuple[str, ...] | None = None  # None selects all
+
+
+class _ReplicaPlan(NamedTuple):
+    settings: ReplicaSettings
+    peer_port: int  # the next one is for HTTP
+    is_voter: bool
 
 
 @contextmanager
 def create_region_directory(directory: Path) -> Iterator[None]:
     """Refuse to overwrite a region, and remove the new one if the body raises."""
-    for name in (MANIFEST_FILE, SITES_DIRECTORY):
+    for name in (MANIFEST_FILE, SITES_DIRECTORY, REPLICAS_DIRECTORY):
         if (directory / name).exists():
             raise InputError(f"{directory / name} already exists; choose a new directory")
     (directory / SITES_DIRECTORY).mkdir(parents=True)
@@ -45,6 +58,7 @@ def create_region_directory(directory: Path) -> Iterator[None]:
         yield
     except BaseException:
         shutil.rmtree(directory / SITES_DIRECTORY)
+        shutil.rmtree(directory / REPLICAS_DIRECTORY, ignore_errors=True)
         (directory / MANIFEST_FILE).unlink(missing_ok=True)
         raise
 
@@ -58,8 +72,10 @@ def provision_sites(directory: Path, manifest: Manifest, deployment: Deployment)
             "with 2 ports each"
         )
     site_directories = [directory / SITES_DIRECTORY / site_id for site_id in manifest.sites]
+    replicas = _plan_replicas(manifest, deployment)
     plans = [
-        _plan_site(manifest, deployment, key, index) for index, key in enumerate(manifest.sites)
+        _plan_site(manifest, deployment, key, index, replicas.get(key, []))
+        for index, key in enumerate(manifest.sites)
     ]
     with create_worker_pool(len(manifest.sites)) as executor:
         cards = executor.map(initialize_site_directory, site_directories, *zip(*plans, strict=True))
@@ -73,11 +89,59 @@ def provision_sites(directory: Path, manifest: Manifest, deployment: Deployment)
     return manifest
 
 
+def provision_replicas(directory: Path, manifest: Manifest, deployment: Deployment) -> None:
+    """Make each replicated site's directory its first replica, and write the others from it."""
+    if plans := _plan_replicas(manifest, deployment):
+        with create_worker_pool(len(plans)) as executor:
+            list(executor.map(partial(_write_replicas, directory), plans, plans.values()))
+
+
+def _write_replicas(directory: Path, site_id: str, plans: list[_ReplicaPlan]) -> None:
+    first_directory = directory / SITES_DIRECTORY / site_id
+    write_api_identity(first_directory, [plan.settings.host for plan in plans])
+    members = {
+        settings.name: Member(
+            host=settings.host, port=settings.port, is_voter=is_voter, has_vote=is_voter
+        )
+        for settings, _, is_voter in plans
+    }
+    found_group(first_directory, plans[0].settings, members)
+    for settings, peer_port, _ in plans[1:]:
+        replica_directory = directory / REPLICAS_DIRECTORY / site_id / settings.name
+        copy_replica(first_directory, replica_directory, settings, peer_port, peer_port + 1)
+
+
+def _plan_replicas(manifest: Manifest, deployment: Deployment) -> dict[str, list[_ReplicaPlan]]:
+    """Spread a site's replicas evenly over the hosts. Their ports follow those of all sites."""
+    replica_count, hosts = deployment.replica_count, deployment.hosts
+    site_ids = set(deployment.replicated_sites or manifest.sites)
+    if unknown_ids := site_ids - manifest.sites.keys():
+        raise InputError(f"the region has no site {min(unknown_ids)!r:.100} to replicate")
+    if replica_count == 1:
+        return {}
+    # A fourth voter would tolerate no more failures than three do.
+    voter_count = 3 if replica_count == 4 else min(replica_count, MAX_VOTER_COUNT)
+    host_stride = max(len(hosts) // replica_count, 1)
+    port = deployment.base_port + 2 * len(manifest.sites)
+    plans: dict[str, list[_ReplicaPlan]] = {}
+    for site_index, site_id in enumerate(manifest.sites):
+        for index in range(replica_count if site_id in site_ids else 0):
+            host = hosts[(site_index + index * host_stride) % len(hosts)]
+            peer_port = port if index else deployment.base_port + 2 * site_index
+            port += 3 if index else 1
+            settings = ReplicaSettings(name=f"r{index + 1}", host=host, port=port - 1)
+            plan = _ReplicaPlan(settings, peer_port, index < voter_count)
+            plans.setdefault(site_id, []).append(plan)
+    if port > 65536:
+        raise InputError(f"base port {deployment.base_port} is too high: the last is {port - 1}")
+    return plans
+
+
 def _plan_site(
-    manifest: Manifest, deployment: Deployment, site_id: str, index: int
+    manifest: Manifest, deployment: Deployment, site_id: str, index: int, replicas: list[_ReplicaPlan]
 ) -> tuple[SiteSettings, SiteCard]:
     host = deployment.hosts[index % len(deployment.hosts)]
-    listen_host = _get_listen_host(host)
+    listen_host = get_listen_host(host)
     peer_port = deployment.base_port + 2 * index
     settings = create_settings(
         site_id=site_id,
@@ -97,15 +161,10 @@ def _plan_site(
         site_id=site_id,
         host=host,
         peer_port=peer_port,
+        replica_addresses=tuple(
+            (plan.settings.host, plan.peer_port) for plan in replicas[1:] if plan.is_voter
+        ),
         detectors=detectors,
         coordinates=coordinates,
     )
     return settings, card
-
-
-def _get_listen_host(host: str) -> str:
-    """A host's own name often resolves to loopback there, so a named host binds all addresses."""
-    try:
-        return str(ipaddress.ip_address(host))
-    except ValueError:
-        return "127.0.0.1" if host == "localhost" else "0.0.0.0"

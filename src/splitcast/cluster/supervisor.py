@@ -10,13 +10,14 @@ from pathlib import Path
 from typing import IO
 
 import xxhash
-from msgspec.structs import replace
 
 from splitcast.cluster.inventory import (
     INVENTORY_FILE,
+    REPLICAS_DIRECTORY,
     ClusterSite,
     build_inventory,
     describe_site,
+    list_site_directories,
     update_inventory,
 )
 from splitcast.cluster.site_process import (
@@ -39,9 +40,10 @@ logger = logging.getLogger(__name__)
 
 @dataclass
 class SupervisedSite:
-    description: ClusterSite
+    """A site, or one of its replicas."""
+
+    name: str
     process: SiteProcess
-    configuration_version: Hashable
     start_time: float = 0.0  # monotonic; in the future while a restart is pending
     restart_delay_s: float = MIN_RESTART_DELAY_S
     # True at first, and after an error that can be the directory lock: the launcher of a killed
@@ -57,39 +59,26 @@ class SupervisedSite:
             self.restart_delay_s = min(2 * self.restart_delay_s, MAX_RESTART_DELAY_S)
             self.may_be_running = exit_status == "1"
             cause = f": {self.process.read_last_log_line()}" if exit_status == "1" else ""
-            logger.warning(
-                "site %s exited with status %s%s", self.description.site_id, exit_status, cause
-            )
-
-    def refresh_description(self) -> None:
-        directory = self.process.directory
-        if (version := get_configuration_version(directory)) != self.configuration_version:
-            self.configuration_version = version
-            configuration = load_site_configuration(directory)
-            entry = configuration.manifest.sites[configuration.site_id]
-            self.description = describe_site(directory, entry)
+            logger.warning("site %s exited with status %s%s", self.name, exit_status, cause)
 
 
 class Supervisor:
     def __init__(self, directory: Path, host: str | None, restart: bool) -> None:
         self._directory = directory
+        self._host = host
         self._restart = restart
-        self._written_inventory: list[ClusterSite] = []
-        self._sites = []
-        for description in build_inventory(directory, host):
-            path = Path(description.directory)
-            log_path = directory / LOG_DIRECTORY / f"{description.site_id}.log"
-            process = SiteProcess(path, log_path)
-            self._sites.append(
-                SupervisedSite(description, process, get_configuration_version(path))
-            )
+        self._descriptions = {site.site_id: site for site in build_inventory(directory, host)}
+        self._configuration_versions: dict[str, Hashable] = {}  # by site_id
+        self._written_inventory: object = None
+        self._sites: list[SupervisedSite] = []
 
     def run(self, is_stop_requested: Callable[[], bool]) -> None:
         with (self._directory / ".supervisor.lock").open("a") as lock_file:
-            self._lock_sites(lock_file)
+            for description in self._descriptions.values():
+                self._add_replicas(description, lock_file)
             logger.info(
                 "supervising %d sites; addresses and tokens: %s; logs: %s",
-                len(self._sites),
+                len(self._descriptions),
                 self._directory / INVENTORY_FILE,
                 self._directory / LOG_DIRECTORY,
             )
@@ -98,6 +87,7 @@ class Supervisor:
                 while not is_stop_requested():
                     if is_maintenance_due := time.monotonic() >= maintenance_time:
                         maintenance_time = time.monotonic() + MAINTENANCE_PERIOD_S
+                        self._update_descriptions(lock_file)
                     self._poll_sites(is_maintenance_due)
                     self._start_due_sites()
                     self._write_inventory(log_failure=is_maintenance_due)
@@ -107,27 +97,52 @@ class Supervisor:
                 stop_processes(processes, [signal.SIGTERM, signal.SIGKILL])
                 self._write_inventory(log_failure=True)
 
-    def _lock_sites(self, lock_file: IO[str]) -> None:
-        """Lock one byte per site, so that supervisors of different hosts can share a directory."""
-        for site in self._sites:
-            site_id = site.description.site_id
-            offset = xxhash.xxh3_64_intdigest(site_id.encode()) >> 2
+    def _add_replicas(self, description: ClusterSite, lock_file: IO[str]) -> None:
+        """Lock one byte per process, so that supervisors of different hosts share a directory."""
+        known_directories = {site.process.directory for site in self._sites}
+        for replica in description.replicas:
+            path, name = Path(replica.directory), description.site_id
+            if self._host not in (None, replica.host) or path in known_directories:
+                continue
+            if path.parent.parent == self._directory.resolve() / REPLICAS_DIRECTORY:
+                name += f".{path.name}"
+            offset = xxhash.xxh3_64_intdigest(name.encode()) >> 2
             try:
                 fcntl.lockf(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, offset)
             except (BlockingIOError, PermissionError):
-                raise InputError(
-                    f"another `cluster up` already supervises site {site_id!r}"
-                ) from None
+                raise InputError(f"another `cluster up` already supervises site {name!r}") from None
+            log_path = self._directory / LOG_DIRECTORY / f"{name}.log"
+            self._sites.append(SupervisedSite(name, SiteProcess(path, log_path)))
+
+    def _update_descriptions(self, lock_file: IO[str]) -> None:
+        """Follow changed tokens, and replica directories that were added or deleted."""
+        for site_id in self._descriptions:
+            paths = list_site_directories(self._directory, site_id)
+            version = tuple(paths), paths and get_configuration_version(paths[0])
+            if not paths or self._configuration_versions.setdefault(site_id, version) == version:
+                continue
+            self._configuration_versions[site_id] = version
+            try:
+                entry = load_site_configuration(paths[0]).manifest.sites[site_id]
+                previous = self._descriptions[site_id]
+                description = describe_site(paths[0], entry, *paths[1:])
+                self._descriptions[site_id] = description
+                deleted = {Path(replica.directory) for replica in previous.replicas} - set(paths)
+                processes = [each.process for each in self._sites if each.process.directory in deleted]
+                stop_processes(processes, [signal.SIGKILL])
+                self._sites = [each for each in self._sites if each.process not in processes]
+                self._add_replicas(description, lock_file)
+            except (OSError, InputError) as error:
+                logger.warning("site %s: %s", site_id, error)
 
     def _poll_sites(self, is_maintenance_due: bool) -> None:
         for site in self._sites:
             try:
                 site.handle_exit(self._restart)
                 if is_maintenance_due:
-                    site.refresh_description()
                     site.process.rotate_log()
-            except (OSError, InputError) as error:  # a full disk must not stop the other sites
-                logger.warning("site %s: %s", site.description.site_id, error)
+            except OSError as error:  # a full disk must not stop the other sites
+                logger.warning("site %s: %s", site.name, error)
 
     def _start_due_sites(self) -> None:
         now = time.monotonic()
@@ -148,11 +163,12 @@ class Supervisor:
             site.start_time = now if site.process.pid else now + MAX_RESTART_DELAY_S
 
     def _write_inventory(self, log_failure: bool) -> None:
-        inventory = [replace(site.description, pid=site.process.pid) for site in self._sites]
+        pids = {str(site.process.directory): site.process.pid for site in self._sites}
+        inventory = list(self._descriptions.values()), pids
         if inventory == self._written_inventory:
             return
         try:
-            update_inventory(self._directory, inventory)
+            update_inventory(self._directory, *inventory)
             self._written_inventory = inventory
         except OSError as error:
             if log_failure:

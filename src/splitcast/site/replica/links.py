@@ -117,6 +117,14 @@ class Link:
         return replace(entry, step=replace(entry.step, checkpoint=self._checkpoint))
 
 
+def open_replication_listener(host: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        return socket.create_server((host, port), family=family)
+    except OSError as error:
+        raise InputError(f"cannot listen on replication port {port}: {error}") from error
+
+
 def create_tls_context(directory: Path, protocol: int) -> ssl.SSLContext:
     path = directory / REPLICATION_IDENTITY_FILE
     context = ssl.SSLContext(protocol)

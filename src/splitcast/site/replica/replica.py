@@ -2,7 +2,6 @@
 
 import asyncio
 import secrets
-import socket
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -12,7 +11,7 @@ from msgspec.structs import replace
 
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
-from splitcast.errors import InputError, SplitcastError
+from splitcast.errors import SplitcastError
 from splitcast.problems import Problem
 from splitcast.region.replica_settings import ReplicaSettings
 from splitcast.region.site_configuration import SiteConfiguration
@@ -20,6 +19,7 @@ from splitcast.replication.status import MemberStatus, ReplicationStatus, Role, 
 from splitcast.site.replica.commands import ChangeFile, ChangeReadings
 from splitcast.site.replica.control import answer_request, build_readings_command
 from splitcast.site.replica.forecasts import PublishedStep
+from splitcast.site.replica.links import open_replication_listener
 from splitcast.site.replica.service import NO_MAJORITY_MESSAGE, ReplicaService
 from splitcast.site.replica.shared_files import SharedFiles
 from splitcast.site.replica.stores import CommandResult, ReplicaStores
@@ -48,12 +48,7 @@ class Replica:
         on_applied: Callable[[], object],
     ) -> None:
         """`on_applied` is called on the event loop after the stores have changed."""
-        host = configuration.settings.peer_host
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        try:
-            self._listener = socket.create_server((host, settings.port), family=family)
-        except OSError as error:
-            raise InputError(f"cannot listen on replication port {settings.port}: {error}") from error
+        self._listener = open_replication_listener(configuration.settings.peer_host, settings.port)
         self._runtime = runtime
         self._get_local_status = get_local_status
         self._on_applied = on_applied

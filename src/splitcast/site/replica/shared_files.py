@@ -5,8 +5,9 @@ digest was edited here, and is proposed. Any other difference is an edit elsewhe
 """
 
 import logging
+import os
 import threading
-from collections.abc import Callable, Hashable
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -21,7 +22,6 @@ from splitcast.region.site_configuration import (
     REPLICA_FILE,
     SETTINGS_FILE,
     SiteSettings,
-    get_configuration_version,
     load_site_configuration,
     read_settings,
     write_settings,
@@ -30,15 +30,25 @@ from splitcast.storage.replica_log import SharedFile
 
 DIGEST_FILE = ".shared-files.json"
 LOCAL_FILES = (API_CERTIFICATE_FILE, API_KEY_FILE, REPLICA_FILE)
-SHARED_FILES = tuple(name for name in CONFIGURATION_FILES if name not in LOCAL_FILES)
 LOCAL_SETTINGS = {"peer_host": "", "peer_port": 0, "api_host": "", "api_port": 0, "https": "auto"}
 
 logger = logging.getLogger(__name__)
 
 
+def list_shared_files(directory: Path) -> list[str]:
+    """Return the configuration files, and the TOML files such as source descriptions."""
+    return sorted(
+        name
+        for name in os.listdir(directory)
+        if (name in CONFIGURATION_FILES or name.endswith(".toml"))
+        and not (name in LOCAL_FILES or name.startswith("."))
+    )
+
+
 def record_digests(directory: Path) -> None:
     """Mark the files of a new replica as unedited."""
-    digests = {name: _compute_digest(_read_content(directory, name)) for name in SHARED_FILES}
+    names = list_shared_files(directory)
+    digests = {name: _compute_digest(_read_content(directory, name)) for name in names}
     replace_file(directory / DIGEST_FILE, msgspec.json.encode(digests), PRIVATE_MODE)
 
 
@@ -54,19 +64,21 @@ class SharedFiles:
         self._get_files = get_files
         self._commit_file = commit_file
         self._lock = threading.RLock()
-        self._synchronized: tuple[Hashable, dict[str, SharedFile]] | None = None
+        self._synchronized: tuple[list[int], dict[str, SharedFile]] | None = None
 
     def synchronize_files(self, is_trainer: bool) -> bool:
         """Return whether a file changed. The replica must have applied the log."""
         with self._lock:
-            state = get_configuration_version(self._directory), self._get_files()
+            names = list_shared_files(self._directory)
+            change_times = [os.stat(f"{self._directory}/{name}").st_ctime_ns for name in names]
+            state = change_times, self._get_files()
             if state == self._synchronized:
                 return False
             path = self._directory / DIGEST_FILE
             stored = msgspec.json.decode(path.read_bytes()) if path.exists() else {}
             digests = dict(stored)
             try:
-                for name in SHARED_FILES:
+                for name in sorted({*names, *state[1]}):
                     self._synchronize_file(name, digests, is_trainer)
             finally:
                 if digests != stored:
@@ -87,11 +99,11 @@ class SharedFiles:
     def _synchronize_file(self, name: str, digests: dict[str, str], is_trainer: bool) -> None:
         content, shared = _read_content(self._directory, name), self._get_files().get(name)
         digest = _compute_digest(content)
-        is_edited = bool(content) and digest != digests.get(name, digest)
+        is_edited = bool(content and digests) and digest != digests.get(name)
         if shared is None:  # the trainer's file, or an edited one, becomes the first version
             is_proposed = bool(content) and (is_trainer or is_edited)
         else:
-            is_proposed = is_edited and _compute_digest(shared.content) == digests[name]
+            is_proposed = is_edited and _compute_digest(shared.content) == digests.get(name)
         if is_proposed:
             load_site_configuration(self._directory)
             self._commit_file(name, shared.version if shared else 0, content)

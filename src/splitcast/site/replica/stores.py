@@ -50,12 +50,12 @@ class Snapshot(NamedTuple):
 
 class ReplicaStores:
     def __init__(
-        self, state_directory: Path, checkpoints: CheckpointStore, readings: ReadingStore
+        self, state_directory: Path, log_store: ReplicaLogStore, checkpoints: CheckpointStore, readings: ReadingStore
     ) -> None:
         self.checkpoints = checkpoints
         self.readings = readings
         self.transfer_directory = state_directory / TRANSFER_DIRECTORY
-        self._log_store = ReplicaLogStore(state_directory)
+        self._log_store = log_store
         self._audit_records: dict[int, AuditRecord] = {}  # by index; not flushed yet
         self._unflushed_step: tuple[int, Step] | None = None
         self.applied = AppliedState()

@@ -1,0 +1,192 @@
+"""`splitcast replica`: add, remove, list and recover the replicas of a site."""
+
+import shlex
+import shutil
+import time
+from pathlib import Path
+
+import click
+import msgspec
+
+from splitcast.cli.options import NEW_DIRECTORY, PORT, directory_argument
+from splitcast.cluster.replica_directory import copy_replica, found_group, recover_replica
+from splitcast.cluster.site_directory import update_card, write_api_identity
+from splitcast.errors import InputError, SplitcastError, StorageError
+from splitcast.region.manifest_file import validate_host
+from splitcast.region.membership import CARD_FILE, read_card
+from splitcast.region.replica_settings import (
+    FIRST_REPLICA_NAME,
+    ReplicaSettings,
+    read_replica_settings,
+)
+from splitcast.region.site_configuration import is_loopback, load_site_configuration
+from splitcast.replication.messages import Member
+from splitcast.replication.status import ReplicationStatus
+from splitcast.site.replica.control import (
+    ChangeMember,
+    GetStatus,
+    ReplicaUnreachableError,
+    send_request,
+)
+from splitcast.site.replica.links import open_replication_listener
+from splitcast.storage.lock import is_site_running
+
+START_TIMEOUT_S = 10.0
+START_POLL_PERIOD_S = 0.1
+
+
+@click.command()
+@directory_argument
+@click.argument("new_directory", type=NEW_DIRECTORY)
+@click.option("--host", required=True, help="Address of the new replica's machine.")
+@click.option(
+    "--base-port",
+    type=click.IntRange(1, 65533),
+    required=True,
+    help="Its peer port. The next two are for the API and for replication.",
+)
+@click.option("--name", help="Its name.  [default: the next of r2, r3, ...]")
+@click.option("--serving-only", is_flag=True, help="It serves, but neither votes nor trains.")
+@click.option(
+    "--first-port",
+    type=PORT,
+    help="Replication port of DIRECTORY, if it has none yet.  [default: the base port + 3]",
+)
+def add_replica(
+    directory: Path,
+    new_directory: Path,
+    host: str,
+    base_port: int,
+    name: str | None,
+    serving_only: bool,
+    first_port: int | None,
+) -> None:
+    """Add a replica to the running site in DIRECTORY, and write its NEW_DIRECTORY."""
+    validate_host(host)
+    if new_directory.exists() and any(new_directory.iterdir()):
+        raise InputError(f"{new_directory} is not empty; choose a new directory")
+    if not is_site_running(directory):
+        raise InputError(f"the site in {directory} is not running; start it first")
+    configuration = load_site_configuration(directory)
+    if is_loopback(configuration.settings.peer_host) and not is_loopback(host):
+        raise InputError(f"{host} cannot reach this site, whose peer_host is a loopback address")
+    if (settings := read_replica_settings(directory)) is None:
+        first_host = configuration.manifest.sites[configuration.site_id].host
+        port = first_port or base_port + 3
+        _check_port(configuration.settings.peer_host, port)
+        settings = ReplicaSettings(name=FIRST_REPLICA_NAME, host=first_host, port=port)
+        member = Member(host=first_host, port=port, has_vote=True)
+        found_group(directory, settings, {settings.name: member})
+    members = _wait_for_status(directory, settings).replicas
+    numbers = [int(key[1:]) for key in members if key[0] == "r" and key[1:].isdecimal()]
+    fields = {"name": name or f"r{max(numbers, default=1) + 1}", "host": host, "port": base_port + 2}
+    try:
+        added = msgspec.convert(fields, ReplicaSettings)
+    except msgspec.ValidationError as error:
+        raise InputError(f"--name must be up to 32 letters, digits, - and _: {error}") from error
+    for key, other in members.items():
+        if key == added.name or (other.host, other.port) == (added.host, added.port):
+            raise InputError(f"replica {key} has this name or address; remove it first")
+    copy_replica(directory, new_directory, added, peer_port=base_port, api_port=base_port + 1)
+    write_api_identity(new_directory, [host])
+    member = Member(host=host, port=added.port, is_voter=not serving_only)
+    try:
+        send_request(directory, settings, ChangeMember(added.name, member))
+    except SplitcastError:
+        shutil.rmtree(new_directory)
+        raise
+    if not serving_only:
+        addresses = read_card(directory / CARD_FILE).replica_addresses
+        update_card(directory, replica_addresses=tuple(dict.fromkeys((*addresses, (host, base_port)))))
+    click.echo(
+        f"Added {added.name}. Move {new_directory} to {host}, and start it there: "
+        f"splitcast site run {shlex.quote(str(new_directory))}"
+    )
+
+
+@click.command()
+@directory_argument
+@click.argument("name")
+def remove_replica(directory: Path, name: str) -> None:
+    """Remove replica NAME from the running site. DIRECTORY is that of any running replica."""
+    settings = _read_settings(directory)
+    members = send_request(directory, settings, GetStatus()).status.replicas
+    if name not in members:
+        raise InputError(f"the site has no replica {name!r:.100}; it has {', '.join(members)}")
+    voters = {key: member for key, member in members.items() if member.has_vote and key != name}
+    running = [key for key, member in voters.items() if member.role in ("trainer", "follower")]
+    if 2 * len(running) <= len(voters):
+        raise InputError(
+            f"without {name}, {len(running)} of {len(voters)} voters would be running, which is no "
+            "majority; remove an unreachable replica first, or add one"
+        )
+    if name == settings.name:  # a removed replica does not learn of its removal
+        other = members[running[0]]
+        settings = ReplicaSettings(name=running[0], host=other.host, port=other.port)
+    send_request(directory, settings, ChangeMember(name, None))
+    click.echo(f"Removed {name}. Stop it and delete its directory, which holds keys and readings.")
+
+
+@click.command()
+@directory_argument
+@click.option("--json", "as_json", is_flag=True, help="Print JSON.")
+def list_replicas(directory: Path, as_json: bool) -> None:
+    """Print each replica's role and lag, as the running replica in DIRECTORY knows them."""
+    status = send_request(directory, _read_settings(directory), GetStatus()).status
+    click.echo(msgspec.json.encode(status) if as_json else "\n".join(format_members(status)))
+
+
+@click.command()
+@directory_argument
+@click.option("--yes", is_flag=True, help="Confirm that the other replicas will never run again.")
+def recover_site(directory: Path, yes: bool) -> None:
+    """Continue from one stopped replica, after a majority is lost for good.
+
+    Readings and steps that had not reached this replica are lost. It becomes the only replica, with
+    a new replication key; add others afterwards.
+    """
+    settings = _read_settings(directory)
+    if not yes:
+        raise InputError(
+            "nothing was changed: this discards whatever only the other replicas hold. "
+            "Stop them for good, and pass --yes"
+        )
+    recover_replica(directory, settings)
+    click.echo(
+        f"{settings.name} is now the only replica. Start it, send recent readings again, "
+        "and run `splitcast replica add`."
+    )
+
+
+def format_members(status: ReplicationStatus) -> list[str]:
+    return [
+        f"{name}  {member.host}:{member.port}  {member.role.replace('_', ' ')}, "
+        f"{'voter' if member.has_vote else 'no vote'}"
+        + ("" if member.lag_entries is None else f", {member.lag_entries} entries behind")
+        for name, member in status.replicas.items()
+    ]
+
+
+def _read_settings(directory: Path) -> ReplicaSettings:
+    if (settings := read_replica_settings(directory)) is None:
+        raise InputError(f"the site in {directory} has no replicas; see `splitcast replica add`")
+    return settings
+
+
+def _check_port(host: str, port: int) -> None:
+    try:
+        open_replication_listener(host, port).close()
+    except InputError as error:
+        raise InputError(f"{error}; choose another --first-port") from error
+
+
+def _wait_for_status(directory: Path, settings: ReplicaSettings) -> ReplicationStatus:
+    """A site that has just got its replica.toml opens the port at its next step."""
+    deadline = time.monotonic() + START_TIMEOUT_S
+    while True:
+        try:
+            return send_request(directory, settings, GetStatus()).status
+        except ReplicaUnreachableError as error:
+            if time.monotonic() > deadline:
+                raise StorageError(f"{error}; restart the site, and repeat this command") from error
+            time.sleep(START_POLL_PERIOD_S)
