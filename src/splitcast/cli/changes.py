@@ -17,6 +17,7 @@ from splitcast.errors import InputError
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.readings import ReadingBlock
 from splitcast.region.site_configuration import SiteConfiguration, load_site_configuration
+from splitcast.site.replica.writer import CommandWriter
 from splitcast.storage.changes import ChangePlanner, OperationWriter, run_operations
 from splitcast.storage.operations import Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
@@ -61,7 +62,8 @@ class ReadingEditor:
 def open_editor(configuration: SiteConfiguration) -> Iterator[ReadingEditor]:
     interval_s = configuration.manifest.parameters.interval_s
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
-        yield ReadingEditor(configuration, store, store.apply_operation)
+        writer = CommandWriter(configuration.directory, store)
+        yield ReadingEditor(configuration, store, writer.apply_operation)
 
 
 def describe_counts(result: OperationResult | Change) -> str:

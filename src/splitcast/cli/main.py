@@ -59,6 +59,12 @@ CLUSTER_COMMANDS = {
     "inventory": "cluster:print_inventory",
     "up": "cluster:start_cluster",
 }
+REPLICA_COMMANDS = {
+    "add": "replicas:add_replica",
+    "list": "replicas:list_replicas",
+    "recover": "replicas:recover_site",
+    "remove": "replicas:remove_replica",
+}
 SITE_COMMANDS = {
     "doctor": "inspection:run_doctor",
     "audit": "inspection:print_audit",
@@ -92,6 +98,7 @@ def main() -> None:
     root.add_command(LazyGroup("region", "Create or change a region.", REGION_COMMANDS))
     root.add_command(LazyGroup("cluster", "Run many sites on one host.", CLUSTER_COMMANDS))
     root.add_command(LazyGroup("site", "Operate one site.", SITE_COMMANDS))
+    root.add_command(LazyGroup("replica", "Run one site on several machines.", REPLICA_COMMANDS))
     try:
         click.version_option(package_name="splitcast")(root)(prog_name="splitcast")
     except (SplitcastError, OSError) as error:

@@ -29,6 +29,7 @@ from splitcast.cluster.provisioning import (
     DEFAULT_BASE_PORT,
     Deployment,
     create_region_directory,
+    provision_replicas,
     provision_sites,
 )
 from splitcast.errors import InputError
@@ -96,8 +97,10 @@ PARAMETER_OPTIONS = (
     type=PORT,
     default=DEFAULT_BASE_PORT,
     show_default=True,
-    help="First port; each site takes two.",
+    help="First port; each site takes two, and each further replica three or four.",
 )
+@click.option("--replicas", type=click.IntRange(1, 32), default=1, help="Replicas per site.")
+@click.option("--replicated-sites", metavar="A,B", help="Give --replicas only to these sites.")
 def create_region(directory: Path, **options: Any) -> None:
     """Create a region with all of its site directories."""
     if (options["sites"] is None) == (options["topology"] is None):
@@ -110,6 +113,9 @@ def create_region(directory: Path, **options: Any) -> None:
         https=select_https_mode(options["https"], options["plain_http"]),
         fallback=options["fallback"],
         peer_budget_bytes_per_s=options["peer_budget"],
+        replica_count=options["replicas"],
+        replicated_sites=options["replicated_sites"]
+        and tuple(options["replicated_sites"].split(",")),
     )
     fields = {option.name: options[option.name] for option in PARAMETER_OPTIONS if option.name}
     fields["synthetic"] = not (options["topology"] or options["readings"])
@@ -138,6 +144,7 @@ def create_region(directory: Path, **options: Any) -> None:
         provision_sites(directory, manifest, deployment)
         for site_directory, site in zip(site_directories, manifest.sites.values(), strict=True):
             write_detector_details(site_directory, topology.details, site.detectors)
+        provision_replicas(directory, manifest, deployment)
         if block is not None:
             for site_directory in site_directories:
                 import_site_history(site_directory, block)

@@ -2,7 +2,6 @@
 
 import shlex
 import shutil
-import time
 from pathlib import Path
 
 import click
@@ -11,7 +10,7 @@ import msgspec
 from splitcast.cli.options import NEW_DIRECTORY, PORT, directory_argument
 from splitcast.cluster.replica_directory import copy_replica, found_group, recover_replica
 from splitcast.cluster.site_directory import update_card, write_api_identity
-from splitcast.errors import InputError, SplitcastError, StorageError
+from splitcast.errors import InputError, SplitcastError
 from splitcast.region.manifest_file import validate_host
 from splitcast.region.membership import CARD_FILE, read_card
 from splitcast.region.replica_settings import (
@@ -25,14 +24,11 @@ from splitcast.replication.status import ReplicationStatus
 from splitcast.site.replica.control import (
     ChangeMember,
     GetStatus,
-    ReplicaUnreachableError,
     send_request,
+    send_when_started,
 )
 from splitcast.site.replica.links import open_replication_listener
 from splitcast.storage.lock import is_site_running
-
-START_TIMEOUT_S = 10.0
-START_POLL_PERIOD_S = 0.1
 
 
 @click.command()
@@ -77,9 +73,13 @@ def add_replica(
         settings = ReplicaSettings(name=FIRST_REPLICA_NAME, host=first_host, port=port)
         member = Member(host=first_host, port=port, has_vote=True)
         found_group(directory, settings, {settings.name: member})
-    members = _wait_for_status(directory, settings).replicas
+    members = send_when_started(directory, settings, GetStatus()).status.replicas
     numbers = [int(key[1:]) for key in members if key[0] == "r" and key[1:].isdecimal()]
-    fields = {"name": name or f"r{max(numbers, default=1) + 1}", "host": host, "port": base_port + 2}
+    fields = {
+        "name": name or f"r{max(numbers, default=1) + 1}",
+        "host": host,
+        "port": base_port + 2,
+    }
     try:
         added = msgspec.convert(fields, ReplicaSettings)
     except msgspec.ValidationError as error:
@@ -97,7 +97,9 @@ def add_replica(
         raise
     if not serving_only:
         addresses = read_card(directory / CARD_FILE).replica_addresses
-        update_card(directory, replica_addresses=tuple(dict.fromkeys((*addresses, (host, base_port)))))
+        update_card(
+            directory, replica_addresses=tuple(dict.fromkeys((*addresses, (host, base_port))))
+        )
     click.echo(
         f"Added {added.name}. Move {new_directory} to {host}, and start it there: "
         f"splitcast site run {shlex.quote(str(new_directory))}"
@@ -178,15 +180,3 @@ def _check_port(host: str, port: int) -> None:
         open_replication_listener(host, port).close()
     except InputError as error:
         raise InputError(f"{error}; choose another --first-port") from error
-
-
-def _wait_for_status(directory: Path, settings: ReplicaSettings) -> ReplicationStatus:
-    """A site that has just got its replica.toml opens the port at its next step."""
-    deadline = time.monotonic() + START_TIMEOUT_S
-    while True:
-        try:
-            return send_request(directory, settings, GetStatus()).status
-        except ReplicaUnreachableError as error:
-            if time.monotonic() > deadline:
-                raise StorageError(f"{error}; restart the site, and repeat this command") from error
-            time.sleep(START_POLL_PERIOD_S)

@@ -13,7 +13,13 @@ from splitcast.region.files import PRIVATE_MODE, replace_file
 from splitcast.region.manifest import SiteEntry
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.replica_settings import read_replica_settings
-from splitcast.region.site_configuration import API_CERTIFICATE_FILE, REPLICA_FILE, SiteSettings, get_api_url, read_settings
+from splitcast.region.site_configuration import (
+    API_CERTIFICATE_FILE,
+    REPLICA_FILE,
+    SiteSettings,
+    get_api_url,
+    read_settings,
+)
 
 INVENTORY_VERSION = 1
 INVENTORY_FILE = "cluster.json"

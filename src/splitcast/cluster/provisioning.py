@@ -12,7 +12,11 @@ from msgspec.structs import replace
 
 from splitcast.cluster.inventory import REPLICAS_DIRECTORY, SITES_DIRECTORY
 from splitcast.cluster.replica_directory import copy_replica, found_group, get_listen_host
-from splitcast.cluster.site_directory import create_settings, initialize_site_directory, write_api_identity
+from splitcast.cluster.site_directory import (
+    create_settings,
+    initialize_site_directory,
+    write_api_identity,
+)
 from splitcast.cluster.workers import create_worker_pool
 from splitcast.errors import InputError
 from splitcast.region.approval import install_manifest
@@ -20,9 +24,9 @@ from splitcast.region.manifest import Manifest
 from splitcast.region.manifest_file import MANIFEST_FILE, validate_manifest, write_manifest
 from splitcast.region.membership import SiteCard
 from splitcast.region.replica_settings import ReplicaSettings
-from splitcast.replication.messages import Member
 from splitcast.region.site_configuration import DEFAULT_PEER_BUDGET, HttpsMode, SiteSettings
 from splitcast.region.topology import extract_site_manifests
+from splitcast.replication.messages import Member
 
 DEFAULT_BASE_PORT = 7100  # 2,000 sites stay below every common ephemeral port range
 MAX_VOTER_COUNT = 5
@@ -138,7 +142,11 @@ def _plan_replicas(manifest: Manifest, deployment: Deployment) -> dict[str, list
 
 
 def _plan_site(
-    manifest: Manifest, deployment: Deployment, site_id: str, index: int, replicas: list[_ReplicaPlan]
+    manifest: Manifest,
+    deployment: Deployment,
+    site_id: str,
+    index: int,
+    replicas: list[_ReplicaPlan],
 ) -> tuple[SiteSettings, SiteCard]:
     host = deployment.hosts[index % len(deployment.hosts)]
     listen_host = get_listen_host(host)

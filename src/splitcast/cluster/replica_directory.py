@@ -81,7 +81,9 @@ def recover_replica(directory: Path, settings: ReplicaSettings) -> None:
     with (
         lock_site_directory(directory),
         closing(CheckpointStore(state_directory)) as checkpoints,
-        closing(ReadingStore(state_directory, configuration.manifest.parameters.interval_s)) as readings,
+        closing(
+            ReadingStore(state_directory, configuration.manifest.parameters.interval_s)
+        ) as readings,
         closing(ReplicaLogStore(state_directory)) as log_store,
     ):
         stores = ReplicaStores(state_directory, log_store, checkpoints, readings)
@@ -96,7 +98,9 @@ def recover_replica(directory: Path, settings: ReplicaSettings) -> None:
         member = Member(host=settings.host, port=settings.port, has_vote=True)
         base = Base(index, epoch, Group({settings.name: member}), index)
         _write_replication_identity(directory)  # which excludes the former replicas
-        log_store.reset_log(VoteRecord(epoch, None, Standing.ADMITTED), base, replace(applied, index=index))
+        log_store.reset_log(
+            VoteRecord(epoch, None, Standing.ADMITTED), base, replace(applied, index=index)
+        )
 
 
 def _write_replication_identity(directory: Path) -> None:

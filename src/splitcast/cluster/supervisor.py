@@ -4,7 +4,7 @@ import fcntl
 import logging
 import signal
 import time
-from collections.abc import Callable, Hashable
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from typing import IO
@@ -68,7 +68,7 @@ class Supervisor:
         self._host = host
         self._restart = restart
         self._descriptions = {site.site_id: site for site in build_inventory(directory, host)}
-        self._configuration_versions: dict[str, Hashable] = {}  # by site_id
+        self._configuration_versions: dict[str, object] = {}  # by site_id
         self._written_inventory: object = None
         self._sites: list[SupervisedSite] = []
 
@@ -128,7 +128,9 @@ class Supervisor:
                 description = describe_site(paths[0], entry, *paths[1:])
                 self._descriptions[site_id] = description
                 deleted = {Path(replica.directory) for replica in previous.replicas} - set(paths)
-                processes = [each.process for each in self._sites if each.process.directory in deleted]
+                processes = [
+                    each.process for each in self._sites if each.process.directory in deleted
+                ]
                 stop_processes(processes, [signal.SIGKILL])
                 self._sites = [each for each in self._sites if each.process not in processes]
                 self._add_replicas(description, lock_file)

@@ -25,6 +25,7 @@ from splitcast.engine.checkpoint import (
     pack_arrays,
     unpack_arrays,
 )
+from splitcast.engine.forecast import Forecast
 from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.publisher import ForecastPublisher, Publication
 from splitcast.engine.receiver import FrameReceiver
@@ -221,6 +222,11 @@ class Engine:
         pending = self._build_pending_step(step, now, update, neighbor_model_ids)
         self._pending = (pending.checkpoint, publication, update.loss)
         return pending
+
+    def get_pending_fallback(self) -> Forecast:
+        """Return the pending step's local-only forecast, which a replica saves with the step."""
+        assert self._pending is not None
+        return self.publisher.get_fallback_forecast(self._pending[1])
 
     def confirm_step(self) -> None:
         """Release the pending step. Call it only after the step is durable."""

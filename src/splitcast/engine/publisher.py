@@ -5,7 +5,7 @@ immutable objects, each replaced by one assignment.
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -58,6 +58,7 @@ class ForecastPublisher:
         self.is_strict = strict
         self._replay_origin = 0
         self._publication: Publication | None = None
+        self._fallback: tuple[Publication, Forecast] | None = None
         self.snapshot: Snapshot | None = None
 
     def get_forecast(self, monotonic: float, wall: float) -> Forecast | None:
@@ -112,13 +113,31 @@ class ForecastPublisher:
         self.snapshot = publication.snapshot
         self._publication = publication
 
-    def predict_fallback(self) -> NDArray[np.float32]:
-        """Return the values of the current forecast as computed without any neighbor."""
-        publication = self._publication
+    def get_expiry_time(self) -> float:
+        """Return the monotonic time at which an input of the current forecast becomes stale."""
+        assert self._publication is not None
+        return self._publication.expiry_region_time - self._clock.offset
+
+    def get_fallback_forecast(self, publication: Publication | None = None) -> Forecast:
+        """Return the forecast of `publication`, by default the current one, without neighbors."""
+        publication = publication or self._publication
         assert publication is not None
-        snapshot = publication.snapshot
-        mask = np.zeros(len(snapshot.live_messages), np.bool_)
-        return snapshot.forecaster.predict(publication.encoding, snapshot.embeddings, mask)
+        cached = self._fallback
+        if cached is None or cached[0] is not publication:
+            snapshot = publication.snapshot
+            mask = np.zeros(len(snapshot.live_messages), np.bool_)
+            fallback = replace(
+                publication.forecast,
+                mode="local_only",
+                neighbor_steps={},
+                missing_neighbors=self._site.neighbors,
+                values=snapshot.forecaster.predict(publication.encoding, snapshot.embeddings, mask),
+            )
+            cached = self._fallback = publication, fallback
+        return cached[1]
+
+    def predict_fallback(self) -> NDArray[np.float32]:
+        return self.get_fallback_forecast().values
 
     def _build_publication(self, snapshot: Snapshot, now: Instant) -> Publication:
         # Read before the readings: a concurrent write then invalidates this result.

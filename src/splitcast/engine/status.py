@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 
 from splitcast.engine.forecast import Mode
 from splitcast.problems import Problem, sort_problems
+from splitcast.replication.status import ReplicationStatus
 
 NeighborState = Literal[
     "fresh",  # its embedding is usable
@@ -88,6 +89,9 @@ class SiteStatus(Struct, kw_only=True):
         dict[str, int], Meta(description="Posted rows rejected, by cause")
     ] = {}
     overwritten_readings: Annotated[int, Meta(description="Stored readings that posts changed")] = 0
+    replication: Annotated[
+        ReplicationStatus | None, Meta(description="Roles and lag; null without replicas")
+    ] = None
 
     def add_problems(self, problems: Iterable[Problem]) -> None:
         self.problem_details = sort_problems([*self.problem_details, *problems])

@@ -26,6 +26,7 @@ class SiteCard(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     host: str
     peer_port: int
     certificates: tuple[str, ...] = ()
+    replica_addresses: tuple[tuple[str, int], ...] = ()
     detectors: tuple[str, ...]
     coordinates: Coordinates = {}
 
@@ -36,6 +37,7 @@ class SiteCard(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
             host=self.host,
             peer_port=self.peer_port,
             certificates=self.certificates,
+            replica_addresses=self.replica_addresses,
         )
 
 

@@ -141,7 +141,9 @@ class Log:
         self.durable_index = max(self._unwritten_index - 1, 0)
 
     def is_vote_durable(self) -> bool:
-        return self.vote == self.durable_vote and not (self._write and self._write.vote != self.vote)
+        return self.vote == self.durable_vote and not (
+            self._write and self._write.vote != self.vote
+        )
 
     def _mark_unwritten(self, index: int) -> None:
         self._is_changed = True

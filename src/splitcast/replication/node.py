@@ -106,7 +106,9 @@ class Node:
             self._answer_vote_request(sender, message, now)
             return
         # A leader ignores the epoch of a replica that it has removed.
-        if message.epoch > self.log.vote.epoch and (not self.leader or sender in self.leader.followers):
+        if message.epoch > self.log.vote.epoch and (
+            not self.leader or sender in self.leader.followers
+        ):
             self._enter_epoch(message.epoch)
         is_current = message.epoch == self.log.vote.epoch
         match message:

@@ -40,8 +40,6 @@ async def _serve_site(site: Site) -> None:
     stop_requested = asyncio.Event()
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         loop.add_signal_handler(signal_number, stop_requested.set)
-    server = ApiServer(site)
-    await server.start()
     failures: list[str] = []
 
     def start_thread(name: str, function: Callable[[], None]) -> threading.Thread:
@@ -57,6 +55,9 @@ async def _serve_site(site: Site) -> None:
         thread.start()
         return thread
 
+    site.attach_process(loop, start_thread)
+    server = ApiServer(site)
+    await server.start()
     reload_server = partial(loop.call_soon_threadsafe, server.reload)
     trainer = start_thread("trainer", partial(site.run_trainer, reload_server))
     start_thread("readings", site.maintain_readings)
@@ -65,6 +66,8 @@ async def _serve_site(site: Site) -> None:
     await stop_requested.wait()
     site.is_stopping = True
     await server.stop()
+    if site.replica:
+        await site.replica.stop_replica()
     trainer.join(STOP_TIMEOUT_S)
     if failures:
         raise SplitcastError(failures[0])

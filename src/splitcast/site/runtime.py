@@ -4,9 +4,14 @@ import logging
 import secrets
 import socket
 import time
+from collections.abc import Callable
 from functools import partial
+from typing import Protocol
 
-from splitcast.engine.checkpoint import PendingStep
+import numpy as np
+from numpy.typing import NDArray
+
+from splitcast.engine.checkpoint import PendingStep, SavedState
 from splitcast.engine.engine import Engine, EngineOptions
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.model_settings import parse_model_settings
@@ -18,9 +23,8 @@ from splitcast.history.history import History
 from splitcast.protocol.clock import compute_phase
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.site.history_loader import HistoryLoader
-from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.readings import ReadingStore
-from splitcast.transport.network import PeerNetwork
+from splitcast.transport.network import PeerNetwork, open_listener
 from splitcast.transport.system_clock import read_instant, read_monotonic
 
 logger = logging.getLogger(__name__)
@@ -39,47 +43,71 @@ def _get_engine_settings(configuration: SiteConfiguration) -> tuple[object, ...]
     )
 
 
-def _build_engine_options(configuration: SiteConfiguration) -> EngineOptions:
+def _build_engine_options(configuration: SiteConfiguration, epoch: int) -> EngineOptions:
     return EngineOptions(
         model=parse_model_settings(configuration.settings.model),
         strict_fallback=configuration.settings.fallback == "strict",
         budget_bytes_per_s=configuration.settings.peer_budget_bytes_per_s,
+        epoch=epoch,
     )
+
+
+class TrainingEndedError(Exception):
+    """This replica is no longer the site's trainer, so nothing of the step may be sent."""
+
+
+class StepStore(Protocol):
+    def load(self) -> SavedState: ...
+
+    def save(self, pending: PendingStep) -> None: ...
 
 
 class SiteRuntime:
     def __init__(
         self,
         configuration: SiteConfiguration,
-        checkpoints: CheckpointStore,
+        checkpoints: StepStore,
         readings: ReadingStore,
-        listener: socket.socket,
+        listener: socket.socket | None,
     ) -> None:
+        """Without `listener` the engine is idle, as on a replica that is not the trainer."""
         self._checkpoints = checkpoints
         self._readings = readings
         # A replaced history is served until the new engine has saved a step.
         self._serving_loader = self.loader = self._create_loader(configuration)
         self.scorer = ForecastScorer(self.loader.history)
-        self.engine = Engine(
-            configuration.manifest,
-            configuration.site_id,
-            self.loader.history,
-            _build_engine_options(configuration),
-            checkpoints.load(),
-            secrets.randbits(63) + 1,
-            read_instant(),
-        )
+        self.engine = self._create_engine(configuration, epoch=0)
         self._engine_settings = _get_engine_settings(configuration)
-        logger.info("engine started", extra={"saved_step": self.engine.checkpoint.step})
-        self.network = PeerNetwork(self.engine, listener, configuration)
+        network = PeerNetwork(self.engine, listener, configuration) if listener else None
+        self.network = network
         # Handshakes advance during the load, so that it overlaps the recovery's listening time.
-        self.loader.load_changes(lambda: self.network.poll_connections(read_monotonic()))
+        self.loader.load_changes(
+            lambda: network.poll_connections(read_monotonic()) if network else None
+        )
         # A live site scores mid-interval: its readings have arrived, and the ingest peak is over.
         self._scoring_phase = 0.2 + 0.5 * compute_phase(configuration.site_id)
 
+    def start_training(
+        self, configuration: SiteConfiguration, steps: StepStore, epoch: int
+    ) -> None:
+        """Continue from the last step in `steps`, with a new incarnation and an empty bucket."""
+        self._checkpoints, self._serving_loader = steps, self.loader
+        self.engine = self._create_engine(configuration, epoch)
+        listener = open_listener(configuration.settings)
+        self.network = PeerNetwork(self.engine, listener, configuration)
+
+    def stop_training(self) -> None:
+        network, self.network = self.network, None
+        if network:
+            network.close()
+
+    def reconfigure_peers(self, configuration: SiteConfiguration) -> None:
+        if self.network:
+            self.network.reconfigure(configuration)
+
     def reconfigure(self, configuration: SiteConfiguration) -> None:
         previous, manifest = self.engine, configuration.manifest
-        options = _build_engine_options(configuration)
+        options = _build_engine_options(configuration, previous.options.epoch)
         for publisher in (previous.publisher, previous.serving_publisher):
             publisher.is_strict = options.strict_fallback
         if _get_engine_settings(configuration) == self._engine_settings:
@@ -95,7 +123,8 @@ class SiteRuntime:
             loader = self._create_loader(configuration)
             loader.load_changes()
         engine = previous.create_successor(manifest, loader.history, options, read_instant())
-        self.network.replace_engine(engine, configuration)
+        if self.network:
+            self.network.replace_engine(engine, configuration)
         self.engine, self.loader = engine, loader
         self._engine_settings = _get_engine_settings(configuration)
         if not keeps_history:
@@ -110,37 +139,61 @@ class SiteRuntime:
         return self.engine.serving_publisher.get_forecast(read_monotonic(), time.time())
 
     def run_step(self) -> None:
-        engine = self.engine
-        window = self.network.receive_frames()
+        engine, network = self.engine, self.network
+        assert network is not None
+        window = network.receive_frames()
         pending = engine.run_step(read_instant(), window)
         if pending:
             self._commit_step(pending)
-        self.network.send_frames()
+        network.send_frames()
         was_serving = engine.serving_publisher.snapshot is not None
         engine.publish_step()
         if engine.publisher.snapshot:
             self._serving_loader = self.loader
             if not was_serving:
                 logger.info("serving forecasts", extra={"step": engine.checkpoint.step})
-        now, interval_s = read_instant(), engine.parameters.interval_s
-        is_scoring_due = (
-            engine.parameters.replay or now.wall / interval_s % 1 >= self._scoring_phase
+        self.record_forecast(
+            lambda: engine.publisher.get_forecast(*read_instant()),
+            engine.publisher.predict_fallback,
         )
-        if is_scoring_due and (forecast := engine.publisher.get_forecast(*now)):
-            self.scorer.record(forecast, engine.publisher.predict_fallback)
+
+    def record_forecast(
+        self,
+        get_forecast: Callable[[], Forecast | None],
+        predict_fallback: Callable[[], NDArray[np.float32]],
+    ) -> None:
+        parameters = self.engine.parameters
+        is_due = parameters.replay or time.time() / parameters.interval_s % 1 >= self._scoring_phase
+        if is_due and (forecast := get_forecast()):
+            self.scorer.record(forecast, predict_fallback)
 
     def get_status(self) -> SiteStatus:
-        status = build_status(self.engine, read_instant())
-        status.peer_bytes_sent = self.network.bytes_sent
+        status, network = build_status(self.engine, read_instant()), self.network
+        status.peer_bytes_sent = network.bytes_sent if network else 0
         status.errors = self.scorer.get_errors()
         for neighbor_id, neighbor in status.neighbors.items():
-            if edge := self.network.edges.get(neighbor_id):
+            if network is None:
+                neighbor.connection = "unreachable"
+            elif edge := network.edges.get(neighbor_id):
                 neighbor.connection = edge.state
                 neighbor.connection_error = edge.error
                 neighbor.bytes_sent = edge.bytes_sent
             else:
                 neighbor.connection = "not_approved"
         return status
+
+    def _create_engine(self, configuration: SiteConfiguration, epoch: int) -> Engine:
+        engine = Engine(
+            configuration.manifest,
+            configuration.site_id,
+            self.loader.history,
+            _build_engine_options(configuration, epoch),
+            self._checkpoints.load(),
+            secrets.randbits(63) + 1,
+            read_instant(),
+        )
+        logger.info("engine started", extra={"saved_step": engine.checkpoint.step})
+        return engine
 
     def _create_loader(self, configuration: SiteConfiguration) -> HistoryLoader:
         manifest = configuration.manifest
@@ -153,6 +206,9 @@ class SiteRuntime:
         was_failing = self.engine.commit_error is not None
         try:
             self._checkpoints.save(pending)
+        except TrainingEndedError:
+            self.engine.abort_step("another replica is the trainer")
+            raise
         except StorageError as error:
             self.engine.abort_step(str(error))
             if not was_failing:

@@ -1,13 +1,15 @@
 """A running site: the trainer thread's loop, live reconfiguration and the API's backend."""
 
+import asyncio
 import dataclasses
-import itertools
 import logging
+import math
+import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from msgspec.structs import replace
 
@@ -15,6 +17,7 @@ from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import InputError, SplitcastError, StoreRemovedError
 from splitcast.problems import Problem, ProblemSource
+from splitcast.region.replica_settings import ReplicaSettings, read_replica_settings
 from splitcast.region.site_configuration import (
     SiteConfiguration,
     SiteSettings,
@@ -24,7 +27,7 @@ from splitcast.region.site_configuration import (
 )
 from splitcast.site import pacing
 from splitcast.site.monitor import SiteMonitor
-from splitcast.site.runtime import SiteRuntime
+from splitcast.site.runtime import SiteRuntime, TrainingEndedError
 from splitcast.storage.changes import run_operations
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.operations import Operation, OperationResult
@@ -32,8 +35,11 @@ from splitcast.storage.readings import ReadingStore
 from splitcast.transport.network import open_listener
 from splitcast.transport.system_clock import read_monotonic
 
+if TYPE_CHECKING:
+    from splitcast.site.replica.replica import Replica, StartThread
+
 READING_POLL_INTERVAL_S = 1.0
-POLLS_PER_DELETION = 3600
+RETENTION_PERIOD_S = 3600
 CONFIGURATION_REJECTED = Problem(
     "configuration_rejected",
     "warning",
@@ -49,29 +55,43 @@ logger = logging.getLogger(__name__)
 
 class Site:
     def __init__(self, directory: Path) -> None:
+        self._start_time = read_monotonic()
         self._configuration_version = get_configuration_version(directory)
         self.configuration = configuration = load_site_configuration(directory)
         self._startup_settings = _get_startup_settings(configuration)
-        checkpoints = CheckpointStore(configuration.state_directory)
+        self._checkpoints = checkpoints = CheckpointStore(configuration.state_directory)
         self._readings = ReadingStore(
             configuration.state_directory,
             configuration.manifest.parameters.interval_s,
             exclusive_reads=True,
         )
-        listener = open_listener(configuration.settings)
+        self._replica_settings = read_replica_settings(directory)
+        self.replica: Replica | None = None
+        self._write_lock = threading.Lock()  # no local write is in progress when replication starts
+        self._readings_changed = threading.Event()
+        listener = None if self._replica_settings else open_listener(configuration.settings)
         self._runtime = SiteRuntime(configuration, checkpoints, self._readings, listener)
         self._monitor = SiteMonitor(self._runtime, checkpoints, self._readings)
         self._failures: dict[str, Problem] = {}  # by code
         self.problem_sources: list[ProblemSource] = [lambda: list(self._failures.values())]
         self.is_stopping = False
 
-    def get_forecast(self) -> Forecast | None:
-        return self._runtime.get_forecast()
+    def attach_process(self, loop: asyncio.AbstractEventLoop, start_thread: "StartThread") -> None:
+        """Call it before the API or any thread starts."""
+        self._loop, self._start_thread = loop, start_thread
+        if self._replica_settings:
+            self._start_replica(self._replica_settings, self._start_time)
 
-    def wait_for_forecast(self) -> None:
-        return None
+    def get_forecast(self) -> Forecast | None:
+        return (self.replica or self._runtime).get_forecast()
+
+    def wait_for_forecast(self) -> asyncio.Future[None] | None:
+        return self.replica.wait_for_forecast() if self.replica else None
 
     def get_status(self) -> SiteStatus:
+        return self.replica.get_status() if self.replica else self._get_local_status()
+
+    def _get_local_status(self) -> SiteStatus:
         status = self._runtime.get_status()
         self._monitor.extend_status(status)
         status.add_problems(problem for source in self.problem_sources for problem in source())
@@ -93,7 +113,8 @@ class Site:
 
     def apply_operation(self, operation: Operation) -> OperationResult:
         """Every change that this process makes to the reading store passes through here."""
-        result = self._readings.apply_operation(operation)
+        with self._write_lock:
+            result = (self.replica or self._readings).apply_operation(operation)
         self._runtime.load_readings()
         self._monitor.feed.count_overwrites(result)
         return result
@@ -101,32 +122,68 @@ class Site:
     def run_trainer(self, on_reconfigured: Callable[[], object]) -> None:
         """Run steps until `is_stopping` is set."""
         while not self.is_stopping:
+            deadline = (
+                self.replica.wait_for_training(self.configuration) if self.replica else math.inf
+            )
+            if deadline is None or self._runtime.network is None:
+                self._follow_configuration(on_reconfigured)
+                continue
             step_time = self._runtime.engine.get_next_step_time()
-            self._runtime.network.poll_connections(step_time)
+            self._runtime.network.poll_connections(min(step_time, deadline))
             if (overdue_s := read_monotonic() - step_time) < 0:
                 continue
             if self._runtime.engine.publisher.snapshot:  # a starting site serves no forecast yet
                 pacing.defer_step(self._runtime.engine.parameters.step_period_s, overdue_s)
-            version = get_configuration_version(self.configuration.directory)
-            if version != self._configuration_version:
-                self._configuration_version = version
-                with self._report_failure(CONFIGURATION_REJECTED):
-                    self._reload_configuration()
-                on_reconfigured()
-            self._runtime.run_step()
+            self._follow_configuration(on_reconfigured)
+            if self.replica is None or self.replica.is_trainer:
+                with suppress(TrainingEndedError):
+                    self._runtime.run_step()
 
     def maintain_readings(self) -> None:
         """Load imported readings and delete expired ones. Both can wait for an import's lock."""
-        for poll_count in itertools.count(1):
-            time.sleep(READING_POLL_INTERVAL_S)
+        retention_time = time.monotonic() + RETENTION_PERIOD_S
+        while True:
+            self._readings_changed.wait(READING_POLL_INTERVAL_S)
+            self._readings_changed.clear()
             with self._report_failure(READING_STORE_FAILED):
                 self._runtime.load_readings()
                 self._runtime.loader.rebuild_if_outdated()
+                if self._runtime.network is None:
+                    continue
                 self._monitor.observe_site()
-                if poll_count % POLLS_PER_DELETION == 0:
+                if time.monotonic() >= retention_time:
+                    retention_time = time.monotonic() + RETENTION_PERIOD_S
                     retention_days = self.configuration.settings.retention_days
                     operations = self._runtime.loader.plan_retention(retention_days)
                     run_operations(self.apply_operation, operations)
+
+    def _follow_configuration(self, on_reconfigured: Callable[[], object]) -> None:
+        directory = self.configuration.directory
+        if (version := get_configuration_version(directory)) == self._configuration_version:
+            return
+        self._configuration_version = version
+        with self._report_failure(CONFIGURATION_REJECTED):
+            if self.replica is None and (settings := read_replica_settings(directory)):
+                self._start_replica(settings, started_at=-math.inf)  # it has promised nothing
+            self._reload_configuration()
+        on_reconfigured()
+
+    def _start_replica(self, settings: ReplicaSettings, started_at: float) -> None:
+        from splitcast.site.replica.replica import Replica  # a site without replicas pays nothing
+
+        with self._write_lock:
+            self.replica = Replica(
+                self.configuration,
+                settings,
+                self._runtime,
+                self._checkpoints,
+                self._readings,
+                self._loop,
+                started_at,
+                self._get_local_status,
+                self._readings_changed.set,
+            )
+        self.replica.start_threads(self._start_thread)
 
     def _reload_configuration(self) -> None:
         configuration = load_site_configuration(self.configuration.directory)
@@ -135,11 +192,11 @@ class Site:
                 raise InputError(
                     "changing site_id, interval_s, https or an address needs a restart"
                 )
-            self._runtime.network.reconfigure(configuration)
+            self._runtime.reconfigure_peers(configuration)
             self._runtime.reconfigure(configuration)
         except SplitcastError:
             configuration = _apply_access_settings(self.configuration, configuration.settings)
-            self._runtime.network.reconfigure(configuration)
+            self._runtime.reconfigure_peers(configuration)
             raise
         finally:
             self.configuration = configuration

@@ -120,6 +120,20 @@ class Environment:
             with (destination / DATA_FILE).open("xb") as file:
                 self._get_handle().copyfd(file.fileno(), compact=True)
 
+    def replace_data(self, data_path: Path) -> None:
+        """Atomically replace the content by a durable `copy_snapshot` file, which is moved."""
+        with self._write_lock, self._read_lock, _translate_errors(self._directory):
+            self._handle.close()
+            self._marker.close()
+            self._needs_reopen = True
+            # Another process keeps the old files, and learns of it from `_check_data_path`.
+            for path in (self._marker.path, self._directory / LOCK_FILE):
+                path.unlink(missing_ok=True)
+            sync_directory(self._directory)
+            data_path.chmod(0o600)
+            self._data_stat = data_path.replace(self._data_path).stat()
+            sync_directory(self._directory)
+
     def close(self) -> None:
         with self._write_lock, self._read_lock:
             self._needs_reopen = False

@@ -9,6 +9,14 @@ from pathlib import Path
 from splitcast.errors import StorageError
 
 
+def is_site_running(directory: Path) -> bool:
+    try:
+        with lock_site_directory(directory):
+            return False
+    except StorageError:
+        return True
+
+
 @contextmanager
 def lock_site_directory(directory: Path) -> Iterator[None]:
     """Hold an advisory lock that the kernel releases when the process ends."""

@@ -144,6 +144,11 @@ class ReadingStore:
             self._mapped_chunk_count = 0
             environment.unmap_pages()
 
+    def install_snapshot(self, data_path: Path) -> None:
+        """Replace the content by a copy of a store that has applied more of the same operations."""
+        self.environment.replace_data(data_path)
+        self._summary = self._summary._replace(commit_id=-1)
+
     def close(self) -> None:
         self.environment.close()
 

@@ -1,10 +1,10 @@
 """A replica's durable log. One LMDB database holds records that are told apart by key prefix:
 
-    a           how far the site's other stores have applied the log
-    e INDEX     an entry, without its step
-    h           the format version, the vote, the log's base and the seal
-    p DIGEST    one part of a checkpoint, shared by the steps in which it is the same
-    s INDEX     an entry's step, with the digests of its parts
+a           how far the site's other stores have applied the log
+e INDEX     an entry, without its step
+h           the format version, the vote, the log's base and the seal
+p DIGEST    one part of a checkpoint, shared by the steps in which it is the same
+s INDEX     an entry's step, with the digests of its parts
 """
 
 from pathlib import Path

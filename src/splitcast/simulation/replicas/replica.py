@@ -39,7 +39,11 @@ class Disk:
 
     def apply_write(self, write: Write) -> "Disk":
         indexed = [
-            *((i, e) for i, e in enumerate(self.entries, self.base.index + 1) if i < write.first_index),
+            *(
+                (i, e)
+                for i, e in enumerate(self.entries, self.base.index + 1)
+                if i < write.first_index
+            ),
             *enumerate(write.entries, write.first_index),
         ]
         entries = tuple(

@@ -53,7 +53,9 @@ class Simulator:
         self.replicas: dict[str, Replica] = {}
         self._schedule = schedule
         self._random = random.Random(schedule.seed)
-        self._timing = Timing(restart_grace_s=math.inf) if schedule.has_silent_rollbacks else Timing()
+        self._timing = (
+            Timing(restart_grace_s=math.inf) if schedule.has_silent_rollbacks else Timing()
+        )
         self._retained_count = self._random.choice([0, 3, 1000])
         self._events: list[tuple[float, int, Callable[[], object]]] = []
         self._sequence = itertools.count()
@@ -165,7 +167,9 @@ class Simulator:
             self.counts["snapshots"] += node.install_snapshot(follower, base, stores)
 
         duration_s = self._random.uniform(0, 0.2)
-        self._call_at(self.time + duration_s, partial(self._run_node, replica, node, install_snapshot))
+        self._call_at(
+            self.time + duration_s, partial(self._run_node, replica, node, install_snapshot)
+        )
 
     def _send_message(self, sender: str, recipient: str, message: Message) -> None:
         link, schedule = (sender, recipient), self._schedule
@@ -180,7 +184,9 @@ class Simulator:
             )
 
         arrival = max(self.time, self._hold_ends.get(link, 0.0))
-        self._call_at(arrival + self._random.expovariate(1 / schedule.mean_delay_s), deliver_message)
+        self._call_at(
+            arrival + self._random.expovariate(1 / schedule.mean_delay_s), deliver_message
+        )
         if self._random.random() < loss_rate:  # a late duplicate
             self._call_at(arrival + self._random.expovariate(1.0), deliver_message)
 

@@ -3,7 +3,9 @@
 import asyncio
 import secrets
 import ssl
+import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec import Struct, msgpack
@@ -20,7 +22,8 @@ from splitcast.storage.operations import Operation, OperationResult, encode_oper
 from splitcast.transport.system_clock import read_monotonic
 
 REQUEST_TIMEOUT_S = 30.0
-GROUP_POLL_PERIOD_S = 0.1
+START_TIMEOUT_S = 10.0
+POLL_PERIOD_S = 0.1
 
 
 class ChangeMember(Struct, frozen=True, array_like=True, tag=True):
@@ -62,7 +65,7 @@ def send_request(directory: Path, replica: ReplicaSettings, request: Request) ->
             greeting = Greeting("request", replica, replica.name)
             link = await open_link(context, replica.host, replica.port, greeting)
         except LINK_ERRORS as error:
-            raise ReplicaUnreachableError(f"{subject} is not running: {error!r}") from error
+            raise ReplicaUnreachableError(f"{subject} does not answer: {error!r}") from error
         try:
             link.write_frame(msgpack.encode(request))
             return await asyncio.wait_for(link.read_record(Reply), REQUEST_TIMEOUT_S + 5)
@@ -77,13 +80,23 @@ def send_request(directory: Path, replica: ReplicaSettings, request: Request) ->
     return reply
 
 
+def send_when_started(directory: Path, replica: ReplicaSettings, request: Request) -> Reply:
+    """Like `send_request`, for a process that may not have opened its port yet."""
+    deadline = time.monotonic() + START_TIMEOUT_S
+    while time.monotonic() < deadline:
+        with suppress(ReplicaUnreachableError):
+            return send_request(directory, replica, request)
+        time.sleep(POLL_PERIOD_S)
+    return send_request(directory, replica, request)
+
+
 async def answer_request(
     service: ReplicaService, get_status: Callable[[], ReplicationStatus], link: Link
 ) -> None:
     request, result, cause = _REQUEST_DECODER.decode(await link.read_frame()), None, None
     try:
         if isinstance(request, ChangeReadings):
-            result = await service.commit_command(request, REQUEST_TIMEOUT_S)
+            result = await service.commit_command(request, REQUEST_TIMEOUT_S, START_TIMEOUT_S)
         elif isinstance(request, ChangeMember):
             await _change_member(service, request)
     except SplitcastError as error:
@@ -104,5 +117,5 @@ async def _change_member(service: ReplicaService, request: ChangeMember) -> None
             service.propose_group(Group(members | added))
         elif service.is_current and log.group_index <= log.commit_index:
             return
-        await asyncio.sleep(GROUP_POLL_PERIOD_S)
+        await asyncio.sleep(POLL_PERIOD_S)
     raise StorageError(f"{NO_MAJORITY_MESSAGE}; the change is not confirmed")

@@ -142,7 +142,9 @@ def create_tls_context(directory: Path, protocol: int) -> ssl.SSLContext:
 
 async def open_link(context: ssl.SSLContext, host: str, port: int, greeting: Greeting) -> Link:
     async with asyncio.timeout(CONNECT_TIMEOUT_S):
-        link = Link(*await asyncio.open_connection(host, port, ssl=context, limit=READ_BUFFER_BYTES))
+        link = Link(
+            *await asyncio.open_connection(host, port, ssl=context, limit=READ_BUFFER_BYTES)
+        )
     link.write_frame(msgpack.encode(greeting))
     return link
 
@@ -207,7 +209,9 @@ class ReplicaLinks:
             self.start_task(self._run_outbound(key, queue))
         return self._outbound[key]
 
-    async def _run_outbound(self, key: tuple[str, str, int, Purpose], queue: deque[Message]) -> None:
+    async def _run_outbound(
+        self, key: tuple[str, str, int, Purpose], queue: deque[Message]
+    ) -> None:
         name, host, port, purpose = key
         try:
             greeting = Greeting(purpose, self._settings, name)
@@ -223,7 +227,9 @@ class ReplicaLinks:
         finally:
             del self._outbound[key]
 
-    async def _accept_link(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def _accept_link(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
         with suppress(*LINK_ERRORS, asyncio.CancelledError):
             link = Link(reader, writer)
             greeting = await link.read_record(Greeting)

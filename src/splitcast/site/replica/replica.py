@@ -24,11 +24,16 @@ from splitcast.site.replica.service import NO_MAJORITY_MESSAGE, ReplicaService
 from splitcast.site.replica.shared_files import SharedFiles
 from splitcast.site.replica.stores import CommandResult, ReplicaStores
 from splitcast.site.replica.training import Training
+from splitcast.site.replica.writer import take_queued_commands
 from splitcast.site.runtime import SiteRuntime
+from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.operations import Operation, OperationResult
+from splitcast.storage.readings import ReadingStore
+from splitcast.storage.replica_log import ReplicaLogStore
 from splitcast.transport.system_clock import read_monotonic
 
 COMMAND_TIMEOUT_S = 10.0
+ELECTION_TIMEOUT_S = 2.0  # without a trainer for this long, a command fails at once
 POLL_PERIOD_S = 1.0
 FLUSH_TIMEOUT_S = 1.0
 
@@ -41,7 +46,8 @@ class Replica:
         configuration: SiteConfiguration,
         settings: ReplicaSettings,
         runtime: SiteRuntime,
-        stores: ReplicaStores,
+        checkpoints: CheckpointStore,
+        readings: ReadingStore,
         loop: asyncio.AbstractEventLoop,
         started_at: float,
         get_local_status: Callable[[], SiteStatus],
@@ -49,6 +55,9 @@ class Replica:
     ) -> None:
         """`on_applied` is called on the event loop after the stores have changed."""
         self._listener = open_replication_listener(configuration.settings.peer_host, settings.port)
+        self._state_directory = state_directory = configuration.state_directory
+        log_store = ReplicaLogStore(state_directory)
+        stores = ReplicaStores(state_directory, log_store, checkpoints, readings)
         self._runtime = runtime
         self._get_local_status = get_local_status
         self._on_applied = on_applied
@@ -56,7 +65,9 @@ class Replica:
         self._service = service = ReplicaService(
             configuration.directory, settings, stores, loop, started_at, self._notify_threads
         )
-        service.links.services["request"] = partial(answer_request, service, self._describe_replicas)
+        service.links.services["request"] = partial(
+            answer_request, service, self._describe_replicas
+        )
         self._training = Training(service, runtime, stores.checkpoints, self.get_status)
         self.files = SharedFiles(
             configuration.directory, lambda: stores.applied.files, self._commit_file
@@ -66,15 +77,16 @@ class Replica:
 
     @property
     def is_trainer(self) -> bool:
-        return bool(self._training.epoch)
+        return 0 < self._training.epoch == self._training.get_lease()[0]
 
     def start_threads(self, start_thread: StartThread) -> None:
         start_thread("replica-storage", self._service.storage.run_jobs)
         start_thread("replica-files", self._synchronize_files)
         self._service.loop.call_soon_threadsafe(self._service.start_protocol, self._listener)
 
-    async def flush_stores(self) -> None:
+    async def stop_replica(self) -> None:
         """Bring the checkpoint store up to date for commands that read a stopped replica."""
+        self._service.role_changed.set()
         with suppress(TimeoutError):
             await asyncio.wait_for(self._service.flush_stores(), FLUSH_TIMEOUT_S)
 
@@ -98,7 +110,9 @@ class Replica:
         if not self.is_trainer:
             is_known = forecast is not None and status.replication is not None
             details = status.problem_details if is_known else []
-            status.problem_details = [item for item in details if not item.code.startswith("replica")]
+            status.problem_details = [
+                item for item in details if not item.code.startswith("replica")
+            ]
             status.serving, status.mode = forecast is not None, forecast.mode if forecast else None
             status.step = max(status.step, forecast.step if forecast else 0)
         status.replication = self._describe_replicas()
@@ -111,7 +125,7 @@ class Replica:
         return result
 
     def wait_for_training(self, configuration: SiteConfiguration) -> float | None:
-        """Return the time by which the trainer must call again. A follower sleeps, and gets None."""
+        """Return when the trainer must call again. A follower sleeps, and gets None."""
         self._service.role_changed.clear()
         deadline = self._training.follow_lease(configuration)
         if deadline is None:
@@ -165,7 +179,9 @@ class Replica:
     def _list_problems(self, status: ReplicationStatus) -> Iterator[Problem]:
         if error := self._service.storage.error:
             message = f"replica {status.name} cannot write to its disk: {error}"
-            yield Problem("replica_disk_failed", "critical", message, "repair the disk", status.name)
+            yield Problem(
+                "replica_disk_failed", "critical", message, "repair the disk", status.name
+            )
         if self._file_error:
             message = f"the configuration is not replicated: {self._file_error}"
             yield Problem("replica_files_differ", "warning", message, "correct the file")
@@ -183,7 +199,7 @@ class Replica:
             yield Problem("replica_catching_up", "warning", message, "wait", status.name)
 
     def _commit_command(self, command: ChangeReadings | ChangeFile) -> CommandResult:
-        coroutine = self._service.commit_command(command, COMMAND_TIMEOUT_S)
+        coroutine = self._service.commit_command(command, COMMAND_TIMEOUT_S, ELECTION_TIMEOUT_S)
         return asyncio.run_coroutine_threadsafe(coroutine, self._service.loop).result()
 
     def _commit_file(self, name: str, expected_version: int, content: bytes) -> bool:
@@ -195,11 +211,15 @@ class Replica:
         self._on_applied()
 
     def _synchronize_files(self) -> None:
+        has_queue = True  # only a stopped replica's queue grows
         while True:
             self._applied.wait(POLL_PERIOD_S)
             self._applied.clear()
             if self._service.is_current and self._service.has_applied_commands:
                 try:
+                    for command in take_queued_commands(self._state_directory) if has_queue else ():
+                        self._commit_command(command)
+                    has_queue = False
                     if self.files.synchronize_files(self._service.trainer_lease is not None):
                         self._service.role_changed.set()  # a follower reloads them at once
                     self._file_error = None

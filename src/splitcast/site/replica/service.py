@@ -7,8 +7,8 @@ import os
 import secrets
 import socket
 import threading
-from concurrent.futures import Future
 from collections.abc import Callable
+from concurrent.futures import Future
 from functools import partial
 from pathlib import Path
 
@@ -35,7 +35,6 @@ RETAINED_ENTRY_COUNT = 1200  # 10 minutes of steps; a longer absence needs a sna
 RETAINED_BYTES = 4 << 20
 MAX_RETAINED_BYTES = 32 << 20  # for a follower that is catching up
 MAX_HOLD_S = 1.0  # for which requests wait for a lease, before they get 503
-MAX_LEADERLESS_S = 2.0  # after which a proposal fails
 PROPOSAL_POLL_PERIOD_S = 0.1
 PROPOSAL_RESEND_PERIOD_S = 2.0
 SNAPSHOT_RETRY_DELAY_S = 0.5
@@ -69,7 +68,8 @@ class ReplicaService:
         self._on_applied = on_applied
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
-        self._served_until = -math.inf
+        # A running site that becomes replicated holds its requests until its first lease.
+        self._served_until = read_monotonic() if started_at == -math.inf else -math.inf
         self._led_until = read_monotonic()  # when this replica last knew of a leader
         self._lease_waiter: asyncio.Future[None] | None = None
         self._step_waiter: tuple[int, int, Future[bool]] | None = None
@@ -83,12 +83,16 @@ class ReplicaService:
     def is_current(self) -> bool:
         """Whether this replica is admitted by a live leader. Any thread may ask."""
         follower = self.node.follower
-        is_following = follower and follower.has_caught_up and self.node.is_promised(read_monotonic())
+        is_following = (
+            follower and follower.has_caught_up and self.node.is_promised(read_monotonic())
+        )
         return bool(is_following or self.trainer_lease)
 
     @property
     def has_applied_commands(self) -> bool:
-        return not self._apply_job_count and self.node.log.durable_index >= self.node.log.commit_index
+        return (
+            not self._apply_job_count and self.node.log.durable_index >= self.node.log.commit_index
+        )
 
     def start_protocol(self, listener: socket.socket) -> None:
         self.links.start_task(self.links.listen(listener))
@@ -123,16 +127,17 @@ class ReplicaService:
         self._run_node(partial(self.node.propose_group, group))
 
     async def commit_command(
-        self, command: ChangeReadings | ChangeFile, timeout_s: float
+        self, command: ChangeReadings | ChangeFile, timeout_s: float, election_timeout_s: float
     ) -> CommandResult:
         """Return the result once this replica has applied the command, or raise StorageError."""
         data, deadline = msgpack.encode(command), read_monotonic() + timeout_s
-        future = self._result_waiters[command.command_id] = self.loop.create_future()
+        future: asyncio.Future[CommandResult] = self.loop.create_future()
+        self._result_waiters[command.command_id] = future
         sent_epoch, resend_time = 0, -math.inf
         try:
             while not future.done():
                 now, epoch = read_monotonic(), self.node.log.vote.epoch
-                if now > min(deadline, self._led_until + MAX_LEADERLESS_S):
+                if now > min(deadline, self._led_until + election_timeout_s):
                     cause = "the replicas are too slow" if now > deadline else NO_MAJORITY_MESSAGE
                     raise StorageError(f"{cause}; the change is not confirmed, and can be repeated")
                 if self.is_current and (epoch != sent_epoch or now > resend_time):

@@ -114,7 +114,9 @@ class SharedFiles:
             if is_edited:
                 rejected_path = self._directory / f"{name}.rejected"
                 replace_file(rejected_path, (self._directory / name).read_bytes(), PRIVATE_MODE)
-                logger.error("another replica's edit came first", extra={"path": str(rejected_path)})
+                logger.error(
+                    "another replica's edit came first", extra={"path": str(rejected_path)}
+                )
             _write_content(self._directory, name, shared.content)
         digests[name] = _compute_digest(shared.content)
 
@@ -125,7 +127,9 @@ def _compute_digest(content: bytes) -> str:
 
 def _read_content(directory: Path, name: str) -> bytes:
     if name == SETTINGS_FILE:
-        return msgspec.json.encode(replace(read_settings(directory), **LOCAL_SETTINGS), order="sorted")
+        return msgspec.json.encode(
+            replace(read_settings(directory), **LOCAL_SETTINGS), order="sorted"
+        )
     return (directory / name).read_bytes() if (directory / name).exists() else b""
 
 
@@ -134,4 +138,6 @@ def _write_content(directory: Path, name: str, content: bytes) -> None:
         replace_file(directory / name, content, PRIVATE_MODE)
         return
     local, shared = read_settings(directory), msgspec.json.decode(content, type=SiteSettings)
-    write_settings(directory, replace(shared, **{key: getattr(local, key) for key in LOCAL_SETTINGS}))
+    write_settings(
+        directory, replace(shared, **{key: getattr(local, key) for key in LOCAL_SETTINGS})
+    )

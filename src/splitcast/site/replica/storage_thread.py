@@ -30,7 +30,7 @@ class StorageThread:
 
     async def run_job(self, job: Callable[[], Result]) -> Result:
         future: asyncio.Future[Result] = self._loop.create_future()
-        self.submit_job(job, lambda result: future.done() or future.set_result(result))
+        self.submit_job(job, lambda result: None if future.done() else future.set_result(result))
         return await future
 
     def run_jobs(self) -> None:

@@ -50,7 +50,11 @@ class Snapshot(NamedTuple):
 
 class ReplicaStores:
     def __init__(
-        self, state_directory: Path, log_store: ReplicaLogStore, checkpoints: CheckpointStore, readings: ReadingStore
+        self,
+        state_directory: Path,
+        log_store: ReplicaLogStore,
+        checkpoints: CheckpointStore,
+        readings: ReadingStore,
     ) -> None:
         self.checkpoints = checkpoints
         self.readings = readings

@@ -47,13 +47,13 @@ class Training:
 
     def follow_lease(self, configuration: SiteConfiguration) -> float | None:
         """Return the time of the next call, or None while this replica must not train."""
-        epoch, expiry = self._get_lease()
+        epoch, expiry = self.get_lease()
         if self.epoch and epoch != self.epoch:
             self.stop_training()
         if not epoch:
             return None
         if not self.epoch:
-            if self._runtime.is_training:  # a site that has just become replicated
+            if self._runtime.network:  # a site that has just become replicated
                 self._publish_forecast(epoch)
                 self._runtime.stop_training()
             self._runtime.load_readings()
@@ -83,9 +83,9 @@ class Training:
         step = Step(pending.checkpoint.step, forecast, encode_checkpoint(pending.checkpoint))
         command = msgpack.encode(RecordAudit(pending.audit_record))
         future = self._service.submit_step(self.epoch, step, command)
-        while self._get_lease()[0] == self.epoch:
+        while self.get_lease()[0] == self.epoch:
             try:
-                if future.result(REFRESH_PERIOD_S) and self._get_lease()[0] == self.epoch:
+                if future.result(REFRESH_PERIOD_S) and self.get_lease()[0] == self.epoch:
                     return
                 break
             except TimeoutError:
@@ -93,7 +93,8 @@ class Training:
         self.stop_training()
         raise TrainingEndedError
 
-    def _get_lease(self) -> tuple[int, float]:
+    def get_lease(self) -> tuple[int, float]:
+        """Return the epoch in which this replica may train now, or 0, and until when."""
         lease = self._service.trainer_lease
         return lease if lease and read_monotonic() < lease[1] else (0, 0.0)
 
