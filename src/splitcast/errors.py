@@ -21,3 +21,7 @@ class CorruptStoreError(StorageError):
 
 class StoreRemovedError(SplitcastError):
     """An open store was deleted or replaced. Unlike after a StorageError, no retry can succeed."""
+
+
+class NoMajorityError(StorageError):
+    """Too few of the site's replicas answered. The change may still take effect."""

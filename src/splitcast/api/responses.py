@@ -7,7 +7,13 @@ from http import HTTPStatus
 from time import time
 from wsgiref.handlers import format_date_time
 
-from splitcast.errors import InputError, SplitcastError, StorageError, StoreRemovedError
+from splitcast.errors import (
+    InputError,
+    NoMajorityError,
+    SplitcastError,
+    StorageError,
+    StoreRemovedError,
+)
 
 JSON_CONTENT_TYPE = b"application/json"
 RETRY_HEADER = b"Retry-After: 1\r\n"
@@ -52,6 +58,8 @@ def encode_error_response(error: BaseException) -> bytes:
         status, headers = error.status, error.headers
     elif isinstance(error, InputError):
         status = HTTPStatus.BAD_REQUEST
+    elif isinstance(error, NoMajorityError):
+        status, headers = HTTPStatus.SERVICE_UNAVAILABLE, RETRY_HEADER
     elif isinstance(error, StorageError | StoreRemovedError):
         status, headers = HTTPStatus.INSUFFICIENT_STORAGE, RETRY_HEADER
     else:

@@ -15,7 +15,7 @@ from pathlib import Path
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from splitcast.errors import StorageError
+from splitcast.errors import NoMajorityError
 from splitcast.region.replica_settings import ReplicaSettings
 from splitcast.replication.follower import Follower
 from splitcast.replication.leases import Publication, ReadLease
@@ -129,7 +129,7 @@ class ReplicaService:
     async def commit_command(
         self, command: ChangeReadings | ChangeFile, timeout_s: float, election_timeout_s: float
     ) -> CommandResult:
-        """Return the result once this replica has applied the command, or raise StorageError."""
+        """Return the result once this replica has applied the command, or raise NoMajorityError."""
         data, deadline = msgpack.encode(command), read_monotonic() + timeout_s
         future: asyncio.Future[CommandResult] = self.loop.create_future()
         self._result_waiters[command.command_id] = future
@@ -139,7 +139,9 @@ class ReplicaService:
                 now, epoch = read_monotonic(), self.node.log.vote.epoch
                 if now > min(deadline, self._led_until + election_timeout_s):
                     cause = "the replicas are too slow" if now > deadline else NO_MAJORITY_MESSAGE
-                    raise StorageError(f"{cause}; the change is not confirmed, and can be repeated")
+                    raise NoMajorityError(
+                        f"{cause}; the change is not confirmed, and can be repeated"
+                    )
                 if self.is_current and (epoch != sent_epoch or now > resend_time):
                     self._run_node(partial(self.node.propose_command, data))
                     sent_epoch, resend_time = epoch, now + PROPOSAL_RESEND_PERIOD_S
