@@ -24,7 +24,7 @@ from splitcast.api.responses import (
     remove_body,
 )
 from splitcast.api.router import Router
-from splitcast.api.tls import TlsSession
+from splitcast.api.tls import ServerContexts, TlsSession, start_session
 
 MAX_OPERATIONS_PER_CALLBACK = 32  # parser calls and responses before other connections run
 
@@ -74,7 +74,7 @@ class HttpConnection(asyncio.Protocol):
         router = self._router
         if self._is_closing:
             return
-        if self._is_idle and (response := router.answer_cached_request(data)) is not None:
+        if self._is_idle and (response := router.head_cache.answer_request(data)) is not None:
             self._write_data(response)
             self.last_request_time = monotonic()
             self.is_authenticated = True
@@ -178,11 +178,10 @@ class HttpConnection(asyncio.Protocol):
 
     def write_event(self, event: bytes, is_last: bool = False) -> None:
         self.last_request_time = monotonic()
-        self._write_data(event)
         if is_last:
             self._router.streams.remove_stream(self)
             self._is_streaming = False
-            self._write_eof()
+        (self._write_last_data if is_last else self._write_data)(event)
         self._update_flow_control()
 
     def _write_response(self, response: bytes, request: Request) -> None:
@@ -198,14 +197,14 @@ class HttpConnection(asyncio.Protocol):
         # close() with unread input sends a reset, which can destroy the response. Instead,
         # input is discarded until the client closes or the transfer timeout expires.
         self._discard_input()
-        self._write_data(add_headers(response, headers + b"Connection: close\r\n"))
-        if not self._is_streaming:
-            self._write_eof()
+        response = add_headers(response, headers + b"Connection: close\r\n")
+        (self._write_data if self._is_streaming else self._write_last_data)(response)
 
     def _write_data(self, data: bytes) -> None:
         self._transport.write(data)
 
-    def _write_eof(self) -> None:
+    def _write_last_data(self, data: bytes) -> None:
+        self._transport.write(data)
         if not self._transport.is_closing():
             self._transport.write_eof()
 
@@ -238,35 +237,45 @@ class HttpConnection(asyncio.Protocol):
 
 
 class HttpsConnection(HttpConnection):
-    __slots__ = ("_handshake_bytes", "_session")
+    __slots__ = ("_contexts", "_handshake_bytes", "_session")
 
-    def __init__(self, router: Router, limiter: ConnectionLimiter, context: ssl.SSLContext) -> None:
+    _session: TlsSession  # created by the first bytes, which select its context
+
+    def __init__(
+        self, router: Router, limiter: ConnectionLimiter, contexts: ServerContexts
+    ) -> None:
         super().__init__(router, limiter)
-        self._session = TlsSession(context)
-        self._handshake_bytes = 0
+        self._contexts = contexts
+        self._handshake_bytes: int | None = 0  # None once the handshake is complete
 
     def data_received(self, data: bytes) -> None:
         if self._is_closing:
             return
-        session = self._session
-        was_established = session.is_established
-        plaintext, records = session.decrypt_data(data)
-        if records:
-            self._transport.write(records)
-        if not was_established:
-            self._update_handshake(len(data))
+        if self._handshake_bytes is None:
+            plaintext = self._session.decrypt_data(data)
+        else:
+            plaintext = self._continue_handshake(data, self._handshake_bytes)
         if plaintext:
             HttpConnection.data_received(self, plaintext)
+        session = self._session
+        if session.output.pending and not self._transport.is_closing():
+            self._transport.write(session.output.read())
         if session.is_closed or self._is_write_paused:
             self._update_flow_control()
 
-    def _update_handshake(self, byte_count: int) -> None:
+    def _continue_handshake(self, data: bytes, previous_bytes: int) -> bytes:
         """Apply the transfer timeout and the memory limit to the handshake."""
-        self._handshake_bytes += byte_count
+        if previous_bytes:
+            plaintext = self._session.decrypt_data(data)
+        else:
+            self._session, plaintext = start_session(self._contexts, data), b""
         if self._session.is_established:
+            self._handshake_bytes = None
             self._limiter.finish_transfer(self)
         else:
+            self._handshake_bytes = previous_bytes + len(data)
             self._limiter.update_transfer(self, self._handshake_bytes)
+        return plaintext
 
     def _write_data(self, data: bytes) -> None:
         try:
@@ -274,14 +283,18 @@ class HttpsConnection(HttpConnection):
         except ssl.SSLError:
             self._transport.abort()
 
-    def _write_eof(self) -> None:
-        if not self._transport.is_closing():
-            self._transport.write(self._session.encode_close_notify())
-        super()._write_eof()
+    def _write_last_data(self, data: bytes) -> None:
+        try:
+            records = self._session.encrypt_data(data) if data else b""
+        except ssl.SSLError:
+            self._transport.abort()
+        else:
+            super()._write_last_data(records + self._session.encode_close_notify())
 
     def _update_flow_control(self) -> None:
         is_blocked = self._is_waiting or self._is_write_paused
         if self._session.is_closed and not (is_blocked or self._is_closing):
             self._discard_input()
-            self._write_eof()
+            if not self._transport.is_closing():
+                self._write_last_data(b"")
         super()._update_flow_control()

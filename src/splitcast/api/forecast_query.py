@@ -1,7 +1,9 @@
 """The query string of the forecast endpoints. forecast_schema.py documents it."""
 
 from collections.abc import Mapping
-from typing import NamedTuple, TypeVar, get_args
+from dataclasses import dataclass
+from functools import cache
+from typing import TypeVar, get_args
 from urllib.parse import quote, unquote_plus
 
 from splitcast.api.forecast_schema import Format, Inclusion
@@ -11,15 +13,17 @@ from splitcast.region.manifest import HORIZONS_MIN
 Entry = TypeVar("Entry")
 
 
-class Variant(NamedTuple):
-    """The parameters besides `detectors`."""
+@dataclass(frozen=True, eq=False, slots=True)
+class Variant:
+    """The parameters besides `detectors`. Instances are interned, so that a lookup is cheap."""
 
-    horizons: tuple[int, ...] = HORIZONS_MIN
-    include: tuple[str, ...] = ()
-    format: str = "json"
+    horizons: tuple[int, ...]
+    include: tuple[str, ...]
+    format: str
 
 
-DEFAULT_VARIANT = Variant()
+_intern_variant = cache(Variant)  # there are 720
+DEFAULT_VARIANT = _intern_variant(HORIZONS_MIN, (), "json")
 _CHOICES = {
     b"horizons": ("horizon", tuple(map(str, HORIZONS_MIN))),
     b"include": ("include", get_args(Inclusion)),
@@ -32,6 +36,9 @@ def parse_forecast_query(query: bytes) -> tuple[bytes | None, Variant]:
 
     The values of a repeated parameter are concatenated.
     """
+    name, _, value = query.partition(b"=")
+    if name == b"detectors" and 0x26 not in value:  # no "&"
+        return value, DEFAULT_VARIANT
     detectors: bytes | None = None
     choices: dict[bytes, dict[str, None]] = {}
     for parameter in query.split(b"&"):
@@ -45,13 +52,11 @@ def parse_forecast_query(query: bytes) -> tuple[bytes | None, Variant]:
                 f"unknown query parameter {_decode_component(name)!r:.100}; "
                 "expected detectors, horizons, include or format"
             )
-    if not choices:
-        return detectors, DEFAULT_VARIANT
     first_format, *other_formats = choices.get(b"format", [DEFAULT_VARIANT.format])
     if other_formats:
         raise InputError("the query parameter format takes one value")
     horizons = tuple(map(int, choices.get(b"horizons", ()))) or HORIZONS_MIN
-    return detectors, Variant(horizons, tuple(choices.get(b"include", ())), first_format)
+    return detectors, _intern_variant(horizons, tuple(choices.get(b"include", ())), first_format)
 
 
 def select_entries(entries: Mapping[bytes, Entry], detectors: bytes) -> dict[bytes, Entry]:

@@ -62,8 +62,10 @@ class ConnectionLimiter:
         self._counters = counters
         self._max_connections = reserve_descriptors(limits.max_connections)
         self._connections: set[LimitedConnection] = set()
-        # Connections with an unfinished request or response: buffered bytes and timeout timer.
-        self._transfers: dict[LimitedConnection, tuple[int, asyncio.TimerHandle]] = {}
+        # Connections with an unfinished request or response: buffered bytes and deadline.
+        # They are in the order of their deadlines, so one timer serves all of them.
+        self._transfers: dict[LimitedConnection, tuple[int, float]] = {}
+        self._has_timer = False
         self._buffered_bytes = 0
 
     def add_connection(self, connection: LimitedConnection, is_tls: bool) -> None:
@@ -80,27 +82,35 @@ class ConnectionLimiter:
 
     def update_transfer(self, connection: LimitedConnection, byte_count: int) -> None:
         """Record a connection's buffered bytes. The first call starts its transfer timeout."""
-        if connection in self._transfers:
-            previous_count, timer = self._transfers[connection]
-        else:
-            previous_count = 0
-            timer = asyncio.get_running_loop().call_later(
-                self._limits.transfer_timeout_s, self._abort_connection, connection, "timeout"
-            )
-        self._transfers[connection] = byte_count, timer
+        previous_count, deadline = self._transfers.get(connection) or (
+            0,
+            monotonic() + self._limits.transfer_timeout_s,
+        )
+        self._transfers[connection] = byte_count, deadline
+        if not self._has_timer:
+            self._has_timer = True
+            asyncio.get_running_loop().call_soon(self._expire_transfers)
         self._buffered_bytes += byte_count - previous_count
         if self._buffered_bytes > self._limits.max_buffered_bytes:
             self._evict_transfers()
 
     def finish_transfer(self, connection: LimitedConnection) -> None:
         if connection in self._transfers:
-            byte_count, timer = self._transfers.pop(connection)
-            self._buffered_bytes -= byte_count
-            timer.cancel()
+            self._buffered_bytes -= self._transfers.pop(connection)[0]
 
     def abort_connections(self) -> None:
         for connection in list(self._connections):
             connection.abort()
+
+    def _expire_transfers(self) -> None:
+        """Abort overdue transfers, and run again at the deadline of the oldest other one."""
+        while self._transfers:
+            connection, (_, deadline) = next(iter(self._transfers.items()))
+            if (delay_s := deadline - monotonic()) > 0:
+                asyncio.get_running_loop().call_later(delay_s, self._expire_transfers)
+                break
+            self._abort_connection(connection, "timeout")
+        self._has_timer = bool(self._transfers)
 
     def _evict_connections(self) -> None:
         """Abort connections that never authenticated first, then the least recently used."""

@@ -19,7 +19,6 @@ ACCEPT_RETRY_DELAY_S = 1.0
 # Linux doubles this size. Setting it disables autotuning, under which the kernel buffers several
 # megabytes for each client that does not read.
 SOCKET_BUFFER_BYTES = 64 * 1024
-RESPONSES_PER_HANDSHAKE = 256  # on a saturated site
 
 logger = logging.getLogger(__name__)
 
@@ -40,6 +39,8 @@ class Listener:
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, SOCKET_BUFFER_BYTES)
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        if is_tls:  # the ServerHello then carries the acknowledgment, which saves a packet
+            self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
         self._socket.setblocking(False)
         self._create_protocol = create_protocol
         self._counters = counters
@@ -89,9 +90,12 @@ class Listener:
         self._loop.call_soon(self._start_handshakes, self._counters.get_response_count())
 
     def _start_handshakes(self, previous_response_count: int) -> None:
-        """Runs once per loop iteration, so all waiting requests are answered in between."""
+        """Runs once per loop iteration, so all waiting requests are answered in between.
+
+        It starts one handshake per response, the ratio of clients that use a connection once.
+        """
         response_count = self._counters.get_response_count() - previous_response_count
-        for _ in range(1 + response_count // RESPONSES_PER_HANDSHAKE):
+        for _ in range(max(response_count, 1)):
             if client := self._handshakes.take_client():
                 self._start_connection(client)
         if self._handshakes.client_count:

@@ -4,7 +4,6 @@ import asyncio
 from functools import partial
 from http import HTTPStatus
 from importlib import import_module
-from string import ascii_letters, digits
 from time import monotonic
 
 import msgspec
@@ -15,15 +14,14 @@ from splitcast.api.cors import encode_cors_headers, encode_options_response
 from splitcast.api.endpoint import Call, Endpoint, Retry
 from splitcast.api.forecast_endpoint import ForecastService
 from splitcast.api.forecast_stream import EventStream, StreamHub
+from splitcast.api.head_cache import HeadCache
 from splitcast.api.limits import ApiCounters
 from splitcast.api.openapi import build_openapi_document
-from splitcast.api.request_parser import MAX_FEED_BYTES, Request
+from splitcast.api.request_parser import Request
 from splitcast.api.responses import (
     HttpError,
-    add_headers,
     encode_error_response,
     encode_response,
-    get_status_code,
 )
 from splitcast.api.static_files import build_not_found_error, read_static_response
 from splitcast.api.worker import BackgroundWorker
@@ -34,10 +32,7 @@ ENDPOINT_MODULES = (
     "series_endpoint",
     "site_endpoints",
 )
-MAX_CACHED_HEADER_BLOCKS = 128  # each at most MAX_FEED_BYTES long
 RATE_ERROR_DELAY_S = 0.25  # a 429 costs as much as a forecast, so a prompt one would limit nothing
-# The request parser accepts these bytes in a query, and passes them on unchanged.
-_QUERY_BYTES = f",-{digits}{ascii_letters}_.~%=&+:/".encode()
 
 Response = bytes | asyncio.Future[bytes] | Retry | EventStream
 
@@ -46,14 +41,12 @@ class Router:
     def __init__(self, backend: SiteBackend, counters: ApiCounters, job_timeout_s: float) -> None:
         self.counters = counters
         self._backend = backend
-        # Header blocks of forecast requests that were parsed and authorized. A client repeats
-        # its block byte for byte, so both are then redundant (journal/serving-fast-path.md).
-        self._header_blocks: dict[bytes, tuple[Grant, bytes | None, bytes]] = {}
         self._deferral_end_time = 0.0
         self._ingest_worker = BackgroundWorker("ingest", job_timeout_s)
         self._query_worker = BackgroundWorker("query", job_timeout_s)
         self.streams = StreamHub(backend)
         self._forecasts = ForecastService(backend, partial(self._verify_token, "read"))
+        self.head_cache = HeadCache(self._forecasts, counters)
         self.endpoints = self._forecasts.build_endpoints()
         for name in ENDPOINT_MODULES:
             self.endpoints += import_module(f"splitcast.api.{name}").ENDPOINTS
@@ -76,37 +69,11 @@ class Router:
         )
         self._cors_origins = frozenset(settings.cors_origins)
         self._forecasts.reload_manifest()
-        self._header_blocks.clear()
+        self.head_cache.heads.clear()
 
     def stop_workers(self) -> None:
         self._ingest_worker.stop()
         self._query_worker.stop()
-
-    def answer_cached_request(self, data: bytes) -> bytes | None:
-        """Return the final response to a forecast request with a cached header block, or None."""
-        line, _, header_block = data.partition(b" HTTP/1.1\r\n")
-        prefix, _, query = line.partition(b"?")
-        if (
-            (cached := self._header_blocks.get(header_block)) is None
-            or prefix != b"GET /v1/forecast"
-            or len(line) > MAX_FEED_BYTES
-            or query.strip(_QUERY_BYTES)
-        ):
-            return None
-        grant, known_tags, response_headers = cached
-        if grant.name and not grant.take_request():
-            return None
-        try:
-            response = self._forecasts.answer_query(query, known_tags)
-        except Exception as error:
-            response = encode_error_response(error)
-        if isinstance(response, Retry):
-            return None
-        if response.startswith(b"HTTP/1.1 200"):
-            self.counters.cached_request_count += 1
-        else:
-            self.counters.responses_by_status[get_status_code(response)] += 1
-        return add_headers(response, response_headers)
 
     def get_response_headers(self, request: Request) -> bytes:
         origin = request.headers.get(b"origin")
@@ -120,7 +87,7 @@ class Router:
             if request.grant and not request.grant.take_request():
                 return _delay_response(encode_error_response(request.grant.build_rate_error()))
             if request.path == b"/v1/forecast":
-                self._cache_header_block(request)
+                self.head_cache.add_request(request, self.get_response_headers(request))
             call = Call(request, self._backend, self.counters)
             if endpoint.thread == "loop":
                 result = endpoint.handler(call)
@@ -161,17 +128,6 @@ class Router:
 
     def _verify_token(self, permission: Permission, request: Request) -> Grant:
         return self._verifier.verify_header(request.headers.get(b"authorization", b""), permission)
-
-    def _cache_header_block(self, request: Request) -> None:
-        request_line = b"GET %b HTTP/1.1\r\n" % request.target
-        if request.grant and request.keep_alive and request.raw_bytes.startswith(request_line):
-            if len(self._header_blocks) >= MAX_CACHED_HEADER_BLOCKS:
-                self._header_blocks.clear()
-            self._header_blocks[request.raw_bytes.removeprefix(request_line)] = (
-                request.grant,
-                request.headers.get(b"if-none-match"),
-                self.get_response_headers(request),
-            )
 
     def _run_ingest_handler(self, endpoint: Endpoint, call: Call, arrival_time: float) -> bytes:
         # Queued requests share one deferral, since the sum of theirs can exceed the job timeout.

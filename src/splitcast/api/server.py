@@ -1,14 +1,13 @@
 """The life cycle of the HTTP API."""
 
 import logging
-import ssl
 
 from splitcast.api.backend import SiteBackend
 from splitcast.api.connection import HttpConnection, HttpsConnection
 from splitcast.api.limits import ApiCounters, ApiLimits, ConnectionLimiter
 from splitcast.api.listener import Listener
 from splitcast.api.router import Router
-from splitcast.api.tls import create_server_context
+from splitcast.api.tls import ServerContexts
 from splitcast.errors import InputError
 
 logger = logging.getLogger(__name__)
@@ -23,7 +22,7 @@ class ApiServer:
         self._backend = backend
         self._router = Router(backend, self.counters, limits.job_timeout_s)
         self._limiter = ConnectionLimiter(limits, self.counters)
-        self._tls_context = self._load_tls_context()
+        self._tls_contexts = self._load_tls_contexts()
         self._listener: Listener | None = None
 
     async def start(self) -> None:
@@ -34,7 +33,7 @@ class ApiServer:
                 settings.api_port,
                 self._create_connection,
                 self.counters,
-                is_tls=self._tls_context is not None,
+                is_tls=self._tls_contexts is not None,
             )
         except OSError as error:
             raise InputError(
@@ -47,7 +46,7 @@ class ApiServer:
         self._router.reload_configuration()
         try:
             # The listen address changes only on restart, so HTTPS must stay on until then.
-            self._tls_context = self._load_tls_context() or self._tls_context
+            self._tls_contexts = self._load_tls_contexts() or self._tls_contexts
         except InputError as error:
             logger.error("the previous HTTPS settings remain in use", extra={"cause": str(error)})
 
@@ -58,16 +57,16 @@ class ApiServer:
         self._router.stop_workers()
 
     def _create_connection(self) -> HttpConnection:
-        if self._tls_context is None:
+        if self._tls_contexts is None:
             return HttpConnection(self._router, self._limiter)
-        return HttpsConnection(self._router, self._limiter, self._tls_context)
+        return HttpsConnection(self._router, self._limiter, self._tls_contexts)
 
-    def _load_tls_context(self) -> ssl.SSLContext | None:
+    def _load_tls_contexts(self) -> ServerContexts | None:
         paths = self._backend.configuration.api_tls_files
         if paths is None:
             return None
         try:
-            return create_server_context(*paths)
+            return ServerContexts(*paths)
         except OSError as error:
             raise InputError(
                 f"cannot load the HTTPS certificate {paths[0]} with the key {paths[1]}: {error}"

@@ -1,0 +1,75 @@
+"""Answers a forecast request without the parser, if its header block has been seen before.
+
+A client repeats its header block byte for byte, so parsing and authorizing it again is redundant.
+journal/serving-fast-path.md has the gain.
+"""
+
+from dataclasses import dataclass
+from string import ascii_letters, digits
+from time import time
+
+from splitcast.api.authentication import Grant
+from splitcast.api.endpoint import Retry
+from splitcast.api.forecast_endpoint import ForecastService
+from splitcast.api.limits import ApiCounters
+from splitcast.api.request_parser import MAX_FEED_BYTES, Request
+from splitcast.api.responses import add_headers, encode_error_response, get_status_code
+
+MAX_CACHED_HEADS = 128  # each at most MAX_FEED_BYTES long
+# The request parser accepts these bytes in a query, and passes them on unchanged.
+_QUERY_BYTES = f",-{digits}{ascii_letters}_.~%=&+:/".encode()
+
+
+@dataclass(slots=True)
+class _Head:
+    named_grant: Grant | None
+    known_tags: bytes | None
+    response_headers: bytes
+    date_s: float = 0.0
+    dated_headers: bytes = b""  # replaces the CRLF after a status line during the second date_s
+
+
+class HeadCache:
+    __slots__ = ("_counters", "_forecasts", "heads")
+
+    def __init__(self, forecasts: ForecastService, counters: ApiCounters) -> None:
+        self._forecasts = forecasts
+        self._counters = counters
+        self.heads: dict[bytes, _Head] = {}  # by header block; clear it when the settings change
+
+    def add_request(self, request: Request, response_headers: bytes) -> None:
+        """Remember the header block of an authorized request for /v1/forecast."""
+        request_line = b"GET %b HTTP/1.1\r\n" % request.target
+        if request.grant and request.keep_alive and request.raw_bytes.startswith(request_line):
+            if len(self.heads) >= MAX_CACHED_HEADS:
+                self.heads.clear()
+            self.heads[request.raw_bytes.removeprefix(request_line)] = _Head(
+                request.grant if request.grant.name else None,
+                request.headers.get(b"if-none-match"),
+                response_headers,
+            )
+
+    def answer_request(self, data: bytes) -> bytes | None:
+        """Return the final response to `data`, or None if it needs the parser."""
+        line, _, header_block = data.partition(b" HTTP/1.1\r\n")
+        prefix, _, query = line.partition(b"?")
+        if (
+            (head := self.heads.get(header_block)) is None
+            or prefix != b"GET /v1/forecast"
+            or (query and (len(query) > MAX_FEED_BYTES or query.strip(_QUERY_BYTES)))
+            or (head.named_grant and not head.named_grant.take_request())
+        ):
+            return None
+        try:
+            response = self._forecasts.answer_query(query, head.known_tags)
+        except Exception as error:
+            response = encode_error_response(error)
+        if isinstance(response, Retry):
+            return None
+        if response[9] == 0x32:  # the first digit of 200
+            self._counters.cached_request_count += 1
+        else:
+            self._counters.responses_by_status[get_status_code(response)] += 1
+        if not 0 <= (now := time()) - head.date_s < 1:
+            head.date_s, head.dated_headers = now // 1, add_headers(b"\r\n", head.response_headers)
+        return response.replace(b"\r\n", head.dated_headers, 1)
