@@ -16,6 +16,7 @@ import uvloop
 from splitcast.api.server import ApiServer
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import NeighborStatus, SiteStatus
+from splitcast.history.history import History
 from splitcast.region.certificates import generate_api_identity
 from splitcast.region.manifest import Manifest, RegionParameters, SiteEntry
 from splitcast.region.site_configuration import SiteConfiguration, SiteSettings
@@ -121,6 +122,7 @@ class FakeBackend:
         self.configuration = SiteConfiguration(directory, settings, manifest, {})
         self.forecast = build_forecast()
         self.status = build_status()
+        self.history = History(manifest.parameters, DETECTOR_IDS)
         self.forecast_call_count = 0
         self.forecast_future = None
         self.store_call_count = 0
@@ -152,9 +154,11 @@ class FakeBackend:
     def get_status(self):
         return self.status
 
-    def get_series(self, detector_id):
-        forecasts = {"15": [[960, 2.5]], "30": [], "60": []}
-        return {"detector_id": detector_id, "actual": [[60, 2.0]], "forecasts": forecasts}
+    def get_history(self):
+        return self.history
+
+    def get_origin(self):
+        return self.status.origin
 
     def defer_ingest(self):
         pass

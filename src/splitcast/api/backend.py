@@ -2,10 +2,11 @@
 
 import asyncio
 from collections.abc import Mapping
-from typing import Any, Protocol
+from typing import Protocol
 
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
+from splitcast.history.history import History
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.storage.operations import Operation, OperationResult
 
@@ -26,8 +27,11 @@ class SiteBackend(Protocol):
     def get_status(self) -> SiteStatus:
         """Return the site's current state and counters."""
 
-    def get_series(self, detector_id: str) -> dict[str, Any]:
-        """Return recent forecasts and actual values of one of the site's detectors."""
+    def get_history(self) -> History:
+        """Return the readings from which the served forecasts are made."""
+
+    def get_origin(self) -> int:
+        """Return the current forecast origin, even while the site serves no forecast."""
 
     def defer_ingest(self) -> None:
         """Block for a bounded time while parsing and storing readings would delay forecasts."""

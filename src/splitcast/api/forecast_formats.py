@@ -20,10 +20,9 @@ from xxhash import xxh3_64_intdigest
 from splitcast.api.forecast_query import Variant
 from splitcast.api.responses import build_response_template
 from splitcast.engine.forecast import Forecast
-from splitcast.region.manifest import HORIZONS_MIN, Manifest
+from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN, Manifest
 from splitcast.region.table import escape_formula
 
-_DECIMALS = {"flow": 2, "speed": 2, "occupancy": 4}
 _FIELDS_BY_INCLUSION = {"typical": ["typical"], "interval": ["lower", "upper"], "speed": ["speed"]}
 _ENTITY_TAG_HEADER = b'ETag: W/"%016x"\r\n'
 
@@ -207,7 +206,7 @@ def _select_fields(forecast: Forecast, variant: Variant) -> dict[str, NDArray[np
     for name, values in arrays.items():
         if variant.horizons != HORIZONS_MIN:
             values = values[:, [HORIZONS_MIN.index(horizon) for horizon in variant.horizons]]
-        arrays[name] = values.round(_DECIMALS.get(name, _DECIMALS[forecast.target]))
+        arrays[name] = values.round(_DECIMALS.get(name, DECIMAL_COUNTS[forecast.target]))
     return arrays
 
 

@@ -28,8 +28,9 @@ from splitcast.api.worker import BackgroundWorker
 
 # Each module of this package that is listed here defines ENDPOINTS.
 ENDPOINT_MODULES = (
+    "archive_endpoints",
+    "detector_endpoints",
     "readings_endpoint",
-    "series_endpoint",
     "site_endpoints",
 )
 RATE_ERROR_DELAY_S = 0.25  # a 429 costs as much as a forecast, so a prompt one would limit nothing

@@ -38,9 +38,9 @@ def build_not_found_error(url_path: bytes) -> HttpError:
 @cache
 def _load_responses() -> dict[bytes, bytes]:
     return {
-        f"/dashboard/{path.name}".encode(): encode_response(
+        f"/dashboard/{path.relative_to(_DASHBOARD_DIRECTORY)}".encode(): encode_response(
             path.read_bytes(), content_type=_CONTENT_TYPES[path.suffix], headers=_SECURITY_HEADERS
         )
-        for path in _DASHBOARD_DIRECTORY.glob("*")
+        for path in _DASHBOARD_DIRECTORY.rglob("*")
         if path.suffix in _CONTENT_TYPES
     }

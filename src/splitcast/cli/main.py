@@ -67,6 +67,7 @@ REPLICA_COMMANDS = {
 }
 SITE_COMMANDS = {
     "doctor": "inspection:run_doctor",
+    "gain": "gain:report_gain",
     "audit": "inspection:print_audit",
     "init": "enrollment:initialize_site",
     "update": "enrollment:update_site",

@@ -17,6 +17,7 @@ UNITS: dict[Quantity, tuple[str, ...]] = {
     "speed": ("km/h", "mph", "m/s", UNSPECIFIED_UNIT),
     "occupancy": ("fraction", "percent", UNSPECIFIED_UNIT),
 }
+DECIMAL_COUNTS: dict[Quantity, int] = {"flow": 2, "speed": 2, "occupancy": 4}  # in the API
 
 
 class RegionParameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

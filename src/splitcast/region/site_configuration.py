@@ -58,6 +58,8 @@ class SiteSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     fallback: Literal["partial", "strict"] = "partial"
     peer_budget_bytes_per_s: Annotated[int, Meta(ge=MIN_PEER_BUDGET)] = DEFAULT_PEER_BUDGET
     retention_days: Annotated[int, Meta(ge=1)] = 400  # imported readings are never deleted
+    archive_days: Annotated[int, Meta(ge=1)] = 35  # of served forecasts
+    archive_max_megabytes: Annotated[int, Meta(ge=50)] = 4000  # beyond it, the oldest are deleted
     blocked_neighbors: tuple[str, ...] = ()
     approved_fingerprints: dict[str, tuple[str, ...]] = {}  # by neighbor site_id
     model: dict[str, Any] = {}  # overrides of ModelConfig fields

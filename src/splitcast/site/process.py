@@ -5,6 +5,7 @@ import gc
 import logging
 import signal
 import threading
+import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -18,7 +19,7 @@ from splitcast.site.site import Site
 from splitcast.site.tuning import configure_allocator, disable_huge_pages, prioritize_serving_thread
 from splitcast.storage.lock import lock_site_directory
 
-# Stopping is always safe, so a trainer that a stalled disk blocks is not awaited for long.
+# Stopping is always safe, so a thread that a stalled disk blocks is not awaited for long.
 STOP_TIMEOUT_S = 2.0
 
 logger = logging.getLogger(__name__)
@@ -61,14 +62,18 @@ async def _serve_site(site: Site) -> None:
     reload_server = partial(loop.call_soon_threadsafe, server.reload)
     trainer = start_thread("trainer", partial(site.run_trainer, reload_server))
     start_thread("readings", site.maintain_readings)
+    archiver = start_thread("archive", site.recorder.run_writer)
     prioritize_serving_thread()
     logger.info("site started", extra={"site_id": site.configuration.site_id})
     await stop_requested.wait()
     site.is_stopping = True
+    site.recorder.stop_writer()
     await server.stop()
     if site.replica:
         await site.replica.stop_replica()
-    trainer.join(STOP_TIMEOUT_S)
+    deadline = time.monotonic() + STOP_TIMEOUT_S
+    for thread in (trainer, archiver):
+        thread.join(deadline - time.monotonic())
     if failures:
         raise SplitcastError(failures[0])
     logger.info("site stopped")

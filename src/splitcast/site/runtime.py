@@ -11,12 +11,12 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
+from splitcast.archive.recorder import ForecastRecorder
 from splitcast.engine.checkpoint import PendingStep, SavedState
 from splitcast.engine.engine import Engine, EngineOptions
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.model_settings import parse_model_settings
 from splitcast.engine.report import build_status
-from splitcast.engine.scoring import ForecastScorer
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import StorageError
 from splitcast.history.history import History
@@ -75,7 +75,7 @@ class SiteRuntime:
         self._readings = readings
         # A replaced history is served until the new engine has saved a step.
         self._serving_loader = self.loader = self._create_loader(configuration)
-        self.scorer = ForecastScorer(self.loader.history)
+        self.recorder = ForecastRecorder(configuration)
         self.engine = self._create_engine(configuration, epoch=0)
         self._engine_settings = _get_engine_settings(configuration)
         network = PeerNetwork(self.engine, listener, configuration) if listener else None
@@ -108,6 +108,7 @@ class SiteRuntime:
     def reconfigure(self, configuration: SiteConfiguration) -> None:
         previous, manifest = self.engine, configuration.manifest
         options = _build_engine_options(configuration, previous.options.epoch)
+        self.recorder.configuration = configuration
         for publisher in (previous.publisher, previous.serving_publisher):
             publisher.is_strict = options.strict_fallback
         if _get_engine_settings(configuration) == self._engine_settings:
@@ -127,8 +128,6 @@ class SiteRuntime:
             self.network.replace_engine(engine, configuration)
         self.engine, self.loader = engine, loader
         self._engine_settings = _get_engine_settings(configuration)
-        if not keeps_history:
-            self.scorer = ForecastScorer(loader.history)
         logger.info("engine started", extra={"saved_step": engine.checkpoint.step})
 
     def load_readings(self) -> None:
@@ -165,12 +164,12 @@ class SiteRuntime:
         parameters = self.engine.parameters
         is_due = parameters.replay or time.time() / parameters.interval_s % 1 >= self._scoring_phase
         if is_due and (forecast := get_forecast()):
-            self.scorer.record(forecast, predict_fallback)
+            self.recorder.record_forecast(forecast, self.loader.history, predict_fallback)
 
     def get_status(self) -> SiteStatus:
         status, network = build_status(self.engine, read_instant()), self.network
         status.peer_bytes_sent = network.bytes_sent if network else 0
-        status.errors = self.scorer.get_errors()
+        status.errors = self.recorder.running_errors
         for neighbor_id, neighbor in status.neighbors.items():
             if network is None:
                 neighbor.connection = "unreachable"

@@ -9,13 +9,14 @@ import time
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import InputError, SplitcastError, StoreRemovedError
+from splitcast.history.history import History
 from splitcast.problems import Problem, ProblemSource
 from splitcast.region.replica_settings import ReplicaSettings, read_replica_settings
 from splitcast.region.site_configuration import (
@@ -74,6 +75,8 @@ class Site:
         self._monitor = SiteMonitor(self._runtime, checkpoints, self._readings)
         self._failures: dict[str, Problem] = {}  # by code
         self.problem_sources: list[ProblemSource] = [lambda: list(self._failures.values())]
+        self.recorder = self._runtime.recorder
+        self.problem_sources.append(self.recorder.list_problems)
         self.is_stopping = False
 
     def attach_process(self, loop: asyncio.AbstractEventLoop, start_thread: "StartThread") -> None:
@@ -97,8 +100,11 @@ class Site:
         status.add_problems(problem for source in self.problem_sources for problem in source())
         return status
 
-    def get_series(self, detector_id: str) -> dict[str, Any]:
-        return self._runtime.scorer.get_series(detector_id)
+    def get_history(self) -> History:
+        return self._runtime.loader.history
+
+    def get_origin(self) -> int:
+        return self._runtime.engine.serving_publisher.get_origin(time.time())
 
     def defer_ingest(self) -> None:
         parameters = self.configuration.manifest.parameters

@@ -1,0 +1,210 @@
+"""GET /v1/archive, /v1/series and /v1/gain: what was forecast, and how good it was."""
+
+import re
+import time
+from contextlib import closing
+from datetime import UTC, datetime
+from typing import Annotated, Literal
+from zoneinfo import ZoneInfo
+
+import msgspec
+import numpy as np
+from msgspec import Struct
+
+from splitcast.api.endpoint import Call, Endpoint, describe
+from splitcast.api.responses import encode_response
+from splitcast.archive.gain import GainReport, build_gain_report, format_gain_report
+from splitcast.archive.queries import ArchivedForecast, read_forecasts
+from splitcast.archive.recorder import RECENT_ORIGIN_COUNT
+from splitcast.archive.store import FORECASTS, ArchiveStore
+from splitcast.errors import InputError
+from splitcast.history.history import History
+from splitcast.ingest.timestamps import parse_timestamp
+from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN
+
+MAX_ORIGIN_COUNT = 1600  # a day of minutes with a daylight-saving change, and the longest horizon
+MAX_PAGE_BYTES = 2_000_000
+ROWS_PER_READ = 64  # of all detectors; bounds the time under the history's lock
+INCLUDED_FIELDS = {"typical": ["typical"], "interval": ["lower", "upper"], "speed": ["speed"]}
+DATE_PATTERN = re.compile(r"\d{4}-\d\d-\d\d")
+TIME_FORMAT = "ISO 8601, in the region's time zone unless it has an offset, or Unix seconds"
+INVALID_QUERY = {400: "The query is invalid"}
+
+Points = list[tuple[int, float]]
+
+
+class RangeQuery(Struct, kw_only=True):
+    start: Annotated[
+        str, describe(f"The first origin: {TIME_FORMAT}. Default: 180 intervals before end.")
+    ] = ""
+    end: Annotated[str, describe("Only origins before this time. Default: up to now.")] = ""
+
+
+class ArchiveQuery(RangeQuery, kw_only=True):
+    detectors: Annotated[str, describe("Comma-separated detector ids. Default: all.")] = ""
+    include: Annotated[
+        tuple[Literal["typical", "interval", "speed"], ...], describe("As in /v1/forecast")
+    ] = ()
+
+
+class SeriesQuery(RangeQuery, kw_only=True):
+    detector: Annotated[str, describe("The id of one of the site's detectors")]
+
+
+class GainQuery(Struct):
+    format: Annotated[Literal["json", "markdown"], describe("The response's format")] = "json"
+
+
+class ArchivePage(Struct):
+    site_id: Annotated[str, describe("The site that made the forecasts")]
+    unit: Annotated[str, describe("The unit of the forecasts")]
+    interval_s: Annotated[int, describe("The reading interval, and the time between origins")]
+    horizons_min: Annotated[tuple[int, ...], describe("The horizon of each value in a list")]
+    oldest_origin: Annotated[datetime | None, describe("Where the archive begins")]
+    next_start: Annotated[datetime | None, describe("The start of the next page; null on the last")]
+    entries: Annotated[list[ArchivedForecast], describe("One forecast per origin, oldest first")]
+
+
+class Series(Struct):
+    detector_id: Annotated[str, describe("The requested detector")]
+    actual: Annotated[
+        Points, describe("[Unix seconds, mean of the usable readings in the 5 minutes before]")
+    ]
+    forecasts: Annotated[
+        dict[str, Points], describe("[predicted time in Unix seconds, value] by horizon in minutes")
+    ]
+
+
+def get_archive_page(call: Call) -> ArchivePage:
+    query, configuration = call.parse_query(ArchiveQuery), call.backend.configuration
+    field_names = [name for option in query.include for name in INCLUDED_FIELDS[option]]
+    entries: list[msgspec.Raw] = []
+    byte_count, next_start = 0, None
+    with _open_archive(call) as store:
+        detector_ids = _parse_detector_ids(call, store, query.detectors)
+        for entry in read_forecasts(store, *_parse_range(call, query), detector_ids, field_names):
+            if len(entries) == MAX_ORIGIN_COUNT or byte_count >= MAX_PAGE_BYTES:
+                next_start = entry.origin
+                break
+            entries.append(msgspec.Raw(msgspec.json.encode(entry)))  # short calls release the GIL
+            byte_count += len(entries[-1])
+        oldest = store.find_oldest_time(FORECASTS)
+    return ArchivePage(
+        configuration.site_id,
+        configuration.manifest.parameters.unit,
+        configuration.manifest.parameters.interval_s,
+        HORIZONS_MIN,
+        None if oldest is None else datetime.fromtimestamp(oldest, UTC),
+        next_start,
+        entries,  # type: ignore[arg-type]
+    )
+
+
+def get_series(call: Call) -> Series:
+    query, history = call.parse_query(SeriesQuery), call.backend.get_history()
+    if query.detector not in history.detector_ids:
+        raise InputError(f"unknown detector {query.detector!r:.100}")
+    start, end = _parse_range(call, query)
+    if end - start > MAX_ORIGIN_COUNT * history.grid.interval_s:
+        raise InputError(f"start and end are more than {MAX_ORIGIN_COUNT} intervals apart")
+    forecasts: dict[str, Points] = {str(horizon): [] for horizon in HORIZONS_MIN}
+    with _open_archive(call) as store:
+        for entry in read_forecasts(store, start, end, {query.detector}):
+            origin, values = int(entry.origin.timestamp()), entry.forecasts.get(query.detector, ())
+            for horizon, value in zip(HORIZONS_MIN, values, strict=False):
+                if value is not None and np.isfinite(value):
+                    forecasts[str(horizon)].append((origin + 60 * horizon, value))
+    return Series(query.detector, _read_actuals(history, query.detector, start, end), forecasts)
+
+
+def get_gain_report(call: Call) -> GainReport | bytes:
+    query = call.parse_query(GainQuery)
+    with _open_archive(call) as store:
+        report = build_gain_report(store, call.backend.configuration, int(time.time()))
+    if query.format == "json":
+        return report
+    text = format_gain_report(report).encode()
+    return encode_response(text, content_type=b"text/markdown; charset=utf-8")
+
+
+def _open_archive(call: Call) -> closing[ArchiveStore]:
+    configuration = call.backend.configuration
+    unit = configuration.manifest.parameters.unit
+    return closing(ArchiveStore(configuration.state_directory, unit))
+
+
+def _parse_range(call: Call, query: RangeQuery) -> tuple[int, int]:
+    """Return [start, end), which excludes origins from a time when the clock was ahead."""
+    parameters = call.backend.configuration.manifest.parameters
+    times = {}
+    for name, text in (("start", query.start), ("end", query.end)):
+        try:
+            if text:
+                moment = f"{text}T00:00" if DATE_PATTERN.fullmatch(text) else text
+                times[name] = parse_timestamp(moment, ZoneInfo(parameters.time_zone), None)
+        except ValueError as error:
+            raise InputError(f"invalid {name} {text!r:.100}: {error}") from error
+    if times.get("start", 0) > times.get("end", np.inf):
+        raise InputError("start is after end")
+    latest_end = call.backend.get_origin() + 1
+    end = min(times.get("end", latest_end), latest_end)
+    return times.get("start", end - RECENT_ORIGIN_COUNT * parameters.interval_s), end
+
+
+def _parse_detector_ids(call: Call, store: ArchiveStore, text: str) -> set[str] | None:
+    if not text:
+        return None
+    known_ids = {*call.backend.get_history().detector_ids, *store.read_detector_ids()}
+    detector_ids = {text} if text in known_ids else set(text.split(","))
+    if unknown_ids := detector_ids - known_ids:
+        raise InputError(f"unknown detector {min(unknown_ids)!r:.100} in detectors")
+    return detector_ids
+
+
+def _read_actuals(history: History, detector_id: str, start: int, end: int) -> Points:
+    interval_s, column = history.grid.interval_s, history.detector_ids.index(detector_id)
+    decimal_count = DECIMAL_COUNTS[history.parameters.target]
+    times = np.arange(max(start + -start % interval_s, interval_s), end, interval_s)
+    points = []
+    for offset in range(0, len(times), ROWS_PER_READ):
+        batch = times[offset : offset + ROWS_PER_READ]
+        means = history.read_means(batch)[:, column]
+        is_known = np.isfinite(means)
+        values = means[is_known].astype(np.float64).round(decimal_count)
+        points += list(zip(batch[is_known].tolist(), values.tolist(), strict=True))
+    return points
+
+
+ENDPOINTS = [
+    Endpoint(
+        path="/v1/archive",
+        permission="read",
+        handler=get_archive_page,
+        thread="query",
+        summary="The forecasts that were served in a time range",
+        query=ArchiveQuery,
+        response=ArchivePage,
+        other_statuses=INVALID_QUERY,
+    ),
+    Endpoint(
+        path="/v1/series",
+        permission="operator",
+        handler=get_series,
+        thread="query",
+        summary="Forecasts and actual values of one detector",
+        query=SeriesQuery,
+        response=Series,
+        other_statuses=INVALID_QUERY,
+    ),
+    Endpoint(
+        path="/v1/gain",
+        permission="operator",
+        handler=get_gain_report,
+        thread="query",
+        summary="The error of the served forecasts against that without neighbors",
+        query=GainQuery,
+        response=GainReport,
+        other_response_types=("text/markdown",),
+        other_statuses=INVALID_QUERY,
+    ),
+]

@@ -1,0 +1,99 @@
+"""GET /v1/detectors and /v1/actuals: what the site's detectors are, and what they measure now."""
+
+from datetime import UTC, datetime
+from typing import Annotated
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import asdict
+
+from splitcast.api.endpoint import Call, Endpoint, describe
+from splitcast.region.detector_details import DetectorDetails, read_detector_details
+from splitcast.region.manifest import DECIMAL_COUNTS, Quantity
+
+ACTUAL_BIN_COUNT = 3  # real feeds are up to 8 minutes late
+
+
+class Detector(Struct, kw_only=True):
+    detector_id: Annotated[str, describe("The id in forecasts and readings")]
+    name: Annotated[str | None, describe("The operator's name for it")]
+    lanes: Annotated[int | None, describe("The number of lanes")]
+    capacity: Annotated[float | None, describe("Vehicles per hour, over all lanes")]
+    latitude: Annotated[float | None, describe("WGS 84 degrees")]
+    longitude: Annotated[float | None, describe("WGS 84 degrees")]
+
+
+class DetectorList(Struct, kw_only=True):
+    site_id: Annotated[str, describe("The site that owns the detectors")]
+    target: Annotated[Quantity, describe("The quantity that is forecast")]
+    unit: Annotated[str, describe("The unit of the target")]
+    interval_s: Annotated[int, describe("The reading interval")]
+    time_zone: Annotated[str, describe("The region's IANA time zone")]
+    detectors: Annotated[list[Detector], describe("In the order of the manifest")]
+    links: Annotated[
+        list[tuple[str, str]], describe("Roads between these detectors, in driving direction")
+    ]
+
+
+class Actuals(Struct):
+    origin: Annotated[datetime, describe("The current forecast origin")]
+    actuals: Annotated[
+        dict[str, float | None],
+        describe("By detector id: the newest usable 5-minute mean of the last three, or null"),
+    ]
+
+
+def list_detectors(call: Call) -> DetectorList:
+    configuration = call.backend.configuration
+    manifest, details = configuration.manifest, read_detector_details(configuration.directory)
+    detectors = {}
+    for detector_id in manifest.sites[configuration.site_id].detectors:
+        latitude, longitude = manifest.coordinates.get(detector_id, (None, None))
+        detectors[detector_id] = Detector(
+            detector_id=detector_id,
+            latitude=latitude,
+            longitude=longitude,
+            **asdict(details.get(detector_id, DetectorDetails())),
+        )
+    return DetectorList(
+        site_id=configuration.site_id,
+        target=manifest.parameters.target,
+        unit=manifest.parameters.unit,
+        interval_s=manifest.parameters.interval_s,
+        time_zone=manifest.parameters.time_zone,
+        detectors=list(detectors.values()),
+        links=[
+            (link.from_detector, link.to_detector)
+            for link in manifest.links
+            if link.from_detector in detectors and link.to_detector in detectors
+        ],
+    )
+
+
+def get_actuals(call: Call) -> Actuals:
+    history, origin = call.backend.get_history(), call.backend.get_origin()
+    means = history.read_means(origin - history.grid.bin_s * np.arange(ACTUAL_BIN_COUNT))
+    newest = means[np.isfinite(means).argmax(axis=0), np.arange(means.shape[1])]
+    values = newest.astype(np.float64).round(DECIMAL_COUNTS[history.parameters.target]).tolist()
+    actuals = dict(zip(history.detector_ids, values, strict=True))  # NaN is encoded as null
+    return Actuals(datetime.fromtimestamp(origin, UTC), actuals)
+
+
+ENDPOINTS = [
+    Endpoint(
+        path="/v1/detectors",
+        permission="read",
+        handler=list_detectors,
+        thread="query",
+        summary="The site's detectors and the roads between them",
+        response=DetectorList,
+    ),
+    Endpoint(
+        path="/v1/actuals",
+        permission="operator",
+        handler=get_actuals,
+        thread="query",
+        summary="What every detector measures now",
+        response=Actuals,
+    ),
+]

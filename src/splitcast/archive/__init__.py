@@ -1,0 +1,1 @@
+"""The forecast archive, and the errors and gain report that are computed from it."""

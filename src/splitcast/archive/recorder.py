@@ -1,0 +1,206 @@
+"""Archives served forecasts on its own thread, so that no step and no request waits for it."""
+
+import logging
+import shutil
+import threading
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitcast.archive.records import PREDICTORS, Layout, build_records
+from splitcast.archive.scoring import RunningErrors, compute_hourly_totals, compute_running_errors
+from splitcast.archive.store import (
+    ARCHIVE_DIRECTORY,
+    FORECASTS,
+    HOURLY_TOTALS,
+    RECENT_COMPARISONS,
+    SAMPLED_COMPARISONS,
+    ArchiveStore,
+)
+from splitcast.engine.forecast import Forecast
+from splitcast.errors import CorruptStoreError
+from splitcast.history.baselines import predict_persistence, predict_profile
+from splitcast.history.history import History
+from splitcast.history.time_grid import DAY_S, HOUR_S
+from splitcast.problems import Problem
+from splitcast.region.manifest import HORIZONS_MIN
+from splitcast.region.site_configuration import SiteConfiguration
+
+# At 1-minute intervals, a 60-minute forecast is still scored if its label arrives 2 hours late.
+RECENT_ORIGIN_COUNT = 180
+MAX_PENDING_ORIGINS = 32  # while the disk is stalled or full; the oldest are dropped
+TOTALS_RETENTION_S = 400 * DAY_S
+LIVE_WRITE_PERIOD_S, REPLAY_WRITE_PERIOD_S = 10.0, 0.5  # minimum time between transactions
+
+logger = logging.getLogger(__name__)
+
+
+class PendingForecast(NamedTuple):
+    forecast: Forecast
+    baselines: list[NDArray[np.float32]]
+    history: History
+
+
+class ForecastRecorder:
+    """One thread calls `record_forecast`, another `run_writer`, and any thread the getters."""
+
+    def __init__(self, configuration: SiteConfiguration) -> None:
+        self.configuration = configuration  # replaced when the site reloads it
+        self._condition = threading.Condition()
+        self._pending: dict[int, PendingForecast] = {}  # by origin
+        self._is_stopping = False
+        self._recorded_key: object = None
+        self._store: ArchiveStore | None = None
+        self._scored_bin: int | None = None
+        self._failure: str | None = None
+        self.running_errors: RunningErrors = {
+            name: [None] * len(HORIZONS_MIN) for name in PREDICTORS
+        }
+
+    def record_forecast(
+        self,
+        forecast: Forecast,
+        history: History,
+        predict_fallback: Callable[[], NDArray[np.float32]],
+    ) -> None:
+        """Queue `forecast`, unless its origin and readings are unchanged. Does no I/O."""
+        key = (forecast.origin, forecast.latest_reading, history.version)
+        if key == self._recorded_key or forecast.origin <= 0:  # 0: a replay has no data time yet
+            return
+        if forecast.detector_ids != history.detector_ids:  # the manifest has just changed
+            return
+        self._recorded_key = key
+        baselines = [
+            predict_fallback(),
+            predict_profile(history, forecast.origin),
+            predict_persistence(history, forecast.origin),
+        ]
+        with self._condition:
+            if not self._pending:
+                self._condition.notify()
+            self._pending[forecast.origin] = PendingForecast(forecast, baselines, history)
+            if len(self._pending) > MAX_PENDING_ORIGINS:
+                del self._pending[next(iter(self._pending))]
+
+    def list_problems(self) -> list[Problem]:
+        if self._failure is None:
+            return []
+        message = f"forecasts are not being archived: {self._failure}"
+        return [Problem("archive_failed", "warning", message, "check the disk and its free space")]
+
+    def run_writer(self) -> None:
+        """Write queued forecasts until `stop_writer` is called, and once more after that."""
+        is_stopping = False
+        while not is_stopping:
+            with self._condition:
+                self._condition.wait_for(lambda: self._pending or self._is_stopping)
+                is_stopping = self._is_stopping
+            self.write_pending()
+            is_replay = self.configuration.manifest.parameters.replay
+            period_s = REPLAY_WRITE_PERIOD_S if is_replay else LIVE_WRITE_PERIOD_S
+            with self._condition:
+                self._condition.wait_for(lambda: self._is_stopping, period_s)
+        self.close_store()
+
+    def stop_writer(self) -> None:
+        with self._condition:
+            self._is_stopping = True
+            self._condition.notify()
+
+    def write_pending(self) -> None:
+        """After a failure the forecasts stay queued, and a corrupt archive is set aside."""
+        with self._condition:
+            entries = list(self._pending.values())
+        if not entries:
+            return
+        configuration = self.configuration
+        try:
+            self._update_archive(configuration, entries)
+        except Exception as error:  # no failure of the archive may stop the site
+            self.close_store()
+            if self._failure != str(error):
+                logger.exception("archiving failed")
+            self._failure = str(error)
+            if isinstance(error, CorruptStoreError):
+                self._move_archive_aside(configuration)
+            return
+        self._failure = None
+        with self._condition:
+            for entry in entries:
+                if self._pending.get(entry.forecast.origin) is entry:
+                    del self._pending[entry.forecast.origin]
+
+    def close_store(self) -> None:
+        if self._store:
+            self._store.close()
+        self._store = None
+
+    def _update_archive(
+        self, configuration: SiteConfiguration, entries: list[PendingForecast]
+    ) -> None:
+        newest, _, history = entries[-1]
+        unit, bin_s = history.parameters.unit, history.grid.bin_s
+        if self._store is None or self._store.unit != unit:
+            self.close_store()
+            self._store = ArchiveStore(configuration.state_directory, unit, is_writer=True)
+        store, end = self._store, newest.origin + 1
+        with store.begin_write():
+            for forecast, baselines, source in entries:
+                layout = Layout(source.parameters.unit, forecast.detector_ids)
+                record, comparison = build_records(forecast, baselines)
+                store.put_record(FORECASTS, forecast.origin, layout, record)
+                store.put_record(RECENT_COMPARISONS, forecast.origin, layout, comparison)
+                if forecast.origin % bin_s == 0:  # the labels of these origins do not overlap
+                    store.put_record(SAMPLED_COMPARISONS, forecast.origin, layout, comparison)
+            if oldest := store.find_time(RECENT_COMPARISONS, end, RECENT_ORIGIN_COUNT - 1):
+                store.delete_records(RECENT_COMPARISONS, oldest)
+        self.running_errors = compute_running_errors(store, history, end)
+        if self._scored_bin != newest.origin // bin_s:
+            _update_hourly_totals(store, history, newest.origin)
+            # Age is relative to the newest reading too, so that a wrong clock deletes nothing.
+            _delete_expired(store, configuration, min(newest.origin, newest.latest_reading or 0))
+            self._scored_bin = newest.origin // bin_s
+
+    def _move_archive_aside(self, configuration: SiteConfiguration) -> None:
+        directory = configuration.state_directory / ARCHIVE_DIRECTORY
+        destination = directory.with_suffix(".corrupt")
+        shutil.rmtree(destination, ignore_errors=True)
+        try:
+            directory.rename(destination)
+        except OSError as error:
+            self._failure = f"{self._failure}; cannot move it to {destination}: {error.strerror}"
+
+
+def _update_hourly_totals(store: ArchiveStore, history: History, origin: int) -> None:
+    """Score the last day and, in rotation, one older day whose readings are still in memory."""
+    day_count = history.parameters.history_days
+    end = origin // HOUR_S * HOUR_S + HOUR_S
+    oldest = max(origin, history.latest_timestamp or 0) // HOUR_S * HOUR_S + HOUR_S
+    oldest -= day_count * DAY_S
+    for age_days in {0, origin // history.grid.bin_s % day_count}:
+        day_end = end - age_days * DAY_S
+        totals = compute_hourly_totals(
+            store, history, max(day_end - DAY_S, oldest), min(day_end, origin + 1)
+        )
+        layout = Layout(store.unit, ())
+        with store.begin_write():
+            for hour, hour_totals in totals.items():
+                store.put_record(HOURLY_TOTALS, hour, layout, hour_totals.astype("<f8").tobytes())
+
+
+def _delete_expired(store: ArchiveStore, configuration: SiteConfiguration, now: int) -> None:
+    """Delete an hour per transaction, which bounds the write-ahead log."""
+    settings = configuration.settings
+    expiry = now - settings.archive_days * DAY_S
+    with store.begin_write():
+        store.delete_records(HOURLY_TOTALS, now - TOTALS_RETENTION_S)
+    while (oldest := store.find_oldest_time(FORECASTS)) is not None:
+        is_too_large = store.get_byte_count() > settings.archive_max_megabytes * 10**6
+        if oldest >= expiry and not is_too_large:
+            break
+        end = oldest + HOUR_S if is_too_large else min(oldest + HOUR_S, expiry)
+        with store.begin_write():
+            store.delete_records(FORECASTS, end)
+            store.delete_records(SAMPLED_COMPARISONS, end)

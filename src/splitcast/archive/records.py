@@ -1,0 +1,92 @@
+"""The archive's records. Values are stored as integers at the precision that the API serves."""
+
+import numpy as np
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from splitcast.engine.forecast import Forecast, Mode
+from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN, Quantity
+
+PREDICTORS = ("served", "fallback", "profile", "persistence")
+OPTIONAL_FIELDS = ("typical", "lower", "upper", "speed")
+OUTAGE_FLAG = "stale"
+
+
+class Layout(Struct, frozen=True):
+    """What the arrays of a record refer to. It changes only with the manifest."""
+
+    unit: str
+    detector_ids: tuple[str, ...]
+
+    def find_columns(self, detector_ids: tuple[str, ...]) -> NDArray[np.intp]:
+        """Return the index of each of `detector_ids`, or -1 if the layout lacks it."""
+        indexes = {detector_id: index for index, detector_id in enumerate(self.detector_ids)}
+        return np.array([indexes.get(detector_id, -1) for detector_id in detector_ids], np.intp)
+
+
+class PackedValues(Struct, frozen=True, array_like=True):
+    """Unsigned codes: 0 is NaN, and any other is 1 + value * 10 ** decimal_count."""
+
+    decimal_count: int
+    dtype: str
+    data: bytes
+
+    def get_codes(self) -> NDArray[np.uint32]:
+        """Return [row, horizon]."""
+        return np.frombuffer(self.data, self.dtype).reshape(-1, len(HORIZONS_MIN))
+
+
+class ForecastRecord(Struct, frozen=True, array_like=True):
+    step: int
+    mode: Mode
+    neighbor_steps: dict[str, int]
+    latest_reading: int | None
+    flagged_columns: dict[str, list[int]]
+    fields: dict[str, PackedValues]  # "forecasts" and any of OPTIONAL_FIELDS: [detector, horizon]
+
+
+class ComparisonRecord(Struct, frozen=True, array_like=True):
+    uses_neighbors: bool
+    outage_columns: list[int]
+    predictions: PackedValues  # [predictor * detector, horizon]
+
+
+def pack_values(values: NDArray[np.float32], quantity: Quantity) -> PackedValues:
+    decimal_count = DECIMAL_COUNTS[quantity]
+    codes = np.fmax(np.rint(values * 10**decimal_count).clip(0, 2**31) + 1, 0)
+    dtype = "<u2" if codes.max(initial=0) < 2**16 else "<u4"
+    return PackedValues(decimal_count, dtype, codes.astype(dtype).tobytes())
+
+
+def unpack_codes(codes: NDArray[np.uint32], decimal_count: int) -> NDArray[np.float64]:
+    return np.where(codes > 0, (codes - 1.0) / 10**decimal_count, np.nan)
+
+
+def build_records(
+    forecast: Forecast, baselines: list[NDArray[np.float32]]
+) -> tuple[ForecastRecord, ComparisonRecord]:
+    """`baselines` are the values of PREDICTORS[1:] for the same origin and readings."""
+    columns = {detector_id: index for index, detector_id in enumerate(forecast.detector_ids)}
+    flagged_columns = {
+        flag: [columns[detector_id] for detector_id in detector_ids]
+        for flag, detector_ids in forecast.detector_flags.items()
+    }
+    fields = {"forecasts": pack_values(forecast.values, forecast.target)}
+    for name in OPTIONAL_FIELDS:
+        if (values := getattr(forecast, name)) is not None:
+            fields[name] = pack_values(values, "speed" if name == "speed" else forecast.target)
+    return (
+        ForecastRecord(
+            forecast.step,
+            forecast.mode,
+            forecast.neighbor_steps,
+            forecast.latest_reading,
+            flagged_columns,
+            fields,
+        ),
+        ComparisonRecord(
+            bool(forecast.neighbor_steps),
+            flagged_columns.get(OUTAGE_FLAG, []),
+            pack_values(np.stack([forecast.values, *baselines]), forecast.target),
+        ),
+    )

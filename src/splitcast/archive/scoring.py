@@ -1,0 +1,90 @@
+"""Absolute errors of archived predictions, against the usable readings that the site has now.
+
+Totals are recomputed from the predictions, so late and corrected readings need no bookkeeping.
+"""
+
+from collections.abc import Iterator
+from itertools import groupby, islice
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitcast.archive.records import PREDICTORS, ComparisonRecord, unpack_codes
+from splitcast.archive.store import RECENT_COMPARISONS, SAMPLED_COMPARISONS, ArchiveStore, Table
+from splitcast.history.history import History
+from splitcast.history.time_grid import HOUR_S
+from splitcast.region.manifest import HORIZONS_MIN
+
+MAX_BATCH_ROWS = 3000  # origins times detectors; bounds the memory and the time of one NumPy call
+# An hour's totals are float64 [condition, total, horizon].
+ALL_FORECASTS, OUTAGE_FORECASTS = range(2)
+SERVED_ERROR, FALLBACK_ERROR, LABEL_COUNT, NEIGHBOR_LABEL_COUNT = range(4)
+TOTALS_SHAPE = (2, 4, len(HORIZONS_MIN))
+
+RunningErrors = dict[str, list[float | None]]
+
+
+class ErrorBatch(NamedTuple):
+    origins: NDArray[np.int64]
+    errors: NDArray[np.float64]  # [origin, predictor, detector, horizon]; NaN if unknown
+    is_outage: NDArray[np.bool_]  # [origin, detector]
+    uses_neighbors: NDArray[np.bool_]  # [origin]
+
+
+def compute_running_errors(store: ArchiveStore, history: History, end: int) -> RunningErrors:
+    """Return each predictor's MAE per horizon on the same labels, or None without labels."""
+    totals = np.zeros((len(PREDICTORS), len(HORIZONS_MIN)))
+    label_counts = np.zeros(len(HORIZONS_MIN))
+    for batch in _read_errors(store, RECENT_COMPARISONS, history, 0, end):
+        is_scored = np.isfinite(batch.errors.sum(axis=1))
+        totals += np.where(is_scored[:, None], batch.errors, 0).sum(axis=0).sum(axis=1)
+        label_counts += is_scored.sum(axis=0).sum(axis=0)
+    return {
+        name: [
+            float(total / count) if count else None
+            for total, count in zip(horizon_totals, label_counts, strict=True)
+        ]
+        for name, horizon_totals in zip(PREDICTORS, totals, strict=True)
+    }
+
+
+def compute_hourly_totals(
+    store: ArchiveStore, history: History, start: int, end: int
+) -> dict[int, NDArray[np.float64]]:
+    """Return the totals by the start of the hour that contains the origins."""
+    hourly_totals: dict[int, NDArray[np.float64]] = {}
+    for batch in _read_errors(store, SAMPLED_COMPARISONS, history, start, end):
+        errors = batch.errors[:, :2]
+        is_scored = np.isfinite(errors.sum(axis=1, keepdims=True))
+        counts = [is_scored, is_scored & batch.uses_neighbors[:, None, None, None]]
+        terms = np.concatenate([np.where(is_scored, errors, 0), *counts], axis=1)
+        selections = np.stack([np.ones_like(batch.is_outage), batch.is_outage], axis=1)
+        totals = (selections[:, None].astype(np.float64) @ terms).transpose(0, 2, 1, 3)
+        for origin, origin_totals in zip(batch.origins.tolist(), totals, strict=True):
+            hour = origin // HOUR_S * HOUR_S
+            hourly_totals[hour] = hourly_totals.get(hour, 0) + origin_totals
+    return hourly_totals
+
+
+def _read_errors(
+    store: ArchiveStore, table: Table[ComparisonRecord], history: History, start: int, end: int
+) -> Iterator[ErrorBatch]:
+    for layout, rows in groupby(store.read_records(table, start, end), lambda row: row[1]):
+        columns = layout.find_columns(history.detector_ids)
+        batch_size = max(MAX_BATCH_ROWS // max(len(layout.detector_ids), 1), 1)
+        while batch := list(islice(rows, batch_size)):
+            origins = np.array([origin for origin, _, _ in batch])
+            records = [record for _, _, record in batch]
+            codes = np.array([record.predictions.get_codes() for record in records])
+            codes = codes.reshape(len(batch), len(PREDICTORS), -1, len(HORIZONS_MIN))
+            codes = codes.take(columns, axis=2) * (columns >= 0)[:, None]
+            labels = history.read_means(origins[:, None] + history.grid.label_ends_s)
+            errors = unpack_codes(codes, records[0].predictions.decimal_count)
+            errors -= labels.transpose(0, 2, 1)[:, None]
+            is_outage = np.zeros((len(batch), len(layout.detector_ids)), np.bool_)
+            for index, record in enumerate(records):
+                if record.outage_columns:
+                    is_outage[index, record.outage_columns] = True
+            uses_neighbors = np.array([record.uses_neighbors for record in records])
+            yield ErrorBatch(origins, np.abs(errors), is_outage[:, columns], uses_neighbors)

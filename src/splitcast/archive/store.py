@@ -1,0 +1,182 @@
+"""The archive's SQLite database, `state/archive/archive.sqlite`.
+
+Commits are atomic but not synced: a power loss can drop the newest ones and never damages the rest.
+Readers never block the writer. journal/forecast-archive.md compares this with the alternatives.
+"""
+
+import logging
+import sqlite3
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Generic, NamedTuple, TypeVar
+
+from msgspec import msgpack
+
+from splitcast.archive.records import ComparisonRecord, ForecastRecord, Layout
+from splitcast.errors import CorruptStoreError, StorageError
+from splitcast.storage.checksums import add_checksum, verify_checksum
+
+FORMAT_VERSION = 1
+ARCHIVE_DIRECTORY = "archive"
+DATABASE_FILE = "archive.sqlite"
+MAX_TIME = 2**62
+CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+
+Record = TypeVar("Record")
+
+logger = logging.getLogger(__name__)
+
+
+class Table(NamedTuple, Generic[Record]):
+    """Rows of a time in Unix seconds, a layout and a checksummed record."""
+
+    name: str
+    decoder: "msgpack.Decoder[Record]"
+
+
+FORECASTS = Table("forecasts", msgpack.Decoder(ForecastRecord))  # every origin
+RECENT_COMPARISONS = Table("recent_comparisons", msgpack.Decoder(ComparisonRecord))
+SAMPLED_COMPARISONS = Table("sampled_comparisons", msgpack.Decoder(ComparisonRecord))  # one per bin
+HOURLY_TOTALS = Table("hourly_totals", msgpack.Decoder(bytes))  # see scoring.py
+
+_SCHEMA = f"""
+    PRAGMA auto_vacuum = FULL;
+    PRAGMA journal_mode = WAL;
+    BEGIN;
+    CREATE TABLE layouts (id INTEGER PRIMARY KEY, record BLOB UNIQUE);
+    CREATE TABLE forecasts (time INTEGER PRIMARY KEY, layout_id INTEGER, record BLOB);
+    CREATE TABLE recent_comparisons (time INTEGER PRIMARY KEY, layout_id INTEGER, record BLOB);
+    CREATE TABLE sampled_comparisons (time INTEGER PRIMARY KEY, layout_id INTEGER, record BLOB);
+    CREATE TABLE hourly_totals (time INTEGER PRIMARY KEY, layout_id INTEGER, record BLOB);
+    PRAGMA user_version = {FORMAT_VERSION};
+    COMMIT;
+"""
+_SETTINGS = """
+    PRAGMA synchronous = NORMAL;
+    PRAGMA cache_size = -256;
+    PRAGMA wal_autocheckpoint = 256;
+    PRAGMA journal_size_limit = 2000000;
+"""
+
+
+class ArchiveStore:
+    """One connection, for one thread. Only the recorder passes `is_writer`.
+
+    A reader of an archive that does not exist yet sees empty tables. Rows in another unit than
+    `unit`, from before a change of the region's target, are not returned.
+    """
+
+    def __init__(self, state_directory: Path, unit: str, is_writer: bool = False) -> None:
+        self._directory = state_directory / ARCHIVE_DIRECTORY
+        self.unit = unit
+        self._layouts: dict[int, Layout | None] = {}
+        self._layout_ids: dict[Layout, int] = {}
+        path = self._directory / DATABASE_FILE
+        with self._translate_errors():
+            if is_writer:
+                self._directory.mkdir(mode=0o700, exist_ok=True)
+            self._connection = sqlite3.connect(path if is_writer or path.exists() else ":memory:")
+        try:
+            self._prepare_database(is_writer)
+        except StorageError:
+            self.close()
+            raise
+
+    def close(self) -> None:
+        self._connection.close()
+
+    @contextmanager
+    def begin_write(self) -> Iterator[None]:
+        try:
+            with self._translate_errors(), self._connection:
+                yield
+        except StorageError:
+            self._layout_ids.clear()  # the rollback may have removed a layout
+            raise
+
+    def put_record(self, table: Table[Record], time: int, layout: Layout, record: Record) -> None:
+        if layout not in self._layout_ids:
+            blob = [add_checksum(msgpack.encode(layout))]
+            self._connection.execute("INSERT OR IGNORE INTO layouts (record) VALUES (?)", blob)
+            cursor = self._connection.execute("SELECT id FROM layouts WHERE record = ?", blob)
+            self._layout_ids[layout] = cursor.fetchone()[0]
+        row = time, self._layout_ids[layout], add_checksum(msgpack.encode(record))
+        self._connection.execute(f"REPLACE INTO {table.name} VALUES (?, ?, ?)", row)
+
+    def read_records(
+        self, table: Table[Record], start: int = 0, end: int = MAX_TIME
+    ) -> Iterator[tuple[int, Layout, Record]]:
+        """Yield the intact rows with start <= time < end, in time order."""
+        query = f"SELECT * FROM {table.name} WHERE time >= ? AND time < ? ORDER BY time"
+        with self._translate_errors():
+            for time, layout_id, blob in self._connection.execute(query, (start, end)):
+                try:
+                    layout = self._read_layout(layout_id)
+                    record = table.decoder.decode(verify_checksum(blob, self._directory))
+                except CorruptStoreError:
+                    logger.warning("skipped a corrupt archive record", extra={"origin": time})
+                    continue
+                if layout:
+                    yield time, layout, record
+
+    def read_detector_ids(self) -> set[str]:
+        """Return the id of every detector that the archive has ever held."""
+        detector_ids: set[str] = set()
+        with self._translate_errors():
+            for (layout_id,) in self._connection.execute("SELECT id FROM layouts").fetchall():
+                if layout := self._read_layout(layout_id):
+                    detector_ids.update(layout.detector_ids)
+        return detector_ids
+
+    def find_time(self, table: Table[Record], end: int, offset: int = 0) -> int | None:
+        """Return the time of the newest row before `end`, or of the `offset`-th row before that."""
+        query = f"SELECT time FROM {table.name} WHERE time < ? ORDER BY time DESC LIMIT 1 OFFSET ?"
+        return self._read_integer(query, end, offset)
+
+    def find_oldest_time(self, table: Table[Record]) -> int | None:
+        return self._read_integer(f"SELECT min(time) FROM {table.name}")
+
+    def delete_records(self, table: Table[Record], end: int) -> None:
+        self._connection.execute(f"DELETE FROM {table.name} WHERE time < ?", (end,))
+
+    def get_byte_count(self) -> int:
+        query = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"
+        return self._read_integer(query) or 0
+
+    def _prepare_database(self, is_writer: bool) -> None:
+        version = self._read_integer("PRAGMA user_version")
+        with self._translate_errors():
+            if version == 0:
+                if not is_writer:
+                    self._connection.close()
+                    self._connection = sqlite3.connect(":memory:")
+                self._connection.executescript(_SCHEMA)
+            elif version != FORMAT_VERSION:
+                raise StorageError(
+                    f"store {self._directory} has format_version {version}; "
+                    f"expected {FORMAT_VERSION}"
+                )
+            self._connection.executescript(_SETTINGS)
+
+    def _read_integer(self, query: str, *parameters: int) -> int | None:
+        with self._translate_errors():
+            rows = self._connection.execute(query, parameters).fetchall()
+        return rows[0][0] if rows else None
+
+    def _read_layout(self, layout_id: int) -> Layout | None:
+        if layout_id not in self._layouts:
+            query = "SELECT record FROM layouts WHERE id = ?"
+            (blob,) = self._connection.execute(query, (layout_id,)).fetchone() or [b""]
+            layout = msgpack.decode(verify_checksum(blob, self._directory), type=Layout)
+            self._layouts[layout_id] = layout if layout.unit == self.unit else None
+        return self._layouts[layout_id]
+
+    @contextmanager
+    def _translate_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (sqlite3.Error, OSError) as error:
+            if getattr(error, "sqlite_errorcode", 0) & 0xFF in CORRUPTION_CODES:
+                raise CorruptStoreError(f"store {self._directory} is corrupt: {error}") from error
+            raise StorageError(f"store {self._directory} failed: {error}") from error

@@ -1,0 +1,98 @@
+import numpy as np
+import pytest
+
+from splitcast.api import archive_endpoints
+from splitcast.region.detector_details import DetectorDetails, write_detector_details
+from tests.support.api import DETECTOR_IDS, OPERATOR_TOKEN, READ_TOKEN, encode_request
+from tests.support.archive import ArchivingSite
+
+ORIGIN = 1_704_699_060  # 07:31 UTC, the backend's current origin
+
+
+@pytest.fixture(autouse=True)
+def site(api):
+    site = ArchivingSite(api.backend.configuration, api.backend.history)
+    site.add_readings(ORIGIN - 300, [[flow, 2 * flow, np.nan] for flow in (1, 2, 3, 4, 6)])
+    typical = np.ones((3, 3), np.float32)
+    for minute in (-200, -2, -1, 0, 5):  # the last is from a time when the clock was ahead
+        site.record_forecast(ORIGIN + 60 * minute, [1.234, 2, np.nan], typical=typical)
+    yield site
+    site.recorder.close_store()
+
+
+def get_json(api, target, token=READ_TOKEN, status=200):
+    response = api.send_request(encode_request(target, token=token))
+    assert response.status == status, response.body
+    return response.parse_json()
+
+
+def list_times(page):
+    return [entry["origin"][11:16] for entry in page["entries"]]
+
+
+def test_archive_returns_a_time_range_as_it_was_served(api):
+    assert list_times(get_json(api, "/v1/archive")) == ["07:29", "07:30", "07:31"]
+    page = get_json(
+        api, "/v1/archive?start=2024-01-08T04:00&end=2024-01-08T08:30%2B01:00&detectors=b"
+    )
+    assert list_times(page) == ["04:11", "07:29"]
+    assert (page["oldest_origin"], page["next_start"]) == ("2024-01-08T04:11:00Z", None)
+    assert page["entries"][1] == {
+        "origin": "2024-01-08T07:29:00Z",
+        "step": 100,
+        "mode": "partial",
+        "neighbor_steps": {"s2": 99},
+        "latest_reading": "2024-01-08T07:28:00Z",
+        "detector_flags": {},
+        "forecasts": {"b": [1.23, 2, None]},
+    }
+    (entry,) = get_json(api, f"/v1/archive?start={ORIGIN}&include=typical,speed")["entries"]
+    assert entry["typical"] == {detector_id: [1, 1, 1] for detector_id in DETECTOR_IDS}
+
+
+@pytest.mark.parametrize(("limit", "value"), [("MAX_ORIGIN_COUNT", 3), ("MAX_PAGE_BYTES", 600)])
+def test_archive_pages_cover_every_origin_once(api, monkeypatch, limit, value):
+    monkeypatch.setattr(archive_endpoints, limit, value)
+    first = get_json(api, "/v1/archive?start=2024-01-01")
+    second = get_json(api, f"/v1/archive?start={first['next_start']}")
+    assert list_times(first) + list_times(second) == ["04:11", "07:29", "07:30", "07:31"]
+    assert second["next_start"] is None
+
+
+@pytest.mark.parametrize(
+    ("target", "cause"),
+    [
+        ("archive?start=yesterday", "invalid start 'yesterday'"),
+        ("archive?end=2024-13-01", "invalid end"),
+        ("archive?start=2024-01-02&end=2024-01-01", "start is after end"),
+        ("archive?detectors=a,x", "unknown detector 'x'"),
+        ("archive?include=actual", "include"),
+        ("series?detector=a&start=2020-01-01", "intervals apart"),
+        ("gain?format=pdf", "format"),
+    ],
+)
+def test_invalid_query_names_its_cause(api, target, cause):
+    assert cause in get_json(api, f"/v1/{target}", OPERATOR_TOKEN, 400)["error"]
+
+
+@pytest.mark.parametrize("target", ["/v1/series?detector=a", "/v1/actuals", "/v1/gain"])
+def test_read_token_gets_no_readings(api, target):
+    get_json(api, target, READ_TOKEN, 403)
+    get_json(api, target, OPERATOR_TOKEN)
+
+
+def test_series_and_actuals_are_five_minute_means(api):
+    series = get_json(api, f"/v1/series?detector=a&start={ORIGIN - 60}", OPERATOR_TOKEN)
+    assert series["actual"] == [[ORIGIN - 60, 2.5], [ORIGIN, 3.2]]
+    assert series["forecasts"]["15"] == [[ORIGIN + 840, 1.23], [ORIGIN + 900, 1.23]]
+    assert series["forecasts"]["60"] == []
+    actuals = get_json(api, "/v1/actuals", OPERATOR_TOKEN)["actuals"]
+    assert actuals == dict(zip(DETECTOR_IDS, [3.2, 6.4, None], strict=True))
+
+
+def test_detectors_have_the_operators_details(api):
+    details = {"b": DetectorDetails("Ring north", 2, 3600.0)}
+    write_detector_details(api.backend.configuration.directory, details, DETECTOR_IDS)
+    first, second, _ = get_json(api, "/v1/detectors")["detectors"]
+    assert (first["name"], first["latitude"]) == (None, None)
+    assert [second[key] for key in ("name", "lanes", "capacity")] == ["Ring north", 2, 3600]

@@ -1,0 +1,186 @@
+import sqlite3
+import threading
+from contextlib import closing
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from splitcast.archive.recorder import MAX_PENDING_ORIGINS, RECENT_ORIGIN_COUNT
+from splitcast.archive.store import RECENT_COMPARISONS, ArchiveStore
+from splitcast.errors import StorageError
+from splitcast.history.time_grid import DAY_S, HOUR_S
+from tests.support.api import build_forecast
+from tests.support.archive import START, ArchivingSite, build_configuration
+from tests.support.cluster import wait_until
+
+
+@pytest.fixture
+def site(tmp_path):
+    site = ArchivingSite(build_configuration(tmp_path, interval_s=300))
+    site.add_readings(START - 300, [10])
+    yield site
+    site.recorder.close_store()
+
+
+@pytest.fixture
+def database_path(tmp_path):
+    return tmp_path / "state/archive/archive.sqlite"
+
+
+def test_late_and_corrected_labels_are_scored_against_the_archived_predictions(site):
+    site.record_forecast(START, [20, 21, 22], [30, 31, 32])
+    assert site.recorder.running_errors["served"] == [None] * 3
+    site.add_readings(START + 1500, [1])
+    site.record_forecast(START + 1800)
+    assert site.recorder.running_errors["served"] == [None, 20, None]
+    site.add_readings(START + 600, [17])
+    site.add_readings(START + 1500, [25])
+    site.record_forecast(START + 1800)
+    assert site.recorder.running_errors == {
+        "served": [3, 4, None],
+        "fallback": [13, 6, None],
+        "profile": [7, 15, None],
+        "persistence": [7, 15, None],
+    }
+
+
+def test_forecasts_and_running_errors_survive_a_restart(site):
+    site.record_forecast(START, 20)
+    site.add_readings(START + 600, [17])
+    restarted = ArchivingSite(site.recorder.configuration, site.history)  # no clean shutdown
+    restarted.record_forecast(START + 900)
+    assert restarted.list_origins() == [START, START + 900]
+    assert restarted.recorder.running_errors["served"] == [3, None, None]
+
+
+def test_unchanged_inputs_are_recorded_once(site):
+    predict_fallback = Mock(return_value=np.ones((2, 3), np.float32))
+    for origin in (0, START, START):  # 0 is the origin of a replay without readings
+        site.recorder.record_forecast(build_forecast(origin=origin, detector_ids=("a", "b")), site.history, predict_fallback)
+    assert predict_fallback.call_count == 1
+    site.add_readings(START - 300, [11])
+    site.recorder.record_forecast(build_forecast(origin=START, detector_ids=("a", "b")), site.history, predict_fallback)
+    assert predict_fallback.call_count == 2
+
+
+@pytest.mark.parametrize(
+    ("target", "values", "expected"),
+    [
+        ("flow", [0, 21.404, 12345.678], [0, 21.4, 12345.68]),
+        ("occupancy", [0.02831, 1, np.nan], [0.0283, 1, np.nan]),
+    ],
+)
+def test_values_keep_the_served_precision(tmp_path, target, values, expected):
+    site = ArchivingSite(build_configuration(tmp_path, target=target))
+    site.record_forecast(START, values, typical=np.float32([values] * 2))
+    (entry,) = site.read_forecasts({"b"}, ["typical", "speed"])
+    np.testing.assert_equal([entry.forecasts, entry.typical], [{"b": expected}] * 2)
+    assert not entry.speed
+
+
+def test_detectors_keep_their_values_when_the_manifest_changes(site, tmp_path):
+    site.record_forecast(START, [[1], [2]], detector_flags={"stuck": ["b"]})
+    changed = ArchivingSite(build_configuration(tmp_path, ("c", "b"), interval_s=300))
+    changed.add_readings(START + 600, [[50, 7]])
+    changed.record_forecast(START + 900, [[3], [4]])
+    first, second = changed.read_forecasts({"a", "b"})
+    assert (first.forecasts, second.forecasts) == ({"a": [1] * 3, "b": [2] * 3}, {"b": [4] * 3})
+    assert first.detector_flags == {"stuck": ["b"]}
+    assert changed.recorder.running_errors["served"] == [5, None, None]
+
+
+def test_forecasts_of_another_target_are_not_returned(site, tmp_path):
+    site.record_forecast(START)
+    assert ArchivingSite(build_configuration(tmp_path, target="speed")).list_origins() == []
+
+
+def test_retention_follows_the_readings_and_not_a_wrong_clock(site):
+    site.update_settings(archive_days=2)
+    origins = [START + day * DAY_S for day in range(5)]
+    for origin in origins:
+        site.record_forecast(origin, latest_reading=origin)
+    assert site.list_origins() == origins[2:]
+    site.record_forecast(START + 40 * DAY_S, latest_reading=origins[-1])
+    assert site.list_origins() == [*origins[2:], START + 40 * DAY_S]
+
+
+def test_size_limit_deletes_the_oldest_forecasts_and_shrinks_the_file(tmp_path, database_path):
+    site = ArchivingSite(build_configuration(tmp_path, tuple(map(str, range(500))), history_days=1))
+    origins = [START + hour * HOUR_S for hour in range(40)]
+    for origin in origins:
+        site.record_forecast(origin, write=origin in origins[19::20])
+    site.recorder.close_store()
+    assert database_path.stat().st_size > 1_000_000
+    site.update_settings(archive_max_megabytes=1)
+    site.record_forecast(origins[-1] + HOUR_S)
+    site.recorder.close_store()
+    assert database_path.stat().st_size <= 1_000_000
+    kept = site.list_origins()[:-1]
+    assert len(kept) > 10 and kept == origins[-len(kept) :]
+
+
+def test_running_errors_cover_a_bounded_number_of_origins(site):
+    for index in range(RECENT_ORIGIN_COUNT + 5):
+        site.record_forecast(START + 300 * index, write=index % 23 == 0)
+    with site.open_store() as store:
+        origins = [row[0] for row in store.read_records(RECENT_COMPARISONS)]
+    assert (origins[0], len(origins)) == (START + 1500, RECENT_ORIGIN_COUNT)
+
+
+def test_failing_disk_is_reported_and_the_newest_forecasts_are_written_later(site, tmp_path):
+    obstacle = tmp_path / "state/archive"
+    obstacle.touch()
+    origins = [START + 300 * index for index in range(MAX_PENDING_ORIGINS + 3)]
+    for origin in origins:
+        site.record_forecast(origin)
+    assert [problem.code for problem in site.recorder.list_problems()] == ["archive_failed"]
+    obstacle.unlink()
+    site.recorder.write_pending()
+    assert site.list_origins() == origins[3:]
+    assert site.recorder.list_problems() == []
+
+
+def test_blocked_writer_delays_neither_recording_nor_reading(site, database_path):
+    site.record_forecast(START)
+    site.recorder.close_store()
+    writer = threading.Thread(target=site.recorder.run_writer)
+    with closing(sqlite3.connect(database_path, isolation_level=None)) as connection:
+        connection.execute("BEGIN IMMEDIATE")
+        writer.start()
+        for origin in (START + 300, START + 600):
+            site.record_forecast(origin, write=False)
+        assert site.list_origins() == [START]
+    wait_until(lambda: len(site.list_origins()) == 3)
+    site.record_forecast(START + 900, write=False)
+    site.recorder.stop_writer()
+    writer.join()
+    assert len(site.list_origins()) == 4
+
+
+def test_corrupt_database_is_set_aside(site, database_path):
+    site.record_forecast(START)
+    site.recorder.close_store()
+    database_path.write_bytes(b"x" * 8192)
+    site.record_forecast(START + 300)
+    assert "corrupt" in site.recorder.list_problems()[0].message
+    site.record_forecast(START + 600)
+    assert site.list_origins() == [START + 300, START + 600]
+    assert (database_path.parents[1] / "archive.corrupt/archive.sqlite").read_bytes() == b"x" * 8192
+
+
+def test_damaged_record_is_skipped(site, database_path):
+    for index, value in enumerate([0.5, 123.45, 0.5]):
+        site.record_forecast(START + 300 * index, value)
+    site.recorder.close_store()
+    codes = np.uint16([12346] * 6).tobytes()
+    database_path.write_bytes(database_path.read_bytes().replace(codes, b"\x01" * len(codes)))
+    assert site.list_origins() == [START, START + 600]
+
+
+def test_newer_format_is_refused_and_left_alone(site, database_path, tmp_path):
+    site.record_forecast(START)
+    with closing(sqlite3.connect(database_path)) as connection:
+        connection.execute("PRAGMA user_version = 2")
+    with pytest.raises(StorageError, match="format_version 2; expected 1"):
+        ArchiveStore(tmp_path / "state", "vehicles/interval", is_writer=True)
