@@ -16,8 +16,8 @@ from rich.text import Text
 from splitcast.cli.options import PORT
 from splitcast.cluster import feeder
 from splitcast.cluster.demo_map import MapServer
-from splitcast.cluster.demo_region import FEED_SPEED, run_demo_region
-from splitcast.cluster.demo_site import POLL_PERIOD_S, DemoSite
+from splitcast.cluster.demo_region import FEED_SPEED, DemoRegion, run_demo_region
+from splitcast.cluster.demo_site import POLL_PERIOD_S
 
 PRINT_PERIOD_S = 5.0  # between tables when the output is not a terminal
 STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
@@ -53,14 +53,15 @@ def run_demo(site_count: int, seed: int, duration_s: float, port: int | None) ->
     with (
         suppress(KeyboardInterrupt),
         MapServer(port or 0) as map_server,  # first, so that a port in use fails at once
-        run_demo_region(site_count, seed) as sites,
-        map_server.serve_sites(sites) as map_url,
+        run_demo_region(site_count, seed) as region,
+        map_server.serve_region(region) as map_url,
     ):
-        entry, path = sites[0].entry, sites[0].forecast_path
+        entry = next(iter(region.sites.values())).entry
+        path = f"/v1/forecast?detectors={region.manifest.sites[entry.site_id].detectors[0]}"
         click.echo(f"Map and dashboards: {map_url}")
         click.echo("Request a forecast, or pause a site with `kill -STOP PID`. Ctrl-C exits.")
         click.echo(f"curl -H 'Authorization: Bearer {entry.read_token}' '{entry.url}{path}'")
-        _show_tables(sites, time.monotonic() + duration_s)
+        _show_tables(region, time.monotonic() + duration_s)
     click.echo("Stopped the sites and deleted their temporary directory.")
 
 
@@ -71,19 +72,20 @@ def _interrupt_once(signal_number: int, frame: object) -> None:
     raise KeyboardInterrupt
 
 
-def _show_tables(sites: list[DemoSite], deadline: float) -> None:
+def _show_tables(region: DemoRegion, deadline: float) -> None:
     console = Console()
     period_s = POLL_PERIOD_S if console.is_interactive else PRINT_PERIOD_S
     with Live(console=console, auto_refresh=False) as live:
         while (remaining_s := deadline - time.monotonic()) > 0:
             time.sleep(min(period_s, remaining_s))
             if console.is_interactive:
-                live.update(_render_table(sites), refresh=True)
+                live.update(_render_table(region), refresh=True)
             else:
-                console.print(_render_table(sites))
+                console.print(_render_table(region))
 
 
-def _render_table(sites: list[DemoSite]) -> Group:
+def _render_table(region: DemoRegion) -> Group:
+    sites = region.sites.values()
     table = Table("Site", "Mode", box=box.SIMPLE_HEAD, show_edge=False, padding=(0, 1, 0, 0))
     table.pad_edge = False
     for header in ("PID", "Step", "+15/30/60", *ERROR_COLUMNS.values(), "KB/s"):
@@ -92,24 +94,30 @@ def _render_table(sites: list[DemoSite]) -> Group:
     for site in sites:
         summary = site.summary
         errors = [summary.errors.get(predictor, [None])[0] for predictor in ERROR_COLUMNS]
+        values: list[float | None] = next(iter(summary.forecast.get("forecasts", {}).values()), [])
         table.add_row(
             site.entry.site_id,
             Text(summary.state.ljust(10), STATE_STYLES.get(summary.state, "red")),
             _format_number(site.process.pid, 0),
             _format_number(summary.step, 0),
-            " ".join(f"{value:3.0f}" for value in summary.forecast) or "-",
+            " ".join(_format_number(value, 0).rjust(3) for value in values) or "-",
             *(_format_number(error, 2) for error in errors),
             _format_number(summary.peer_bytes_per_s and summary.peer_bytes_per_s / 1000, 1),
         )
         if summary.problem:
             problems.append(Text(f"{site.entry.site_id}: {summary.problem}", "red"))
-    origin = max(site.summary.origin or "" for site in sites) or "the newest reading"
+    origin = max(site.summary.forecast.get("origin", "") for site in sites) or "the newest reading"
     legend = (
         f"+15/30/60: one detector's forecast in vehicles/min from {origin}.\n"
         "Error: running MAE at 15 min, beside the profile and persistence baselines.\n"
         f"Data time runs at {FEED_SPEED}x, so the first errors take {15 * 60 // FEED_SPEED} s."
     )
-    return Group("", table, Text(legend, "dim"), *problems)
+    events = [
+        Text(f"{report.event.description if report.is_active else ''} {report.observation}".strip())
+        for report in region.report_events()
+        if report.is_active or report.observation
+    ]
+    return Group("", table, Text(legend, "dim"), *events, *problems)
 
 
 def _format_number(value: float | None, decimal_count: int) -> str:

@@ -1,7 +1,7 @@
 """The loopback HTTP server of the demo's region map.
 
 It has its own random token, so that neither another local user nor a web page can read the sites'
-read tokens or signal their processes. It never sends a write token.
+operator tokens or signal their processes. It never sends a write token.
 """
 
 import secrets
@@ -17,7 +17,7 @@ import msgspec
 from splitcast.api.authentication import TokenVerifier
 from splitcast.api.responses import HttpError, encode_error_response, encode_response
 from splitcast.api.static_files import build_not_found_error, read_static_response
-from splitcast.cluster.demo_site import DemoSite
+from splitcast.cluster.demo_region import DemoRegion
 from splitcast.errors import InputError
 
 ACTION_SIGNALS = {"pause": signal.SIGSTOP, "resume": signal.SIGCONT, "kill": signal.SIGKILL}
@@ -32,14 +32,13 @@ class MapServer(ThreadingTCPServer):
             super().__init__(("127.0.0.1", port), MapRequestHandler)
         except OSError as error:
             raise InputError(f"cannot listen on port {port}: {error.strerror}") from error
-        self._sites: dict[str, DemoSite] = {}
         self._token = secrets.token_urlsafe(16)
         self._verifier = TokenVerifier((self._token,), ())
 
     @contextmanager
-    def serve_sites(self, sites: list[DemoSite]) -> Iterator[str]:
+    def serve_region(self, region: DemoRegion) -> Iterator[str]:
         """Serve the map until the block ends, and yield its URL."""
-        self._sites = {site.entry.site_id: site for site in sites}
+        self._region = region
         threading.Thread(target=self.serve_forever, daemon=True).start()
         try:
             yield f"http://127.0.0.1:{self.server_address[1]}/#token={self._token}"
@@ -47,15 +46,19 @@ class MapServer(ThreadingTCPServer):
             self.shutdown()
 
     def answer_request(self, method: str, path: str, authorization: str) -> bytes:
-        if not path.startswith("/sites"):
+        if not path.startswith(("/roads", "/sites")):
             return read_static_response(b"/dashboard/map.html" if path == "/" else path.encode())
         self._verifier.verify_header(authorization.encode(), "read")
+        sites = self._region.sites
         match method, path.split("/")[1:]:
+            case "GET", ["roads"]:
+                return encode_response(msgspec.json.encode(_describe_roads(self._region)))
             case "GET", ["sites"]:
-                descriptions = list(map(_describe_site, self._sites.values()))
-                return encode_response(msgspec.json.encode(descriptions))
-            case "POST", ["sites", key, action] if key in self._sites and action in ACTION_SIGNALS:
-                self._sites[key].process.send_signal(ACTION_SIGNALS[action])
+                summaries = {site_id: site.summary for site_id, site in sites.items()}
+                state = {"sites": summaries, "events": self._region.report_events()}
+                return encode_response(msgspec.json.encode(state))
+            case "POST", ["sites", key, action] if key in sites and action in ACTION_SIGNALS:
+                sites[key].process.send_signal(ACTION_SIGNALS[action])
                 return encode_response(b"{}")
         raise build_not_found_error(path.encode())
 
@@ -80,11 +83,19 @@ class MapRequestHandler(BaseHTTPRequestHandler):
     do_POST = do_GET
 
 
-def _describe_site(site: DemoSite) -> dict[str, object]:
+def _describe_roads(region: DemoRegion) -> dict[str, object]:
+    manifest = region.manifest
     return {
-        "site_id": site.entry.site_id,
-        "neighbors": site.entry.neighbors,
-        "coordinates": site.coordinates,
-        "dashboard_url": f"{site.entry.url}/#token={site.entry.operator_token}",
-        **msgspec.structs.asdict(site.summary),
+        "parameters": manifest.parameters,
+        "coordinates": manifest.coordinates,
+        "names": {detector_id: details.name for detector_id, details in region.details.items()},
+        "links": [(link.from_detector, link.to_detector) for link in manifest.links],
+        "sites": {
+            site_id: {
+                "detectors": manifest.sites[site_id].detectors,
+                "neighbors": site.entry.neighbors,
+                "dashboard_url": f"{site.entry.url}/#token={site.entry.operator_token}",
+            }
+            for site_id, site in region.sites.items()
+        },
     }

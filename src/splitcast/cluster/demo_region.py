@@ -7,10 +7,20 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
+import numpy as np
+from msgspec import Struct
+
+from splitcast.cluster.demo_scenario import (
+    Event,
+    Scenario,
+    create_scenario,
+    generate_detector_details,
+)
 from splitcast.cluster.demo_site import DemoSite
 from splitcast.cluster.feeder import FeedClock, Feeder, create_synthetic_source
 from splitcast.cluster.history import generate_histories
@@ -19,6 +29,9 @@ from splitcast.cluster.provisioning import Deployment, create_region_directory, 
 from splitcast.cluster.site_process import start_processes, stop_processes
 from splitcast.cluster.workers import create_worker_pool
 from splitcast.errors import SplitcastError
+from splitcast.history.time_grid import LABEL_S
+from splitcast.region.detector_details import DetectorDetails, write_detector_details
+from splitcast.region.manifest import Manifest
 from splitcast.region.parameters import create_parameters
 from splitcast.region.topology import build_manifest, extract_site_manifests
 from splitcast.simulation.topology import generate_topology
@@ -28,34 +41,89 @@ FEED_SPEED = 60  # the first 15-minute label arrives after 15 s
 PORTS = range(14_000, 15_000)  # below the ephemeral ports, which outbound connections take
 
 
+class EventReport(Struct, frozen=True):
+    event: Event
+    is_active: bool
+    observation: str  # what the affected site forecasts, or how well it did
+
+
+@dataclass(frozen=True)
+class DemoRegion:
+    manifest: Manifest
+    details: dict[str, DetectorDetails]
+    sites: dict[str, DemoSite]
+    scenario: Scenario
+    clock: FeedClock
+    scenario_traffic: SiteTraffic  # of the scenario's site
+
+    def report_events(self) -> list[EventReport]:
+        now, reports = int(self.clock.get_data_time()), []
+        for event in self.scenario.list_events(now):
+            is_active = event.start <= now < event.end
+            observation = self._describe_forecast(event, now) if is_active else ""
+            outages = self.sites[event.site_id].outage_gain
+            if event.kind == "outage" and not is_active and outages.get("served_mae"):
+                observation = (
+                    f"During its outages, the mean error of {event.site_id} was "
+                    f"{60 * outages['served_mae']:,.0f} veh/h with its neighbors and "
+                    f"{60 * outages['fallback_mae']:,.0f} without."
+                )
+            reports.append(EventReport(event, is_active, observation))
+        return reports
+
+    def _describe_forecast(self, event: Event, now: int) -> str:
+        body, key = self.sites[event.site_id].summary.forecast, event.detector_id
+        value, typical = (
+            body.get(name, {}).get(key, [None])[0] for name in ("forecasts", "typical")
+        )
+        flow = self.scenario_traffic.generate_readings(now - LABEL_S, now).values["flow"]
+        flow = flow[:, self.scenario_traffic.detector_ids.index(key)]
+        if value is None or typical is None or np.isnan(flow).all():
+            return ""
+        return (
+            f"{self.details[key].name} carries {60 * np.nanmean(flow):,.0f} veh/h. {event.site_id} "
+            f"forecasts {60 * value:,.0f} in 15 minutes; typical is {60 * typical:,.0f}."
+        )
+
+
 @contextmanager
-def run_demo_region(site_count: int, seed: int) -> Iterator[list[DemoSite]]:
+def run_demo_region(site_count: int, seed: int) -> Iterator[DemoRegion]:
     """Create, start and feed a region. On exit, stop every site and delete the directory."""
     parameters = create_parameters(seed=seed, synthetic=True, replay=True)
     manifest = build_manifest(generate_topology(site_count, seed), parameters)
     feed_start = _get_feed_start()
+    details, scenario = generate_detector_details(manifest), create_scenario(manifest, feed_start)
     with TemporaryDirectory(prefix="splitcast-demo-") as directory_name:
         directory = Path(directory_name)
         with _reserve_ports(2 * site_count) as base_port, create_region_directory(directory):
             provision_sites(directory, manifest, Deployment(base_port=base_port))
             inventory = build_inventory(directory)
+            for entry in inventory:
+                detector_ids = manifest.sites[entry.site_id].detectors
+                write_detector_details(Path(entry.directory), details, detector_ids)
             list(generate_histories([Path(entry.directory) for entry in inventory], feed_start))
 
         stop_requested = threading.Event()
         clock = FeedClock(feed_start, time.time(), FEED_SPEED)
         feeder = Feeder(clock, parameters.interval_s, stop_requested)
-        sites = [DemoSite(entry, manifest, stop_requested) for entry in inventory]
+        sites = [DemoSite(entry, stop_requested) for entry in inventory]
         try:
             # On the main thread, a KeyboardInterrupt would lose the pids of the forked sites.
             with create_worker_pool(1) as executor:
                 executor.submit(start_processes, [site.process for site in sites]).result()
             excerpts = extract_site_manifests(manifest)
+            incidents = list(scenario.list_incidents(time.time()))
+            traffic = {key: SiteTraffic(excerpts[key], key, incidents) for key in manifest.sites}
             for site in sites:
                 site.start()
-                traffic = SiteTraffic(excerpts[site.entry.site_id], site.entry.site_id)
-                source = create_synthetic_source(traffic, parameters.interval_s)
+                source = create_synthetic_source(traffic[site.entry.site_id], parameters.interval_s)
+                if site.entry.site_id == scenario.site_id:
+                    source = scenario.interrupt_source(source)
                 feeder.start_site(site.entry, source, feed_start)
-            yield sites
+            sites_by_id = {site.entry.site_id: site for site in sites}
+            yield DemoRegion(
+                manifest, details, sites_by_id, scenario, clock, traffic[scenario.site_id]
+            )
         finally:
             stop_requested.set()
             for site in filter(DemoSite.is_alive, sites):

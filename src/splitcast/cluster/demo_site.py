@@ -6,17 +6,18 @@ from collections import deque
 from pathlib import Path
 from typing import Any
 
-import numpy as np
+import orjson
 import psutil
 from msgspec import Struct
 
-from splitcast.cluster.api_client import request_json
+from splitcast.cluster.api_client import send_request
 from splitcast.cluster.inventory import ClusterSite
 from splitcast.cluster.site_process import SiteProcess, start_processes
-from splitcast.region.manifest import Manifest
 
 POLL_PERIOD_S = 0.5
 REQUEST_TIMEOUT_S = 2.0
+GAIN_PERIOD_S = 5.0
+FORECAST_PATH = "/v1/forecast?include=typical,interval"
 RATE_SAMPLE_COUNT = 20
 RESTART_DELAY_S = 8.0  # long enough to see the neighbors change mode
 
@@ -25,25 +26,20 @@ class SiteSummary(Struct, frozen=True):
     state: str  # a forecast mode, or "starting", "paused", "down" or "unreachable"
     problem: str | None = None
     step: int | None = None
-    origin: str | None = None
-    neighbor_steps: dict[str, int] = {}
-    forecast: list[float] = []  # of the site's first detector, per horizon
+    forecast: dict[str, Any] = {}  # the body of FORECAST_PATH
     errors: dict[str, list[float | None]] = {}
     peer_bytes_per_s: float | None = None
 
 
 class DemoSite(threading.Thread):
-    def __init__(
-        self, entry: ClusterSite, manifest: Manifest, stop_requested: threading.Event
-    ) -> None:
+    def __init__(self, entry: ClusterSite, stop_requested: threading.Event) -> None:
         super().__init__(name=entry.site_id)
         directory = Path(entry.directory)
-        detector_ids = manifest.sites[entry.site_id].detectors
         self.entry = entry
         self.process = SiteProcess(directory, directory / "site.log")
         self.summary = SiteSummary("starting")
-        self.coordinates = np.mean([manifest.coordinates[key] for key in detector_ids], 0).tolist()
-        self.forecast_path = f"/v1/forecast?detectors={detector_ids[0]}"
+        self.outage_gain: dict[str, Any] = {}  # the period "outages" of its gain report
+        self._gain_time = time.monotonic()
         self._stop_requested = stop_requested
         self._byte_counts: deque[tuple[float, int]] = deque(maxlen=RATE_SAMPLE_COUNT)
 
@@ -67,7 +63,10 @@ class DemoSite(threading.Thread):
             status = self._get_json("/v1/status")
             if not status["serving"]:
                 return SiteSummary("starting")
-            forecast = self._get_json(self.forecast_path)
+            forecast = self._get_json(FORECAST_PATH)
+            if time.monotonic() >= self._gain_time + GAIN_PERIOD_S:
+                self.outage_gain = self._get_json("/v1/gain")["periods"]["outages"]
+                self._gain_time = time.monotonic()
         except ConnectionRefusedError:
             return SiteSummary("starting")
         except (OSError, psutil.NoSuchProcess):
@@ -76,15 +75,14 @@ class DemoSite(threading.Thread):
             forecast["mode"],
             problem="; ".join(status["problems"]) or None,
             step=forecast["step"],
-            origin=forecast["origin"],
-            neighbor_steps=forecast["neighbor_steps"],
-            forecast=next(iter(forecast["forecasts"].values())),
+            forecast=forecast,
             errors=status["errors"],
             peer_bytes_per_s=self._update_byte_rate(status["peer_bytes_sent"]),
         )
 
     def _get_json(self, path: str) -> Any:
-        return request_json(self.entry, path, timeout_s=REQUEST_TIMEOUT_S)
+        url, token = self.entry.url, self.entry.operator_token
+        return orjson.loads(send_request(url, path, token, None, REQUEST_TIMEOUT_S))
 
     def _update_byte_rate(self, byte_count: int) -> float | None:
         now = time.monotonic()

@@ -9,8 +9,8 @@ Every random quantity is a hash of (seed, detector, time), so any site and time 
 generated alone and agrees with the others, across site boundaries too.
 """
 
-from collections.abc import Iterator
-from typing import Any
+from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
 
 import numpy as np
 import xxhash
@@ -36,8 +36,18 @@ Values = NDArray[np.float64]
 Successors = dict[str, tuple[str, float]]  # detector_id -> (next detector_id, distance in meters)
 
 
+class Incident(NamedTuple):
+    detector_id: str
+    start: int
+    duration_s: int
+    capacity_loss: float  # the fraction by which the flow drops
+
+
 class SiteTraffic:
-    def __init__(self, manifest: Manifest, site_id: str) -> None:
+    def __init__(
+        self, manifest: Manifest, site_id: str, incidents: Iterable[Incident] = ()
+    ) -> None:
+        """`incidents` occur in addition to the random ones."""
         self.detector_ids = manifest.sites[site_id].detectors
         self._seed = manifest.parameters.seed
         self._grid = TimeGrid(manifest.parameters)
@@ -56,6 +66,14 @@ class SiteTraffic:
         self._incident_delays = np.hstack(
             [self._travel_times, queue_distances / QUEUE_WAVE_SPEED_M_PER_S]
         )
+        self._scripted_incidents = [  # (column, the incident as it arrives there)
+            (index[0], incident._replace(start=incident.start + self._incident_delays[index]))
+            for incident in incidents
+            for index in zip(
+                *np.nonzero(self._incident_keys == self._hash_ids([[incident.detector_id]])),
+                strict=True,
+            )
+        ]
 
     def generate_readings(self, start: int, end: int) -> ReadingBlock:
         """Return the intervals that start in [start, end)."""
@@ -113,10 +131,10 @@ class SiteTraffic:
         starts = (days + onset) * DAY_S + self._incident_delays
         for index in zip(*np.nonzero(occurrence < INCIDENTS_PER_DETECTOR_DAY), strict=True):
             duration_s, capacity_loss = 900 + 3600 * length[index], 0.3 + 0.5 * severity[index]
-            ends = starts[index] + duration_s * np.array([0, 1, 1 + DISCHARGE_DURATION_RATIO])
-            start, cleared, discharged = np.searchsorted(timestamps, ends)
-            flow[start:cleared, index[1]] *= 1 - capacity_loss
-            flow[cleared:discharged, index[1]] *= 1 + capacity_loss / DISCHARGE_DURATION_RATIO
+            _apply_incident(flow[:, index[1]], timestamps, starts[index], duration_s, capacity_loss)
+        for column, (_, start, duration_s, capacity_loss) in self._scripted_incidents:
+            if timestamps[0] - DAY_S < start <= timestamps[-1]:
+                _apply_incident(flow[:, column], timestamps, start, duration_s, capacity_loss)
 
     def _sample_hour(self, hour: int, flow: Values) -> NDArray[np.float32]:
         generator = np.random.default_rng([int(self._keys[0]), hour])
@@ -131,6 +149,15 @@ class SiteTraffic:
 
 def generate_site_readings(manifest: Manifest, site_id: str, start: int, end: int) -> ReadingBlock:
     return SiteTraffic(manifest, site_id).generate_readings(start, end)
+
+
+def _apply_incident(
+    flow: Values, timestamps: NDArray[np.int64], start: float, duration_s: float, loss: float
+) -> None:
+    ends = start + duration_s * np.array([0, 1, 1 + DISCHARGE_DURATION_RATIO])
+    blocked, cleared, discharged = np.searchsorted(timestamps, ends)
+    flow[blocked:cleared] *= 1 - loss
+    flow[cleared:discharged] *= 1 + loss / DISCHARGE_DURATION_RATIO
 
 
 def _follow_road(detector_id: str, successors: Successors) -> Iterator[tuple[str, float]]:

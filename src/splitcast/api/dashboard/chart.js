@@ -1,65 +1,121 @@
-// A line chart of [Unix seconds, value] points, in the browser's time zone.
+// One detector's chart. A line is a list of [Unix seconds, value] in time order.
 
-import { createSvgElement } from "./dom.js";
+import { createElement, createRow, getCssColor, getElement } from "./dom.js";
 
-const MARGIN = { left: 44, right: 20, top: 22, bottom: 24 };
-const MIN_TICK_SPACING_PX = 80;
-const TIME_STEPS_S = [5, 15, 30, 60, 180, 360, 720].map((minutes) => 60 * minutes);
+const LINES = {
+  // name: [label, CSS color, uPlot options]
+  pastUpper: [null, "band", { width: 0 }],
+  pastLower: [null, "band", { width: 0 }],
+  upper: [null, "band", { width: 0 }],
+  lower: [null, "band", { width: 0 }],
+  typical: ["Typical", "muted", { width: 1.5, dash: [5, 4] }],
+  actual: ["Measured", "text", { width: 1.5 }],
+  past: ["Forecast at the time", "accent", { width: 2 }],
+  current: ["Current forecast", "accent", { width: 2.5, points: { show: true, size: 8 } }],
+};
+const NAMES = Object.keys(LINES);
+const INTERVALS = { past: ["pastLower", "pastUpper"], current: ["lower", "upper"] };
 
-function chooseValueStep(maximum) {
-  const magnitude = 10 ** Math.floor(Math.log10(maximum / 6));
-  return magnitude * [1, 2, 5, 10].find((factor) => factor * magnitude >= maximum / 6);
-}
+export class DetectorChart {
+  #element = getElement("chart");
+  #tooltip = createElement("div", { id: "tooltip", hidden: "" });
+  #spans = [];
+  #origin = null;
+  #range = [0, 1];
 
-const createLabel = (x, y, anchor, text) =>
-  createSvgElement("text", { x, y, "text-anchor": anchor }, text);
-
-// `lines` maps a CSS class to its points. A line breaks where points are over maxGapS apart.
-export function drawChart(svg, lines, origin, maxGapS) {
-  const { width, height } = svg.getBoundingClientRect();
-  const points = Object.values(lines).flat();
-  svg.replaceChildren();
-  if (!width || !points.length) {
-    svg.append(createLabel("50%", "50%", "middle", "No forecasts yet"));
-    return;
+  constructor(site, formatter) {
+    this.formatter = formatter;
+    const axis = {
+      stroke: () => getCssColor("muted"),
+      grid: { stroke: () => getCssColor("border"), width: 1 },
+      ticks: { show: false },
+      font: "12px system-ui, sans-serif",
+    };
+    const band = (name) => ({ series: INTERVALS[name].map((key) => NAMES.indexOf(key) + 1).reverse(), fill: () => getCssColor("band") });
+    const options = {
+      ...this.#getSize(),
+      padding: [18, 18, 0, 0],
+      tzDate: (time) => uPlot.tzDate(new Date(1000 * time), site.time_zone),
+      legend: { show: false },
+      cursor: { y: false, drag: { x: false }, points: { show: false } },
+      scales: { x: { range: () => this.#range }, y: { range: (_, __, maximum) => [0, 1.08 * maximum || 1] } },
+      axes: [
+        { ...axis, size: 28, space: 64, values: (_, times) => times.map(formatter.formatClock) },
+        { ...axis, size: 52, space: 36 },
+      ],
+      series: [
+        {},
+        ...Object.values(LINES).map(([, color, line]) => ({ stroke: () => getCssColor(color), points: { show: false }, ...line })),
+      ],
+      bands: [band("past"), band("current")],
+      hooks: { drawClear: [() => this.#drawBackground()], setCursor: [() => this.#showTooltip()] },
+    };
+    this.plot = new uPlot(options, [[], ...NAMES.map(() => [])], this.#element);
+    this.plot.over.append(this.#tooltip);
+    this.resizeObserver = new ResizeObserver(() => this.plot.setSize(this.#getSize()));
+    this.resizeObserver.observe(this.#element);
   }
-  const { left, top } = MARGIN;
-  const [right, bottom] = [width - MARGIN.right, height - MARGIN.bottom];
-  const times = points.map(([time]) => time);
-  const [start, end] = [Math.min(origin - 600, ...times), Math.max(origin, ...times)];
-  const maximum = Math.max(...points.map(([, value]) => value)) || 1;
-  const valueStep = chooseValueStep(maximum);
-  const tickCount = Math.ceil(maximum / valueStep);
-  const scaleTime = (time) => left + ((right - left) * (time - start)) / (end - start);
-  const scaleValue = (value) => bottom - ((bottom - top) * value) / (tickCount * valueStep);
 
-  for (let index = 0; index <= tickCount; index++) {
-    const y = scaleValue(index * valueStep);
-    svg.append(
-      createSvgElement("line", { class: "grid", x1: left, x2: right, y1: y, y2: y }),
-      createLabel(left - 8, y + 4, "end", Number((index * valueStep).toPrecision(6))),
-    );
-  }
-  const minTimeStep = ((end - start) * MIN_TICK_SPACING_PX) / width;
-  const timeStep = TIME_STEPS_S.find((step) => step >= minTimeStep) ?? minTimeStep;
-  for (let time = Math.ceil(start / timeStep) * timeStep; time <= end; time += timeStep) {
-    const text = new Date(1000 * time).toLocaleTimeString("en-GB", { timeStyle: "short" });
-    svg.append(createLabel(scaleTime(time), height - 4, "middle", text));
-  }
-  const originX = scaleTime(origin);
-  svg.append(
-    createSvgElement("rect", { x: originX, y: top, width: right - originX, height: bottom - top }),
-    createLabel(originX, top - 8, "middle", "origin"),
-  );
-  for (const [name, line] of Object.entries(lines)) {
-    const commands = line.map(([time, value], index) => {
-      const position = `${scaleTime(time)},${scaleValue(value)}`;
-      return index && time - line[index - 1][0] <= maxGapS ? `L${position}` : `M${position}h0`;
+  // `spans` are [start, end, text] of suspect readings. A null value in a line is a gap.
+  draw(lines, spans, range, origin) {
+    [this.#spans, this.#range, this.#origin] = [spans, range, origin];
+    const tables = NAMES.map((name) => {
+      const points = lines[name].filter(([time]) => time >= range[0] && time <= range[1]);
+      return [points.map(([time]) => time), points.map(([, value]) => this.formatter.convertValue(value))];
     });
-    svg.append(createSvgElement("path", { class: name, d: commands.join("") }));
-    for (const [time, value] of line.slice(-1)) {
-      const center = { cx: scaleTime(time), cy: scaleValue(value) };
-      svg.append(createSvgElement("circle", { class: name, r: 3.5, ...center }));
+    // uPlot.join would extend a line's gaps over the times of the other lines.
+    this.plot.setData(uPlot.join(tables, tables.map(() => [1, 1])));
+  }
+
+  remove() {
+    this.resizeObserver.disconnect();
+    this.plot.destroy();
+  }
+
+  #getSize() {
+    return { width: this.#element.clientWidth, height: this.#element.clientHeight };
+  }
+
+  #drawBackground() {
+    if (!this.plot) return;
+    const { ctx: context, bbox } = this.plot;
+    const getX = (time) => Math.min(Math.max(this.plot.valToPos(time, "x", true), bbox.left), bbox.left + bbox.width);
+    const fillSpan = (start, end, color) => {
+      context.fillStyle = getCssColor(color);
+      context.fillRect(getX(start), bbox.top, getX(end) - getX(start), bbox.height);
+    };
+    context.save();
+    for (const [start, end] of this.#spans) fillSpan(start, end, "suspect");
+    if (this.#origin < this.#range[1] && this.#origin > this.#range[0]) {
+      fillSpan(this.#origin, this.#range[1], "future");
+      Object.assign(context, { fillStyle: getCssColor("muted"), textAlign: "center", textBaseline: "bottom" });
+      context.font = `${12 * uPlot.pxRatio}px system-ui, sans-serif`;
+      context.fillText("now", getX(this.#origin), bbox.top - 2 * uPlot.pxRatio);
     }
+    context.restore();
+  }
+
+  #showTooltip() {
+    const { cursor, data, over } = this.plot ?? {};
+    const time = data?.[0][cursor.idx];
+    this.#tooltip.hidden = time === undefined;
+    if (this.#tooltip.hidden) return;
+    const getValue = (name) => data[NAMES.indexOf(name) + 1][cursor.idx];
+    const formatLine = (name) => this.formatter.formatConverted(getValue(name));
+    const rows = ["actual", "past", "current", "typical"].filter((name) => Number.isFinite(getValue(name))).flatMap((name) => [
+      createRow(LINES[name][0], formatLine(name)),
+      ...(Number.isFinite(getValue(INTERVALS[name]?.[0] ?? name)) && INTERVALS[name]
+        ? [createRow("80% interval", INTERVALS[name].map(formatLine).join("–"))]
+        : []),
+    ]);
+    const notes = new Set(this.#spans.filter(([start, end]) => start <= time && time <= end).map(([, , text]) => text));
+    this.#tooltip.replaceChildren(
+      createElement("strong", {}, this.formatter.formatDayAndClock(time)),
+      createElement("table", {}, ...rows),
+      ...[...notes].map((text) => createElement("div", { class: "warning" }, text)),
+    );
+    const width = this.#tooltip.offsetWidth;
+    const left = cursor.left > over.clientWidth / 2 ? cursor.left - width - 12 : cursor.left + 12;
+    this.#tooltip.style.left = `${Math.max(Math.min(left, over.clientWidth - width), -48)}px`;
   }
 }

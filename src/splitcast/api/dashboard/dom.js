@@ -6,32 +6,29 @@ export function setText(id, text) {
   if (getElement(id).textContent !== text) getElement(id).textContent = text;
 }
 
-function populateElement(element, attributes, children) {
+export function createElement(tag, attributes, ...children) {
+  const element = document.createElement(tag);
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...children);
   return element;
 }
 
-export const createElement = (tag, attributes, ...children) =>
-  populateElement(document.createElement(tag), attributes, children);
+export const createRow = (header, ...cells) =>
+  createElement(
+    "tr",
+    {},
+    createElement("th", { scope: "row" }, header),
+    ...cells.map((cell) => createElement("td", {}, cell)),
+  );
 
-export const createSvgElement = (tag, attributes, ...children) =>
-  populateElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+// `tone` is good, warning, bad or neutral.
+export const createBadge = ([text, tone]) => createElement("span", { class: `badge ${tone}` }, text);
 
-export const createRow = (...cells) =>
-  createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
-
-export const createBadge = (state) =>
-  createElement("span", { class: "badge", "data-state": state }, state);
-
-export function formatNumber(value, decimalCount = 0) {
-  if (!Number.isFinite(value)) return "–";
-  const options = { minimumFractionDigits: decimalCount, maximumFractionDigits: decimalCount };
-  return value.toLocaleString("en-US", options);
+// Leaves equal content alone, which keeps text selections and does not repeat an announcement.
+export function updateChildren(element, ...children) {
+  const candidate = element.cloneNode(false);
+  candidate.append(...children);
+  if (!candidate.isEqualNode(element)) element.replaceChildren(...candidate.childNodes);
 }
 
-export function formatOrigin(date) {
-  const day = date.toLocaleDateString("en-GB", { weekday: "short", day: "numeric", month: "short" });
-  const options = { hour: "2-digit", minute: "2-digit", timeZoneName: "short" };
-  return `Forecast origin ${day}, ${date.toLocaleTimeString("en-GB", options)}`;
-}
+export const getCssColor = (name) => getComputedStyle(document.body).getPropertyValue(`--${name}`);

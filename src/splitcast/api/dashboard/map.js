@@ -1,81 +1,106 @@
-// The region map of `splitcast demo`. Elements are created once, so a refresh loses no click.
+// The region map of `splitcast demo`. Controls are created once, so they keep the focus.
 
-import {
-  createBadge, createElement, createRow, createSvgElement, formatNumber, formatOrigin, getElement,
-  setText,
-} from "./dom.js";
+import { computeDeviations } from "./deviation.js";
+import { createBadge, createElement, createRow, getElement, setText, updateChildren } from "./dom.js";
+import { createFormatter, formatNumber, parseTime } from "./format.js";
+import { RoadMap } from "./road_map.js";
 import { requestJson, startPolling } from "./session.js";
+import { describeNeighborUse } from "./terms.js";
 
-const SITE_SPACING = 130;
-const SITE_RADIUS = 25;
+const POLL_PERIOD_MS = 1000;
+const LABEL_SIZE_PX = [54, 24];
+const PROCESS_STATES = {
+  starting: ["Starting", "neutral"],
+  paused: ["Paused", "warning"],
+  down: ["Down", "bad"],
+  unreachable: ["Not answering", "bad"],
+};
 
-let updaters = null; // one function per edge and site; each takes the sites by id
+let region = null; // the body of /roads, with the page's elements
+let formatter = null;
 
-function createActionButton(siteId, action) {
-  const button = createElement("button", {}, action);
-  button.addEventListener("click", () =>
-    requestJson(`/sites/${siteId}/${action}`, "POST").catch((error) => setText("alert", error.message)),
-  );
+const getDetectorUrl = (siteId, detectorId) => `${region.sites[siteId].dashboard_url}&detector=${detectorId}`;
+
+function createActionButton(siteId, attributes, getAction) {
+  const button = createElement("button", attributes);
+  button.addEventListener("click", () => {
+    if (button.getAttribute("aria-disabled") === "true") return; // `disabled` would drop the focus
+    requestJson(`sites/${siteId}/${getAction()}`, "POST").then(
+      () => setText("action-error", ""),
+      (error) => setText("action-error", error.message),
+    );
+  });
   return button;
 }
 
-function addEdge(idA, idB, positions) {
-  const [[x1, y1], [x2, y2]] = [positions[idA], positions[idB]];
-  const line = createSvgElement("line", { x1, y1, x2, y2 });
-  getElement("map").prepend(line);
-  return (sites) =>
-    line.classList.toggle("active", idB in sites[idA].neighbor_steps && idA in sites[idB].neighbor_steps);
-}
-
-function addSite({ site_id: siteId, dashboard_url: href }, [x, y]) {
-  const link = { href, target: "_blank" };
-  const circle = createSvgElement("circle", { cx: x, cy: y, r: SITE_RADIUS });
-  const node = createSvgElement("a", link, circle, createSvgElement("text", { x, y }, siteId));
-  const buttons = ["pause", "resume", "kill"].map((action) => createActionButton(siteId, action));
-  const [pauseButton, resumeButton] = buttons;
-  const row = createRow(createElement("a", link, siteId), "", "", "", "", "");
-  const [, modeCell, stepCell, errorCell, rateCell, actionCell] = row.cells;
-  actionCell.append(...buttons);
-  getElement("map").append(node);
+// Adds the site's row and label, and returns the function that updates them from its summary.
+function addSite(siteId, site) {
+  let state = "starting";
+  const link = { href: site.dashboard_url, target: "_blank" };
+  const label = createElement("a", { ...link, tabindex: -1 }, siteId);
+  const center = L.latLngBounds(site.detectors.map((id) => region.coordinates[id])).getCenter();
+  const icon = L.divIcon({ html: label, className: "site-label", iconSize: LABEL_SIZE_PX });
+  L.marker(center, { icon, keyboard: false }).addTo(region.roadMap.map);
+  const pauseButton = createActionButton(siteId, {}, () => (state === "paused" ? "resume" : "pause"));
+  const killButton = createActionButton(siteId, { class: "bad" }, () => "kill");
+  killButton.textContent = "Kill";
+  const row = createRow(createElement("a", link, siteId), "", "", "", createElement("div", { class: "actions" }, pauseButton, killButton));
+  const [, stateCell, stepCell, errorCell] = row.cells;
+  stepCell.className = errorCell.className = "optional";
   getElement("sites").append(row);
-  return ({ [siteId]: site }) => {
-    node.dataset.state = site.state;
-    modeCell.replaceChildren(createBadge(site.state));
-    stepCell.textContent = formatNumber(site.step);
-    errorCell.textContent = formatNumber(site.errors.served?.[0], 2);
-    rateCell.textContent = formatNumber((site.peer_bytes_per_s ?? NaN) / 1000, 1);
-    pauseButton.hidden = site.state === "paused";
-    resumeButton.hidden = !pauseButton.hidden;
-    for (const button of buttons) button.disabled = site.state === "down";
+  return (summary) => {
+    state = summary.state;
+    const usedCount = Object.keys(summary.forecast.neighbor_steps ?? {}).length;
+    const badge = PROCESS_STATES[state] ?? describeNeighborUse(usedCount, site.neighbors.length);
+    label.className = `badge ${badge[1]}`;
+    row.title = summary.problem ?? "";
+    updateChildren(stateCell, createBadge(badge));
+    updateChildren(stepCell, formatNumber(summary.step));
+    updateChildren(errorCell, formatter.formatValue(summary.errors.served?.[0]));
+    updateChildren(pauseButton, state === "paused" ? "Resume" : "Pause");
+    for (const button of [pauseButton, killButton]) button.setAttribute("aria-disabled", state === "down");
+    const unknown = site.detectors.map((id) => [id, { level: "unknown", flags: [] }]);
+    region.roadMap.showDeviations(summary.forecast.forecasts ? computeDeviations(summary.forecast, 0) : unknown);
   };
 }
 
-function buildMap(sites) {
-  const [height, width] = [0, 1].map((axis) => {
-    const values = sites.map((site) => site.coordinates[axis]);
-    return Math.max(...values) - Math.min(...values);
+async function buildRegion() {
+  region = await requestJson("roads");
+  formatter = createFormatter(region.parameters);
+  document.body.classList.add("signed-in");
+  const sites = Object.entries(region.sites);
+  const owners = new Map(sites.flatMap(([siteId, site]) => site.detectors.map((id) => [id, siteId])));
+  region.roadMap = new RoadMap(getElement("map"), new Map(Object.entries(region.coordinates)), region.links, {
+    describeDetector: (id) => `${region.names[id]} (${owners.get(id)})`,
+    selectDetector: (id) => open(getDetectorUrl(owners.get(id), id), "_blank", "noopener"),
+    radius: sites.length > 25 ? 1.5 : 3,
   });
-  const scale = (SITE_SPACING * Math.sqrt(sites.length)) / (Math.max(width, height) || 1);
-  const positions = Object.fromEntries(
-    sites.map(({ site_id, coordinates }) => [site_id, [scale * coordinates[1], -scale * coordinates[0]]]),
-  );
-  const margin = 1.5 * SITE_RADIUS;
-  const points = Object.values(positions);
-  const corner = [0, 1].map((axis) => Math.min(...points.map((point) => point[axis])) - margin);
-  const size = [width, height].map((extent) => scale * extent + 2 * margin);
-  getElement("map").setAttribute("viewBox", [...corner, ...size].join(" "));
-  return sites.flatMap((site) => [
-    addSite(site, positions[site.site_id]),
-    ...site.neighbors.filter((id) => id > site.site_id).map((id) => addEdge(site.site_id, id, positions)),
-  ]);
+  region.updaters = new Map(sites.map(([siteId, site]) => [siteId, addSite(siteId, site)]));
+  region.eventItems = [];
 }
 
-startPolling(async () => {
-  const sites = await requestJson("/sites");
-  const sitesById = Object.fromEntries(sites.map((site) => [site.site_id, site]));
-  updaters ??= buildMap(sites);
-  for (const updateElement of updaters) updateElement(sitesById);
-  const origin = sites.map((site) => site.origin ?? "").sort().at(-1);
-  setText("origin", origin && formatOrigin(new Date(origin)));
-  return sites.filter((site) => site.problem).map((site) => `${site.site_id}: ${site.problem}`);
-});
+function renderEvents(reports) {
+  reports.forEach(({ event, is_active: isActive, observation }, index) => {
+    if (!region.eventItems[index]) {
+      const link = createElement("a", { href: getDetectorUrl(event.site_id, event.detector_id), target: "_blank" }, `Watch ${event.site_id}`);
+      region.eventItems[index] = createElement("li", {}, createElement("strong", {}), ` ${event.description} `, link, createElement("p", {}));
+      getElement("events").append(region.eventItems[index]);
+    }
+    const [title, , observationText] = region.eventItems[index].children;
+    title.className = isActive ? "bad" : "";
+    updateChildren(title, `${isActive ? "Now, " : ""}${formatter.formatClock(event.start)}–${formatter.formatClock(event.end)}`);
+    updateChildren(observationText, observation);
+  });
+  region.roadMap.showSelection(reports.find((report) => report.is_active)?.event.detector_id);
+}
+
+async function refreshPage() {
+  if (!region) await buildRegion();
+  const { sites, events } = await requestJson("sites");
+  for (const [siteId, updateSite] of region.updaters) updateSite(sites[siteId]);
+  renderEvents(events);
+  const origin = Object.values(sites).map(({ forecast }) => forecast.origin ?? "").sort().at(-1);
+  setText("origin", origin && `${formatter.formatFullTime(parseTime(origin))}, running at 60 times real time`);
+}
+
+startPolling(refreshPage, POLL_PERIOD_MS, (time) => formatter.formatFullTime(time));

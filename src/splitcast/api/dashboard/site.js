@@ -1,119 +1,112 @@
-// The dashboard of one site.
+// The dashboard of one site. With a read token it omits readings and the gain report.
 
-import { drawChart } from "./chart.js";
-import {
-  createBadge, createElement, createRow, formatNumber, formatOrigin, getElement, setText,
-} from "./dom.js";
-import { requestJson, startPolling } from "./session.js";
+import { DetectorPanel } from "./detector.js";
+import { computeDeviations } from "./deviation.js";
+import { getElement, setText } from "./dom.js";
+import { createFormatter, parseTime } from "./format.js";
+import { renderGainReport } from "./gain.js";
+import { renderHealth } from "./health.js";
+import { formatDeviation, Overview } from "./overview.js";
+import { RoadMap } from "./road_map.js";
+import { getPageState, PermissionError, requestJson, setPageState, startPolling } from "./session.js";
 
-const RATE_SAMPLE_COUNT = 11;
-const PREDICTOR_LABELS = {
-  served: "Served forecast",
-  fallback: "Fallback (no neighbors)",
-  profile: "Time-of-day profile",
-  persistence: "Persistence",
-};
+const POLL_PERIOD_MS = 1500;
+const SLOW_POLL_PERIOD_MS = 15_000; // of the detector list and the gain report
 
-const detectorSelect = getElement("detector");
-const horizonSelect = getElement("horizon");
-let statusSamples = [];
-let forecast = null;
-let series = null;
+const horizonInputs = [...document.querySelectorAll("[name=horizon]")];
+const overview = new Overview(selectDetector);
+const panel = new DetectorPanel();
+// What the components render. `site` is the body of /v1/detectors.
+const view = { site: null, formatter: null, forecast: null, actuals: null, isOperator: true };
+let roadMap = null;
+let rankingKey = null;
+let slowPollTimeMs = -Infinity;
 
-function computeKilobytesPerSecond(getByteCount) {
-  const [first, last] = [statusSamples[0], statusSamples.at(-1)];
-  return (getByteCount(last) - getByteCount(first)) / (last.receivedAtMs - first.receivedAtMs);
+function selectDetector(id) {
+  setPageState("detector", id);
+  renderForecast();
+  getElement("detector").scrollIntoView({ block: "nearest", behavior: "smooth" });
 }
 
-function renderStatus(status) {
-  statusSamples = [...statusSamples, { ...status, receivedAtMs: performance.now() }]
-    .filter((sample) => sample.incarnation === status.incarnation)
-    .slice(-RATE_SAMPLE_COUNT);
-  const rate = computeKilobytesPerSecond((sample) => sample.peer_bytes_sent);
-  const budget = status.peer_budget_bytes_per_s / 1000;
-  document.title = `${status.site_id} · splitcast`;
-  setText("site-id", status.site_id);
-  getElement("mode").replaceChildren(createBadge(status.mode ?? "recovering"));
-  setText("origin", status.origin ? formatOrigin(new Date(1000 * status.origin)) : "");
-  setText("step", formatNumber(status.step));
-  setText("update-count", formatNumber(status.update_count));
-  setText("gradient-count", formatNumber(status.gradients_applied));
-  setText("byte-rate", `${formatNumber(rate, 1)} of ${budget} KB/s`);
-  getElement("budget").value = rate / budget || 0;
-  getElement("neighbors").replaceChildren(...Object.entries(status.neighbors).map(createNeighborRow));
-  renderErrors(status.errors);
+function describeDetector(id) {
+  const deviation = view.deviations.get(id);
+  const value = `${view.formatter.formatValue(deviation?.value)} ${view.formatter.unit}`;
+  return `${view.detectors.get(id).name || id}: ${value} (${deviation ? formatDeviation(deviation, view.formatter) : "–"})`;
 }
 
-function createNeighborRow([siteId, neighbor]) {
-  const isConnected = neighbor.connection === "connected";
-  const badge = createBadge(isConnected ? neighbor.state : neighbor.connection);
-  const cause = createElement("small", {}, neighbor.connection_error ?? "");
-  return createRow(
-    siteId,
-    isConnected ? badge : createElement("div", {}, badge, cause),
-    formatNumber(neighbor.staleness),
-    formatNumber(neighbor.gradients_applied),
-    formatNumber(computeKilobytesPerSecond((sample) => sample.neighbors[siteId]?.bytes_sent), 1),
-  );
-}
-
-function renderErrors(errors) {
-  const rows = Object.entries(errors).map(([predictor, values]) => {
-    const cells = values.map((value, index) => {
-      const lowest = Math.min(...Object.values(errors).map((row) => row[index] ?? Infinity));
-      const text = formatNumber(value, lowest < 0.1 ? 4 : 2);
-      return value === lowest ? createElement("strong", {}, text) : text;
-    });
-    return createRow(PREDICTOR_LABELS[predictor], ...cells);
-  });
-  getElement("errors").replaceChildren(...rows);
-}
-
-// Leaves an unchanged list alone, since replacing the options closes an open menu.
-function updateOptions(select, values, suffix = "") {
-  const currentValues = Array.from(select.options, (option) => option.value);
-  if (JSON.stringify(currentValues) === JSON.stringify(values)) return;
-  select.replaceChildren(
-    ...values.map((value) => new Option(value + suffix, value, false, value === select.value)),
-  );
+function replaceSite(site) {
+  Object.assign(view, { site, formatter: createFormatter(site) });
+  view.detectors = new Map(site.detectors.map((detector) => [detector.detector_id, detector]));
+  document.title = `${site.site_id} · splitcast`;
+  setText("site-id", site.site_id);
+  const located = site.detectors.filter(({ latitude }) => latitude !== null);
+  const positions = new Map(located.map((detector) => [detector.detector_id, [detector.latitude, detector.longitude]]));
+  getElement("map-section").hidden = !positions.size;
+  roadMap?.remove();
+  const options = { describeDetector, selectDetector, radius: positions.size > 300 ? 3 : 5 };
+  roadMap = positions.size ? new RoadMap(getElement("map"), positions, site.links, options) : null;
 }
 
 function renderForecast() {
-  updateOptions(detectorSelect, Object.keys(forecast.forecasts));
-  updateOptions(horizonSelect, forecast.horizons_min.map(String), " min");
-  setText("unit", forecast.unit.replace("/interval", ` per ${forecast.interval_s} s`));
-  const flags = Object.entries(forecast.detector_flags ?? {});
-  setText("flags", flags.map(([flag, ids]) => `${ids.length} ${flag}: ${ids.join(", ")}`).join("\n"));
+  const { forecast, formatter } = view;
+  if (!forecast) return;
+  view.horizonIndex = Math.max(forecast.horizons_min.indexOf(Number(getPageState("horizon"))), 0);
+  horizonInputs[view.horizonIndex].checked = true;
+  view.origin = parseTime(forecast.origin);
+  view.targetTime = view.origin + 60 * forecast.horizons_min[view.horizonIndex];
+  view.deviations = computeDeviations(forecast, view.horizonIndex);
+  const key = JSON.stringify([forecast.origin, forecast.latest_reading, view.horizonIndex, [...view.deviations].map(([id, { level }]) => id + level)]);
+  if (key !== rankingKey) overview.rankDetectors(view.deviations);
+  rankingKey = key;
+  // Until the user selects a detector, the chart shows the one that ranks first.
+  view.selectedId = view.deviations.has(getPageState("detector")) ? getPageState("detector") : overview.rankedIds[0];
+  setText("origin", view.origin > 0 ? formatter.formatFullTime(view.origin) : "");
+  overview.render(view);
+  roadMap?.showDeviations(view.deviations);
+  roadMap?.showSelection(view.selectedId);
+  panel.render(view);
 }
 
-function renderChart() {
-  if (!series) return;
-  const lines = { actual: series.actual, forecast: series.forecasts[horizonSelect.value] };
-  drawChart(getElement("chart"), lines, Date.parse(forecast.origin) / 1000, 2 * forecast.interval_s);
-}
-
-async function refreshSeries() {
-  const response = await requestJson(`v1/series?detector=${encodeURIComponent(detectorSelect.value)}`);
-  if (response.detector_id !== detectorSelect.value) return;
-  series = response;
-  renderChart();
-}
-
-detectorSelect.addEventListener("change", () => {
-  series = null;
-  getElement("chart").replaceChildren();
-  refreshSeries().catch((error) => setText("alert", error.message));
-});
-horizonSelect.addEventListener("change", renderChart);
-new ResizeObserver(renderChart).observe(getElement("chart").parentElement);
-
-startPolling(async () => {
-  const status = await requestJson("v1/status");
-  renderStatus(status);
-  if (status.serving) {
-    forecast = await requestJson("v1/forecast");
-    renderForecast();
-    await refreshSeries();
+async function requestOperatorJson(path) {
+  try {
+    return view.isOperator ? await requestJson(path) : null;
+  } catch (error) {
+    if (!(error instanceof PermissionError)) throw error;
+    view.isOperator = false;
+    document.body.classList.add("read-only");
+    return null;
   }
-  return status.problems;
-});
+}
+
+async function refreshSlowParts() {
+  const site = await requestJson("v1/detectors");
+  document.body.classList.add("signed-in");
+  if (JSON.stringify(site) !== JSON.stringify(view.site)) replaceSite(site);
+  slowPollTimeMs = Date.now();
+  // Not awaited: it reads the disk, whose failure must not hide the current forecasts.
+  requestOperatorJson("v1/gain").then(
+    (report) => report && renderGainReport(report, view.formatter),
+    (error) => setText("gain-summary", `The report could not be updated. ${error.message}`),
+  );
+}
+
+async function refreshPage() {
+  const status = await requestJson("v1/status");
+  if (Date.now() - slowPollTimeMs >= SLOW_POLL_PERIOD_MS) await refreshSlowParts();
+  renderHealth(status, view.site, view.formatter);
+  if (!status.serving) throw new Error("The site is restarting and has no forecasts yet.");
+  const [forecast, latest] = await Promise.all([
+    requestJson("v1/forecast?include=typical,interval,speed"),
+    requestOperatorJson("v1/actuals"),
+  ]);
+  Object.assign(view, { forecast, actuals: latest?.actuals });
+  renderForecast();
+}
+
+for (const input of horizonInputs) {
+  input.addEventListener("change", () => {
+    setPageState("horizon", input.value);
+    renderForecast();
+  });
+}
+startPolling(refreshPage, POLL_PERIOD_MS, (time) => view.formatter.formatFullTime(time));

@@ -1,0 +1,63 @@
+// A schematic map of detectors and roads. It has no background tiles, which would be outside assets.
+
+import { createElement } from "./dom.js";
+import { isUnusual } from "./deviation.js";
+
+export class RoadMap {
+  #layers = new Map(); // by detector id: its marker, then the roads that lead to it
+  #levels = new Map();
+  #selection;
+
+  // `positions` maps detector ids to [latitude, longitude]; `links` are [from id, to id].
+  constructor(element, positions, links, { describeDetector, selectDetector, radius }) {
+    this.map = L.map(element, { attributionControl: false, zoomSnap: 0, maxZoom: 19, scrollWheelZoom: false });
+    this.map.on("focus", () => this.map.scrollWheelZoom.enable());
+    this.map.on("blur", () => this.map.scrollWheelZoom.disable());
+    const bounds = L.latLngBounds([...positions.values()]);
+    const fitBounds = () => this.map.invalidateSize().fitBounds(bounds, { padding: [24, 24], animate: false });
+    fitBounds();
+    L.control.scale({ imperial: false }).addTo(this.map);
+    this.map.createPane("detectors");
+    for (const [id, position] of positions) {
+      const marker = L.circleMarker(position, { radius, className: "detector", pane: "detectors" });
+      marker.bindTooltip(() => createElement("span", {}, describeDetector(id)));
+      marker.on("click", () => selectDetector(id));
+      this.#layers.set(id, [marker.addTo(this.map)]);
+    }
+    for (const link of links.filter((ids) => ids.every((id) => positions.has(id)))) {
+      const line = L.polyline(link.map((id) => positions.get(id)), { className: "road", interactive: false });
+      this.#layers.get(link[1]).push(line.addTo(this.map));
+    }
+    const ring = { radius: radius + 7, className: "selection", interactive: false, pane: "detectors" };
+    this.#selection = L.circleMarker(bounds.getCenter(), ring);
+    this.radius = radius;
+    this.resizeObserver = new ResizeObserver(fitBounds);
+    this.resizeObserver.observe(element);
+  }
+
+  showDeviations(deviations) {
+    for (const [id, deviation] of deviations) {
+      const layers = this.#layers.get(id);
+      const hasFault = deviation.flags.some((flag) => !["warming_up", "planned", "closed"].includes(flag));
+      if (!layers || this.#levels.get(id) === deviation.level + hasFault) continue;
+      this.#levels.set(id, deviation.level + hasFault);
+      layers[0].setRadius(this.radius + (isUnusual(deviation) ? 2.5 : 0));
+      layers[0].getElement().classList.toggle("flagged", hasFault);
+      for (const layer of layers) {
+        layer.getElement().dataset.level = deviation.level;
+        if (isUnusual(deviation)) layer.bringToFront();
+      }
+    }
+  }
+
+  showSelection(id) {
+    const marker = this.#layers.get(id)?.[0];
+    if (marker) this.#selection.setLatLng(marker.getLatLng()).addTo(this.map);
+    else this.#selection.remove();
+  }
+
+  remove() {
+    this.resizeObserver.disconnect();
+    this.map.remove();
+  }
+}

@@ -1,0 +1,131 @@
+"""The demo's scripted events: an incident that crosses a boundary, then a feed outage.
+
+The sites are not told about them. They see only their own readings and their neighbors' embeddings.
+"""
+
+import cmath
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import count, takewhile
+from typing import Literal
+
+from msgspec import Struct
+
+from splitcast.cluster.feeder import Reading, ReadingSource
+from splitcast.region.detector_details import DetectorDetails
+from splitcast.region.manifest import Link, Manifest
+from splitcast.simulation.topology import METERS_PER_DEGREE
+from splitcast.simulation.traffic import Incident
+
+CYCLE_S = 240 * 60
+# [start, end) in minutes of each cycle, which are seconds in real time.
+INCIDENT_MINUTES, OUTAGE_MINUTES, OUTAGE_INCIDENT_MINUTES = (20, 65), (75, 165), (95, 155)
+CAPACITY_LOSS = 0.7
+HEADINGS = ("eastbound", "northbound", "westbound", "southbound")
+LANE_COUNT, LANE_CAPACITY = 3, 2000.0
+
+
+class Event(Struct, frozen=True):
+    kind: Literal["incident", "outage"]
+    start: int
+    end: int
+    description: str
+    site_id: str  # the site and the detector at which to watch it
+    detector_id: str
+
+
+@dataclass(frozen=True)
+class Scenario:
+    start: int
+    site_id: str
+    neighbor_ids: tuple[str, ...]  # the two sites at which the incidents begin
+    links: tuple[Link, ...]  # the roads from site_id to them
+
+    def list_events(self, data_time: float) -> list[Event]:
+        """Return the events of the cycle that contains `data_time`."""
+        if not self.links:
+            return []
+        cycle_start = int(data_time - (data_time - self.start) % CYCLE_S)
+        incident, outage = (
+            [cycle_start + 60 * minute for minute in minutes]
+            for minutes in (INCIDENT_MINUTES, OUTAGE_MINUTES)
+        )
+        site_id, (first_id, second_id) = self.site_id, self.neighbor_ids
+        incident_text = f"An incident blocks a road in {first_id}. Its queue grows into {site_id}."
+        outage_text = (
+            f"The feed of {site_id} is down, and it forecasts from its neighbors' embeddings. "
+            f"After 20 minutes the queue of an incident in {second_id} reaches its roads."
+        )
+        first_link, second_link = self.links
+        return [
+            Event(
+                "incident",
+                incident[0],
+                incident[1],
+                incident_text,
+                site_id,
+                first_link.from_detector,
+            ),
+            Event("outage", outage[0], outage[1], outage_text, site_id, second_link.from_detector),
+        ]
+
+    def list_incidents(self, end: float) -> Iterator[Incident]:
+        for cycle_start in takewhile(lambda time: time < end, count(self.start, CYCLE_S)):
+            periods = (INCIDENT_MINUTES, OUTAGE_INCIDENT_MINUTES)
+            for link, (first, last) in zip(self.links, periods, strict=False):
+                start, duration_s = cycle_start + 60 * first, 60 * (last - first)
+                yield Incident(link.to_detector, start, duration_s, CAPACITY_LOSS)
+
+    def interrupt_source(self, source: ReadingSource) -> ReadingSource:
+        """Return a source that delivers the readings of each outage only when it ends."""
+
+        def get_delivered_time(time: int) -> int:
+            outages = [event for event in self.list_events(time) if event.kind == "outage"]
+            return next((event.start for event in outages if event.start < time < event.end), time)
+
+        def list_readings(start: int, end: int) -> list[Reading]:
+            start, end = get_delivered_time(start), get_delivered_time(end)
+            return source(start, end) if start < end else []
+
+        return list_readings
+
+
+def create_scenario(manifest: Manifest, start: int) -> Scenario:
+    """Select the site with the most neighbors, and two roads that leave it."""
+    site_id = max(manifest.sites, key=lambda key: len(manifest.sites[key].neighbors))
+    owners = {key: owner for owner, site in manifest.sites.items() for key in site.detectors}
+    exits = [
+        link
+        for link in manifest.links
+        if owners[link.from_detector] == site_id != owners[link.to_detector]
+    ]
+    links = (exits[0], exits[-1]) if exits else ()
+    return Scenario(start, site_id, tuple(owners[link.to_detector] for link in links), links)
+
+
+def generate_detector_details(manifest: Manifest) -> dict[str, DetectorDetails]:
+    """Name each detector after the road between two sites on which it lies."""
+    positions = {
+        key: METERS_PER_DEGREE * complex(longitude, latitude)
+        for key, (latitude, longitude) in manifest.coordinates.items()
+    }
+    centers = {
+        site_id: sum(positions[key] for key in site.detectors) / len(site.detectors)
+        for site_id, site in manifest.sites.items()
+    }
+    next_ids = {link.from_detector: link.to_detector for link in manifest.links}
+    road_numbers: dict[frozenset[str], int] = {}
+    details = {}
+    for site_id, site in manifest.sites.items():
+        for key in site.detectors:
+            other_id = min(
+                site.neighbors or [site_id], key=lambda other: abs(centers[other] - positions[key])
+            )
+            number = road_numbers.setdefault(frozenset((site_id, other_id)), len(road_numbers) + 1)
+            angle = cmath.phase(positions[next_ids.get(key, key)] - positions[key])
+            heading = HEADINGS[round(2 * angle / math.pi) % len(HEADINGS)]
+            distance_km = abs(positions[key] - centers[min(site_id, other_id)]) / 1000
+            name = f"Route {number} {heading}, km {distance_km:.1f}"
+            details[key] = DetectorDetails(name, LANE_COUNT, LANE_COUNT * LANE_CAPACITY)
+    return details
