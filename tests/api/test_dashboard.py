@@ -2,12 +2,57 @@ import re
 from dataclasses import replace
 
 import msgspec
+import numpy as np
 import pytest
 from playwright.sync_api import expect
 
-from splitcast.region.manifest import SiteEntry
-from tests.support.api import OPERATOR_TOKEN, WRITE_TOKEN, build_forecast
+from splitcast.api import static_files
+from splitcast.api.server import ApiServer
+from splitcast.problems import Problem
+from splitcast.region.detector_details import DetectorDetails, write_detector_details
+from splitcast.region.manifest import Link
+from tests.support.api import DETECTOR_IDS, OPERATOR_TOKEN, READ_TOKEN, WRITE_TOKEN, build_forecast
+from tests.support.archive import ArchivingSite
 from tests.support.browser import open_page
+from tests.support.cluster import wait_until
+from tests.support.firefox import open_firefox_page
+from tests.support.proxy import run_proxy
+
+ORIGIN = 1_704_699_060  # 08:31 in Amsterdam
+MARKUP = '<b>"süd"</b> &amp; 100%,+#'
+
+
+def prepare_site(api):
+    """Detector b is forecast at 40% of typical; its earlier forecasts were 40 vehicles a minute."""
+    backend = api.backend
+    manifest = backend.configuration.manifest
+    manifest = msgspec.structs.replace(
+        manifest,
+        parameters=msgspec.structs.replace(manifest.parameters, time_zone="Europe/Amsterdam"),
+        coordinates={key: (52, 5 + index / 100) for index, key in enumerate(DETECTOR_IDS)},
+        links=(Link("a", "b", 700),),
+    )
+    backend.configuration = replace(backend.configuration, manifest=manifest)
+    details = {"b": DetectorDetails("Ring north", 2, 4000.0)}
+    write_detector_details(backend.configuration.directory, details, DETECTOR_IDS)
+    site = ArchivingSite(backend.configuration, backend.history)
+    site.add_readings(ORIGIN - 3600, np.tile([17, 19, 18, 16, 20], 12))
+    for minute in range(-30, 0):
+        flags = {"stuck": ["b"]} if minute < -10 else {}
+        site.record_forecast(ORIGIN + 60 * minute, 40, write=minute == -1, detector_flags=flags)
+    site.recorder.close_store()
+    values = np.float32([[21, 21, 60], [16, 16, 16], [0.3, 0.3, 0.3]])
+    backend.forecast = build_forecast(
+        values=values,
+        typical=np.float32([[20] * 3, [40] * 3, [0.1] * 3]),
+        lower=values * 0.9,
+        upper=values * 1.1,
+        speed=np.full((3, 3), 88, np.float32),
+    )
+    backend.status.latest_reading = ORIGIN - 60
+    backend.status.problem_details = []
+    scheme = "https" if api.certificate_path else "http"
+    return f"{scheme}://127.0.0.1:{backend.configuration.settings.api_port}/"
 
 
 @pytest.fixture
@@ -16,54 +61,112 @@ def page():
         yield page
 
 
-@pytest.fixture
-def url(api):
-    return f"http://127.0.0.1:{api.backend.configuration.settings.api_port}/"
+def hover_chart(page, minutes_from_origin):
+    box = page.locator(".u-over").bounding_box()
+    x = box["x"] + box["width"] * (180 + minutes_from_origin) / 243
+    page.mouse.move(x, box["y"] + box["height"] / 2)
 
 
-def test_dashboard_follows_the_site(api, page, url):
-    status = api.backend.status
-    status.problems = []
+def test_overview_ranks_detectors_and_the_chart_shows_the_current_forecast(start_api, page):
+    url = prepare_site(start_api(https=True))
     page.goto(f"{url}#token={OPERATOR_TOKEN}")
-    expect(page.locator("#chart path.forecast")).to_have_attribute("d", re.compile(r"^M[\d.]+,"))
+    rows, tooltip = page.locator("#detectors tr"), page.locator("#tooltip")
+    expect(page.locator("#headline")).to_have_text("At 08:46: 1 well below typical")
     assert page.url == url
-    expect(page.locator("#mode")).to_have_text("partial")
-    expect(page.locator("#origin")).to_contain_text("07:31 UTC")
-    expect(page.locator("#flags")).to_have_text("1 stuck: b")
-    expect(page.locator("#errors strong")).to_have_text("1.50")
-    expect(page.locator("#neighbors tr").first.locator("td")).to_have_text(
-        ["s2", "fresh", "1", "80", "0.0"]
-    )
-    expect(page.locator("#byte-rate")).to_have_text("0.0 of 50 KB/s")
-    page.get_by_label("Horizon").select_option("60")
-    expect(page.locator("#chart path.forecast")).to_have_attribute("d", "")
+    expect(rows.first.locator("th")).to_have_text("Ring northbStuck detector")
+    expect(rows.first.locator("td")).to_have_text(["1,080", "960", "2,400", "▼ −60%", "88", "24%"])  # noqa: RUF001
+    expect(rows.locator(".deviation")).to_contain_text(["60%", "+5%", "+12"])
+    expect(page.locator("#map .detector[data-level=below]")).to_have_count(1)
+    expect(page.locator("#detector-facts")).to_contain_text("2 lanes · capacity 4,000 veh/h")
 
-    status.serving, status.mode, status.problems = False, None, ["the disk is full"]
-    expect(page.get_by_role("alert")).to_have_text("the disk is full")
-    expect(page.locator("#mode")).to_have_text("recovering")
+    wait_until(lambda: hover_chart(page, -12) or "Stuck detector" in tooltip.inner_text())
+    expect(tooltip).to_contain_text("08:19Measured1,080Forecast at the time2,400")
+    hover_chart(page, 12)  # a forecast of 2,400 from an old origin is for this time
+    expect(tooltip).to_contain_text("08:46Current forecast96080% interval864–1,056Typical2,400")  # noqa: RUF001
 
-    page.context.set_offline(True)
-    expect(page.get_by_role("alert")).to_contain_text("No response")
-    expect(page.locator("main")).to_have_class("outdated")
-    status.step = 1234
-    page.context.set_offline(False)
-    expect(page.locator("#step")).to_have_text("1,234")
-    expect(page.locator("main")).not_to_have_class("outdated")
-
-
-def test_typed_token_must_be_a_current_read_token(api, page, url):
-    page.goto(url)
-    for token in ("unknown", "“quoted”", WRITE_TOKEN):
-        page.get_by_label("Read token").fill(token)
-        page.get_by_role("button", name="Open").click()
-        expect(page.locator("#login")).to_be_visible()
-        expect(page.get_by_role("alert")).to_contain_text("token")
-        expect(page.locator("main")).to_be_hidden()
-    page.get_by_label("Read token").fill(f" {OPERATOR_TOKEN} ")
+    page.get_by_label("60 min").check()
+    expect(rows.first.locator("button")).to_have_text("a")
+    rows.first.locator("button").focus()
+    page.keyboard.press("ArrowDown")
     page.keyboard.press("Enter")
-    expect(page.locator("main")).to_be_visible()
+    with page.expect_response(re.compile("v1/forecast")), page.expect_response(re.compile("status")):
+        pass
+    expect(rows.nth(1).locator("button")).to_be_focused()
     page.reload()
-    expect(page.locator("main")).to_be_visible()
+    expect(page.locator("#detector-name")).to_have_text("Ring north")
+    expect(page.get_by_label("60 min")).to_be_checked()
+    page.get_by_label("Filter detectors").fill("STUCK")
+    expect(rows).to_have_count(1)
+    page.get_by_label("Time range").select_option("day")
+    expect(page.locator("#chart-note")).to_contain_text("The archive begins Mon 8 Jan, 08:01")
+    with page.expect_download() as download:
+        page.get_by_role("button", name="Download report").click()
+    assert download.value.path().read_text().startswith("# What site s1 gains")
+
+
+def test_failures_are_shown_in_the_operators_terms_on_a_phone(api):
+    url, status = prepare_site(api), api.backend.status
+    with open_page(viewport={"width": 360, "height": 700}, is_mobile=True) as page:
+        page.goto(f"{url}#token={OPERATOR_TOKEN}")
+        expect(page.locator("#feed")).to_have_text("Readings up to 08:31")
+        expect(page.locator("#mode")).to_have_text("1 of 2 neighbors")
+        status.latest_reading = ORIGIN - 240
+        status.neighbors["s3"].connection = "unreachable"
+        status.neighbors["s3"].connection_error = "[Errno 104] Connection reset by peer"
+        expect(page.locator("#feed")).to_have_text("No readings since 08:28")
+        expect(page.locator("#neighbors td")).to_have_text(["In use", "Not reachable"])
+        assert "Errno" not in page.inner_text("body")
+        assert page.evaluate("document.documentElement.scrollWidth") == 360
+
+        page.locator("#neighbors").scroll_into_view_if_needed()
+        status.serving, status.mode, status.origin = False, None, 0
+        alert = page.get_by_role("alert")
+        expect(alert).to_have_text(re.compile(r"Out of date.*restarting.*Last update: .* CE"))
+        expect(alert).to_be_in_viewport(ratio=1)
+        expect(page.locator("main")).to_have_css("filter", "grayscale(1)")
+
+        status.serving, status.latest_reading = True, None  # a replay that lost its state
+        api.backend.forecast = build_forecast(origin=0, latest_reading=None)
+        expect(alert).to_be_hidden()
+        expect(page.locator("#feed")).to_have_text("No readings yet")
+        expect(page.locator("#chart")).to_be_hidden()
+        assert not re.search(r"1970|1 Jan|01:15", page.inner_text("body"))
+
+
+def test_read_token_shows_forecasts_and_signs_out(api, page):
+    page.goto(prepare_site(api))
+    for token, cause in (("unknown", "wrong"), ("“x”", "not a token"), (WRITE_TOKEN, "cannot view")):
+        page.get_by_label("Token").fill(token)
+        page.get_by_role("button", name="Sign in").click()
+        expect(page.get_by_role("alert")).to_contain_text(cause)
+        expect(page.locator("main")).to_be_hidden()
+    page.get_by_label("Token").fill(f" {READ_TOKEN} ")
+    page.keyboard.press("Enter")
+    expect(page.locator("#headline")).to_contain_text("1 well below typical")
+    expect(page.get_by_role("columnheader", name="Now")).to_be_hidden()
+    expect(page.get_by_text("Sign in with the operator token")).to_be_visible()
+    wait_until(lambda: hover_chart(page, -12) or "2,400" in page.inner_text("#tooltip"))
+    assert "Measured" not in page.inner_text("#tooltip")
+    page.get_by_role("button", name="Sign out").click()
+    expect(page.locator("#login")).to_be_visible()
+    assert page.evaluate("sessionStorage.length") == 0
+
+
+def test_names_and_messages_stay_text_until_the_token_is_revoked(api, page):
+    url, status, detector_id = prepare_site(api), api.backend.status, DETECTOR_IDS[2]
+    details = {detector_id: DetectorDetails(MARKUP)}
+    write_detector_details(api.backend.configuration.directory, details, DETECTOR_IDS)
+    status.problem_details = [Problem("code", "warning", MARKUP, MARKUP)]
+    status.neighbors = {MARKUP: status.neighbors["s2"]}
+    page.goto(f"{url}#token={OPERATOR_TOKEN}")
+    with page.expect_response(re.compile("archive.*%22")) as response:
+        page.locator("#map .detector").nth(1).click()  # the unusual detector is drawn last
+    assert list(response.value.json()["entries"][0]["forecasts"]) == [detector_id]
+    for selector in ("#detector-name", "#problems", "#detectors", "#neighbors", ".leaflet-tooltip"):
+        expect(page.locator(selector)).to_contain_text(MARKUP)
+    page.reload()
+    expect(page.locator("#detector-name")).to_have_text(MARKUP)
+    assert page.locator("b").count() == 0
 
     api.backend.update_settings(operator_tokens=("rotated-token-0123456789",))
     api.reload_server()
@@ -71,22 +174,45 @@ def test_typed_token_must_be_a_current_read_token(api, page, url):
     expect(page.locator("main")).to_be_hidden()
 
 
-def test_ids_and_messages_stay_text(api, page, url):
-    markup = '<b>"süd"</b> &amp; 100%,+#'
-    backend, detector_ids = api.backend, ("a", "b", markup)
-    sites = {"s1": SiteEntry(detectors=detector_ids, neighbors=())}
-    manifest = msgspec.structs.replace(backend.configuration.manifest, sites=sites)
-    backend.configuration = replace(backend.configuration, manifest=manifest)
-    backend.forecast = build_forecast(detector_ids=detector_ids, detector_flags={"stale": [markup]})
-    neighbor = backend.status.neighbors["s3"]
-    neighbor.connection, neighbor.connection_error = "unreachable", markup
-    backend.status = msgspec.structs.replace(
-        backend.status, site_id=markup, problems=[markup], neighbors={markup: neighbor}
-    )
-    page.goto(f"{url}#token={OPERATOR_TOKEN}")
-    with page.expect_response(re.compile("series.*%3C")) as response:
-        page.get_by_label("Detector").select_option(markup)
-    assert response.value.json()["detector_id"] == markup
-    for selector in ("#site-id", "#alert", "#flags", "#neighbors td:first-child", "small"):
-        expect(page.locator(selector)).to_contain_text(markup)
-    assert page.locator("b").count() == 0
+@pytest.mark.parametrize("browser_name", ["chromium", "firefox"])
+def test_dashboard_works_behind_a_proxy_under_a_path_prefix(start_api, tmp_path, browser_name):
+    api = start_api(https=True)
+    prepare_site(api)
+    browser = open_firefox_page(tmp_path / "profile") if browser_name == "firefox" else open_page()
+    with run_proxy(tmp_path / "nginx", api.backend.configuration) as url, browser as page:
+
+        def wait_for_text(element_id, text):
+            expression = f"document.getElementById('{element_id}').innerText"
+            wait_until(lambda: text in page.evaluate(expression), description=text)
+
+        page.goto(f"{url}?from=portal#token={OPERATOR_TOKEN}")
+        wait_for_text("headline", "At 08:46: 1 well below typical")
+        wait_for_text("gain-summary", "too few scored forecasts")
+        page.click("#detectors tr[data-id=a] button")
+        page.reload()
+        wait_for_text("horizons", "3,600")
+        wait_until(lambda: page.click(".u-over") or page.evaluate("tooltip.innerText"))
+        assert page.evaluate("document.querySelectorAll('#map .detector').length") == 3
+
+        api.run_coroutine(api.server.stop())  # nginx answers 502 with an HTML page
+        wait_for_text("alert", "Out of date. The site is not answering. Last update:")
+        api.server = ApiServer(api.backend)
+        api.run_coroutine(api.server.start())
+        wait_until(lambda: not page.evaluate("document.body.classList.contains('outdated')"))
+
+
+def test_text_colors_have_enough_contrast():
+    def compute_luminance(color):
+        channels = np.frombuffer(bytes.fromhex(color), np.uint8) / 255
+        linear = np.where(channels <= 0.04045, channels / 12.92, ((channels + 0.055) / 1.055) ** 2.4)
+        return linear @ [0.2126, 0.7152, 0.0722] + 0.05
+
+    style = static_files.read_static_response(b"/dashboard/style.css").decode()
+    schemes = re.findall(r":root {(.*?)}", style, re.DOTALL)
+    assert len(schemes) == 2
+    for scheme in schemes:
+        colors = dict(re.findall(r"--(\w+): #(\w{6});", scheme))
+        for text in ("text", "muted", "accent", "good", "warning", "bad", "below", "above"):
+            for background in ("background", "surface", "highlight"):
+                darker, lighter = sorted(compute_luminance(colors[key]) for key in (text, background))
+                assert lighter / darker >= 4.5, (text, background)

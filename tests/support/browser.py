@@ -11,13 +11,13 @@ TIMEOUT_MS = 60_000
 
 
 @contextmanager
-def open_page():
+def open_page(**options):
     executable_path = shutil.which("chromium") or pytest.skip("chromium is not on PATH")
     expect.set_options(timeout=TIMEOUT_MS)
     errors, messages, hosts = [], [], set()
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=executable_path)
-        context = browser.new_context(timezone_id="UTC")
+        context = browser.new_context(timezone_id="Asia/Tokyo", ignore_https_errors=True, **options)
         context.set_default_timeout(TIMEOUT_MS)
         context.on("weberror", lambda event: errors.append(event.error))
         context.on("console", lambda message: messages.append(message.text))

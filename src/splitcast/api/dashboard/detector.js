@@ -120,7 +120,7 @@ export class DetectorPanel {
     const buildPastLine = (field) => markGaps(listPast(field, horizonIndex).filter(([time]) => time <= origin), maxStepS);
     const buildCurrentLine = (field) =>
       forecast.horizons_min.map((horizon, index) => [origin + 60 * horizon, forecast[field]?.[id]?.[index] ?? null]);
-    const pastTypical = (series?.typical ?? listPast("typical", 0)).filter(([time]) => time <= origin);
+    const pastTypical = listPast("typical", 0).filter(([time]) => time <= origin);
     const lines = {
       actual: markGaps(series?.actual ?? [], maxStepS),
       past: buildPastLine("forecasts"),

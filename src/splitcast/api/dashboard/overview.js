@@ -13,6 +13,7 @@ export function formatDeviation({ ratio, isRelative, value, typical }, formatter
 }
 
 function describeCounts(deviations, clockText) {
+  if (!clockText) return "Waiting for the first readings";
   const all = [...deviations.values()];
   const [belowCount, aboveCount, unknownCount] = ["below", "above", "unknown"].map(
     (level) => all.filter((deviation) => deviation.level === level).length,
@@ -60,7 +61,7 @@ export class Overview {
     const { deviations, detectors, actuals, formatter, targetTime, selectedId } = view;
     const all = [...deviations.values()];
     const flaggedCount = all.filter(({ flags }) => flags.length).length;
-    setText("headline", describeCounts(deviations, formatter.formatClock(targetTime)));
+    setText("headline", describeCounts(deviations, view.origin > 0 && formatter.formatClock(targetTime)));
     setText("counts", `${formatNumber(all.length)} detectors, ${formatNumber(flaggedCount)} flagged. Values in ${formatter.unit}.`);
     const table = this.#body.parentElement;
     table.classList.toggle("without-now", !actuals);
