@@ -89,7 +89,10 @@ def test_overview_ranks_detectors_and_the_chart_shows_the_current_forecast(start
     rows.first.locator("button").focus()
     page.keyboard.press("ArrowDown")
     page.keyboard.press("Enter")
-    with page.expect_response(re.compile("v1/forecast")), page.expect_response(re.compile("status")):
+    with (
+        page.expect_response(re.compile("v1/forecast")),
+        page.expect_response(re.compile("status")),
+    ):
         pass
     expect(rows.nth(1).locator("button")).to_be_focused()
     page.reload()
@@ -135,7 +138,11 @@ def test_failures_are_shown_in_the_operators_terms_on_a_phone(api):
 
 def test_read_token_shows_forecasts_and_signs_out(api, page):
     page.goto(prepare_site(api))
-    for token, cause in (("unknown", "wrong"), ("“x”", "not a token"), (WRITE_TOKEN, "cannot view")):
+    for token, cause in (
+        ("unknown", "wrong"),
+        ("“x”", "not a token"),
+        (WRITE_TOKEN, "cannot view"),
+    ):
         page.get_by_label("Token").fill(token)
         page.get_by_role("button", name="Sign in").click()
         expect(page.get_by_role("alert")).to_contain_text(cause)
@@ -204,7 +211,9 @@ def test_dashboard_works_behind_a_proxy_under_a_path_prefix(start_api, tmp_path,
 def test_text_colors_have_enough_contrast():
     def compute_luminance(color):
         channels = np.frombuffer(bytes.fromhex(color), np.uint8) / 255
-        linear = np.where(channels <= 0.04045, channels / 12.92, ((channels + 0.055) / 1.055) ** 2.4)
+        linear = np.where(
+            channels <= 0.04045, channels / 12.92, ((channels + 0.055) / 1.055) ** 2.4
+        )
         return linear @ [0.2126, 0.7152, 0.0722] + 0.05
 
     style = static_files.read_static_response(b"/dashboard/style.css").decode()
@@ -214,5 +223,7 @@ def test_text_colors_have_enough_contrast():
         colors = dict(re.findall(r"--(\w+): #(\w{6});", scheme))
         for text in ("text", "muted", "accent", "good", "warning", "bad", "below", "above"):
             for background in ("background", "surface", "highlight"):
-                darker, lighter = sorted(compute_luminance(colors[key]) for key in (text, background))
+                darker, lighter = sorted(
+                    compute_luminance(colors[key]) for key in (text, background)
+                )
                 assert lighter / darker >= 4.5, (text, background)

@@ -28,7 +28,9 @@ class FirefoxPage:
 
     def send_command(self, method, **parameters):
         command_id = next(self._command_ids)
-        self._connection.send(json.dumps({"id": command_id, "method": method, "params": parameters}))
+        self._connection.send(
+            json.dumps({"id": command_id, "method": method, "params": parameters})
+        )
         while (message := json.loads(self._connection.recv(TIMEOUT_S))).get("id") != command_id:
             if message["params"]["level"] == "error":
                 self.errors.append(message["params"]["text"])
@@ -36,7 +38,9 @@ class FirefoxPage:
         return message["result"]
 
     def goto(self, url):
-        self.send_command("browsingContext.navigate", context=self.context, url=url, wait="complete")
+        self.send_command(
+            "browsingContext.navigate", context=self.context, url=url, wait="complete"
+        )
 
     def reload(self):
         self.send_command("browsingContext.reload", context=self.context, wait="complete")

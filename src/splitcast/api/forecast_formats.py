@@ -206,7 +206,7 @@ def _select_fields(forecast: Forecast, variant: Variant) -> dict[str, NDArray[np
     for name, values in arrays.items():
         if variant.horizons != HORIZONS_MIN:
             values = values[:, [HORIZONS_MIN.index(horizon) for horizon in variant.horizons]]
-        arrays[name] = values.round(_DECIMALS.get(name, DECIMAL_COUNTS[forecast.target]))
+        arrays[name] = values.round(DECIMAL_COUNTS["speed" if name == "speed" else forecast.target])
     return arrays
 
 
