@@ -56,6 +56,11 @@ def prepare_site(api):
 
 
 @pytest.fixture
+def https_api(start_api):
+    return start_api(https=True)
+
+
+@pytest.fixture
 def page():
     with open_page() as page:
         yield page
@@ -67,8 +72,8 @@ def hover_chart(page, minutes_from_origin):
     page.mouse.move(x, box["y"] + box["height"] / 2)
 
 
-def test_overview_ranks_detectors_and_the_chart_shows_the_current_forecast(start_api, page):
-    url = prepare_site(start_api(https=True))
+def test_overview_ranks_detectors_and_the_chart_shows_the_current_forecast(https_api, page):
+    url = prepare_site(https_api)
     page.goto(f"{url}#token={OPERATOR_TOKEN}")
     rows, tooltip = page.locator("#detectors tr"), page.locator("#tooltip")
     expect(page.locator("#headline")).to_have_text("At 08:46: 1 well below typical")

@@ -2,6 +2,7 @@ import json
 import os
 import re
 import signal
+import socket
 from contextlib import contextmanager
 
 from playwright.sync_api import expect
@@ -9,10 +10,15 @@ from playwright.sync_api import expect
 from splitcast.cluster.site_process import find_site_processes
 from splitcast.region.site_configuration import read_settings
 from tests.support.browser import open_page
-from tests.support.cluster import start_command, wait_until
+from tests.support.cluster import reserve_ports, run_command, start_command, wait_until
 
 # Site, mode, pid, step, three forecasts, three errors and KB/s.
 SCORED_ROW = re.compile(r"s000 +joint(?: +\d+){5}" + r" +(\d+\.\d+)" * 4)
+MODE_TEXTS = {
+    "joint": "2 of 2 neighbors",
+    "partial": "1 of 2 neighbors",
+    "local_only": "0 of 2 neighbors",
+}
 
 
 @contextmanager
@@ -33,8 +39,8 @@ def start_demo(tmp_path, *arguments):
 
 
 def expect_modes(page, *modes):
-    expect(page.locator("#sites .badge")).to_have_text(list(modes))
-    expect(page.locator("#map a").first).to_have_attribute("data-state", modes[0])
+    texts = [MODE_TEXTS.get(mode, mode.capitalize()) for mode in modes]
+    expect(page.locator("#sites .badge")).to_have_text(texts)
 
 
 def click_action(page, site_id, action):
@@ -42,8 +48,17 @@ def click_action(page, site_id, action):
 
 
 def test_demo_stops_after_its_duration(tmp_path):
-    with start_demo(tmp_path, "--sites", 1, "--duration", 0.5) as (_, output_path):
+    port = reserve_ports(1)
+    with start_demo(tmp_path, "--sites", 1, "--duration", 0.5, "--port", port) as (_, output_path):
         wait_until(lambda: re.search(r"Site +Mode .*KB/s", output_path.read_text()))
+    assert f"http://127.0.0.1:{port}/#token=" in output_path.read_text()
+
+
+def test_port_in_use_is_named():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+        result = run_command("demo", "--port", port, check=False)
+    assert f"cannot listen on port {port}" in result.stderr
 
 
 def test_map_and_table_follow_paused_and_killed_sites(tmp_path):
@@ -52,9 +67,9 @@ def test_map_and_table_follow_paused_and_killed_sites(tmp_path):
         map_url, map_token, authorization, forecast_url = wait_until(
             lambda: re.search(pattern, output_path.read_text())
         ).groups()
-        page.goto(f"{map_url}#token={map_token}")
+        page.goto(f"{map_url}?from=link#token={map_token}")
         expect_modes(page, "joint", "joint", "joint")
-        expect(page.locator("#map line.active")).to_have_count(3)
+        expect(page.locator("#map .detector")).to_have_count(150)
         forecast = page.request.get(forecast_url, headers={"Authorization": authorization}).json()
         assert list(forecast["forecasts"]) == ["s000-d000"]
 
@@ -62,25 +77,24 @@ def test_map_and_table_follow_paused_and_killed_sites(tmp_path):
         assert page.request.post(f"{map_url}sites/s000/kill").status == 401
         headers = {"Authorization": f"Bearer {map_token}"}
         assert page.request.post(f"{map_url}sites/s999/kill", headers=headers).status == 404
-        map_state = page.request.get(f"{map_url}sites", headers=headers).text()
+        map_state = page.request.get(f"{map_url}roads", headers=headers).text()
         settings = list(map(read_settings, tmp_path.glob("temporary/*/sites/*")))
-        assert len(settings) == len(json.loads(map_state)) == 3
+        assert len(settings) == len(json.loads(map_state)["sites"]) == 3
         assert not any(each.write_tokens[0] in map_state for each in settings)
 
         click_action(page, "s001", "pause")
         expect_modes(page, "partial", "paused", "partial")
-        expect(page.locator("#map line.active")).to_have_count(1)
+        expect(page.get_by_role("button", name="Resume")).to_be_focused()
         click_action(page, "s002", "kill")
         expect_modes(page, "local_only", "paused", "down")
         click_action(page, "s001", "resume")
         expect_modes(page, "joint", "joint", "joint")
 
         with page.context.expect_page() as dashboard:
-            page.locator("#map a").first.click()
-        expect(dashboard.value.locator("#neighbors .badge")).to_have_text(["fresh", "fresh"])
-        expect(dashboard.value.locator("#chart path.actual")).to_have_attribute(
-            "d", re.compile("L")
-        )
+            page.locator("#map .site-label a").first.click()
+        expect(dashboard.value.locator("#neighbors .badge")).to_have_text(["In use", "In use"])
+        expect(dashboard.value.locator("#detector-name")).to_contain_text("Route")
+        expect(page.locator("#events li")).to_have_count(2)
         row = wait_until(lambda: SCORED_ROW.search(output_path.read_text()))
         *errors, kilobytes_per_s = map(float, row.groups())
         assert all(0.5 < error < 10 for error in errors) and 0 < kilobytes_per_s < 50
