@@ -48,4 +48,4 @@ def test_outage_delays_readings_and_loses_none():
 
 def test_detector_names_are_distinct():
     names = [details.name for details in generate_detector_details(MANIFEST).values()]
-    assert len(set(names)) > 0.95 * len(names)
+    assert len(set(names)) == len(names)

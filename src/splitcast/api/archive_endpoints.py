@@ -2,6 +2,7 @@
 
 import re
 import time
+from collections.abc import Sequence
 from contextlib import closing
 from datetime import UTC, datetime
 from typing import Annotated, Literal
@@ -70,6 +71,10 @@ class Series(Struct):
     actual: Annotated[
         Points, describe("[Unix seconds, mean of the usable readings in the 5 minutes before]")
     ]
+    suspect_spans: Annotated[
+        Sequence[tuple[int, int, str]],
+        describe("[start, end, cause] of the readings that screening masked"),
+    ]
     forecasts: Annotated[
         dict[str, Points], describe("[predicted time in Unix seconds, value] by horizon in minutes")
     ]
@@ -114,7 +119,10 @@ def get_series(call: Call) -> Series:
             for horizon, value in zip(HORIZONS_MIN, values, strict=False):
                 if value is not None and np.isfinite(value):
                     forecasts[str(horizon)].append((origin + 60 * horizon, value))
-    return Series(query.detector, _read_actuals(history, query.detector, start, end), forecasts)
+    actuals = _read_actuals(history, query.detector, start, end)
+    return Series(
+        query.detector, actuals, history.get_suspect_spans(query.detector, start, end), forecasts
+    )
 
 
 def get_gain_report(call: Call) -> GainReport | bytes:

@@ -23,6 +23,7 @@ CYCLE_S = 240 * 60
 INCIDENT_MINUTES, OUTAGE_MINUTES, OUTAGE_INCIDENT_MINUTES = (20, 65), (75, 165), (95, 155)
 CAPACITY_LOSS = 0.7
 HEADINGS = ("eastbound", "northbound", "westbound", "southbound")
+ORIGIN_KM = 10  # the position of a boundary on its road
 LANE_COUNT, LANE_CAPACITY = 3, 2000.0
 
 
@@ -94,7 +95,7 @@ class Scenario:
 def create_scenario(manifest: Manifest, start: int) -> Scenario:
     """Select the site with the most neighbors, and two roads that leave it."""
     site_id = max(manifest.sites, key=lambda key: len(manifest.sites[key].neighbors))
-    owners = {key: owner for owner, site in manifest.sites.items() for key in site.detectors}
+    owners = _list_owners(manifest)
     exits = [
         link
         for link in manifest.links
@@ -110,22 +111,35 @@ def generate_detector_details(manifest: Manifest) -> dict[str, DetectorDetails]:
         key: METERS_PER_DEGREE * complex(longitude, latitude)
         for key, (latitude, longitude) in manifest.coordinates.items()
     }
-    centers = {
-        site_id: sum(positions[key] for key in site.detectors) / len(site.detectors)
-        for site_id, site in manifest.sites.items()
+    owners = _list_owners(manifest)
+    # Each boundary link of a site lies on a straight carriageway: (label, a point, its direction).
+    carriageways: dict[str, list[tuple[str, complex, complex]]] = {
+        key: [] for key in manifest.sites
     }
-    next_ids = {link.from_detector: link.to_detector for link in manifest.links}
     road_numbers: dict[frozenset[str], int] = {}
+    for link in manifest.links:
+        site_ids = owners[link.from_detector], owners[link.to_detector]
+        if site_ids[0] != site_ids[1]:
+            start, end = positions[link.from_detector], positions[link.to_detector]
+            number = road_numbers.setdefault(frozenset(site_ids), len(road_numbers) + 1)
+            heading = HEADINGS[round(2 * cmath.phase(end - start) / math.pi) % len(HEADINGS)]
+            carriageway = f"Route {number} {heading}", start, (end - start) / abs(end - start)
+            for site_id in site_ids:
+                carriageways[site_id].append(carriageway)
     details = {}
-    for site_id, site in manifest.sites.items():
-        for key in site.detectors:
-            other_id = min(
-                site.neighbors or [site_id], key=lambda other: abs(centers[other] - positions[key])
-            )
-            number = road_numbers.setdefault(frozenset((site_id, other_id)), len(road_numbers) + 1)
-            angle = cmath.phase(positions[next_ids.get(key, key)] - positions[key])
-            heading = HEADINGS[round(2 * angle / math.pi) % len(HEADINGS)]
-            distance_km = abs(positions[key] - centers[min(site_id, other_id)]) / 1000
-            name = f"Route {number} {heading}, km {distance_km:.1f}"
-            details[key] = DetectorDetails(name, LANE_COUNT, LANE_COUNT * LANE_CAPACITY)
+    for key, site_id in owners.items():
+        # The real part of an offset is along the carriageway, and the imaginary part across it.
+        offsets = [
+            (label, (positions[key] - point) / direction)
+            for label, point, direction in carriageways[site_id]
+        ]
+        label, offset = min(
+            offsets, key=lambda item: abs(item[1].real) + 100 * abs(item[1].imag), default=(key, 0j)
+        )
+        name = f"{label}, km {ORIGIN_KM + offset.real / 1000:.1f}" if offsets else None
+        details[key] = DetectorDetails(name, LANE_COUNT, LANE_COUNT * LANE_CAPACITY)
     return details
+
+
+def _list_owners(manifest: Manifest) -> dict[str, str]:
+    return {key: site_id for site_id, site in manifest.sites.items() for key in site.detectors}

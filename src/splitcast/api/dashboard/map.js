@@ -71,7 +71,7 @@ async function buildRegion() {
   const sites = Object.entries(region.sites);
   const owners = new Map(sites.flatMap(([siteId, site]) => site.detectors.map((id) => [id, siteId])));
   region.roadMap = new RoadMap(getElement("map"), new Map(Object.entries(region.coordinates)), region.links, {
-    describeDetector: (id) => `${region.names[id]} (${owners.get(id)})`,
+    describeDetector: (id) => `${region.names[id] ?? id} (${owners.get(id)})`,
     selectDetector: (id) => open(getDetectorUrl(owners.get(id), id), "_blank", "noopener"),
     radius: sites.length > 25 ? 1.5 : 3,
   });
