@@ -38,7 +38,7 @@ function addSite(siteId, site) {
   let state = "starting";
   const link = { href: site.dashboard_url, target: "_blank" };
   const label = createElement("a", { ...link, tabindex: -1 }, siteId);
-  const center = L.latLngBounds(site.detectors.map((id) => region.coordinates[id])).getCenter();
+  const center = region.coordinates[site.detectors[0]]; // where the site's roads meet
   const icon = L.divIcon({ html: label, className: "site-label", iconSize: LABEL_SIZE_PX });
   L.marker(center, { icon, keyboard: false }).addTo(region.roadMap.map);
   const pauseButton = createActionButton(siteId, {}, () => (state === "paused" ? "resume" : "pause"));

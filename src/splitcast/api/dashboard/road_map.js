@@ -27,8 +27,14 @@ export class RoadMap {
     for (const link of links.filter((ids) => ids.every((id) => positions.has(id)))) {
       const line = L.polyline(link.map((id) => positions.get(id)), { className: "road", interactive: false });
       this.#layers.get(link[1]).push(line.addTo(this.map));
+      // Opposite carriageways would cover each other, so each moves to its right by a few pixels.
+      const [start, end] = line.getLatLngs().map((position) => this.map.project(position, 20));
+      const direction = end.subtract(start).multiplyBy((radius + 0.5) / (end.distanceTo(start) || 1));
+      const translate = `${-direction.y}px ${direction.x}px`;
+      line.getElement().style.translate = translate;
+      for (const id of link) this.#layers.get(id)[0].getElement().style.translate ||= translate;
     }
-    const ring = { radius: radius + 7, className: "selection", interactive: false, pane: "detectors" };
+    const ring = { radius: radius + 6, className: "selection", interactive: false, pane: "detectors" };
     this.#selection = L.circleMarker(bounds.getCenter(), ring);
     this.radius = radius;
     this.resizeObserver = new ResizeObserver(fitBounds);
@@ -52,8 +58,9 @@ export class RoadMap {
 
   showSelection(id) {
     const marker = this.#layers.get(id)?.[0];
-    if (marker) this.#selection.setLatLng(marker.getLatLng()).addTo(this.map);
-    else this.#selection.remove();
+    if (!marker) return void this.#selection.remove();
+    this.#selection.setLatLng(marker.getLatLng()).addTo(this.map);
+    this.#selection.getElement().style.translate = marker.getElement().style.translate;
   }
 
   remove() {
