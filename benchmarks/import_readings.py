@@ -65,7 +65,7 @@ def measure_import(site, path, day_count):
         )
         while not (result := os.wait4(process.pid, os.WNOHANG))[0]:
             write_time = time.perf_counter()
-            store.write(live_block, imported=False)
+            store.write_block(live_block, imported=False)
             slowest_write_s = max(slowest_write_s, time.perf_counter() - write_time)
             time.sleep(LIVE_WRITE_PERIOD_S)
         duration_s = time.perf_counter() - start_time

@@ -82,7 +82,7 @@ def test_restore_reverses_a_wrong_import_and_keeps_later_readings(site, tmp_path
     invoke_command("backup", site, tmp_path / "backup.zip")
     invoke_command("import", site, tmp_path / "history.csv", *WRONG_ZONE, "--overwrite")
     with closing(ReadingStore(site / "state", 60)) as store:
-        store.write(create_block([200], flow=7), imported=False)
+        store.write_block(create_block([200], flow=7), imported=False)
     (tmp_path / "later.csv").write_text("timestamp,detector_id,flow\n2024-03-14T11:21:00Z,a,8\n")
     invoke_command("import", site, tmp_path / "later.csv")
     assert "Undid import" in invoke_command("restore", site, tmp_path / "backup.zip")
@@ -123,7 +123,7 @@ def test_terminated_backup_leaves_no_file(site, tmp_path, signal_number):
     temporary_directory.mkdir(), destination.mkdir()
     flows = np.random.default_rng(0).random((20_000, 200))  # takes half a second to compress
     with closing(ReadingStore(site / "state", 60)) as store:
-        store.write(
+        store.write_block(
             create_block(range(200, 20_200), [str(n) for n in range(200)], flow=flows), True
         )
     environment = os.environ | {"TMPDIR": str(temporary_directory)}

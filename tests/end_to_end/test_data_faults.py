@@ -105,7 +105,7 @@ def test_future_reading_and_rejected_interval_do_not_affect_the_feed(cluster, si
     kill_site(cluster)
     now = int(time.time()) // 60 * 60
     with closing(ReadingStore(site / "state", 60)) as store:
-        store.write(create_block([(now - START) // 60 + 40 * 1440], ["a0"], flow=5), True)
+        store.write_block(create_block([(now - START) // 60 + 40 * 1440], ["a0"], flow=5), True)
     with start_command("site", "run", site):
         wait_until(lambda: cluster.get_forecast("a"))
         wait_until_reported(cluster, site, "future_readings")

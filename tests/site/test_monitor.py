@@ -82,7 +82,7 @@ def test_slow_training_names_its_cause(tmp_path, monkeypatch, update_rate, disk_
 
 def test_history_after_an_undo_equals_one_that_never_saw_the_import(store):
     flows = np.random.default_rng(0).poisson(30, (4000, 2))
-    store.write(create_block(range(4000), "ab", flow=flows), imported=True)
+    store.write_block(create_block(range(4000), "ab", flow=flows), imported=True)
     clean, loader, planner = create_loader(store), create_loader(store), ChangePlanner(store, 2)
     wrong_block = create_block(range(300, 4300), "ab", flow=flows + 9)
     run_operations(store.apply_operation, planner.plan_import([wrong_block], "wrong"))
@@ -100,7 +100,7 @@ def test_history_after_an_undo_equals_one_that_never_saw_the_import(store):
 
 def test_history_follows_a_clock_that_is_corrected_in_either_direction(store, monkeypatch):
     future_minute = 40 * 1440
-    store.write(create_block([0, 1, future_minute], flow=5), imported=False)
+    store.write_block(create_block([0, 1, future_minute], flow=5), imported=False)
     loader = create_loader(store)
     for minute, expected_minute in [(2, 1), (future_minute + 1, future_minute), (2, 1)]:
         monkeypatch.setattr(time, "time", partial(float, START + 60 * minute))

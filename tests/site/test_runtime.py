@@ -112,7 +112,7 @@ def test_connections_are_polled_while_the_history_loads(tmp_path, monkeypatch):
     configuration = load_site_configuration(create_sites(tmp_path) / "north")
     block = create_block(range(0, 4000, 10), flow=7)
     with closing(ReadingStore(configuration.state_directory, 60)) as store:
-        store.write(block, imported=True)
+        store.write_block(block, imported=True)
     loaded_timestamps = []
 
     def record_poll(network, deadline):

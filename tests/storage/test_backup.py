@@ -36,7 +36,7 @@ def backup_path(site, tmp_path):
 
 def write_flow(site, minutes, flow):
     with closing(ReadingStore(site / "state", 60)) as store:
-        store.write(create_block(minutes, flow=flow), imported=False)
+        store.write_block(create_block(minutes, flow=flow), imported=False)
 
 
 def read_flows(state_directory):

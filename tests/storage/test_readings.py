@@ -16,7 +16,7 @@ WRITE_READING = f"""
 import pathlib, sys, numpy
 from splitcast.storage.readings import ReadingBlock, ReadingStore
 block = ReadingBlock(numpy.array([{START + 70 * 60}]), ("c",), dict(flow=numpy.ones((1, 1))))
-ReadingStore(pathlib.Path(sys.argv[1]), 60).write(block, imported=True)
+ReadingStore(pathlib.Path(sys.argv[1]), 60).write_block(block, imported=True)
 """
 
 
@@ -31,7 +31,7 @@ def expire_readings(store, before):
 
 
 def test_empty_store(store):
-    store.write(create_block([], flow=1), imported=False)
+    store.write_block(create_block([], flow=1), imported=False)
     assert (store.get_version(), store.get_latest_timestamp()) == (0, None)
     assert list(store.read_blocks()) == []
 
@@ -46,7 +46,7 @@ def test_random_writes_match_a_dictionary_after_reopening(store, tmp_path):
         values[values < 0.2] = np.nan
         quantity = "flow" if write_index % 3 else "speed"
         block = create_block(minutes, detector_ids, **{quantity: values})
-        store.write(block, imported=write_index % 2 == 0)
+        store.write_block(block, imported=write_index % 2 == 0)
         expected[quantity] |= get_cells(block, quantity=quantity)
     store.close()
     with closing(ReadingStore(tmp_path, 60)) as reopened:
@@ -55,7 +55,7 @@ def test_random_writes_match_a_dictionary_after_reopening(store, tmp_path):
 
 
 def test_blocks_are_ordered_bounded_and_begin_at_start(store):
-    store.write(create_block(range(5000), flow=0), imported=True)
+    store.write_block(create_block(range(5000), flow=0), imported=True)
     timestamps = [block.timestamps for block in store.read_blocks(start=START + 61)]
     assert max(map(len, timestamps)) == 1440
     assert np.concatenate(timestamps).tolist() == list(range(START + 120, START + 300_000, 60))
@@ -63,9 +63,9 @@ def test_blocks_are_ordered_bounded_and_begin_at_start(store):
 
 
 def test_changed_after_returns_only_rewritten_chunks(store):
-    store.write(create_block([0, 100, 200], flow=1), imported=True)
+    store.write_block(create_block([0, 100, 200], flow=1), imported=True)
     version = store.get_version()
-    store.write(create_block([100], flow=2), imported=False)
+    store.write_block(create_block([100], flow=2), imported=False)
     assert get_cells(*store.read_blocks(changed_after=version)) == {(100, "a"): 2}
     assert list(store.read_blocks(changed_after=store.get_version())) == []
 
@@ -74,7 +74,7 @@ def test_follower_sees_every_write_of_any_process(store, tmp_path):
     generator, followed, version = np.random.default_rng(2), {}, 0
     for index in range(60):
         minutes = np.unique(generator.integers(0, 2 * index + 1, generator.integers(1, 3)))
-        store.write(create_block(minutes, "ab"[index % 2], flow=index), imported=False)
+        store.write_block(create_block(minutes, "ab"[index % 2], flow=index), imported=False)
         if index == 30:
             subprocess.run([sys.executable, "-c", WRITE_READING, tmp_path], check=True)
         if generator.random() < 0.7:
@@ -86,9 +86,9 @@ def test_follower_sees_every_write_of_any_process(store, tmp_path):
 
 
 def test_expiry_keeps_imported_readings_and_their_corrections(store):
-    store.write(create_block([0, 100, 300], flow=1), imported=False)
-    store.write(create_block([100, 200], flow=2), imported=True)
-    store.write(create_block([200], flow=3), imported=False)
+    store.write_block(create_block([0, 100, 300], flow=1), imported=False)
+    store.write_block(create_block([100, 200], flow=2), imported=True)
+    store.write_block(create_block([200], flow=3), imported=False)
     expire_readings(store, before=START + 300 * 60)
     assert get_cells(*store.read_blocks()) == {(100, "a"): 2, (200, "a"): 3, (300, "a"): 1}
 
@@ -96,7 +96,7 @@ def test_expiry_keeps_imported_readings_and_their_corrections(store):
 def test_file_size_is_flat_under_retention(store, tmp_path):
     detector_ids, sizes = [f"d{index}" for index in range(50)], []
     for day in range(30):
-        store.write(create_block(np.arange(1440) + 1440 * day, detector_ids, flow=1), False)
+        store.write_block(create_block(np.arange(1440) + 1440 * day, detector_ids, flow=1), False)
         expire_readings(store, before=START + (day - 1) * 86_400)
         sizes.append((tmp_path / "readings/data.mdb").stat().st_size)
     assert sizes[-1] <= 1.1 * sizes[9]
@@ -105,7 +105,7 @@ def test_file_size_is_flat_under_retention(store, tmp_path):
 def test_concurrent_threads_lose_no_write(store):
     def write_detector(detector_id):
         for minute in range(20):
-            store.write(create_block([minute], [detector_id], flow=minute), imported=False)
+            store.write_block(create_block([minute], [detector_id], flow=minute), imported=False)
             assert get_cells(*store.read_blocks())[minute, detector_id] == minute
 
     with ThreadPoolExecutor(4) as executor:
@@ -114,14 +114,14 @@ def test_concurrent_threads_lose_no_write(store):
 
 
 def test_another_interval_is_refused(store, tmp_path):
-    store.write(create_block([0], flow=1), imported=False)
+    store.write_block(create_block([0], flow=1), imported=False)
     store.close()
     with pytest.raises(StorageError, match="interval_s 60"):
         ReadingStore(tmp_path, 300)
 
 
 def test_changed_value_is_reported(store, tmp_path):
-    store.write(create_block([0], flow=123.456), imported=False)
+    store.write_block(create_block([0], flow=123.456), imported=False)
     store.close()
     path = tmp_path / "readings/data.mdb"
     path.write_bytes(path.read_bytes().replace(np.float32(123.456).tobytes(), bytes(4)))
@@ -130,7 +130,7 @@ def test_changed_value_is_reported(store, tmp_path):
 
 
 def test_lost_key_is_reported(store):
-    store.write(create_block([0, 100], flow=1), imported=False)
+    store.write_block(create_block([0, 100], flow=1), imported=False)
     with store.environment.begin_write() as transaction:
         cursor = transaction.cursor()
         assert cursor.set_range(CHUNK_PREFIX) and cursor.delete()

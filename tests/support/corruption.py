@@ -58,7 +58,9 @@ class StoreSample:
             store.save(build_step(number))
         else:
             minutes = range(20 * number, 20 * number + 20)
-            store.write(create_block(minutes, "abcdefghijklmnopqrst", flow=number), imported=False)
+            store.write_block(
+                create_block(minutes, "abcdefghijklmnopqrst", flow=number), imported=False
+            )
 
     def read_content(self):
         with closing(self.open_store()) as store:

@@ -40,7 +40,7 @@ def import_site_history(site_directory: Path, block: ReadingBlock) -> None:
     )
     interval_s = configuration.manifest.parameters.interval_s
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
-        store.write(own_block, imported=True)
+        store.write_block(own_block, imported=True)
 
 
 def generate_site_history(site_directory: Path, end_time: int | None = None) -> None:
@@ -56,7 +56,7 @@ def generate_site_history(site_directory: Path, end_time: int | None = None) -> 
     start = end - parameters.history_days * 86_400
     block = generate_site_readings(configuration.manifest, configuration.site_id, start, end)
     with closing(ReadingStore(configuration.state_directory, parameters.interval_s)) as store:
-        store.write(block, imported=False)
+        store.write_block(block, imported=False)
 
 
 def generate_histories(

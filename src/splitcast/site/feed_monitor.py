@@ -17,6 +17,7 @@ USUAL_DELAY_FACTOR = 3
 MIN_STOP_DELAY_S, INITIAL_STOP_DELAY_S, MAX_STOP_DELAY_S = 300, 900, 1800
 MIN_DELAY_COUNT, MAX_DELAY_COUNT = 5, 60
 REPORT_DURATION_S = 900  # of a rejection or an overwrite
+FAILED_SHARE = 1 / 3  # some detectors of a road network are always stuck or silent
 MAX_LISTED_DETECTORS = 5
 FLAG_PROBLEMS = {
     "stuck": ("detectors_stuck", "repeat one value or read zero; their readings are masked"),
@@ -124,6 +125,6 @@ def list_detector_problems(
             if (omitted_count := len(detector_ids) - MAX_LISTED_DETECTORS) > 0:
                 listed += f" and {omitted_count:,} more"
             remedy = "check those detectors and the feed; /v1/forecast lists all in detector_flags"
-            is_routine = flag == "stale" and 2 * len(detector_ids) < detector_count
+            is_routine = flag != "implausible" and len(detector_ids) < FAILED_SHARE * detector_count
             message = f"detectors {condition}: {listed}"
             yield Problem(code, "info" if is_routine else "warning", message, remedy)

@@ -31,6 +31,8 @@ class HistoryLoader:
         """Merge new and corrected readings into the history."""
         with self._lock:
             version, end = self._store.get_version(), get_loadable_end()
+            if version == self._loaded_version and not self.future_timestamp:
+                return
 
             def read_blocks() -> Iterator[ReadingBlock]:
                 for block in self._read_changes(version, end):
@@ -56,6 +58,7 @@ class HistoryLoader:
             rebuilt.load_changes()
             self.history.replace_state(rebuilt.history)
             self._rewrite_version = rebuilt._rewrite_version
+            self.future_timestamp = rebuilt.future_timestamp
             self._loaded_version, self._loaded_end = rebuilt._loaded_version, rebuilt._loaded_end
 
     def plan_retention(self, retention_days: int) -> Iterator[Operation]:
@@ -66,8 +69,6 @@ class HistoryLoader:
         return planner.plan_retention(before, newest)
 
     def _read_changes(self, version: int, end: int) -> Iterator[ReadingBlock]:
-        if version == self._loaded_version and not self.future_timestamp:
-            return
         newest = self._store.get_latest_timestamp(end) or 0
         start = max(newest - self._window_s, 0)
         if version != self._loaded_version:

@@ -17,6 +17,7 @@ from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.readings import ReadingStore
 
 MIN_FREE_BYTES = 500_000_000
+SPACE_CHECK_INTERVAL_S = 15
 MIN_UPDATE_SHARE = 0.75  # of the steps; a loaded but healthy host reaches 0.95
 MIN_WINDOW_S = 20
 MAX_SAMPLE_COUNT = 60  # one per second
@@ -38,6 +39,7 @@ class SiteMonitor:
         self._checkpoints = checkpoints
         self._samples: deque[_Sample] = deque(maxlen=MAX_SAMPLE_COUNT)
         self._space_problems: list[Problem] = []
+        self._space_check_time = 0.0
 
     def observe_site(self) -> None:
         """Call it once a second, on a thread that may wait for the disk."""
@@ -47,7 +49,9 @@ class SiteMonitor:
         )
         if engine.recovery.is_complete:
             self._samples.append(self._take_sample())
-        self._space_problems = list_space_problems(self._checkpoints.directory)
+        if time.monotonic() >= self._space_check_time:
+            self._space_check_time = time.monotonic() + SPACE_CHECK_INTERVAL_S
+            self._space_problems = list_space_problems(self._checkpoints.directory)
         self._losses.check_stores(engine.recovery.lost_span)
 
     def extend_status(self, status: SiteStatus) -> None:
@@ -59,10 +63,16 @@ class SiteMonitor:
         self.feed.extend_status(status, self._runtime.loader.future_timestamp)
         if forecast and not self.feed.is_stopped(status.origin, status.latest_reading):
             status.add_problems(list_detector_problems(flags, len(forecast.detector_ids)))
+        training_problems = list(self._list_training_problems())
         status.add_problems(
-            [*self._list_training_problems(), *list_loss_problems(self._losses.loss)]
+            problem
+            for problem in list_neighbor_problems(status)
+            # A slow site reads its neighbors' frames late, so all of them look stale.
+            if not (training_problems and problem.code == "neighbor_stale")
         )
-        status.add_problems([*list_neighbor_problems(status), *self._space_problems])
+        status.add_problems(
+            [*training_problems, *self._space_problems, *list_loss_problems(self._losses.loss)]
+        )
 
     def _take_sample(self) -> _Sample:
         update_count = self._runtime.engine.checkpoint.update_count

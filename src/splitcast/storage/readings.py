@@ -68,7 +68,7 @@ class ReadingStore:
         with self.open_records() as records:
             return StateMachine(records).apply_operation(operation)
 
-    def write(self, block: ReadingBlock, imported: bool) -> None:
+    def write_block(self, block: ReadingBlock, imported: bool) -> None:
         """Merge `block` into this store alone, as posted readings. Repeating it is safe."""
         for part in split_block(block, self.get_transaction_span_s(len(block.detector_ids))):
             self.apply_operation(StoreReadings(time=time.time(), block=part, imported=imported))
