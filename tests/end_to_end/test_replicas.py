@@ -90,6 +90,15 @@ def test_minority_answers_503_and_settings_replicate(tmp_path, timestamp):
                 os.kill(follower.pid, signal.SIGCONT)
             trainer, followers = wait_for_roles([trainer, *followers])
 
+        doctor_output = run_command("site", "doctor", followers[0].directory, check=False).stdout
+        assert doctor_output.count("entries behind") == 3
+        assert b"splitcast_replica_trainer 1" in send_request(trainer, "/metrics").body
+        run_command("site", "backup", followers[0].directory, tmp_path / "backup.zip")
+        restored = run_command(
+            "site", "restore", trainer.directory, tmp_path / "backup.zip", check=False
+        )
+        assert "is a replica" in restored.stderr
+
         run_command("site", "block", followers[0].directory, "b")
         wait_until_mode(trainer, "local_only")
         settings_path = Path(followers[1].directory) / "site.toml"

@@ -12,6 +12,7 @@ from splitcast.api.responses import encode_response
 from splitcast.engine.forecast import Mode
 from splitcast.engine.status import NeighborStatus, SiteStatus
 from splitcast.region.manifest import HORIZONS_MIN
+from splitcast.replication.status import ReplicationStatus
 
 _CONTENT_TYPE = b"text/plain; version=0.0.4; charset=utf-8"
 _NEIGHBOR_METRICS: dict[str, tuple[str, Callable[[NeighborStatus], float | None]]] = {
@@ -40,6 +41,8 @@ class _StatusCollector(Collector):
     def collect(self) -> Iterable[Metric]:
         yield from _collect_site_metrics(self._status)
         yield from _collect_neighbor_metrics(self._status)
+        if self._status.replication:
+            yield from _collect_replica_metrics(self._status.replication)
         yield from _collect_http_metrics(self._counters)
 
 
@@ -90,6 +93,17 @@ def _collect_neighbor_metrics(status: SiteStatus) -> Iterator[Metric]:
     for name, (documentation, get_value) in _NEIGHBOR_METRICS.items():
         values = {(site_id,): get_value(entry) for site_id, entry in status.neighbors.items()}
         yield _build_metric(f"neighbor_{name}", documentation, ["neighbor"], values)
+
+
+def _collect_replica_metrics(status: ReplicationStatus) -> Iterator[Metric]:
+    for name, documentation, value in [
+        ("trainer", "1 if this replica is the trainer", status.role == "trainer"),
+        ("epoch", "Rises with every election", status.epoch),
+        ("bytes_sent_total", "Bytes sent to other replicas", status.bytes_sent),
+    ]:
+        yield _build_metric(f"replica_{name}", documentation, [], {(): value})
+    lags = {(name,): member.lag_entries for name, member in status.replicas.items()}
+    yield _build_metric("replica_lag_entries", "Committed entries that it lacks", ["replica"], lags)
 
 
 def _collect_http_metrics(counters: ApiCounters) -> Iterator[Metric]:

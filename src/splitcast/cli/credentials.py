@@ -10,6 +10,7 @@ from splitcast.cluster import site_directory
 from splitcast.errors import InputError
 from splitcast.region.manifest_file import validate_host
 from splitcast.region.membership import CARD_FILE, read_card
+from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import (
     API_CERTIFICATE_FILE,
     compute_fingerprint,
@@ -69,6 +70,8 @@ def rotate_certificate(directory: Path, finish: bool) -> None:
 def rotate_api_certificate(directory: Path, names: tuple[str, ...]) -> None:
     """Replace the API's self-signed HTTPS certificate."""
     hosts = [*names, read_card(directory / CARD_FILE).host, read_settings(directory).api_host]
+    if replica := read_replica_settings(directory):
+        hosts.append(replica.host)
     for host in hosts:
         validate_host(host)
     site_directory.write_api_identity(directory, hosts)

@@ -8,7 +8,7 @@ import click
 import msgspec
 
 from splitcast.cli.options import NEW_DIRECTORY, PORT, directory_argument
-from splitcast.cluster.replica_directory import copy_replica, found_group, recover_replica
+from splitcast.cluster.replica_directory import convert_site, copy_replica, recover_replica
 from splitcast.cluster.site_directory import update_card, write_api_identity
 from splitcast.errors import InputError, SplitcastError
 from splitcast.region.manifest_file import validate_host
@@ -20,7 +20,6 @@ from splitcast.region.replica_settings import (
 )
 from splitcast.region.site_configuration import is_loopback, load_site_configuration
 from splitcast.replication.messages import Member
-from splitcast.replication.status import ReplicationStatus
 from splitcast.site.replica.control import (
     ChangeMember,
     GetStatus,
@@ -71,8 +70,7 @@ def add_replica(
         port = first_port or base_port + 3
         _check_port(configuration.settings.peer_host, port)
         settings = ReplicaSettings(name=FIRST_REPLICA_NAME, host=first_host, port=port)
-        member = Member(host=first_host, port=port, has_vote=True)
-        found_group(directory, settings, {settings.name: member})
+        convert_site(directory, settings)
     members = send_when_started(directory, settings, GetStatus()).status.replicas
     numbers = [int(key[1:]) for key in members if key[0] == "r" and key[1:].isdecimal()]
     fields = {
@@ -126,6 +124,9 @@ def remove_replica(directory: Path, name: str) -> None:
         other = members[running[0]]
         settings = ReplicaSettings(name=running[0], host=other.host, port=other.port)
     send_request(directory, settings, ChangeMember(name, None))
+    address = members[name].host, members[name].port - 2  # as `replica add` chose it
+    addresses = read_card(directory / CARD_FILE).replica_addresses
+    update_card(directory, replica_addresses=tuple(each for each in addresses if each != address))
     click.echo(f"Removed {name}. Stop it and delete its directory, which holds keys and readings.")
 
 
@@ -135,7 +136,8 @@ def remove_replica(directory: Path, name: str) -> None:
 def list_replicas(directory: Path, as_json: bool) -> None:
     """Print each replica's role and lag, as the running replica in DIRECTORY knows them."""
     status = send_request(directory, _read_settings(directory), GetStatus()).status
-    click.echo(msgspec.json.encode(status) if as_json else "\n".join(format_members(status)))
+    lines = [f"{name}: {member.describe_member()}" for name, member in status.replicas.items()]
+    click.echo(msgspec.json.encode(status) if as_json else "\n".join(lines))
 
 
 @click.command()
@@ -158,15 +160,6 @@ def recover_site(directory: Path, yes: bool) -> None:
         f"{settings.name} is now the only replica. Start it, send recent readings again, "
         "and run `splitcast replica add`."
     )
-
-
-def format_members(status: ReplicationStatus) -> list[str]:
-    return [
-        f"{name}  {member.host}:{member.port}  {member.role.replace('_', ' ')}, "
-        f"{'voter' if member.has_vote else 'no vote'}"
-        + ("" if member.lag_entries is None else f", {member.lag_entries} entries behind")
-        for name, member in status.replicas.items()
-    ]
 
 
 def _read_settings(directory: Path) -> ReplicaSettings:

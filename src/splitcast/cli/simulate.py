@@ -8,6 +8,8 @@ import click
 from rich.console import Console
 from rich.progress import track
 
+from splitcast.simulation.replicas import schedule as replica_schedule
+from splitcast.simulation.replicas import simulator as replica_simulator
 from splitcast.simulation.schedule import Schedule, generate_schedule
 from splitcast.simulation.simulator import Outcome, run_schedule
 
@@ -30,6 +32,7 @@ MAX_SITE_COUNT = 2000
     help="Number of processes.",
 )
 @click.option("--digest-model", is_flag=True, help="Replace the model by a hash of its inputs.")
+@click.option("--replicas", is_flag=True, help="Simulate the replicas of one site instead.")
 @click.option("--show-faults", is_flag=True, help="Print the faults of each schedule.")
 def run_simulation(
     schedules: int,
@@ -37,10 +40,16 @@ def run_simulation(
     sites: int | None,
     workers: int | None,
     digest_model: bool,
+    replicas: bool,
     show_faults: bool,
 ) -> None:
     """Check the promises under seeded faults, in simulated time. Exits with 1 on a violation."""
-    generated = [generate_schedule(seed + index, sites, digest_model) for index in range(schedules)]
+    generated = [
+        replica_schedule.generate_schedule(each)
+        if replicas
+        else generate_schedule(each, sites, digest_model)
+        for each in range(seed, seed + schedules)
+    ]
     counts = Counter(schedules=schedules, violations=0)
     console = Console(stderr=True)
     with ProcessPoolExecutor(min(workers or len(os.sched_getaffinity(0)), schedules)) as executor:
@@ -58,8 +67,12 @@ def run_simulation(
         raise SystemExit(1)
 
 
-def _run_with_seed_note(schedule: Schedule) -> Outcome:
+def _run_with_seed_note(
+    schedule: Schedule | replica_schedule.Schedule,
+) -> Outcome | replica_simulator.Outcome:
     try:
+        if isinstance(schedule, replica_schedule.Schedule):
+            return replica_simulator.run_schedule(schedule)
         return run_schedule(schedule)
     except Exception as error:
         error.add_note(f"schedule seed: {schedule.seed}")

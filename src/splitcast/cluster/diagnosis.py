@@ -4,7 +4,7 @@ import socket
 import ssl
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 
 import msgspec
@@ -15,6 +15,8 @@ from splitcast.errors import CorruptStoreError, InputError, StorageError
 from splitcast.problems import Problem
 from splitcast.protocol.messages import HELLO_SIZE, ProtocolError, compute_edge_digest, decode_hello
 from splitcast.region.approval import review_manifest
+from splitcast.region.manifest import SiteEntry
+from splitcast.region.replica_settings import LOG_DIRECTORY
 from splitcast.region.site_configuration import (
     API_KEY_FILE,
     IDENTITY_FILE,
@@ -31,6 +33,7 @@ from splitcast.site.neighbor_problems import CAUSES, list_neighbor_problems
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.environment import DATA_FILE
 from splitcast.storage.readings import ReadingStore
+from splitcast.storage.replica_log import ReplicaLogStore
 from splitcast.transport.errors import classify_error
 from splitcast.transport.identity import TlsIdentity
 
@@ -118,6 +121,10 @@ def _check_stores(configuration: SiteConfiguration, is_running: bool) -> Iterato
             with closing(ReadingStore(directory, interval_s)) as readings:
                 interval_count = readings.verify_content()
                 latest_timestamp = readings.get_latest_timestamp() or 0
+        if (directory / LOG_DIRECTORY / DATA_FILE).exists():
+            with closing(ReplicaLogStore(directory)) as log_store:
+                last_step = log_store.load_log()[0].find_last_step()
+                step = last_step.number if last_step else step
     except CorruptStoreError as error:
         yield Finding("state", False, "corrupt", f"{error}; {error.remedy}")
     except (StorageError, OSError) as error:
@@ -138,8 +145,11 @@ def _check_status(status: SiteStatus, url: str) -> Iterator[Finding]:
         "site", status.serving, status.mode or "not_serving", f"step {status.step}, {url}"
     )
     for problem in status.problem_details:
-        if not problem.code.startswith("neighbor_"):  # diagnose_neighbor reports those
+        if not problem.code.startswith(("neighbor_", "replica_unreachable")):  # see below
             yield _convert_problem(problem)
+    for name, member in status.replication.replicas.items() if status.replication else ():
+        is_ok = member.role in ("trainer", "follower")
+        yield Finding(f"replica {name}", is_ok, member.role, member.describe_member())
     is_stopped = any(problem.code == "feed_stopped" for problem in status.problem_details)
     if status.latest_reading is not None and not is_stopped:
         age_min = max(status.origin - status.latest_reading, 0) // 60
@@ -172,7 +182,7 @@ def _probe_neighbor(configuration: SiteConfiguration, neighbor_id: str) -> None:
     peer = configuration.peers[neighbor_id]
     context = TlsIdentity(configuration.identity_path, {neighbor_id: peer}).client_context
     with (
-        socket.create_connection((peer.host, peer.peer_port), PROBE_TIMEOUT_S) as tcp_socket,
+        _connect_to_trainer(peer) as tcp_socket,
         context.wrap_socket(tcp_socket) as tls_socket,
     ):
         try:
@@ -183,3 +193,11 @@ def _probe_neighbor(configuration: SiteConfiguration, neighbor_id: str) -> None:
         raise ssl.SSLError(ssl.SSL_ERROR_SSL, "it closed the connection on this site's certificate")
     if hello.edge_digest != compute_edge_digest(configuration.manifest.parameters):
         raise ProtocolError("its region parameters differ")
+
+
+def _connect_to_trainer(peer: SiteEntry) -> socket.socket:
+    """Of a neighbor's replicas, only the trainer listens."""
+    for address in peer.replica_addresses:
+        with suppress(OSError):
+            return socket.create_connection(address, PROBE_TIMEOUT_S)
+    return socket.create_connection((peer.host, peer.peer_port), PROBE_TIMEOUT_S)

@@ -44,15 +44,31 @@ def get_listen_host(host: str) -> str:
 
 
 def found_group(directory: Path, settings: ReplicaSettings, members: dict[str, Member]) -> None:
-    """Make the site in `directory` the first of `members`. The others start empty."""
-    is_alone = len(Group(members).list_voters()) == 1
-    base = build_first_base(Group(members, is_founding=not is_alone))
-    vote = VoteRecord(base.epoch, standing=Standing.ADMITTED if is_alone else Standing.EMPTY)
-    with closing(ReplicaLogStore(directory / STATE_DIRECTORY)) as store:
-        store.reset_log(vote, base, AppliedState(base.index))
+    """Make the new site in `directory` the first of `members`. The others start empty."""
+    base = build_first_base(Group(members, is_founding=True))
+    with closing(ReplicaLogStore(directory / STATE_DIRECTORY)) as log_store:
+        log_store.reset_log(VoteRecord(base.epoch), base, AppliedState(base.index))
+    _mark_as_replica(directory, settings)
+
+
+def convert_site(directory: Path, settings: ReplicaSettings) -> None:
+    """Make a site, which may be running, a group of one replica."""
+    configuration = load_site_configuration(directory)
+    state_directory = configuration.state_directory
+    interval_s = configuration.manifest.parameters.interval_s
+    with (
+        closing(ReadingStore(state_directory, interval_s)) as readings,
+        closing(ReplicaLogStore(state_directory)) as log_store,
+    ):
+        # A restored site's store has the index of its former group.
+        _start_sole_group(log_store, settings, AppliedState(readings.get_applied_index()), 0)
+    _mark_as_replica(directory, settings)
+
+
+def _mark_as_replica(directory: Path, settings: ReplicaSettings) -> None:
     _write_replication_identity(directory)
+    write_replica_settings(directory, settings)  # a running site acts on it at once
     record_digests(directory)
-    write_replica_settings(directory, settings)  # last, since a running site acts on it
 
 
 def copy_replica(
@@ -69,8 +85,8 @@ def copy_replica(
     host = get_listen_host(settings.host)
     addresses = {"peer_host": host, "peer_port": peer_port, "api_host": host, "api_port": api_port}
     write_settings(directory, replace(read_settings(source), **addresses))
-    record_digests(directory)
     write_replica_settings(directory, settings)
+    record_digests(directory)
     sync_directory(directory.parent)
 
 
@@ -90,17 +106,22 @@ def recover_replica(directory: Path, settings: ReplicaSettings) -> None:
         log = stores.load_log()
         indexes = range(stores.applied.index + 1, log.last_index + 1)
         stores.apply_entries(indexes.start, [log.get_entry(index) for index in indexes])
-        applied = stores.flush_state()
-        # Neighbors refuse an epoch below one that the lost replicas may have reached.
-        generation = max((log.vote.epoch >> EPOCH_BITS_PER_SECOND) + 1, int(time.time()))
-        epoch = generation << EPOCH_BITS_PER_SECOND
-        index = max(log.last_index, readings.get_applied_index()) + 1
-        member = Member(host=settings.host, port=settings.port, has_vote=True)
-        base = Base(index, epoch, Group({settings.name: member}), index)
+        index = max(log.last_index, readings.get_applied_index())
+        applied = replace(stores.flush_state(), index=index)
         _write_replication_identity(directory)  # which excludes the former replicas
-        log_store.reset_log(
-            VoteRecord(epoch, None, Standing.ADMITTED), base, replace(applied, index=index)
-        )
+        _start_sole_group(log_store, settings, applied, log.vote.epoch)
+
+
+def _start_sole_group(
+    log_store: ReplicaLogStore, settings: ReplicaSettings, applied: AppliedState, known_epoch: int
+) -> None:
+    # Neighbors refuse an epoch below one that former replicas may have reached.
+    generation = max((known_epoch >> EPOCH_BITS_PER_SECOND) + 1, int(time.time()))
+    epoch, index = generation << EPOCH_BITS_PER_SECOND, applied.index + 1
+    member = Member(host=settings.host, port=settings.port, has_vote=True)
+    base = Base(index, epoch, Group({settings.name: member}), index)
+    vote = VoteRecord(epoch, None, Standing.ADMITTED)
+    log_store.reset_log(vote, base, replace(applied, index=index))
 
 
 def _write_replication_identity(directory: Path) -> None:

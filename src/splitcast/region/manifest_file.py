@@ -14,6 +14,7 @@ from splitcast.region.manifest import MANIFEST_VERSION, UNITS, Manifest, RegionP
 MANIFEST_FILE = "region.toml"
 INTERVALS_S = (10, 15, 20, 30, 60, 100, 120, 150, 180, 300, 450, 600, 900, 1800, 3600)
 MAX_SITE_ID_BYTES = 64
+MAX_REPLICA_ADDRESSES = 8  # neighbors dial each of them
 MAX_DETECTOR_ID_BYTES = 200
 
 
@@ -120,6 +121,12 @@ def validate_site(site_id: str, site: SiteEntry) -> None:
             )
     if not 0 <= site.peer_port <= 65535:
         raise InputError(f"site {site_id!r} has peer_port {site.peer_port}; expected 0 to 65535")
+    if len(site.replica_addresses) > MAX_REPLICA_ADDRESSES:
+        raise InputError(f"site {site_id!r} has over {MAX_REPLICA_ADDRESSES} replica_addresses")
+    for host, port in site.replica_addresses:
+        validate_host(host)
+        if not 0 < port <= 65535:
+            raise InputError(f"site {site_id!r} has a replica on port {port}; expected 1 to 65535")
 
 
 def _validate_neighbors(manifest: Manifest, site_id: str) -> None:

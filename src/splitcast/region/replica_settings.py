@@ -5,11 +5,14 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from splitcast.errors import InputError
 from splitcast.region.files import read_toml, write_toml
 from splitcast.region.site_configuration import REPLICA_FILE, Port
 
 REPLICA_VERSION = 1
 REPLICATION_IDENTITY_FILE = "replication.pem"  # the same on all of a site's replicas
+DIGEST_FILE = ".shared-files.json"  # what each shared file held when it was last replicated
+LOG_DIRECTORY = "replication"  # in state/
 FIRST_REPLICA_NAME = "r1"
 
 ReplicaName = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_-]{0,31}\Z")]
@@ -25,7 +28,13 @@ class ReplicaSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 def read_replica_settings(directory: Path) -> ReplicaSettings | None:
     """Return None for a site without replicas."""
     path = directory / REPLICA_FILE
-    return read_toml(path, ReplicaSettings, REPLICA_VERSION) if path.exists() else None
+    if path.exists():
+        return read_toml(path, ReplicaSettings, REPLICA_VERSION)
+    if (directory / DIGEST_FILE).exists():  # on its own, it would be a second trainer
+        raise InputError(
+            f"{path} is missing; write it again, with this replica's name, host and port"
+        )
+    return None
 
 
 def write_replica_settings(directory: Path, settings: ReplicaSettings) -> None:

@@ -22,6 +22,11 @@ class MemberStatus(Struct, frozen=True, kw_only=True):
         int | None, Meta(description="Committed log entries that are not on its disk yet.")
     ]
 
+    def describe_member(self) -> str:
+        lag = "" if self.lag_entries is None else f", {self.lag_entries} entries behind"
+        vote = "voter" if self.has_vote else "no vote"
+        return f"{self.role.replace('_', ' ')}{lag}; {vote}, at {self.host}, port {self.port}"
+
 
 class ReplicationStatus(Struct, frozen=True, kw_only=True):
     name: Annotated[str, Meta(description="The replica that answered.")]
@@ -36,7 +41,7 @@ def describe_members(node: Node, now: float) -> dict[str, MemberStatus]:
     leader, commit_index = node.leader, node.log.commit_index
     followers = leader.followers if leader else {}
 
-    def describe_member(name: str, member: Member) -> MemberStatus:
+    def build_status(name: str, member: Member) -> MemberStatus:
         progress = followers.get(name) or Progress()
         role: Role = "follower" if progress.is_admitted else "catching_up"
         lag_entries = max(commit_index - progress.durable_index, 0)
@@ -53,4 +58,4 @@ def describe_members(node: Node, now: float) -> dict[str, MemberStatus]:
             lag_entries=lag_entries if is_known else None,
         )
 
-    return {name: describe_member(name, member) for name, member in node.log.group.members.items()}
+    return {name: build_status(name, member) for name, member in node.log.group.members.items()}

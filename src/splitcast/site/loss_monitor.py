@@ -17,6 +17,7 @@ from splitcast.engine.recovery import LostSpan
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.problems import Problem
 from splitcast.region.files import replace_file
+from splitcast.region.replica_settings import LOG_DIRECTORY
 from splitcast.storage.checkpoints import CheckpointStore, ReadingsMark
 from splitcast.storage.readings import ReadingStore
 
@@ -49,7 +50,8 @@ class LossMonitor:
         self._seen_span: LostSpan | None = None
         self._checked_version = readings.get_version()
         self.loss = self._saved_loss = read_loss(self._path.parent)
-        if self._checked_version < self._mark.version:
+        is_replica = (self._path.parent / LOG_DIRECTORY).exists()  # the others repair its stores
+        if self._checked_version < self._mark.version and not is_replica:
             self._add_loss(self._first_missing or 0, int(time.time()))
 
     def check_stores(self, span: LostSpan | None) -> None:

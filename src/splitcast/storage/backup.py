@@ -19,8 +19,10 @@ import msgspec
 from splitcast.errors import CorruptStoreError, InputError, StorageError
 from splitcast.region.files import PRIVATE_MODE, replace_file, sync_directory
 from splitcast.region.manifest_file import MANIFEST_FILE
+from splitcast.region.replica_settings import REPLICATION_IDENTITY_FILE
 from splitcast.region.site_configuration import (
     IDENTITY_FILE,
+    REPLICA_FILE,
     SETTINGS_FILE,
     STATE_DIRECTORY,
     SiteConfiguration,
@@ -43,6 +45,7 @@ STORE_NAMES = ("checkpoints", "readings")
 MEMBER_PATTERN = re.compile(
     r"\w[\w.-]*\.(toml|pem)|state/annotations\.json|state/(checkpoints|readings)/data\.mdb"
 )
+REPLICA_FILES = (REPLICA_FILE, REPLICATION_IDENTITY_FILE)  # a restored site has no replicas
 ARCHIVE_ERRORS = (zipfile.BadZipFile, zlib.error, EOFError, KeyError, RuntimeError, ValueError)
 
 
@@ -87,7 +90,8 @@ def create_backup(site_directory: Path, destination: Path) -> tuple[Path, Backup
         snapshot = Path(temporary_name)
         (snapshot / STATE_DIRECTORY).mkdir()
         for path in (*site_directory.iterdir(), *configuration.state_directory.iterdir()):
-            if MEMBER_PATTERN.fullmatch(name := path.relative_to(site_directory).as_posix()):
+            name = path.relative_to(site_directory).as_posix()
+            if MEMBER_PATTERN.fullmatch(name) and name not in REPLICA_FILES:
                 shutil.copy(path, snapshot / name)
         with closing(CheckpointStore(configuration.state_directory)) as checkpoints:
             checkpoints.environment.copy_snapshot(snapshot / STATE_DIRECTORY / "checkpoints")
@@ -128,6 +132,12 @@ def restore_backup(backup_path: Path, site_directory: Path) -> RestoreResult:
 
     Existing configuration stays, since it may revoke tokens or neighbors that the backup allows.
     """
+    if (site_directory / REPLICA_FILE).exists():
+        raise InputError(
+            f"{site_directory} is a replica, whose state must equal the others'. To restore "
+            "readings, pass --readings-only. To repair this replica, delete its state/ and start "
+            "it. If all replicas are lost, restore into a new directory"
+        )
     site_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
     state_directory = site_directory / STATE_DIRECTORY
     staging_parent = state_directory if state_directory.is_dir() else site_directory  # same volume

@@ -17,13 +17,13 @@ from msgspec.structs import replace
 
 from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.region.files import replace_file
+from splitcast.region.replica_settings import LOG_DIRECTORY
 from splitcast.replication.log import Base, Log, VoteRecord, Write
 from splitcast.replication.messages import Entry, Standing, Step
 from splitcast.storage.checksums import add_checksum, verify_checksum
 from splitcast.storage.environment import Environment
 
 FORMAT_VERSION = 1
-LOG_DIRECTORY = "replication"
 SEAL_FILE = "seal"
 MAP_SIZE = 4 << 30
 APPLIED_KEY, ENTRY_PREFIX, HEADER_KEY, PART_PREFIX, STEP_PREFIX = b"a", b"e", b"h", b"p", b"s"

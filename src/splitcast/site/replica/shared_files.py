@@ -15,6 +15,7 @@ import xxhash
 from msgspec.structs import replace
 
 from splitcast.region.files import PRIVATE_MODE, replace_file
+from splitcast.region.replica_settings import DIGEST_FILE
 from splitcast.region.site_configuration import (
     API_CERTIFICATE_FILE,
     API_KEY_FILE,
@@ -28,7 +29,6 @@ from splitcast.region.site_configuration import (
 )
 from splitcast.storage.replica_log import SharedFile
 
-DIGEST_FILE = ".shared-files.json"
 LOCAL_FILES = (API_CERTIFICATE_FILE, API_KEY_FILE, REPLICA_FILE)
 LOCAL_SETTINGS = {"peer_host": "", "peer_port": 0, "api_host": "", "api_port": 0, "https": "auto"}
 

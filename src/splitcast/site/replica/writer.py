@@ -49,8 +49,9 @@ class CommandWriter:
         )
         operation = decode_operation(command.operation)
         with closing(ReplicaLogStore(state_directory)) as log_store:
-            if log_store.load_log()[0].last_index == 1:  # all replicas will start from this store
-                return self._store.apply_operation(operation)
+            log, _ = log_store.load_log()
+        if log.group.is_founding and log.last_index == 1:  # the others will copy this store
+            return self._store.apply_operation(operation)
         if not self._has_warned:
             self._has_warned = True
             logger.warning(
