@@ -18,7 +18,7 @@ def test_finer_intervals_are_summed_once():
         (60, "a,0"),
         (90, "a,3,70"),
     ]
-    block = parse_rows(*rows).block
+    block = parse_rows(*rows).merge_blocks()
     assert get_cells(block) == {(0, "a"): 10, (1, "a"): 3}
     assert get_cells(block, quantity="speed") == {(0, "a"): 90, (1, "a"): 70}
     assert get_cells(block, quantity="occupancy") == {(0, "a"): 0.375}
@@ -26,24 +26,24 @@ def test_finer_intervals_are_summed_once():
 
 def test_partly_covered_interval_is_missing():
     parsed = parse_rows((0, "a,1"), (30, "a,2"), (60, "a,4"), (90, "a,-1"), (0, "b,5"))
-    assert get_cells(parsed.block) == {(0, "a"): 3}
+    assert get_cells(parsed.merge_blocks()) == {(0, "a"): 3}
     assert get_causes(parsed) == {4: "incomplete", 5: "negative", 6: "incomplete"}
 
 
 def test_each_detector_has_its_own_period():
     parsed = parse_rows((0, "a,1"), (20, "a,2"), (40, "a,3"), (0, "b,5"), (60, "b,6"))
-    assert get_cells(parsed.block) == {(0, "a"): 6, (0, "b"): 5, (1, "b"): 6}
+    assert get_cells(parsed.merge_blocks()) == {(0, "a"): 6, (0, "b"): 5, (1, "b"): 6}
 
 
 def test_hourly_rates_are_converted_before_summing():
     rows = [(60 * minute, "a,120") for minute in range(5)]
     parsed = parse_rows(*rows, parameters=create_parameters(interval_s=300), flow_unit="veh/h")
-    assert get_cells(parsed.block) == {(0, "a"): 10}
+    assert get_cells(parsed.merge_blocks()) == {(0, "a"): 10}
 
 
 def test_one_misaligned_row_does_not_change_the_period():
     parsed = parse_rows((0, "a,1"), (30, "a,9"), (60, "a,2"), (120, "a,3"), (180, "a,4"))
-    assert list(get_cells(parsed.block).values()) == [1, 2, 3, 4]
+    assert list(get_cells(parsed.merge_blocks()).values()) == [1, 2, 3, 4]
     assert get_causes(parsed) == {3: "misaligned"}
 
 
@@ -72,8 +72,11 @@ def test_row_per_lane_is_refused(minute_count):
 )
 def test_one_misaligned_row_in_a_short_request_affects_no_other_row(rows, expected_cells):
     parsed = parse_rows(*rows)
-    assert (get_cells(parsed.block), get_causes(parsed)) == (expected_cells, {2: "misaligned"})
+    assert (get_cells(parsed.merge_blocks()), get_causes(parsed)) == (
+        expected_cells,
+        {2: "misaligned"},
+    )
 
 
 def test_two_halves_of_one_interval_are_summed():
-    assert get_cells(parse_rows((0, "a,1"), (30, "a,2")).block) == {(0, "a"): 3}
+    assert get_cells(parse_rows((0, "a,1"), (30, "a,2")).merge_blocks()) == {(0, "a"): 3}

@@ -9,13 +9,14 @@ from tests.support.readings import START
 
 
 def test_ids_and_values_survive_an_export(tmp_path):
-    detector_ids = ("Zürich 3", 'A1, "north"', "a;b")
+    detector_ids = ("Zürich 3", 'A1, "north"', "=cmd()")
     flow = np.array([[0, 1 / 3, np.nan], [1e-7, np.nan, 5999.5]], np.float32)
     block = ReadingBlock(START + np.array([0, 60]), detector_ids, {"flow": flow})
     path = tmp_path / "export.csv"
     with path.open("wb") as stream:
         write_csv([block], stream)
-    parsed = read_readings_file(path)
+    assert ",'=cmd()," in path.read_text()
+    parsed, _ = read_readings_file(path)
     assert parsed.detector_ids == detector_ids
     np.testing.assert_array_equal(parsed.timestamps, block.timestamps)
     np.testing.assert_array_equal(parsed.values["flow"], flow)

@@ -26,8 +26,8 @@ EXPECTED = {(0, "a"): 12, (1, "b"): 0}
 )
 def test_spellings_give_the_same_readings(text):
     parsed = parse_body(text)
-    assert (get_cells(parsed.block), get_causes(parsed)) == (EXPECTED, {})
-    assert parsed.ignored_counts == {}
+    assert (get_cells(parsed.merge_blocks()), get_causes(parsed)) == (EXPECTED, {})
+    assert parsed.findings.ignored_counts == {}
 
 
 def test_column_mapping_zone_and_units():
@@ -43,9 +43,9 @@ def test_column_mapping_zone_and_units():
         speed_unit="mph",
         occupancy_unit="percent",
     )
-    assert get_cells(parsed.block) == {(0, "a"): 12}
-    assert parsed.block.values["speed"].item() == pytest.approx(80.4672)
-    assert parsed.block.values["occupancy"].item() == 0.125
+    assert get_cells(parsed.merge_blocks()) == {(0, "a"): 12}
+    assert parsed.merge_blocks().values["speed"].item() == pytest.approx(80.4672)
+    assert parsed.merge_blocks().values["occupancy"].item() == 0.125
 
 
 def test_report_of_one_station_uses_the_total_and_not_a_lane():
@@ -55,7 +55,7 @@ def test_report_of_one_station_uses_the_total_and_not_a_lane():
         parameters=create_parameters(interval_s=300, time_zone="America/Los_Angeles"),
         detector="a",
     )
-    assert get_cells(parsed.block) == {(-10 * 1440, "a"): 7, (0, "a"): 9}
+    assert get_cells(parsed.merge_blocks()) == {(-10 * 1440, "a"): 7, (0, "a"): 9}
 
 
 @pytest.mark.parametrize(
@@ -74,14 +74,14 @@ def test_report_of_one_station_uses_the_total_and_not_a_lane():
 def test_thousands_separator_needs_evidence(delimiter, flow, speed, query, expected):
     rows = [["timestamp", "detector_id", "flow", "speed"], [str(START), "a", flow, speed]]
     parsed = parse_body("\n".join(map(delimiter.join, rows)), **query)
-    assert get_cells(parsed.block).get((0, "a")) == expected
-    assert expected or "decimal_mark" in parsed.rejections[0].message
+    assert get_cells(parsed.merge_blocks()).get((0, "a")) == expected
+    assert expected or "decimal_mark" in parsed.findings.rejections[0].message
 
 
 def test_error_codes_are_missing_and_never_zero():
     flows = ["-1", "255", "9999", "#DIV/0!", "", "1,5"]
     parsed = parse_body(LONG + "".join(f"{START},b,{flow}\n" for flow in flows), error_codes="255")
-    assert get_cells(parsed.block) == EXPECTED
+    assert get_cells(parsed.merge_blocks()) == EXPECTED
     causes = ["negative", "error_code", "error_code", "non_finite", "missing", "malformed"]
     assert get_causes(parsed) == dict(enumerate(causes, start=4))
 
@@ -89,7 +89,7 @@ def test_error_codes_are_missing_and_never_zero():
 def test_line_numbers_and_multiline_cells_across_batches():
     rows = [f'{START + 60 * index},a,{index},"first\nsecond\nthird"\n' for index in range(3000)]
     parsed = parse_body("timestamp,detector_id,flow,note\n" + "".join(rows) + "Total,,9\n")
-    assert get_cells(parsed.block) == {(index, "a"): index for index in range(3000)}
+    assert get_cells(parsed.merge_blocks()) == {(index, "a"): index for index in range(3000)}
     assert get_causes(parsed) == {9002: "invalid_timestamp"}
 
 
@@ -101,7 +101,7 @@ def test_line_numbers_and_multiline_cells_across_batches():
         ("timestamp,detector_id,cars\n", "--flow-column"),
         ("timestamp,detector_id,cars,speed\n", "--flow-column"),
         ("time,detector,Lane 1 Flow,Lane 2 Flow\n", "several flow columns"),
-        (LONG.encode("utf-16"), "not UTF-8"),
+        (LONG.encode("utf-16"), "not UTF-8 text; set --encoding"),
         (b"PK\x03\x04", "save it as CSV"),
     ],
 )
@@ -118,7 +118,7 @@ def test_request_with_too_many_cells_is_refused_before_padding():
 @pytest.mark.parametrize("bad_row", [f'{START},b,"4', f'"{START},b,4', "01/02/2024 08:00,b,4"])
 def test_unclosed_quote_or_ambiguous_date_rejects_only_its_row(bad_row):
     parsed = parse_body(LONG.replace(HEADER, f"{HEADER}{bad_row}\n"))
-    assert get_cells(parsed.block) == EXPECTED
+    assert get_cells(parsed.merge_blocks()) == EXPECTED
     assert list(get_causes(parsed)) == [2]
 
 
@@ -129,7 +129,9 @@ def test_unclosed_quote_or_ambiguous_date_rejects_only_its_row(bad_row):
 def test_stated_unit_is_converted_to_that_of_the_region(column, expected):
     parameters = create_parameters(target="speed", unit="mph")
     parsed = parse_body(f"timestamp,detector_id,{column}\n{START},a,60\n", parameters=parameters)
-    assert get_cells(parsed.block, quantity="speed") == {(0, "a"): pytest.approx(expected, 1e-4)}
+    assert get_cells(parsed.merge_blocks(), quantity="speed") == {
+        (0, "a"): pytest.approx(expected, 1e-4)
+    }
 
 
 def test_stated_unit_is_not_mixed_with_readings_of_an_unspecified_unit():

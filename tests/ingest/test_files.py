@@ -7,10 +7,8 @@ import numpy as np
 import pytest
 
 from splitcast.errors import InputError
-from splitcast.ingest.files import infer_interval, parse_files, read_readings_file
-from splitcast.ingest.options import ParseOptions
-from splitcast.ingest.parser import ReadingsParser
-from tests.support.readings import NOW, START, create_parameters, get_cells
+from splitcast.ingest.files import read_readings_file
+from tests.support.readings import START, create_parameters, get_cells, parse_paths
 
 
 def save_npz(directory, **changes):
@@ -26,16 +24,18 @@ def save_npz(directory, **changes):
 
 
 def test_npz_is_sorted_and_validated(tmp_path, caplog):
-    block = read_readings_file(save_npz(tmp_path))
-    assert (get_cells(block), infer_interval(block)) == ({(0, "401"): 3, (5, "401"): 0}, 300)
-    assert "1 flow values rejected as negative" in caplog.text
-    assert "1 timestamps rejected as future" in caplog.text
+    block, interval_s = read_readings_file(save_npz(tmp_path))
+    assert (get_cells(block), interval_s) == ({(0, "401"): 3, (5, "401"): 0}, 300)
+    assert "1 rejected as negative" in caplog.text
+    assert "2 rejected as future" in caplog.text
 
 
 def test_npz_is_summed_to_the_interval_of_a_region(tmp_path):
-    parser = ReadingsParser(ParseOptions(), NOW, create_parameters(interval_s=600), ["401"])
-    [parsed] = parse_files(parser, [save_npz(tmp_path)])
-    assert (get_cells(parsed.block), parsed.unknown_detectors) == ({(0, "401"): 3}, ["402"])
+    [parsed] = parse_paths([save_npz(tmp_path)], create_parameters(interval_s=600), ["401"])
+    assert (get_cells(parsed.merge_blocks()), list(parsed.findings.unknown_detectors)) == (
+        {(0, "401"): 3},
+        ["402"],
+    )
 
 
 @pytest.mark.parametrize(
@@ -58,9 +58,9 @@ def test_invalid_npz_names_the_cause(tmp_path, changes, message):
 def test_compressed_wide_csv_keeps_its_interval(tmp_path):
     path = tmp_path / "readings.csv.gz"
     path.write_bytes(gzip.compress(b"Time,007,x\n2024-03-14 09:00,1,2\n2024-03-14 09:15,3,\n"))
-    block = read_readings_file(path, "Europe/Berlin")
+    block, interval_s = read_readings_file(path, "Europe/Berlin")
     assert get_cells(block) == {(0, "007"): 1, (0, "x"): 2, (15, "007"): 3}
-    assert infer_interval(block) == 900
+    assert interval_s == 900
     path.write_bytes(path.read_bytes()[:-10])
     with pytest.raises(InputError, match="not a complete gzip file"):
         read_readings_file(path)
@@ -70,7 +70,7 @@ def test_compressed_npz_with_utf8_ids_is_read(tmp_path):
     path = tmp_path / "readings.npz.gz"
     archive_path = save_npz(tmp_path, detector_ids=["Süd".encode(), b"x"])
     path.write_bytes(gzip.compress(archive_path.read_bytes()))
-    assert get_cells(read_readings_file(path)) == {(0, "Süd"): 3, (5, "Süd"): 0}
+    assert get_cells(read_readings_file(path)[0]) == {(0, "Süd"): 3, (5, "Süd"): 0}
 
 
 def test_text_file_named_npz_names_the_cause(tmp_path):
@@ -84,9 +84,9 @@ def test_gaps_and_a_misaligned_detector_do_not_change_the_interval(tmp_path):
     rows = [f"{START + offset},a,1\n{START + offset + 7},b,2\n" for offset in (0, 300, 1200)]
     path = tmp_path / "readings.csv"
     path.write_text("timestamp,detector_id,flow\n" + "".join(rows))
-    block = read_readings_file(path)
+    block, interval_s = read_readings_file(path)
     assert get_cells(block) == {(0, "a"): 1, (5, "a"): 1, (20, "a"): 1}
-    assert infer_interval(block) == 300
+    assert interval_s == 300
 
 
 def test_pipe_names_the_cause():

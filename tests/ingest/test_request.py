@@ -34,21 +34,21 @@ def parse_rows(*changes, **query):
 )
 def test_bad_row_does_not_reject_good_rows(change, cause):
     parsed = parse_rows({"flow": 0}, change, {"detector_id": "b", "flow": "2.5"})
-    assert get_cells(parsed.block) == {(0, "a"): 0, (0, "b"): 2.5}
+    assert get_cells(parsed.merge_blocks()) == {(0, "a"): 0, (0, "b"): 2.5}
     assert get_causes(parsed) == {1: cause}
     assert orjson.loads(orjson.dumps(parsed.get_reply()))["accepted"] == 2
 
 
 def test_invalid_speed_keeps_the_flow():
     parsed = parse_rows({"flow": 0, "speed": -1})
-    assert parsed.block.values.keys() == {"flow"}
+    assert parsed.merge_blocks().values.keys() == {"flow"}
     assert parsed.get_reply()["ignored_values"] == {"speed": 1}
 
 
 def test_last_duplicate_wins_per_quantity():
     parsed = parse_rows({"flow": 1, "speed": 50}, {"flow": 2})
-    assert get_cells(parsed.block) == {(0, "a"): 2}
-    assert get_cells(parsed.block, quantity="speed") == {(0, "a"): 50}
+    assert get_cells(parsed.merge_blocks()) == {(0, "a"): 2}
+    assert get_cells(parsed.merge_blocks(), quantity="speed") == {(0, "a"): 50}
     assert parsed.get_reply()["duplicates"] == 1
 
 
@@ -107,8 +107,8 @@ def test_mutated_input_gives_a_reply_or_an_input_error(body):
         except InputError:
             continue
         orjson.dumps(parsed.get_reply())
-        assert all(0 <= flow <= 6000 for flow in get_cells(parsed.block).values())
-        assert all(time % 60 == 0 and time <= NOW for time in parsed.block.timestamps)
+        assert all(0 <= flow <= 6000 for flow in get_cells(parsed.merge_blocks()).values())
+        assert all(time % 60 == 0 and time <= NOW for time in parsed.merge_blocks().timestamps)
 
 
 def test_json_with_too_many_rows_is_refused_before_decoding():
@@ -127,4 +127,4 @@ def test_csv_without_line_breaks_is_not_taken_for_a_header(timestamp):
 def test_an_empty_detector_id_is_malformed():
     parsed = parse_body(f"timestamp,detector_id,flow\n{START},,1\n{START},a,2\n", "text/csv")
     assert get_causes(parsed) == {2: "malformed"}
-    assert (parsed.accepted_count, parsed.unknown_detectors) == (1, [])
+    assert (parsed.accepted_count, list(parsed.findings.unknown_detectors)) == (1, [])

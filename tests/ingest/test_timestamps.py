@@ -32,12 +32,12 @@ def parse_times(*texts, **query):
     ],
 )
 def test_spellings_of_one_instant(text):
-    assert parse_times(text).block.timestamps.tolist() == [START]
+    assert parse_times(text).merge_blocks().timestamps.tolist() == [START]
 
 
 def test_one_late_row_decides_the_date_order():
     parsed = parse_times(*["04/03/2024 9:00"] * 2000, "14/03/2024 9:00")
-    assert parsed.block.timestamps.tolist() == [START - 10 * 86_400, START]
+    assert parsed.merge_blocks().timestamps.tolist() == [START - 10 * 86_400, START]
 
 
 @pytest.mark.parametrize(
@@ -51,14 +51,14 @@ def test_ambiguous_date_order_is_refused(texts):
 @pytest.mark.parametrize(("date_order", "days"), [("dmy", -10), ("mdy", 20)])
 def test_date_order_option(date_order, days):
     parsed = parse_times("04/03/2024 8:00Z", date_order=date_order)
-    assert parsed.block.timestamps.tolist() == [START + days * 86_400]
+    assert parsed.merge_blocks().timestamps.tolist() == [START + days * 86_400]
 
 
 def test_daylight_saving_changes_reject_only_their_rows():
     parsed = parse_times(
         "2024-10-27 02:30", "2024-03-31 02:30", "2024-10-27 02:30+02:00", "2024-10-27 02:30+01:00"
     )
-    assert parsed.block.timestamps.tolist() == [1729989000, 1729992600]
-    repeated, skipped = (rejection.message for rejection in parsed.rejections)
+    assert parsed.merge_blocks().timestamps.tolist() == [1729989000, 1729992600]
+    repeated, skipped = (rejection.message for rejection in sorted(parsed.findings.rejections))
     assert "occurs twice in Europe/Berlin because of a daylight-saving change" in repeated
     assert "does not exist in Europe/Berlin" in skipped

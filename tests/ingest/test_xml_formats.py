@@ -1,7 +1,7 @@
 import pytest
 
 from splitcast.errors import InputError
-from tests.support.readings import get_causes, get_cells, parse_body
+from tests.support.readings import get_causes, get_cells, parse_body, parse_paths
 
 ANY_VEHICLE = "<vehicleType>anyVehicle</vehicleType>"
 SHORT_VEHICLES = "<lengthCharacteristic><vehicleLength>5.6</vehicleLength></lengthCharacteristic>"
@@ -76,7 +76,7 @@ def parse_datex(measured_data):
     ],
 )
 def test_datex_sums_all_vehicles_over_lanes(values, flow, speed):
-    block = parse_datex(create_measured_data(values)).block
+    block = parse_datex(create_measured_data(values)).merge_blocks()
     assert get_cells(block).get((0, "a")) == flow
     assert get_cells(block, quantity="speed").get((0, "a")) == speed
 
@@ -84,14 +84,21 @@ def test_datex_sums_all_vehicles_over_lanes(values, flow, speed):
 def test_datex_record_version_must_match():
     parsed = parse_datex(create_measured_data([60, 0, 50, 0, -1], version=4))
     assert parsed.accepted_count == 0
-    assert "version '4', but the site table describes version '3'" in parsed.rejections[0].message
+    assert (
+        "version '4', but the site table describes version '3'"
+        in parsed.findings.rejections[0].message
+    )
 
 
-def test_sumo_counts_are_summed_per_minute():
+def test_sumo_counts_are_summed_per_minute(tmp_path):
     parsed = parse_body(SUMO, "application/xml", start="2024-03-14T08:00:00Z")
-    assert get_cells(parsed.block) == {(0, "a"): 4, (0, "b"): 0}
-    assert get_cells(parsed.block, quantity="speed") == {(0, "a"): 90}
-    assert get_cells(parsed.block, quantity="occupancy") == {(0, "a"): 0.25}
+    [parts] = parsed.parts
+    assert (parts.period_s, len(get_cells(parts.block))) == (30, 5)
+    (tmp_path / "loops.xml").write_text(SUMO)
+    [parsed] = parse_paths([tmp_path / "loops.xml"], start="2024-03-14T08:00:00Z")
+    assert get_cells(parsed.merge_blocks()) == {(0, "a"): 4, (0, "b"): 0}
+    assert get_cells(parsed.merge_blocks(), quantity="speed") == {(0, "a"): 90}
+    assert get_cells(parsed.merge_blocks(), quantity="occupancy") == {(0, "a"): 0.25}
     assert get_causes(parsed) == {5: "incomplete"}
 
 

@@ -5,8 +5,8 @@ import pytest
 from click.testing import CliRunner
 
 from splitcast.cli.backup import back_up_site
+from splitcast.cli.export import export_readings
 from splitcast.cli.inspection import run_doctor
-from splitcast.cli.readings import export_readings
 from splitcast.errors import CorruptStoreError
 from splitcast.storage.commit_marker import MARKER_FILE
 from tests.support.cluster import create_two_site_region, run_command

@@ -1,12 +1,18 @@
 """Small reading blocks, and the readings parser with a fixed clock."""
 
 from datetime import datetime
+from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 
+from splitcast.ingest.files import parse_files
+from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.request import parse_readings_request
-from splitcast.region.manifest import RegionParameters
+from splitcast.ingest.source import SourceDescription
+from splitcast.region.manifest import Manifest, RegionParameters, SiteEntry
 from splitcast.region.readings import ReadingBlock
+from splitcast.region.site_configuration import SiteConfiguration
 from tests.support.cluster import create_region
 
 START = int(datetime.fromisoformat("2024-03-14T08:00:00Z").timestamp())
@@ -17,11 +23,24 @@ def create_parameters(**fields):
     return RegionParameters(region_id="test", seed=1, created_at=START, **fields)
 
 
-def parse_body(body, content_type="text/csv", parameters=None, **query):
-    """Parse a request to a site with the detectors "a" and "b"."""
+def create_configuration(parameters=None, detector_ids=("a", "b"), directory=Path("/nonexistent")):
+    sites = {"north": SiteEntry(detectors=tuple(detector_ids), neighbors=())}
+    manifest = Manifest(parameters=parameters or create_parameters(), sites=sites, links=())
+    return SiteConfiguration(directory, SimpleNamespace(site_id="north"), manifest, {})
+
+
+def parse_body(body, content_type="text/csv", parameters=None, detector_ids=("a", "b"), **query):
+    """Parse a request to the site "north"."""
     body = body.encode() if isinstance(body, str) else body
-    parameters = parameters or create_parameters()
-    return parse_readings_request(body, content_type, query, parameters, ("a", "b"), NOW)
+    return parse_readings_request(
+        body, content_type, query, create_configuration(parameters, detector_ids), NOW
+    )
+
+
+def parse_paths(paths, parameters=None, detector_ids=("a", "b"), **fields):
+    """Parse files as `site import` does."""
+    configuration = create_configuration(parameters, detector_ids)
+    return parse_files(create_site_parser(SourceDescription(**fields), configuration, NOW), paths)
 
 
 def create_block(minutes, detector_ids=("a",), **values):

@@ -1,17 +1,25 @@
 """POST /v1/readings."""
 
+from collections.abc import Iterator
+from itertools import chain
 from time import time
 from typing import Annotated, Any
 
+import numpy as np
 import orjson
 import xxhash
 from msgspec import Struct
 
 from splitcast.api.endpoint import Call, Endpoint, describe
 from splitcast.api.responses import encode_response
-from splitcast.ingest.options import ParseOptions
-from splitcast.ingest.request import parse_readings_request
-from splitcast.storage.changes import plan_post
+from splitcast.ingest.report import ParsedReadings
+from splitcast.ingest.request import ReadingsQuery, parse_readings_request
+from splitcast.region.readings import ReadingBlock, ReadingParts
+from splitcast.storage.changes import plan_post, run_operations
+from splitcast.storage.chunks import select_rows
+from splitcast.storage.operations import Operation
+
+MAX_OPERATION_ROW_COUNT = 2880  # between two operations, the live feed can write
 
 
 class Reading(Struct):
@@ -53,15 +61,14 @@ def post_readings(call: Call) -> bytes:
         bytes(call.request.body or b""),
         call.request.headers.get(b"content-type", b"").decode("latin-1"),
         call.get_parameters(),
-        configuration.manifest.parameters,
-        configuration.manifest.sites[configuration.site_id].detectors,
+        configuration,
         time(),
     )
-    operation = plan_post(readings.block, (), _compute_request_id(call))
+    operations = _plan_operations(readings, _compute_request_id(call))
     if readings.dry_run:
-        result = call.backend.preview_operation(operation)
+        result = run_operations(call.backend.preview_operation, operations)
     else:
-        result = call.backend.apply_operation(operation)
+        result = run_operations(call.backend.apply_operation, operations)
         call.backend.count_posted_rows(readings.accepted_count, readings.rejection_counts)
     reply = {
         **readings.get_reply(),
@@ -70,6 +77,33 @@ def post_readings(call: Call) -> bytes:
         "pending_intervals": result.pending_intervals,
     }
     return encode_response(orjson.dumps(reply))
+
+
+def _plan_operations(readings: ParsedReadings, request_id: str) -> Iterator[Operation]:
+    """Yield one operation for a live request, and several of bounded size for a long history."""
+    row_count = sum(entry.row_count for entry in readings.blocks)
+    if (
+        row_count + sum(len(parts.block.timestamps) for parts in readings.parts)
+        <= MAX_OPERATION_ROW_COUNT
+    ):
+        yield plan_post(readings.merge_blocks(), readings.parts, request_id)
+        return
+    empty_block = ReadingBlock(np.empty(0, np.int64), (), {})
+    contents = chain(
+        ((rows, []) for block in readings.blocks.load_blocks() for rows in _split_rows(block)),
+        (
+            (empty_block, [ReadingParts(parts.period_s, rows)])
+            for parts in readings.parts
+            for rows in _split_rows(parts.block)
+        ),
+    )
+    for index, (block, parts) in enumerate(contents):
+        yield plan_post(block, parts, request_id and f"{request_id}-{index}")
+
+
+def _split_rows(block: ReadingBlock) -> Iterator[ReadingBlock]:
+    for start in range(0, len(block.timestamps), MAX_OPERATION_ROW_COUNT):
+        yield select_rows(block, slice(start, start + MAX_OPERATION_ROW_COUNT))
 
 
 def _compute_request_id(call: Call) -> str:
@@ -89,7 +123,7 @@ ENDPOINTS = [
         handler=post_readings,
         thread="ingest",
         summary="Store readings. The accepted ones are durable, unless dry_run is set",
-        query=ParseOptions,
+        query=ReadingsQuery,
         body=Readings,
         other_body_types=("text/csv", "application/xml", "multipart/form-data"),
         response=IngestReply,

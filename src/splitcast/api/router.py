@@ -33,6 +33,8 @@ ENDPOINT_MODULES = (
     "readings_endpoint",
     "site_endpoints",
 )
+MAX_LIVE_BODY_BYTES = 1 << 20  # a larger body has its own thread, so that the live feed never waits
+BULK_TIMEOUT_FACTOR = 12
 RATE_ERROR_DELAY_S = 0.25  # a 429 costs as much as a forecast, so a prompt one would limit nothing
 
 Response = bytes | asyncio.Future[bytes] | Retry | EventStream
@@ -44,6 +46,7 @@ class Router:
         self._backend = backend
         self._deferral_end_time = 0.0
         self._ingest_worker = BackgroundWorker("ingest", job_timeout_s)
+        self._bulk_worker = BackgroundWorker("bulk ingest", BULK_TIMEOUT_FACTOR * job_timeout_s)
         self._query_worker = BackgroundWorker("query", job_timeout_s)
         self.streams = StreamHub(backend)
         self._forecasts = ForecastService(backend, partial(self._verify_token, "read"))
@@ -74,6 +77,7 @@ class Router:
 
     def stop_workers(self) -> None:
         self._ingest_worker.stop()
+        self._bulk_worker.stop()
         self._query_worker.stop()
 
     def get_response_headers(self, request: Request) -> bytes:
@@ -95,6 +99,8 @@ class Router:
                 return result if isinstance(result, Retry | EventStream) else _encode_result(result)
             if endpoint.thread == "query":
                 worker, job = self._query_worker, partial(_run_handler, endpoint, call)
+            elif len(request.body or b"") > MAX_LIVE_BODY_BYTES:
+                worker, job = self._bulk_worker, partial(_run_handler, endpoint, call)
             else:
                 worker = self._ingest_worker
                 job = partial(self._run_ingest_handler, endpoint, call, monotonic())

@@ -152,7 +152,7 @@ def delete_readings(
         raise click.UsageError("select the readings with --start, --end or --detectors")
     configuration = load_site_configuration(directory)
     zone = ZoneInfo(configuration.manifest.parameters.time_zone)
-    first, last = _parse_time("--start", start, zone), _parse_time("--end", end, zone)
+    first, last = parse_time_option("--start", start, zone), parse_time_option("--end", end, zone)
     if first is not None and last is not None and first >= last:
         raise InputError(f"--start {start} is not before --end {end}")
     detector_ids = None if detectors is None else tuple(detectors.split(","))
@@ -188,7 +188,7 @@ def _revert_changes(
                 )
 
 
-def _parse_time(option: str, text: str | None, zone: ZoneInfo) -> int | None:
+def parse_time_option(option: str, text: str | None, zone: ZoneInfo) -> int | None:
     if text is None:
         return None
     try:

@@ -12,6 +12,7 @@ from rich.console import Console
 
 from splitcast.cli.options import EXISTING_DIRECTORY, EXISTING_FILE
 from splitcast.cli.progress import create_progress
+from splitcast.cli.source import add_source_options, pop_description
 from splitcast.engine.model_settings import parse_model_settings
 from splitcast.errors import InputError
 from splitcast.evaluation.backtest import (
@@ -100,7 +101,7 @@ def add_backtest_options(command: Callable[..., None]) -> Callable[..., None]:
     ]
     for option in reversed(options):
         command = option(command)
-    return command
+    return add_source_options(["time_zone"], hidden=True)(command)
 
 
 @contextmanager
@@ -174,7 +175,8 @@ def run_evaluation(
     **inputs: Any,
 ) -> None:
     """Backtest joint training against local training on recorded readings."""
-    manifest, dataset = load_inputs(**inputs)
+    description = pop_description(inputs)
+    manifest, dataset = load_inputs(**inputs, description=description)
     schedule = build_schedule(dataset.row_count, span, initial_updates, updates_per_hour)
     with show_progress("Backtest") as report_progress:
         backtest = Backtest(manifest, dataset, schedule, model)

@@ -5,18 +5,20 @@ import threading
 import time
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import IO
+from typing import IO, Any
 
 import click
 
 from splitcast.cli.options import EXISTING_FILE, directory_argument
+from splitcast.cli.source import add_source_options, pop_description
 from splitcast.cluster.feeder import FeedClock, Feeder, create_file_source, create_synthetic_source
 from splitcast.cluster.history import find_unknown_detectors
 from splitcast.cluster.inventory import read_inventory
 from splitcast.errors import InputError
-from splitcast.ingest.files import infer_interval, read_readings_file
+from splitcast.ingest.files import read_readings_file
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
+from splitcast.region.membership import get_detector_owners
 from splitcast.region.topology import extract_site_manifests
 from splitcast.simulation.traffic import SiteTraffic
 
@@ -32,6 +34,7 @@ UTC_TIME = click.DateTime(["%Y-%m-%d", "%Y-%m-%dT%H:%M:%S", "%Y-%m-%dT%H:%M:%SZ"
 @click.option(
     "--acknowledgments", type=click.File("ab"), help="Append acknowledged readings as JSON lines."
 )
+@add_source_options(["start"], hidden=True)
 def feed_readings(
     directory: Path,
     readings: Path | None,
@@ -39,6 +42,7 @@ def feed_readings(
     start: datetime | None,
     end: datetime | None,
     acknowledgments: IO[bytes] | None,
+    **options: Any,
 ) -> None:
     """Send live synthetic readings, or replay a file, to the sites of DIRECTORY/cluster.json."""
     logging.basicConfig(format="%(asctime)s %(message)s")
@@ -46,13 +50,15 @@ def feed_readings(
     parameters, sites = manifest.parameters, read_inventory(directory)
     interval_s = parameters.interval_s
     if readings:
-        block = read_readings_file(
-            readings, parameters.time_zone, parameters.target, parameters.unit
+        block, _ = read_readings_file(
+            readings,
+            parameters.time_zone,
+            parameters.target,
+            parameters.unit,
+            pop_description(options),
+            list(get_detector_owners(manifest)),
+            interval_s,
         )
-        if len(block.timestamps) > 1 and (file_interval_s := infer_interval(block)) != interval_s:
-            raise InputError(
-                f"{readings} has an interval of {file_interval_s} s; the region's is {interval_s} s"
-            )
         if unknown_ids := find_unknown_detectors(manifest, block):
             logging.warning("skipping %d unknown detectors: %s", len(unknown_ids), unknown_ids[:5])
         first = start.replace(tzinfo=UTC).timestamp() if start else block.timestamps[0]

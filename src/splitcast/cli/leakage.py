@@ -7,6 +7,7 @@ import orjson
 from rich.console import Console
 
 from splitcast.cli.evaluate import add_backtest_options, show_progress
+from splitcast.cli.source import pop_description
 from splitcast.evaluation.backtest import load_inputs
 from splitcast.evaluation.leakage import DEFAULT_UPDATE_COUNT, measure_leakage
 from splitcast.evaluation.site_runner import RunOptions
@@ -37,7 +38,8 @@ def report_leakage(
     **inputs: Any,
 ) -> None:
     """Measure how well a neighbor reconstructs a site's readings."""
-    manifest, dataset = load_inputs(**inputs)
+    description = pop_description(inputs)
+    manifest, dataset = load_inputs(**inputs, description=description)
     options = RunOptions(model, returns_gradients=not untrained)
     with show_progress("Leakage") as report_progress:
         report = measure_leakage(

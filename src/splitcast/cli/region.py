@@ -19,6 +19,7 @@ from splitcast.cli.options import (
 )
 from splitcast.cli.progress import create_progress
 from splitcast.cli.signals import interrupt_on_termination
+from splitcast.cli.source import add_source_options, pop_description
 from splitcast.cluster.history import (
     find_unknown_detectors,
     generate_histories,
@@ -33,7 +34,7 @@ from splitcast.cluster.provisioning import (
     provision_sites,
 )
 from splitcast.errors import InputError
-from splitcast.ingest.files import infer_interval, read_readings_file
+from splitcast.ingest.files import read_readings_file
 from splitcast.region.detector_details import write_detector_details
 from splitcast.region.manifest import UNITS, UNSPECIFIED_UNIT, Manifest, Quantity
 from splitcast.region.manifest_file import write_manifest
@@ -81,7 +82,12 @@ PARAMETER_OPTIONS = (
 )
 
 
-@click.command(params=[*PARAMETER_OPTIONS, *SETTINGS_OPTIONS])
+@click.command(
+    params=[
+        *PARAMETER_OPTIONS,
+        *SETTINGS_OPTIONS,
+    ]
+)
 @click.argument("directory", type=NEW_DIRECTORY)
 @click.option("--sites", type=click.IntRange(1, 30_000), help="Generate this many synthetic sites.")
 @click.option(
@@ -90,7 +96,7 @@ PARAMETER_OPTIONS = (
 @click.option("--uneven", is_flag=True, help="With --sites: hubs, leaves and unequal site sizes.")
 @click.option("--no-history", is_flag=True, help="With --sites: leave history to generate-history.")
 @click.option("--topology", type=EXISTING_DIRECTORY, help="Directory of topology CSV files.")
-@click.option("--readings", type=EXISTING_FILE, help="History to import, as CSV or .npz.")
+@click.option("--readings", type=EXISTING_FILE, help="History to import, in any format.")
 @click.option("--hosts", default="127.0.0.1", help="Comma-separated hosts, assigned round-robin.")
 @click.option(
     "--base-port",
@@ -101,12 +107,12 @@ PARAMETER_OPTIONS = (
 )
 @click.option("--replicas", type=click.IntRange(1, 32), default=1, help="Replicas per site.")
 @click.option("--replicated-sites", metavar="A,B", help="Give --replicas only to these sites.")
+@add_source_options(["time_zone"], hidden=True)
 def create_region(directory: Path, **options: Any) -> None:
     """Create a region with all of its site directories."""
     if (options["sites"] is None) == (options["topology"] is None):
         raise click.UsageError("pass exactly one of --sites and --topology")
-    if options["readings"] and options["interval_s"]:
-        raise click.UsageError("--readings fixes the interval; to aggregate, use `site import`")
+    description = pop_description(options)
     deployment = Deployment(
         hosts=tuple(host.strip() for host in options["hosts"].split(",")),
         base_port=options["base_port"],
@@ -122,7 +128,9 @@ def create_region(directory: Path, **options: Any) -> None:
     if fields["synthetic"] and fields["target"] not in (None, "flow"):
         raise click.UsageError("--sites generates only flow; another --target needs --topology")
     if options["readings"] and UNSPECIFIED_UNIT in UNITS[fields["target"] or "flow"]:
-        fields["unit"] = fields["unit"] or UNSPECIFIED_UNIT
+        fields["unit"] = (
+            fields["unit"] or getattr(description, f"{fields['target']}_unit") or UNSPECIFIED_UNIT
+        )
     parameters = create_parameters(**fields)
     if options["topology"]:
         topology = read_topology(options["topology"])
@@ -132,10 +140,16 @@ def create_region(directory: Path, **options: Any) -> None:
         )
     block = None
     if options["readings"]:
-        block = read_readings_file(
-            options["readings"], parameters.time_zone, parameters.target, parameters.unit
+        block, interval_s = read_readings_file(
+            options["readings"],
+            parameters.time_zone,
+            parameters.target,
+            parameters.unit,
+            description,
+            topology.list_detectors(),
+            options["interval_s"],
         )
-        parameters = create_parameters(**fields | {"interval_s": infer_interval(block)})
+        parameters = create_parameters(**fields | {"interval_s": interval_s})
     manifest = build_manifest(topology, parameters)
     if block is not None:
         _report_history_gaps(manifest, block)

@@ -10,7 +10,7 @@ from splitcast.cluster.workers import create_worker_pool
 from splitcast.errors import InputError
 from splitcast.region.manifest import Manifest
 from splitcast.region.membership import get_detector_owners
-from splitcast.region.readings import ReadingBlock
+from splitcast.region.readings import ReadingBlock, select_detectors
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.simulation.traffic import generate_site_readings
 from splitcast.storage.readings import ReadingStore
@@ -32,12 +32,7 @@ def find_unknown_detectors(manifest: Manifest, block: ReadingBlock) -> list[str]
 def import_site_history(site_directory: Path, block: ReadingBlock) -> None:
     configuration = load_site_configuration(site_directory)
     own_ids = set(configuration.manifest.sites[configuration.site_id].detectors)
-    columns = [index for index, key in enumerate(block.detector_ids) if key in own_ids]
-    own_block = ReadingBlock(
-        block.timestamps,
-        tuple(block.detector_ids[index] for index in columns),
-        {quantity: values[:, columns] for quantity, values in block.values.items()},
-    )
+    own_block = select_detectors(block, own_ids)
     interval_s = configuration.manifest.parameters.interval_s
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
         store.write_block(own_block, imported=True)

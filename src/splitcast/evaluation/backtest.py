@@ -19,7 +19,8 @@ from splitcast.evaluation.parallel import Frames, Job, ProgressCallback, SitePro
 from splitcast.evaluation.scores import Scorer, Scores
 from splitcast.evaluation.site_runner import RunOptions, count_rounds, run_site
 from splitcast.evaluation.trees import run_trees
-from splitcast.ingest.files import infer_interval, read_readings_file
+from splitcast.ingest.files import read_readings_file
+from splitcast.ingest.source import SourceDescription
 from splitcast.region.manifest import (
     Manifest,
     Quantity,
@@ -60,10 +61,12 @@ def load_inputs(
     target: Quantity = "flow",
     seed: int = 0,
     time_zone: str = "UTC",
+    description: SourceDescription | None = None,
 ) -> tuple[Manifest, Dataset]:
     topology = read_topology(topology_directory)
-    block = read_readings_file(readings_path, time_zone, target)
-    interval_s = infer_interval(block)
+    block, interval_s = read_readings_file(
+        readings_path, time_zone, target, None, description, topology.list_detectors()
+    )
     parameters = RegionParameters(
         region_id="backtest",
         seed=seed,

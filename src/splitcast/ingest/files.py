@@ -9,15 +9,16 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import IO, cast
 
-import numpy as np
+from msgspec.structs import replace
 
 from splitcast.errors import InputError
-from splitcast.ingest.npz_format import read_npz
-from splitcast.ingest.options import ParseOptions
-from splitcast.ingest.parser import ReadingsParser, infer_spacing
+from splitcast.ingest.detector_index import DetectorIndex
+from splitcast.ingest.overlap import count_overlaps
+from splitcast.ingest.parser import ReadingsParser
 from splitcast.ingest.report import ParsedReadings
-from splitcast.ingest.size_limit import REMEDY, get_available_memory
-from splitcast.ingest.validation import find_invalid_values
+from splitcast.ingest.sample_set import ReadContext
+from splitcast.ingest.size_limit import REMEDY
+from splitcast.ingest.source import SourceDescription
 from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingBlock
 
@@ -32,9 +33,9 @@ def open_binary(path: Path) -> IO[bytes]:
 
 def parse_files(
     parser: ReadingsParser, paths: Sequence[Path], open_file: Opener = open_binary
-) -> Iterator[ParsedReadings]:
+) -> list[ParsedReadings]:
     """Parse each file. DATEX II site tables among `paths` apply to all other files."""
-    data_paths = []
+    data_paths, results = [], []
     for path in paths:
         with _open_stream(path, open_file) as stream:
             if not parser.load_site_table(stream, str(path)):
@@ -43,59 +44,50 @@ def parse_files(
         raise InputError("a DATEX II site table holds no readings; pass the measured data with it")
     for path in data_paths:
         with _open_stream(path, open_file) as stream:
-            yield parser.parse_stream(stream, str(path), available_bytes=get_available_memory())
+            results.append(parser.parse_stream(stream, str(path)))
+    parser.sum_remaining_parts()
+    count_overlaps(results)
+    return results
 
 
 def read_readings_file(
-    path: Path, time_zone: str = "UTC", target: Quantity | None = None, unit: str | None = None
-) -> ReadingBlock:
-    """Read every detector at the file's own interval, and log what is rejected.
+    path: Path,
+    time_zone: str = "UTC",
+    target: Quantity | None = None,
+    unit: str | None = None,
+    description: SourceDescription | None = None,
+    detector_ids: Sequence[str] = (),
+    interval_s: int | None = None,
+) -> tuple[ReadingBlock, int]:
+    """Return the readings of every detector and their interval, and log what is rejected.
 
-    `target` is the quantity of a wide CSV, and the one whose invalid values reject a row. It is
-    converted to `unit`.
+    `target` is the quantity whose invalid values reject a row. It is converted to `unit`.
+    `detector_ids` only help to tell the columns apart. Finer readings are summed to `interval_s`.
     """
-    if path.suffix.lower() == ".npz":
-        block, problems = _read_matrices(path)
-    else:
-        options = ParseOptions(time_zone=time_zone, quantity=target)
-        stored_units = {target: unit} if target and unit else None
-        parser = ReadingsParser(options, time.time(), stored_units=stored_units)
-        [parsed] = parse_files(parser, [path])
-        block, problems = parsed.block, parsed.describe_rejections()
-    if not block.values:
-        raise InputError("; ".join([f"{path} has no usable readings", *problems]))
-    for problem in problems:
+    description = description or SourceDescription()
+    description = replace(description, quantity=description.quantity or target)
+
+    def parse_file(target_interval_s: int | None) -> ParsedReadings:
+        detectors = DetectorIndex(detector_ids, accepts_any=True)
+        context = ReadContext(description, time_zone, detectors, time.time(), target_interval_s)
+        return parse_files(
+            ReadingsParser(context, {target: unit} if target and unit else {}), [path]
+        )[0]
+
+    parsed = parse_file(None)
+    if interval_s and interval_s != parsed.interval_s:
+        if interval_s % parsed.interval_s and any(entry.row_count > 1 for entry in parsed.blocks):
+            raise InputError(
+                f"{path} has an interval of {parsed.interval_s} s; the region's is {interval_s} s"
+            )
+        parsed = parse_file(interval_s)
+    if not parsed.blocks:
+        raise InputError(
+            "; ".join([f"{path} has no usable readings", *parsed.describe_rejections()])
+        )
+    for problem in parsed.describe_rejections():
         logger.warning("%s: %s", path, problem)
-    return block
-
-
-def infer_interval(block: ReadingBlock) -> int:
-    return infer_spacing(block.timestamps)
-
-
-def _read_matrices(path: Path) -> tuple[ReadingBlock, list[str]]:
-    """Validate an .npz file in its matrix form, which takes far less memory than its samples."""
-    with open_binary(path) as stream:
-        block = read_npz(stream, str(path))
-    problems = []
-    interval_s = infer_interval(block)
-    is_future, is_misaligned = block.timestamps > time.time(), block.timestamps % interval_s != 0
-    for cause, mask in {
-        "future": is_future,
-        f"misaligned to {interval_s} s": is_misaligned,
-    }.items():
-        if invalid_count := np.count_nonzero(mask):
-            problems.append(f"{invalid_count:,} timestamps rejected as {cause}")
-    is_valid = ~(is_future | is_misaligned)
-    values = {quantity: array[is_valid] for quantity, array in block.values.items()}
-    for quantity, array in values.items():
-        masks = find_invalid_values(quantity, array, array, interval_s)
-        for cause, mask in masks.items():
-            if invalid_count := np.count_nonzero(~np.isnan(array[mask])):
-                problems.append(f"{invalid_count:,} {quantity} values rejected as {cause}")
-                array[mask] = np.nan
-    values = {quantity: array for quantity, array in values.items() if not np.isnan(array).all()}
-    return ReadingBlock(block.timestamps[is_valid], block.detector_ids, values), problems
+    return parsed.merge_blocks(), parsed.interval_s
 
 
 @contextmanager

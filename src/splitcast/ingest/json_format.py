@@ -1,81 +1,96 @@
-"""The JSON form of readings: {"readings": [{"timestamp", "detector_id", "flow"}]}."""
+"""JSON readings, {"readings": [{"timestamp", "detector_id", "flow"}]}, read as a long table."""
 
 import json
-import math
-from array import array
-from typing import IO, get_args
+from collections.abc import Iterator
+from dataclasses import replace
+from itertools import chain
+from typing import IO, Any
 
 import numpy as np
 
 from splitcast.errors import InputError
-from splitcast.ingest.options import ParseOptions
-from splitcast.ingest.samples import MAX_QUOTED_LENGTH, Samples, TextIndex
-from splitcast.ingest.size_limit import check_stream_size
-from splitcast.ingest.timestamps import resolve_timestamps
-from splitcast.region.manifest import Quantity
+from splitcast.ingest.cells import CellBatch, encode_column
+from splitcast.ingest.columns import Header
+from splitcast.ingest.layout import find_layout
+from splitcast.ingest.sample_set import ReadContext, SampleSet
+from splitcast.ingest.size_limit import check_memory
+from splitcast.ingest.table_reader import read_table
 
 CELLS_PER_CONTAINER = 4
-BYTES_PER_OBJECT = 700  # its text, its dict and its sample
+BYTES_PER_OBJECT = 700  # its text and its dict
+MAX_KEY_COUNT = 100
+BATCH_ROW_COUNT = 5000
+HEAD_ROW_COUNT = 10
 
 
-def parse_json(
-    stream: IO[bytes],
-    source: str,
-    options: ParseOptions,
-    max_cell_count: float,
-    available_bytes: float,
-) -> Samples:
-    check_stream_size(stream, source, (b"{",), BYTES_PER_OBJECT, available_bytes)
+def read_json(stream: IO[bytes], source: str, context: ReadContext) -> SampleSet:
+    document = _load_document(stream, source, context.max_cell_count)
+    rows = [row if isinstance(row, dict) else {} for row in document.pop("readings")]
+    # A period or a unit next to "readings" applies to every row.
+    outer_keys = list(document)[:MAX_KEY_COUNT]
+    outer = Header(outer_keys, source, context.description)
+    defaults = {
+        outer_keys[index]: document[outer_keys[index]]
+        for index in outer.match_role("period") + outer.match_role("unit")
+    }
+    keys = list(dict.fromkeys(chain(chain.from_iterable(rows), defaults)))
+    if len(keys) > MAX_KEY_COUNT:
+        raise InputError(f"{source}: the readings have more than {MAX_KEY_COUNT} different keys")
+    header, description = Header(keys, source, context.description), context.description
+    target = description.quantity or "flow"
+    # A key that no row has is missing in each row, which does not make the request unusable.
+    keys += [] if header.has_role("timestamp", "date", "end") else ["timestamp"]
+    keys += [] if header.has_role("detector") or description.detector else ["detector_id"]
+    keys += [] if header.has_role(target) else [target]
+
+    def list_cells(selected_rows: list[dict[str, Any]], key: str) -> list[str]:
+        values = (row.get(key, defaults.get(key)) for row in selected_rows)
+        return [value if type(value) is str else _format_value(value) for value in values]
+
+    head = list(zip(*(list_cells(rows[:HEAD_ROW_COUNT], key) for key in keys), strict=True))
+    layout = find_layout(Header(keys, source, description), head, "", context)
+    layout.facts = replace(layout.facts, is_spacing_meaningful=False)
+    required_keys = [keys[index] for index in layout.time.times + layout.id_columns]
+
+    def iterate_batches() -> Iterator[CellBatch]:
+        for start in range(0, len(rows), BATCH_ROW_COUNT):
+            batch = rows[start : start + BATCH_ROW_COUNT]
+            yield CellBatch(
+                np.arange(start, start + len(batch), dtype=np.int32),
+                {
+                    index: encode_column(list_cells(batch, keys[index]))
+                    for index in layout.list_columns()
+                },
+                [
+                    number
+                    for key in required_keys
+                    for number, row in enumerate(batch, start)
+                    if row.get(key) is None
+                ],
+                f"expected an object with {' and '.join(required_keys)}",
+            )
+
+    return read_table(iterate_batches, layout, source, context, is_point_default=True)
+
+
+def _load_document(stream: IO[bytes], source: str, max_cell_count: int | None) -> dict[str, Any]:
     content = stream.read()
     # Checked before decoding, which holds the GIL and expands `{}` to over 60 bytes.
     container_count = content.count(b"{") + content.count(b"[")
-    if content.count(b",") + CELLS_PER_CONTAINER * container_count > max_cell_count:
+    if not max_cell_count:
+        check_memory(source, container_count * BYTES_PER_OBJECT)
+    elif content.count(b",") + CELLS_PER_CONTAINER * container_count > max_cell_count:
         raise InputError(f"{source} has too many JSON values; split it into smaller requests")
     # Unlike orjson and msgspec, the standard parser accepts NaN and 1e999, so one such value
     # rejects only its row.
     try:
-        document = json.loads(content)
+        document = json.loads(content, parse_constant=lambda _: "inf")
     except (ValueError, RecursionError) as error:
         raise InputError(f"{source} is not valid JSON: {error}") from error
     if not isinstance(document, dict) or not isinstance(document.get("readings"), list):
         raise InputError(f'{source} must be a JSON object whose "readings" is an array')
-    rows = [row if isinstance(row, dict) else {} for row in document["readings"]]
-
-    timestamp_texts, detector_ids = TextIndex(), TextIndex()
-    text_indexes = [timestamp_texts[str(row.get("timestamp"))] for row in rows]
-    detector_indexes = [detector_ids[str(row.get("detector_id"))] for row in rows]
-    samples = Samples(
-        rows=np.arange(len(rows), dtype=np.int32),
-        timestamps=np.array(text_indexes, np.int64),
-        detector_indexes=np.array(detector_indexes, np.int32),
-        detector_ids=tuple(detector_ids),
-        values={},
-    )
-    for quantity in get_args(Quantity):
-        if quantity == (options.quantity or "flow") or any(quantity in row for row in rows):
-            numbers = array("f")
-            for index, value in enumerate(row.get(quantity) for row in rows):
-                numbers.append(_convert_number(value))
-                if math.isinf(numbers[-1]):
-                    text = json.dumps(value)[:MAX_QUOTED_LENGTH]
-                    samples.number_errors[quantity, index] = f"{text} is not a finite number"
-            samples.values[quantity] = np.asarray(numbers)
-    is_malformed = [row.get("timestamp") is None or row.get("detector_id") is None for row in rows]
-    samples.reject(
-        np.array(is_malformed, np.bool_),
-        "malformed",
-        lambda _: "expected an object with timestamp and detector_id",
-    )
-    resolve_timestamps(samples, list(timestamp_texts), options)
-    return samples
+    return document
 
 
-def _convert_number(value: object) -> float:
-    """Return NaN for null, and infinity for anything else that is not a finite number."""
-    if value is None:
-        return math.nan
-    try:
-        number = float(str(value))
-    except ValueError:
-        return math.inf
-    return math.inf if math.isnan(number) else number
+def _format_value(value: object) -> str:
+    return "" if value is None else "{...}" if isinstance(value, dict | list) else str(value)

@@ -1,6 +1,5 @@
 """NumPy archives with `timestamps`, `detector_ids` and a [time, detector] array per quantity."""
 
-import math
 import zipfile
 import zlib
 from collections.abc import Collection
@@ -11,22 +10,41 @@ from numpy.lib.npyio import NpzFile
 from numpy.typing import NDArray
 
 from splitcast.errors import InputError
-from splitcast.ingest.samples import Samples
-from splitcast.ingest.size_limit import BYTES_PER_SAMPLE, check_memory
+from splitcast.ingest.cells import tile_column
+from splitcast.ingest.sample_set import ReadContext, SampleSet
+from splitcast.ingest.samples import InputFacts, create_samples
+from splitcast.ingest.size_limit import check_memory
 from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingBlock
 
 MAX_TIMESTAMP = 10**10
+BYTES_PER_CELL = 24  # three quantities, each loaded and then sorted
+BATCH_SAMPLE_COUNT = 1 << 16
 
 
-def read_npz(stream: IO[bytes], source: str, available_bytes: float = math.inf) -> ReadingBlock:
+def read_npz(stream: IO[bytes], source: str, context: ReadContext) -> SampleSet:
+    block = _load_block(stream, source)
+    sample_set = SampleSet(context, InputFacts(quantities=tuple(block.values), is_matrix=True))
+    detector_count = len(block.detector_ids)
+    row_limit = BATCH_SAMPLE_COUNT // max(detector_count, 1) + 1
+    for start in range(0, len(block.timestamps), row_limit):
+        timestamps = block.timestamps[start : start + row_limit]
+        samples = create_samples(np.arange(start, start + len(timestamps)).repeat(detector_count))
+        samples["timestamp"] = timestamps.repeat(detector_count)
+        for quantity, values in block.values.items():
+            samples[quantity] = values[start : start + row_limit].ravel()
+        sample_set.add_samples(samples, tile_column(block.detector_ids, len(timestamps)), None)
+    return sample_set
+
+
+def _load_block(stream: IO[bytes], source: str) -> ReadingBlock:
     """Return the archive's arrays in time order, with the values not yet validated."""
     try:
         with NpzFile(stream, allow_pickle=False) as archive:
             _check_names(archive.files, source)
             times = _read_array(archive, "timestamps")
             detector_ids = _read_array(archive, "detector_ids").astype(str)
-            check_memory(source, times.size * detector_ids.size * BYTES_PER_SAMPLE, available_bytes)
+            check_memory(source, times.size * detector_ids.size * BYTES_PER_CELL)
             with np.errstate(over="ignore"):
                 values = {
                     quantity: _read_array(archive, quantity).astype(np.float32, copy=False)
@@ -51,19 +69,6 @@ def read_npz(stream: IO[bytes], source: str, available_bytes: float = math.inf) 
         raise InputError(f"{source}: timestamps and detector_ids must not contain duplicates")
     values = {quantity: array[order] for quantity, array in values.items()}
     return ReadingBlock(timestamps, tuple(detector_ids.tolist()), values)
-
-
-def parse_npz(stream: IO[bytes], source: str, available_bytes: float) -> Samples:
-    block = read_npz(stream, source, available_bytes)
-    row_count, detector_count = len(block.timestamps), len(block.detector_ids)
-    return Samples(
-        rows=np.arange(row_count, dtype=np.int32).repeat(detector_count),
-        timestamps=block.timestamps.repeat(detector_count),
-        detector_indexes=np.tile(np.arange(detector_count, dtype=np.int32), row_count),
-        detector_ids=block.detector_ids,
-        values={quantity: array.ravel() for quantity, array in block.values.items()},
-        is_matrix=True,
-    )
 
 
 def _read_array(archive: NpzFile, name: str) -> NDArray[Any]:

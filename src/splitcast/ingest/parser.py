@@ -1,156 +1,213 @@
-"""The one parser behind `site import` and POST /v1/readings. It tells formats apart by content.
+"""The one parser behind every command and POST /v1/readings. It tells formats apart by content.
 
-The XML and .npz modules are imported on first use, since most running sites never need them.
+A format reads its input into a SampleSet, and all later rules are the same for every format. The
+XML, .npz and workbook modules are imported on first use, since most running sites never need them.
 """
 
 import codecs
-import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import IO, TYPE_CHECKING
 
-import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from splitcast.errors import InputError
 from splitcast.ingest import aggregation, validation
-from splitcast.ingest.csv_format import parse_csv
-from splitcast.ingest.json_format import parse_json
-from splitcast.ingest.options import MAX_PERIOD_S, ParseOptions
+from splitcast.ingest.csv_format import read_csv
+from splitcast.ingest.detector_index import DetectorIndex
+from splitcast.ingest.json_format import read_json
+from splitcast.ingest.periods import Spacing
 from splitcast.ingest.report import ParsedReadings
+from splitcast.ingest.sample_set import ReadContext, SampleSet
 from splitcast.ingest.samples import Samples
-from splitcast.region.manifest import Quantity, RegionParameters
+from splitcast.ingest.source import SourceDescription, format_option
+from splitcast.ingest.spool import Spool
+from splitcast.ingest.timestamps import format_timestamp
+from splitcast.region.manifest import Quantity
+from splitcast.region.readings import ReadingParts, sum_parts
+from splitcast.region.site_configuration import SiteConfiguration
 
 if TYPE_CHECKING:
-    from splitcast.ingest.xml_formats import SiteTable
+    from splitcast.ingest.datex_site_table import SiteTable
 
 HEAD_SIZE = 8192
-DEFAULT_INTERVAL_S = 60
-ZIP_SIGNATURE = b"PK\x03\x04"
+WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 
 
 class ReadingsParser:
-    """Without `parameters` and `detector_ids`, the input decides the interval and the detectors.
+    """Parses the inputs of one import or request. Call sum_remaining_parts after the last.
 
-    `stored_units` then replaces the unit of `parameters`.
+    In a request, finer readings with a stated period are left for the store to sum with
+    those of other requests.
     """
 
     def __init__(
         self,
-        options: ParseOptions,
-        now: float,
-        parameters: RegionParameters | None = None,
-        detector_ids: Sequence[str] | None = None,
-        max_cell_count: float = math.inf,
-        stored_units: Mapping[Quantity, str] | None = None,
+        context: ReadContext,
+        stored_units: Mapping[Quantity, str],
     ) -> None:
-        self._options = msgspec.structs.replace(
-            options,
-            time_zone=options.time_zone or (parameters.time_zone if parameters else None),
-            quantity=options.quantity or (parameters.target if parameters else None),
-        )
-        self._now = now
-        self._max_cell_count = max_cell_count
-        self._interval_s = parameters.interval_s if parameters else None
-        self._stored_units = (
-            {parameters.target: parameters.unit} if parameters else stored_units or {}
-        )
-        self._detector_ids = detector_ids
+        self._context = context
+        self._stored_units = stored_units
         self._site_table: SiteTable = {}
+        self._spool = Spool()
+        self._incomplete: list[tuple[ParsedReadings, Samples]] = []
 
     def load_site_table(self, stream: IO[bytes], source: str) -> bool:
         """If `stream` is a DATEX II site table, keep it for later inputs and return True."""
         head = _peek_head(stream)
-        if not (head.startswith(b"<") and b"measurementSiteRecord " in b" ".join(head.split())):
+        if not head.startswith(b"<") or not (
+            b"MeasurementSiteTablePublication" in head or b"measurementSiteRecord" in head
+        ):
             return False
-        from splitcast.ingest.xml_formats import parse_site_table
+        from splitcast.ingest.datex_site_table import read_site_table
 
-        self._site_table |= parse_site_table(stream, source)
+        self._site_table |= read_site_table(stream, source, self._context.max_cell_count)
         return True
 
-    def parse_stream(
-        self,
-        stream: IO[bytes],
-        source: str,
-        is_json: bool = False,
-        available_bytes: float = math.inf,
-    ) -> ParsedReadings:
+    def parse_stream(self, stream: IO[bytes], source: str, is_json: bool = False) -> ParsedReadings:
         """Parse a seekable stream. Raises InputError if it is unusable as a whole."""
-        head = _peek_head(stream)
-        if is_json := is_json or head.startswith((b"{", b"[{")):
-            samples = parse_json(
-                stream, source, self._options, self._max_cell_count, available_bytes
-            )
-            samples.periods = self._interval_s
+        head, context = _peek_head(stream), self._context
+        if is_json or head.startswith((b"{", b"[{")):
+            sample_set = read_json(stream, source, context)
         elif source.lower().endswith((".npz", ".npz.gz")):
-            from splitcast.ingest.npz_format import parse_npz
+            from splitcast.ingest.npz_format import read_npz
 
-            samples = parse_npz(stream, source, available_bytes)
+            sample_set = read_npz(stream, source, context)
         elif head.startswith(b"<"):
-            from splitcast.ingest.xml_formats import parse_xml
+            from splitcast.ingest.xml_formats import read_xml
 
-            samples = parse_xml(stream, source, self._options, self._site_table, available_bytes)
-        elif head.startswith(ZIP_SIGNATURE):
-            raise InputError(f"{source} is a workbook or a ZIP archive; save it as CSV in UTF-8")
+            sample_set = read_xml(stream, source, context, self._site_table)
+        elif head.startswith(WORKBOOK_SIGNATURES):
+            if context.max_cell_count:
+                raise InputError(
+                    f"{source} is a workbook or a ZIP archive; save it as CSV, or use "
+                    "`splitcast site import`"
+                )
+            from splitcast.ingest.workbook_format import read_workbook
+
+            sample_set = read_workbook(stream, source, context)
         else:
-            samples = parse_csv(
-                stream,
-                source,
-                self._options,
-                self._detector_ids,
-                self._max_cell_count,
-                available_bytes,
-            )
-        return self._convert_samples(samples, source, is_json)
+            sample_set = read_csv(stream, source, context)
+        return self._convert_samples(sample_set, source)
 
-    def _convert_samples(self, samples: Samples, source: str, is_json: bool) -> ParsedReadings:
-        quantity = self._options.quantity
-        target = quantity if quantity and quantity in samples.values else next(iter(samples.values))
-        detector_ids = samples.detector_ids if self._detector_ids is None else self._detector_ids
-        detector_ids = tuple(filter(None, detector_ids))
-        unknown_detectors = validation.reject_unknown_detectors(samples, detector_ids)
-        validation.reject_times_out_of_range(samples, self._now)
+    def sum_remaining_parts(self) -> None:
+        """Sum the finer readings that span several inputs, and reject the incomplete rest."""
+        incomplete, self._incomplete = self._incomplete, []
+        if not incomplete:
+            return
+        last_result = incomplete[-1][0]
+        samples = np.concatenate([samples for _, samples in incomplete])
+        samples["row"] = np.arange(len(samples))
+        merged = aggregation.Duplicates(last_result.target).merge_samples(samples)
+        self._add_blocks(last_result, merged, False)
+        is_rejected = np.zeros(len(samples), np.bool_)
+        for _, remaining in self._incomplete:
+            is_rejected[remaining["row"]] = True
+        self._incomplete, position = [], 0
+        for result, samples in incomplete:
+            _reject_incomplete(result, samples, is_rejected[position : position + len(samples)])
+            position += len(samples)
 
-        order = aggregation.sort_samples(samples)
-        interval_s = self._interval_s or infer_spacing(samples.timestamps[order])
-        if isinstance(samples.periods, np.ndarray):
-            periods = samples.periods
-        elif period_s := self._options.source_interval or samples.periods:
-            periods = np.full(len(samples.rows), period_s, np.int32)
-        else:
-            periods = aggregation.infer_periods(samples, order, interval_s)
-        validation.reject_misaligned(samples, periods, interval_s)
-        ignored_counts = validation.clean_values(
-            samples, periods, target, self._options, self._stored_units
-        )
-
-        order = order[samples.is_valid[order]]
-        valid_count = len(order)
-        if not is_json:
-            aggregation.check_conflicts(samples, order, target, source)
-        order = aggregation.merge_duplicates(samples, order)
-        block = aggregation.aggregate_samples(samples, order, periods, target, interval_s)
-        return ParsedReadings(
+    def _convert_samples(self, sample_set: SampleSet, source: str) -> ParsedReadings:
+        description, detectors = self._context.description, self._context.detectors
+        facts, findings = sample_set.facts, sample_set.findings
+        quantity = description.quantity
+        target = quantity if quantity and quantity in facts.quantities else facts.quantities[0]
+        stated_period_s = description.source_interval or facts.period_s
+        interval_s = self._context.interval_s or stated_period_s
+        periods = np.full(len(detectors.detector_ids), stated_period_s or interval_s or 0, np.int32)
+        if not interval_s or (facts.is_spacing_meaningful and not stated_period_s):
+            spacing = Spacing(sample_set.iterate_windows(), len(periods))
+            interval_s = interval_s or spacing.infer_interval()
+            periods = spacing.infer_periods(interval_s, sample_set.is_end_time)
+        result = ParsedReadings(
             source=source,
-            block=block,
-            dry_run=self._options.dry_run,
             target=target,
             interval_s=interval_s,
-            expected_detectors=detector_ids,
-            unknown_detectors=unknown_detectors,
-            accepted_count=int(np.count_nonzero(samples.is_valid)),
-            duplicate_count=valid_count - len(order),
-            rejections=samples.rejections,
-            rejection_counts=dict(samples.rejection_counts),
-            ignored_counts=ignored_counts,
+            expected_detectors=detectors.known_ids,
+            findings=findings,
         )
+        duplicates = aggregation.Duplicates(target)
+        for samples in sample_set.iterate_windows():
+            row_periods = samples["period_s"]
+            is_stated = bool(stated_period_s or row_periods.all())
+            if row_periods.any():
+                row_periods = validation.round_inclusive_periods(row_periods, interval_s)
+            samples["period_s"] = np.where(row_periods, row_periods, periods[samples["detector"]])
+            samples = validation.align_samples(
+                samples, findings, interval_s, sample_set.is_end_time
+            )
+            if sample_set.is_end_time:
+                samples = validation.reject_times_out_of_range(samples, findings, self._context.now)
+            samples = validation.clean_values(
+                samples, findings, facts, target, description, self._stored_units
+            )
+            result.accepted_count += len(samples)
+            if len(samples):
+                samples = duplicates.merge_samples(samples)
+                self._add_blocks(result, samples, is_stated and bool(self._context.max_cell_count))
+        duplicates.check_conflicts(facts, result.accepted_count, source)
+        result.duplicate_count = duplicates.count
+        return result
+
+    def _add_blocks(self, result: ParsedReadings, samples: Samples, returns_parts: bool) -> None:
+        interval_s, periods = result.interval_s, samples["period_s"]
+        detector_ids = self._context.detectors.detector_ids
+        is_uniform = (periods == periods[0]).all()
+        for period_s in (periods[:1] if is_uniform else np.unique(periods)).tolist():
+            selected = samples if is_uniform else samples[periods == period_s]
+            for parts, block, cells in aggregation.build_blocks(selected, detector_ids, interval_s):
+                if period_s < interval_s and returns_parts:
+                    result.parts.append(ReadingParts(period_s, block))
+                    continue
+                if period_s < interval_s:
+                    block = sum_parts(ReadingParts(period_s, block), interval_s)
+                    rows = np.searchsorted(block.timestamps, parts["timestamp"], "right") - 1
+                    is_incomplete = np.ones(len(parts), np.bool_)
+                    if result.target in block.values:
+                        is_incomplete = np.isnan(block.values[result.target][rows, cells[1]])
+                    if is_incomplete.any():
+                        self._incomplete.append((result, parts[is_incomplete]))
+                        for values in block.values.values():
+                            values[rows[is_incomplete], cells[1][is_incomplete]] = np.nan
+                    block = aggregation.remove_empty_cells(block)
+                if block.values:
+                    result.blocks.append_block(self._spool, block)
 
 
-def infer_spacing(timestamps: NDArray[np.int64]) -> int:
-    """Return the most frequent increase between consecutive `timestamps`; the smallest on a tie."""
-    gaps = np.diff(timestamps)
-    gaps = gaps[(gaps > 0) & (gaps <= MAX_PERIOD_S)]
-    return int(np.bincount(gaps).argmax()) if len(gaps) else DEFAULT_INTERVAL_S
+def create_site_parser(
+    description: SourceDescription,
+    configuration: SiteConfiguration,
+    now: float,
+    max_cell_count: int | None = None,
+) -> ReadingsParser:
+    """Return a parser for the readings of one site. `max_cell_count` marks a request."""
+    parameters, site_id = configuration.manifest.parameters, configuration.site_id
+    context = ReadContext(
+        replace(description, quantity=description.quantity or parameters.target),
+        parameters.time_zone,
+        DetectorIndex(configuration.manifest.sites[site_id].detectors, site_id),
+        now,
+        parameters.interval_s,
+        max_cell_count,
+    )
+    return ReadingsParser(context, {parameters.target: parameters.unit})
+
+
+def _reject_incomplete(result: ParsedReadings, samples: Samples, mask: NDArray[np.bool_]) -> None:
+    result.accepted_count -= int(np.count_nonzero(mask))
+    result.findings.add_rejections(
+        samples,
+        mask,
+        "incomplete",
+        lambda index: (
+            f"the {samples['period_s'][index]} s reading at "
+            f"{format_timestamp(samples['timestamp'][index])} lacks the rest of its "
+            f"{result.interval_s} s interval; a feed that sends it in another request must set "
+            f"{format_option('source_interval')}"
+        ),
+    )
 
 
 def _peek_head(stream: IO[bytes]) -> bytes:

@@ -1,67 +1,96 @@
 """The result of parsing one input: its readings, and what was left out and why."""
 
-from dataclasses import dataclass
+from collections import Counter
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 
-from splitcast.ingest.samples import MAX_EXAMPLES_PER_CAUSE, MAX_QUOTED_LENGTH, Rejection
+from splitcast.ingest.cells import MAX_QUOTED_LENGTH, TextIndex
+from splitcast.ingest.samples import MAX_EXAMPLES_PER_CAUSE, QUANTITIES, Findings
+from splitcast.ingest.spool import SpooledBlocks
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.manifest import Quantity
-from splitcast.region.readings import ReadingBlock
+from splitcast.region.readings import ReadingBlock, ReadingParts
 
 
-@dataclass(frozen=True, kw_only=True)
+@dataclass(kw_only=True)
 class ParsedReadings:
     source: str
-    block: ReadingBlock
-    dry_run: bool
     target: Quantity
     interval_s: int
     expected_detectors: tuple[str, ...]
-    unknown_detectors: list[str]
-    accepted_count: int
-    duplicate_count: int
-    rejections: list[Rejection]
-    rejection_counts: dict[str, int]
-    ignored_counts: dict[Quantity, int]
+    findings: Findings
+    blocks: SpooledBlocks = field(default_factory=SpooledBlocks)
+    parts: list[ReadingParts] = field(default_factory=list)  # for the store to sum
+    accepted_count: int = 0
+    duplicate_count: int = 0
+    dry_run: bool = False
+
+    @property
+    def rejection_counts(self) -> dict[str, int]:
+        return dict(self.findings.rejection_counts)
+
+    def merge_blocks(self) -> ReadingBlock:
+        """Return all readings in one matrix."""
+        if len(self.blocks) == 1:
+            return self.blocks[0].load_block()
+        times = [block.timestamps for block in self.blocks.load_blocks()]
+        timestamps = np.unique(np.concatenate([np.empty(0, np.int64), *times]))
+        index = TextIndex()
+        columns = [[index[key] for key in entry.detector_ids] for entry in self.blocks]
+        values = {
+            quantity: np.full((len(timestamps), len(index)), np.nan, np.float32)
+            for quantity in QUANTITIES
+            if any(quantity in entry.quantities for entry in self.blocks)
+        }
+        for block, block_columns in zip(self.blocks.load_blocks(), columns, strict=True):
+            cells = np.ix_(np.searchsorted(timestamps, block.timestamps), np.array(block_columns))
+            for quantity, array in block.values.items():
+                values[quantity][cells] = np.where(np.isnan(array), values[quantity][cells], array)
+        return ReadingBlock(timestamps, tuple(index), values)
 
     def get_reply(self) -> dict[str, Any]:
         """Return the JSON reply. Its size does not grow with the input."""
+        findings = self.findings
         reply = {
             "accepted": self.accepted_count,
-            "rejected": [rejection._asdict() for rejection in sorted(self.rejections)],
-            "rejected_count": sum(self.rejection_counts.values()),
+            "rejected": [rejection._asdict() for rejection in sorted(findings.rejections)],
+            "rejected_count": findings.rejection_counts.total(),
             "rejected_by_cause": self.rejection_counts,
             "unknown_detectors": [
                 # JSON input may contain lone surrogates, which UTF-8 cannot encode.
                 name[:MAX_QUOTED_LENGTH].encode(errors="replace").decode()
-                for name in self.unknown_detectors[:MAX_EXAMPLES_PER_CAUSE]
+                for name in list(findings.unknown_detectors)[:MAX_EXAMPLES_PER_CAUSE]
             ],
             "duplicates": self.duplicate_count,
-            "ignored_values": self.ignored_counts,
+            "ignored_values": dict(findings.ignored_counts),
             "dry_run": self.dry_run,
         }
         return {**reply, "coverage": self.compute_coverage()} if self.dry_run else reply
 
     def compute_coverage(self) -> dict[str, Any] | None:
         """Return the time span and, per detector, the share of its intervals that have a value."""
-        if self.target not in self.block.values:
+        entries = [entry for entry in self.blocks if self.target in entry.quantities]
+        if not entries:
             return None
-        first, last = self.block.timestamps[[0, -1]].tolist()
+        first = min(entry.first_timestamp for entry in entries)
+        last = max(entry.last_timestamp for entry in entries)
         interval_count = (last - first) // self.interval_s + 1
-        value_counts = np.count_nonzero(~np.isnan(self.block.values[self.target]), axis=0)
-        shares = zip(self.block.detector_ids, (value_counts / interval_count).tolist(), strict=True)
+        value_counts = Counter(dict.fromkeys(self.expected_detectors, 0))
+        for entry in entries:
+            counts = np.count_nonzero(~np.isnan(entry.load_block().values[self.target]), axis=0)
+            value_counts.update(dict(zip(entry.detector_ids, counts.tolist(), strict=True)))
         return {
             "first": format_timestamp(first),
             "last": format_timestamp(last),
             "interval_count": interval_count,
-            "detectors": dict.fromkeys(self.expected_detectors, 0.0) | dict(shares),
+            "detectors": {key: count / interval_count for key, count in value_counts.items()},
         }
 
     def describe_rejections(self) -> list[str]:
         """Return a line per cause with its count and first example."""
-        examples = {rejection.cause: rejection for rejection in reversed(self.rejections)}
+        examples = {item.cause: item for item in sorted(self.findings.rejections, reverse=True)}
         return [
             f"{count:,} rejected as {cause}, such as row {examples[cause].row}: "
             f"{examples[cause].message}"

@@ -1,29 +1,51 @@
-"""The body of POST /v1/readings."""
+"""The body and the query of POST /v1/readings."""
 
 import io
-from collections.abc import Mapping, Sequence
+import re
+from collections.abc import Mapping
+from typing import Annotated
+
+import msgspec
 
 from splitcast.errors import InputError
-from splitcast.ingest.options import parse_options
-from splitcast.ingest.parser import ReadingsParser
+from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.report import ParsedReadings
-from splitcast.region.manifest import RegionParameters
+from splitcast.ingest.source import SourceDescription, create_description, find_description
+from splitcast.region.site_configuration import SiteConfiguration
 
 SOURCE = "the request body"
 # Short CSV rows are padded, so the body size alone does not bound memory.
 MAX_CELL_COUNT = 1_000_000
 
 
+class ReadingsQuery(SourceDescription, frozen=True, kw_only=True):
+    source: Annotated[
+        str | None,
+        msgspec.Meta(description="A description saved with `splitcast site source`."),
+    ] = None
+    dry_run: Annotated[bool, msgspec.Meta(description="Report, and store nothing.")] = False
+
+
 def parse_readings_request(
     body: bytes,
     content_type: str,
     query: Mapping[str, str],
-    parameters: RegionParameters,
-    detector_ids: Sequence[str],
+    configuration: SiteConfiguration,
     now: float,
 ) -> ParsedReadings:
     """Parse JSON, CSV, XML or a multipart form. Raises InputError if it is unusable as a whole."""
-    parser = ReadingsParser(parse_options(query), now, parameters, detector_ids, MAX_CELL_COUNT)
+    fields = dict(query)
+    name = fields.pop("source", None)
+    try:
+        dry_run = msgspec.convert(fields.pop("dry_run", False), bool, strict=False)
+    except msgspec.ValidationError as error:
+        raise InputError("dry_run must be true or false") from error
+    saved = SourceDescription() if name is None else find_description(configuration.directory, name)
+    if not saved.encoding and (charset := re.search(r'(?i);\s*charset="?([\w-]+)', content_type)):
+        fields.setdefault("encoding", charset[1])
+    parser = create_site_parser(
+        create_description(fields, saved), configuration, now, MAX_CELL_COUNT
+    )
     media_type = content_type.partition(";")[0].strip().lower()
     parts = _split_form(body, content_type) if media_type == "multipart/form-data" else [body]
     parts = [part for part in parts if not parser.load_site_table(io.BytesIO(part), SOURCE)]
@@ -32,7 +54,10 @@ def parse_readings_request(
             f"{SOURCE} has {len(parts)} parts with readings; expected 1, and for DATEX II its "
             "site table as another part of the same multipart/form-data request"
         )
-    return parser.parse_stream(io.BytesIO(parts[0]), SOURCE, media_type == "application/json")
+    readings = parser.parse_stream(io.BytesIO(parts[0]), SOURCE, media_type == "application/json")
+    parser.sum_remaining_parts()
+    readings.dry_run = dry_run
+    return readings
 
 
 def _split_form(body: bytes, content_type: str) -> list[bytes]:

@@ -1,19 +1,12 @@
-"""Refuses a file that would not fit in memory, before it is parsed.
+"""Refuses a file of a format that is loaded as a whole, if it would not fit in memory."""
 
-Validation needs all samples of a file at once: see journal/import-memory.md.
-"""
-
-import math
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path, PurePosixPath
-from typing import IO
 
 from splitcast.errors import InputError
 
-BYTES_PER_SAMPLE = 120  # at the peak of validation
-SCAN_BLOCK_BYTES = 1 << 20
-REMEDY = "split it by time, such as by month, and run `splitcast site import` once per part"
+REMEDY = "split it by time, such as by month, or save it as CSV"
 CGROUP_MEMBERSHIP_PATH = Path("/proc/self/cgroup")
 CGROUP_DIRECTORY = Path("/sys/fs/cgroup")
 CGROUP_LIMIT_FILES = {"": "memory.max", "memory": "memory.limit_in_bytes"}  # cgroup v2 and v1
@@ -28,30 +21,12 @@ def get_available_memory() -> int:
     return min([psutil.virtual_memory().available, *cgroup_bytes])
 
 
-def check_memory(source: str, required_bytes: int, available_bytes: float) -> None:
-    if required_bytes > available_bytes:
+def check_memory(source: str, required_bytes: int) -> None:
+    if required_bytes > (available_bytes := get_available_memory()):
         raise InputError(
             f"{source} needs more than the {available_bytes / 2**20:,.0f} MiB of available memory; "
             f"{REMEDY}"
         )
-
-
-def check_stream_size(
-    stream: IO[bytes],
-    source: str,
-    markers: tuple[bytes, ...],
-    bytes_per_marker: int,
-    available_bytes: float,
-) -> None:
-    """Estimate the memory from the count of the most frequent of `markers`, one per record."""
-    if math.isinf(available_bytes):
-        return
-    position, marker_count = stream.tell(), 0
-    stream.seek(0)
-    while block := stream.read(SCAN_BLOCK_BYTES):
-        marker_count += max(map(block.count, markers))
-        check_memory(source, marker_count * bytes_per_marker, available_bytes)
-    stream.seek(position)
 
 
 def _read_cgroup_limits() -> Iterator[int]:

@@ -1,143 +1,267 @@
 """Timestamps as files spell them, converted to Unix seconds without guessing."""
 
 import re
+from array import array
 from collections.abc import Sequence
-from datetime import UTC, datetime, timedelta, tzinfo
-from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+from datetime import date, datetime, timedelta, tzinfo
+from functools import lru_cache
+from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
-from splitcast.errors import InputError
-from splitcast.ingest.options import DateOrder, ParseOptions, format_option
-from splitcast.ingest.samples import Samples, quote_text
+from splitcast.ingest.cells import MAX_QUOTED_LENGTH, TextIndex, quote_text
+from splitcast.ingest.evidence import Evidence
+from splitcast.ingest.source import format_option
 
+DAY_S = 86_400
 MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
-SPREADSHEET_EPOCH = datetime(1899, 12, 30)
-ISO_PATTERN = re.compile(r"\d{4}-?\d\d-?\d\d[T ](?!24)\d\d:?\d\d[\d:.,]*(Z|[+-][\d:]+)?")
-NUMBER_PATTERN = re.compile(r"(\d+)([.,]\d*)?")
-YEAR_LAST_PATTERN = re.compile(r"(\d\d?)[/-](\d\d?)[/-](\d{4}|\d\d)\D")
+EPOCH = datetime(1970, 1, 1)
+SPREADSHEET_EPOCH_DAY = -25_569  # 1899-12-30
+UNIT_SECONDS = {"seconds": 1, "minutes": 60, "hours": 3600, "days": DAY_S}
+INVALID_TIME = -(1 << 40)
+MAX_CACHED_PARTS = 10_000
+
+DATE = (
+    r"(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,?\s)?"
+    r"(\d{1,4}|[a-z]{3,9})([-/._\s])\s?(\d\d?|[a-z]{3,9})[-/._,\s]\s?(\d{1,4})"
+)
+CLOCK = (
+    r"(\d\d?)(?:[:.h]|(?=\d\d(?:\d\d)?(?!\d)))([0-5]\d)"
+    r"(?:[:.]?([0-5]\d(?:[.,]\d+)?))?(?:\s?([ap])m)?"
+)
+DATE_PATTERN = re.compile(DATE, re.IGNORECASE)
 DATE_TIME_PATTERN = re.compile(
-    r"""(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,?\s)?
-    (?P<first>\d{1,4}|[a-z]{3,9}) (?P<separator>[-/.\s])\s?
-    (?P<second>\d\d?|[a-z]{3,9}) [-/.,\s]\s? (?P<third>\d{1,4}) (?:,?\s{1,3}|T)
-    (?P<hour>\d\d?) [:.] (?P<minute>[0-5]\d) (?:[:.](?P<seconds>[0-5]\d(?:\.\d+)?))?
-    \s?(?P<meridiem>[ap]m)? \s?(?P<utc>z|utc|gmt)? (?P<offset>[+-]\d\d(?::?\d\d)?)?""",
-    re.IGNORECASE | re.VERBOSE,
+    rf"(?P<date>{DATE}|\d{{8}}|\d{{5}})(?:,?\s{{1,3}}|(?=T))(?P<time>T?\d.*)", re.IGNORECASE
+)
+CLOCK_PATTERN = re.compile(
+    rf"T?{CLOCK}\s?(z|utc|gmt)?\s?(?:([+-])(\d\d?)(?::?([0-5]\d))?)?", re.IGNORECASE
+)
+CLOCK_RANGE_PATTERN = re.compile(
+    rf"T?(?=\d\d?[:.h]){CLOCK}\s?(?:[-\u2013]|to)\s?(?=\d\d?[:.h]){CLOCK}", re.IGNORECASE
+)
+NEGATIVE_OFFSET_PATTERN = re.compile(r"-((0[1-9]|1[0-2]):00|0[239]:30)$")
+RANGE_PATTERN = re.compile(r"(.*?\d:\d\d[^/]*?)(?:/|\s[-\u2013]\s)(P.*|.*\d[-/.]\d.*\d:\d\d.*)")
+NUMBER_PATTERN = re.compile(r"(\d+)([.,]\d*)?")
+PERIOD_PATTERN = re.compile(
+    r"(?:PT)?(?:(\d{1,2})\s?h[a-z]*)?(?:(\d{1,4})\s?m[a-z]*)?(?:(\d{1,5})\s?s[a-z]*)?"
+    r"|(\d\d?):(\d\d):(\d\d)",
+    re.IGNORECASE,
 )
 
 
-def resolve_timestamps(samples: Samples, texts: Sequence[str], options: ParseOptions) -> None:
-    """Replace `samples.timestamps`, which are indexes into `texts`, with Unix seconds."""
-    zone = load_time_zone(options.time_zone)
-    date_order = options.date_order or _infer_date_order(texts)
-    seconds = np.zeros(len(texts), np.int64)
-    errors: dict[int, str] = {}
-    for index, text in enumerate(texts):
+class Time(NamedTuple):
+    """`first` < `second` in a repeated daylight-saving hour, and > in a skipped one."""
+
+    first: int
+    second: int
+    period_s: int = 0  # if the text is a range
+
+
+class _Clock(NamedTuple):
+    seconds: float
+    utc_offset_s: int | None = None
+    period_s: int = 0
+
+
+class TimeParser:
+    """Parses each distinct date and each distinct time of day of one input once."""
+
+    def __init__(self, zone: tzinfo, evidence: Evidence, max_cached_count: int = 0) -> None:
+        self._zone, self._evidence, self._max_cached_count = zone, evidence, max_cached_count
+        self._indexes, self._times = TextIndex(), array("q")
+        self._get_day = lru_cache(MAX_CACHED_PARTS)(self._parse_day)
+        self._get_clock = lru_cache(MAX_CACHED_PARTS)(self._parse_clock)
+
+    def parse_texts(self, texts: Sequence[str]) -> NDArray[np.int64]:
+        """Return [field of Time, text]. An invalid text has INVALID_TIME."""
+        if len(self._indexes) > self._max_cached_count:
+            self._indexes, self._times = TextIndex(), array("q")
+        for text in texts:
+            if text not in self._indexes:
+                self._indexes[text] = len(self._indexes)
+                try:
+                    self._times.extend(self.parse_text(text))
+                except (ValueError, OverflowError):
+                    self._times.extend((INVALID_TIME, INVALID_TIME, 0))
+        indexes = list(map(self._indexes.__getitem__, texts))
+        return np.frombuffer(self._times, np.int64).reshape(-1, 3)[indexes].T
+
+    def describe_error(self, text: str) -> str:
+        """Explain why `text` is not one instant."""
         try:
-            seconds[index] = parse_timestamp(text, zone, date_order)
+            time = self.parse_text(text)
         except (ValueError, OverflowError) as error:
-            errors[index] = f"timestamp {quote_text(text)}: {error}"
-    text_indexes = samples.timestamps
-    has_error = np.zeros(len(texts), np.bool_)
-    has_error[list(errors)] = True
-    samples.reject(
-        has_error[text_indexes], "invalid_timestamp", lambda index: errors[text_indexes[index]]
-    )
-    samples.timestamps = seconds[text_indexes]
+            return f"timestamp {quote_text(text)}: {error}"
+        return f"timestamp {quote_text(text)}: {self.describe_transition(time.first < time.second)}"
 
-
-def load_time_zone(name: str | None) -> tzinfo:
-    try:
-        return UTC if name is None else ZoneInfo(name)
-    except (ZoneInfoNotFoundError, ValueError, OSError) as error:
-        raise InputError(
-            f"time_zone {quote_text(str(name))} is not an IANA name such as 'Europe/Amsterdam'"
-        ) from error
-
-
-def parse_timestamp(text: str, zone: tzinfo, date_order: DateOrder | None) -> int:
-    """Return Unix seconds, or raise ValueError. `zone` applies if `text` has no UTC offset."""
-    moment = _parse_datetime(text, date_order)
-    if moment.tzinfo is not None:
-        return round(moment.timestamp())
-    earlier, later = (moment.replace(tzinfo=zone, fold=fold).timestamp() for fold in (0, 1))
-    if earlier != later:
-        problem = "is ambiguous: it occurs twice" if earlier < later else "does not exist"
-        raise ValueError(
-            f"this local time {problem} in {zone} because of a daylight-saving change; "
+    def describe_transition(self, is_repeated: bool) -> str:
+        problem = "is ambiguous: it occurs twice" if is_repeated else "does not exist"
+        return (
+            f"this local time {problem} in {self._zone} because of a daylight-saving change; "
             f"write the UTC offset or check {format_option('time_zone')}"
         )
-    return round(earlier)
+
+    def parse_text(self, text: str) -> Time:
+        """Raise ValueError or OverflowError if `text` is invalid."""
+        if len(text) > MAX_QUOTED_LENGTH:
+            raise ValueError("the text is too long")
+        if match := DATE_TIME_PATTERN.fullmatch(text):
+            date_text, time_text = match.group("date", "time")
+            if clock := self._get_clock(time_text):
+                return self._combine_parts(date_text, clock)
+        if match := NUMBER_PATTERN.fullmatch(text):
+            number, digit_count = float(text.replace(",", ".")), len(match[1])
+            if digit_count in (9, 10, 13):
+                seconds = round(number / 1000 if digit_count == 13 else number)
+                return Time(seconds, seconds)
+            if digit_count in (12, 14):
+                return self.parse_text(f"{text[:8]}T{text[8:]}")
+            if digit_count == 5:
+                return self._combine_parts(match[1], _Clock(number % 1 * DAY_S))
+        if match := RANGE_PATTERN.fullmatch(text):
+            start = self.parse_text(match[1])
+            period_s = parse_period(match[2]) or self.parse_text(match[2]).first - start.first
+            if 0 < period_s <= DAY_S:
+                return start._replace(period_s=period_s)
+        raise ValueError(
+            "expected a date and time such as 2027-01-08T07:30:00Z, or Unix seconds; if they are "
+            f"in two columns, set {format_option('date_column')} and "
+            f"{format_option('timestamp_column')}"
+        )
+
+    def _combine_parts(self, date_text: str, clock: _Clock) -> Time:
+        midnight, day_offset_s = self._get_day(date_text)
+        local_s = midnight + round(clock.seconds)
+        offset_s = day_offset_s if clock.utc_offset_s is None else clock.utc_offset_s
+        if offset_s is not None:
+            return Time(local_s - offset_s, local_s - offset_s, clock.period_s)
+        first, second = (local_s - self._get_utc_offset(local_s, fold) for fold in (0, 1))
+        return Time(first, second, clock.period_s)
+
+    def _get_utc_offset(self, local_s: int, fold: int) -> int:
+        offset = self._zone.utcoffset((EPOCH + timedelta(seconds=local_s)).replace(fold=fold))
+        return int(offset.total_seconds()) if offset else 0
+
+    def _parse_day(self, text: str) -> tuple[int, int | None]:
+        """Return the local seconds of midnight, and the UTC offset unless it changes that day."""
+        if match := DATE_PATTERN.fullmatch(text):
+            day = date(*self._order_date_fields(match)).toordinal() - EPOCH.toordinal()
+        elif len(text) == 8:
+            day = date.fromisoformat(text).toordinal() - EPOCH.toordinal()
+        else:
+            day = SPREADSHEET_EPOCH_DAY + int(text)
+        offset_s = self._get_utc_offset(day * DAY_S, 0)
+        is_constant = offset_s == self._get_utc_offset((day + 1) * DAY_S, 1)
+        return day * DAY_S, offset_s if is_constant else None
+
+    def _order_date_fields(self, match: re.Match[str]) -> tuple[int, int, int]:
+        first, separator, second, third = match.groups()
+        order = self._evidence.get_value("date_order")
+        if first.isalpha():
+            order = "mdy"
+        elif len(first) == 4 or (order == "ymd" and len(third) < 4):
+            order = "ymd"
+        elif second.isalpha() or (first == second and len(third) == 4):
+            order = "dmy"
+        elif separator == ".":
+            order = order or "dmy"
+        else:
+            # With a two-digit year, a first field above 12 may be the day or the year.
+            if int(second) <= 12 < int(first) <= 31 and len(third) == 4:
+                self._evidence.add_proof("date_order", "dmy", match[0])
+            elif int(first) <= 12 < int(second) <= 31:
+                self._evidence.add_proof("date_order", "mdy", match[0])
+            if not (order := self._evidence.require_value("date_order")):
+                raise ValueError(
+                    f"ambiguous date order; set {format_option('date_order')} to dmy, mdy or ymd"
+                )
+        year, month, day = ((first, second, third)[order.index(field)] for field in "ymd")
+        if month.isalpha() and month[:3].lower() not in MONTHS:
+            raise ValueError(f"{month!r} is not an English month name")
+        month_number = MONTHS.index(month[:3].lower()) + 1 if month.isalpha() else int(month)
+        return int(year) + (2000 if len(year) == 2 else 0), month_number, int(day)
+
+    def _parse_clock(self, text: str) -> _Clock | None:
+        if (match := CLOCK_RANGE_PATTERN.fullmatch(text)) and self._is_range(match):
+            end_s = _count_seconds(*match.group(5, 6, 7, 8))
+            start_s = _count_seconds(match[1], match[2], match[3], match[4] or match[8])
+            if match[8] and not match[4] and not 0 < end_s - start_s <= DAY_S / 2:
+                start_s = (start_s + DAY_S / 2) % DAY_S  # 11:00-12:00PM starts before noon
+            return _Clock(start_s, None, round(end_s - start_s) % DAY_S or DAY_S)
+        if match := CLOCK_PATTERN.fullmatch(text):
+            offset_s = 0 if match[5] else None
+            if match[6]:
+                offset_s = (int(match[7]) * 3600 + int(match[8] or 0) * 60) * int(f"{match[6]}1")
+                if abs(offset_s) > 14 * 3600:
+                    raise ValueError("the UTC offset is over 14 hours")
+            return _Clock(_count_seconds(*match.group(1, 2, 3, 4)), offset_s)
+        if NUMBER_PATTERN.fullmatch(text.removesuffix(" (number)")):
+            raise ValueError(f"the time of day is a bare number; set {format_option('time_unit')}")
+        return None
+
+    def _is_range(self, match: re.Match[str]) -> bool:
+        """Tell the range 08:00-08:15 from the time with a UTC offset 09:00-08:00."""
+        text = match[0]
+        if not NEGATIVE_OFFSET_PATTERN.search(text):
+            self._evidence.add_proof("time_suffix", "end", text)
+            return True
+        if match[3] or match[4]:
+            return False
+        if (int(match[1]), match[2]) >= (int(match[5]), match[6]):
+            self._evidence.add_proof("time_suffix", "offset", text)
+        if not (suffix := self._evidence.require_value("time_suffix")) and text[0] != "T":
+            raise ValueError(
+                f"{text[-6:]!r} may be an end time or a UTC offset; "
+                f"set {format_option('time_suffix')}"
+            )
+        return suffix == "end"
+
+
+def _count_seconds(hour: str, minute: str, second: str | None, meridiem: str | None) -> float:
+    hours = int(hour)
+    if meridiem and hours <= 12:
+        hours = hours % 12 + (12 if meridiem in "pP" else 0)
+    seconds = hours * 3600 + int(minute) * 60 + float((second or "0").replace(",", "."))
+    if seconds > DAY_S:
+        raise ValueError("the time of day is after 24:00")
+    return seconds
+
+
+def get_date_part(text: str) -> str:
+    match = DATE_TIME_PATTERN.fullmatch(text)
+    return match["date"] if match else text
+
+
+def join_date_and_time(date_text: str, time_text: str, time_unit: str | None) -> str:
+    """Complete a time of day with its date. A `time_text` that has a date is returned as it is."""
+    if match := NUMBER_PATTERN.fullmatch(time_text[:MAX_QUOTED_LENGTH]):
+        number = float(match[0].replace(",", "."))
+        if time_unit:
+            seconds = number // 100 * 3600 + number % 100 * 60
+            time_text = format_clock(
+                seconds if time_unit == "hhmm" else number * UNIT_SECONDS[time_unit]
+            )
+        elif len(match[1]) >= 9 or (len(match[1]) == 5 and number % 1):
+            return time_text
+        elif not re.fullmatch(r"\d\d\.[0-5][05]", time_text):
+            time_text += " (number)"  # 1200 must not become 12:00
+    elif DATE_TIME_PATTERN.fullmatch(time_text) and not CLOCK_RANGE_PATTERN.fullmatch(time_text):
+        return time_text
+    return f"{get_date_part(date_text)} {time_text}"
+
+
+def parse_period(text: str) -> int:
+    """Return the seconds of "15 min", "PT15M" or "00:15:00", and 0 for any other text."""
+    match = PERIOD_PATTERN.fullmatch(text)
+    fields = match.groups("0") if match else "0" * 6
+    return sum(int(field) * unit_s for field, unit_s in zip(fields, (3600, 60, 1) * 2, strict=True))
+
+
+def format_clock(seconds: float) -> str:
+    minutes, second = divmod(round(seconds), 60)
+    return f"{minutes // 60:02}:{minutes % 60:02}:{second:02}"
 
 
 def format_timestamp(timestamp: float) -> str:
     return f"{np.datetime64(int(timestamp), 's')}Z"
-
-
-def _infer_date_order(texts: Sequence[str]) -> DateOrder | None:
-    """Find the order of day and month that the whole file proves with a field above 12."""
-    examples: dict[DateOrder | None, str] = {}
-    for text in texts:
-        if match := YEAR_LAST_PATTERN.match(text):
-            first, second = int(match[1]), int(match[2])
-            # With a two-digit year, a first field above 12 may be the day or the year.
-            is_day_first = second <= 12 < first <= 31 and len(match[3]) == 4
-            is_month_first = first <= 12 < second <= 31
-            examples.setdefault("dmy" if is_day_first else "mdy" if is_month_first else None, text)
-    orders = [order for order in examples if order]
-    if len(orders) == 1:
-        return orders[0]
-    if not examples or 2 * sum(1 for text in texts if YEAR_LAST_PATTERN.match(text)) <= len(texts):
-        return None  # ambiguous dates are the exception, and only their rows are rejected
-    problem = (
-        f"{quote_text(examples['dmy'])} is day first but {quote_text(examples['mdy'])} is not"
-        if orders
-        else f"no date shows which field of {quote_text(examples[None])} is the day or the month"
-    )
-    raise InputError(
-        f"ambiguous date order: {problem}; set {format_option('date_order')} to dmy, mdy or ymd"
-    )
-
-
-def _parse_datetime(text: str, date_order: DateOrder | None) -> datetime:
-    if ISO_PATTERN.fullmatch(text):
-        return datetime.fromisoformat(text)
-    if match := NUMBER_PATTERN.fullmatch(text):
-        number, digit_count = float(text.replace(",", ".")), len(match[1])
-        if digit_count in (9, 10, 13):
-            return datetime.fromtimestamp(number / 1000 if digit_count == 13 else number, UTC)
-        if digit_count in (12, 14):
-            return datetime.fromisoformat(f"{text[:8]}T{text[8:]}")
-        if digit_count == 5:
-            return SPREADSHEET_EPOCH + timedelta(seconds=round(number * 86_400))
-    match = DATE_TIME_PATTERN.fullmatch(text)
-    if not match:
-        raise ValueError("expected a date and time such as 2027-01-08T07:30:00Z, or Unix seconds")
-    hour = int(match["hour"])
-    if match["meridiem"] and hour <= 12:
-        hour = hour % 12 + (12 if match["meridiem"].lower() == "pm" else 0)
-    seconds = hour * 3600 + int(match["minute"]) * 60 + float(match["seconds"] or 0)
-    if seconds > 86_400:
-        raise ValueError("the time of day is after 24:00")
-    offset = match["offset"] or ("Z" if match["utc"] else "")
-    year, month, day = _parse_date(match, date_order)
-    midnight = datetime.fromisoformat(f"{year:04}-{month:02}-{day:02}T00:00{offset}")
-    return midnight + timedelta(seconds=seconds)
-
-
-def _parse_date(match: re.Match[str], date_order: DateOrder | None) -> tuple[int, int, int]:
-    first, second, third = match.group("first", "second", "third")
-    if first.isalpha():
-        month, day, year = first, second, third
-    elif len(first) == 4 or date_order == "ymd":
-        year, month, day = first, second, third
-    elif date_order == "mdy" and not second.isalpha():
-        month, day, year = first, second, third
-    elif date_order == "dmy" or second.isalpha() or match["separator"] == ".":
-        day, month, year = first, second, third
-    else:
-        raise ValueError(f"ambiguous date order; set {format_option('date_order')}")
-    if month.isalpha() and month[:3].lower() not in MONTHS:
-        raise ValueError(f"{month!r} is not an English month name")
-    month_number = MONTHS.index(month[:3].lower()) + 1 if month.isalpha() else int(month)
-    return int(year) + (2000 if len(year) == 2 else 0), month_number, int(day)

@@ -1,223 +1,203 @@
-"""DATEX II version 2 measured data with its site table, and SUMO induction loop (E1) output."""
+"""DATEX II measured data (versions 2 and 3), and SUMO induction loop (E1) output."""
 
 import math
-from array import array
-from collections.abc import Collection, Iterator
-from dataclasses import dataclass
+from collections.abc import Iterator
+from itertools import islice
 from typing import IO, NamedTuple
-from xml.etree.ElementTree import Element, ParseError
+from xml.etree.ElementTree import Element
 
 import numpy as np
-from defusedxml.ElementTree import iterparse
 
 from splitcast.errors import InputError
-from splitcast.ingest.options import MAX_PERIOD_S, ParseOptions, format_option
-from splitcast.ingest.samples import Samples, TextIndex, quote_text
-from splitcast.ingest.size_limit import BYTES_PER_SAMPLE, check_stream_size
-from splitcast.ingest.timestamps import (
-    format_timestamp,
-    load_time_zone,
-    parse_timestamp,
-    resolve_timestamps,
-)
+from splitcast.ingest.cells import encode_column, quote_text
+from splitcast.ingest.datex_site_table import SiteTable
+from splitcast.ingest.sample_set import ReadContext, SampleSet
+from splitcast.ingest.samples import QUANTITIES, InputFacts, create_samples
+from splitcast.ingest.source import MAX_PERIOD_S, format_option
+from splitcast.ingest.timestamps import DAY_S, TimeParser
+from splitcast.ingest.xml_elements import iterate_records, join_text, parse_float
 
-ALL_LANES = "allLanesCompleteCarriageway"
-RECORD_MARKERS = (b"measurementSiteReference ", b"nVehContrib")
+BATCH_RECORD_COUNT = 5000
+FACTS = InputFacts(
+    quantities=QUANTITIES,
+    units={"flow": "veh/interval", "speed": "km/h", "occupancy": "fraction"},
+    is_spacing_meaningful=False,
+)
 
 
 class Record(NamedTuple):
     """One measurement in the stored units: vehicles per period, km/h and a fraction."""
 
-    timestamp: str
+    detector_id: str = ""
+    timestamp: str = ""
     period_s: int = 1
     flow: float = math.nan
     speed: float = math.nan
     occupancy: float = math.nan
+    error: str = ""
 
 
-@dataclass(frozen=True)
-class MeasurementSite:
-    """A site table record: which `index` of the measured data covers all vehicles of a lane."""
-
-    version: str | None
-    period: str | None
-    flow_indexes: dict[str, str]  # by lane
-    speed_indexes: dict[str, str]
-
-
-SiteTable = dict[str, MeasurementSite]
-
-
-def parse_site_table(stream: IO[bytes], source: str) -> SiteTable:
-    table = {}
-    for record in _iterate_elements(stream, source, {"measurementSiteRecord"}):
-        indexes: dict[str, dict[str, str]] = {"trafficFlow": {}, "trafficSpeed": {}}
-        periods = set()
-        for entry in record.findall("measurementSpecificCharacteristics"):
-            value_type = entry.findtext(".//specificMeasurementValueType", "").strip()
-            filters = entry.findall(".//specificVehicleCharacteristics/*")
-            # Vehicle classes are subsets of anyVehicle: adding them would double the count.
-            if value_type in indexes and all("anyVehicle" in (item.text or "") for item in filters):
-                lane = entry.findtext(".//specificLane", ALL_LANES).strip()
-                indexes[value_type][lane] = entry.get("index", "")
-                if value_type == "trafficFlow":
-                    periods.add(entry.findtext(".//period"))
-        period = periods.pop() if len(periods) == 1 else None
-        table[record.get("id", "")] = MeasurementSite(
-            record.get("version"), period, indexes["trafficFlow"], indexes["trafficSpeed"]
-        )
-    return table
+def read_xml(
+    stream: IO[bytes], source: str, context: ReadContext, site_table: SiteTable
+) -> SampleSet:
+    sample_set = SampleSet(context, FACTS)
+    records = _iterate_records(stream, source, context, site_table, sample_set.time_parser)
+    record_count = 0
+    while batch := list(islice(records, BATCH_RECORD_COUNT)):
+        _add_records(sample_set, batch, record_count + 1)
+        record_count += len(batch)
+    if not record_count:
+        raise InputError(f"{source} has no DATEX II <siteMeasurements> or SUMO <interval> elements")
+    return sample_set
 
 
-def parse_xml(
-    stream: IO[bytes],
-    source: str,
-    options: ParseOptions,
-    site_table: SiteTable,
-    available_bytes: float = math.inf,
-) -> Samples:
-    check_stream_size(stream, source, RECORD_MARKERS, BYTES_PER_SAMPLE, available_bytes)
-    timestamp_texts, detector_ids, errors = TextIndex(), TextIndex(), TextIndex({"": 0})
-    integers, numbers = array("i"), array("f")
+def _add_records(sample_set: SampleSet, records: list[Record], first_row: int) -> None:
+    samples = create_samples(np.arange(first_row, first_row + len(records)))
+    for name in ("period_s", *QUANTITIES):
+        samples[name] = [getattr(record, name) for record in records]
+    has_error = np.array([bool(record.error) for record in records])
+    samples = sample_set.findings.reject_samples(
+        samples, has_error, "malformed", lambda index: records[index].error
+    )
+    detectors = encode_column([record.detector_id for record in records if not record.error])
+    times = encode_column([record.timestamp for record in records if not record.error])
+    sample_set.add_samples(samples, detectors, times)
+
+
+def _iterate_records(
+    stream: IO[bytes], source: str, context: ReadContext, site_table: SiteTable, parser: TimeParser
+) -> Iterator[Record]:
     start = None
-    for element in _iterate_elements(stream, source, {"siteMeasurements", "interval"}):
-        error_message = ""
-        reference = element.find("measurementSiteReference")
-        attributes = element.attrib if reference is None else reference.attrib
+    for element in iterate_records(
+        stream, source, {"siteMeasurements", "interval"}, context.max_cell_count
+    ):
         try:
             if element.tag == "interval":
-                start = _parse_start(source, options) if start is None else start
-                record = _parse_sumo_interval(element, start)
+                start = (
+                    _parse_start(source, context.description.start, parser)
+                    if start is None
+                    else start
+                )
+                yield _parse_sumo_interval(element, start)
             elif site_table:
-                record = _parse_site_measurements(element, attributes, site_table)
+                yield _parse_site_measurements(element, site_table)
             else:
                 raise InputError(
                     f"{source} is DATEX II measured data, which needs its measurement site table; "
                     "pass the table as another file, or as another part of a multipart request"
                 )
         except ValueError as error:
-            record, error_message = Record(""), str(error)
-        detector_index = detector_ids[attributes.get("id", "")]
-        text_index = timestamp_texts[record.timestamp]
-        integers.fromlist([text_index, detector_index, record.period_s, errors[error_message]])
-        numbers.fromlist([record.flow, record.speed, record.occupancy])
-    if not integers:
-        raise InputError(f"{source} has no DATEX II <siteMeasurements> or SUMO <interval> elements")
-
-    text_indexes, detector_indexes, periods, error_indexes = np.asarray(integers).reshape(-1, 4).T
-    flow, speed, occupancy = np.asarray(numbers).reshape(-1, 3).T
-    samples = Samples(
-        rows=np.arange(1, len(flow) + 1, dtype=np.int32),
-        timestamps=text_indexes,
-        detector_indexes=detector_indexes,
-        detector_ids=tuple(detector_ids),
-        values={"flow": flow, "speed": speed, "occupancy": occupancy},
-        periods=periods,
-        units={"flow": "veh/interval", "speed": "km/h", "occupancy": "fraction"},
-    )
-    messages = list(errors)
-    samples.reject(error_indexes > 0, "malformed", lambda index: messages[error_indexes[index]])
-    resolve_timestamps(samples, list(timestamp_texts), options)
-    return samples
+            yield Record(error=str(error))
 
 
-def _iterate_elements(stream: IO[bytes], source: str, tags: Collection[str]) -> Iterator[Element]:
-    """Yield the complete elements named in `tags`, without namespaces, and then free them."""
-    ancestors: list[Element] = []
-    try:
-        for event, element in iterparse(stream, events=("start", "end")):
-            if event == "start":
-                ancestors.append(element)
-                continue
-            ancestors.pop()
-            element.tag = element.tag.rpartition("}")[2]
-            if element.tag in tags:
-                yield element
-                if ancestors:
-                    ancestors[-1].clear()
-    except (ParseError, ValueError, LookupError) as error:
-        raise InputError(f"{source} is not valid XML: {error}") from error
-
-
-def _parse_site_measurements(
-    element: Element, reference: dict[str, str], site_table: SiteTable
-) -> Record:
-    name = f"measurement site {quote_text(reference.get('id', ''))}"
-    site = site_table.get(reference.get("id", ""))
-    if site is None or not site.flow_indexes:
-        raise ValueError(f"the site table has no flow of anyVehicle for {name}")
+def _parse_site_measurements(element: Element, site_table: SiteTable) -> Record:
+    reference = next((item.attrib for item in element.iter("measurementSiteReference")), {})
+    detector_id = reference.get("id", "")
+    name, site = f"measurement site {quote_text(detector_id)}", site_table.get(detector_id)
+    if site is None or not site.flow_periods:
+        raise ValueError(
+            f"the site table has no flow of anyVehicle, or of length classes that cover every "
+            f"vehicle, for {name}"
+        )
     # Another record version may give the indexes another meaning. The table's version may differ.
     if site.version and (version := reference.get("version", site.version)) != site.version:
         raise ValueError(
             f"{name} has version {quote_text(version)}, but the site table describes version "
             f"{quote_text(site.version)}"
         )
-    measured = {value.get("index"): value for value in element.findall("measuredValue")}
-    flows = {
-        lane: _get_measured_value(measured.get(index), "vehicleFlowRate")
-        for lane, index in site.flow_indexes.items()
+    measured = {value.get("index"): value for value in element if "index" in value.attrib}
+    default_time = _get_time(element.find("measurementTimeDefault"))
+    spans = {
+        (
+            _get_time(value.find(".//measurementOrCalculationTime")) or default_time,
+            parse_float(
+                value.findtext(".//measurementOrCalculationPeriod") or period,
+                f"the period of {name}",
+            ),
+        )
+        for index, period in site.flow_periods.items()
+        for value in [measured.get(index)]
+        if value is not None
     }
-    flows.setdefault(ALL_LANES, sum(flows.values()))  # NaN if a lane is missing
+    if len(spans) > 1:
+        raise ValueError(
+            f"the lanes of {name} have different times or periods, so they cannot be summed"
+        )
+    timestamp, period_s = spans.pop() if spans else (default_time, 1)
+    flow = sum(
+        _get_measured_value(measured.get(index), "vehicleFlowRate") for index in site.flow_periods
+    )
     weighted_speeds = [
-        (flows[lane], speed)
-        for lane, index in site.speed_indexes.items()
-        if flows[ALL_LANES] > 0
-        and flows.get(lane, 0) > 0
-        and (speed := _get_measured_value(measured.get(index), "speed")) >= 0
+        (weight, speed)
+        for flow_index, speed_index in (site.lane_speeds if flow > 0 else ())
+        if (weight := _get_measured_value(measured.get(flow_index), "vehicleFlowRate")) > 0
+        and (speed := _get_measured_value(measured.get(speed_index), "speed")) >= 0
     ]
     total_weight = sum(weight for weight, _ in weighted_speeds) or math.nan
-    period_s = _check_period(_parse_float(site.period, f"the period of {name}"))
     return Record(
-        element.findtext("measurementTimeDefault", "").strip(),
-        period_s,
-        flow=flows[ALL_LANES] * period_s / 3600,
+        detector_id,
+        timestamp,
+        _check_period(period_s),
+        flow=flow * period_s / 3600,
         speed=sum(weight * speed for weight, speed in weighted_speeds) / total_weight,
     )
 
 
+def _get_time(element: Element | None) -> str:
+    return (
+        ""
+        if element is None
+        else join_text(element.find("timeValue")) or (element.text or "").strip()
+    )
+
+
 def _get_measured_value(element: Element | None, tag: str) -> float:
-    """Return NaN for an absent value, a dataError (which comes with 0) and a negative code."""
+    """Return NaN for an absent value, a negative code, and a dataError or fault (which have 0)."""
     if element is None or element.findtext(".//dataError", "").strip() in ("true", "1"):
         return math.nan
-    value = _parse_float(element.findtext(f".//{tag}", "-1"), tag)
+    if any(
+        item.tag in ("measurementEquipmentFault", "physicalQuantityFault")
+        for item in element.iter()
+    ):
+        return math.nan
+    value = parse_float(element.findtext(f".//{tag}", "-1"), tag)
     return value if value >= 0 else math.nan
 
 
-def _parse_start(source: str, options: ParseOptions) -> int:
-    if options.start is None:
+def _parse_start(source: str, text: str | None, parser: TimeParser) -> int:
+    if text is None:
         raise InputError(
             f"{source} is SUMO output, whose times are simulation seconds; set "
             f"{format_option('start')} to the date and time of second 0"
         )
-    try:
-        return parse_timestamp(options.start, load_time_zone(options.time_zone), options.date_order)
-    except (ValueError, OverflowError) as error:
-        raise InputError(f"start {quote_text(options.start)}: {error}") from error
+    first, second, _ = parser.parse_texts([text])[:, 0].tolist()
+    if first != second or first < 0:
+        raise InputError(f"start: {parser.describe_error(text)}")
+    return int(first)
 
 
 def _parse_sumo_interval(element: Element, start: int) -> Record:
-    begin, end, count = (
-        _parse_float(element.get(name), name) for name in ("begin", "end", "nVehContrib")
-    )
+    begin, end = (_parse_sumo_time(element.get(name, ""), name) for name in ("begin", "end"))
     speed, occupancy = (
-        _parse_float(element.get(name, "-1"), name) for name in ("speed", "occupancy")
+        parse_float(element.get(name, "-1"), name) for name in ("speed", "occupancy")
     )
     return Record(
-        format_timestamp(start + round(begin)),
+        element.get("id", ""),
+        f"{start + round(begin):010}",
         _check_period(end - begin),
-        flow=count,
+        flow=parse_float(element.get("nVehContrib"), "nVehContrib"),
         speed=speed * 3.6 if speed >= 0 else math.nan,
         occupancy=occupancy / 100 if occupancy >= 0 else math.nan,
     )
 
 
-def _parse_float(text: str | None, name: str) -> float:
-    try:
-        if abs(number := float(text or "")) < 1e10:
-            return number
-    except ValueError:
-        pass
-    raise ValueError(f"{name} is {quote_text(text) if text else 'missing'}; expected a number")
+def _parse_sumo_time(text: str, name: str) -> float:
+    """Parse seconds, or the [D:]HH:MM:SS of --human-readable-time."""
+    fields = reversed(text.split(":", 3))
+    return sum(
+        parse_float(field, name) * unit_s
+        for field, unit_s in zip(fields, (1, 60, 3600, DAY_S), strict=False)
+    )
 
 
 def _check_period(seconds: float) -> int:

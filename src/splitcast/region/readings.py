@@ -1,5 +1,6 @@
 """The in-memory form of readings that every layer exchanges."""
 
+from collections.abc import Container
 from dataclasses import dataclass
 
 import numpy as np
@@ -21,6 +22,14 @@ class ReadingParts:
 
     period_s: int
     block: ReadingBlock  # its timestamps are the starts of the parts
+
+
+def select_detectors(block: ReadingBlock, detector_ids: Container[str]) -> ReadingBlock:
+    columns = [index for index, key in enumerate(block.detector_ids) if key in detector_ids]
+    values = {quantity: array[:, columns] for quantity, array in block.values.items()}
+    return ReadingBlock(
+        block.timestamps, tuple(block.detector_ids[index] for index in columns), values
+    )
 
 
 def sum_parts(parts: ReadingParts, interval_s: int) -> ReadingBlock:

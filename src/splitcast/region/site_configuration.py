@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from splitcast.errors import InputError
 from splitcast.region.api_access import CorsOrigin, NamedToken, TokenName
+from splitcast.region.detector_details import DETAILS_FILE
 from splitcast.region.files import PRIVATE_MODE, read_toml, write_toml
 from splitcast.region.manifest import Manifest, SiteEntry
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
@@ -25,6 +26,7 @@ IDENTITY_FILE = "identity.pem"
 API_CERTIFICATE_FILE = "api-certificate.pem"
 API_KEY_FILE = "api-key.pem"
 REPLICA_FILE = "replica.toml"
+SOURCES_FILE = "sources.toml"
 STATE_DIRECTORY = "state"
 CONFIGURATION_FILES = (
     SETTINGS_FILE,
@@ -33,6 +35,8 @@ CONFIGURATION_FILES = (
     API_CERTIFICATE_FILE,
     API_KEY_FILE,
     REPLICA_FILE,
+    SOURCES_FILE,
+    DETAILS_FILE,
 )
 MIN_PEER_BUDGET = 5_000
 DEFAULT_PEER_BUDGET = 50_000

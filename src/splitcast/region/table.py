@@ -5,7 +5,9 @@ import io
 import math
 import re
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import islice
 
 from splitcast.errors import InputError
@@ -20,10 +22,13 @@ FORMULA_PATTERN = re.compile(r"'*[=+\-@]")
 class Table:
     source: str  # file name for error messages
     header: tuple[str, ...]  # as written, without surrounding white space
-    columns: tuple[str, ...]  # normalize_column_name of each header cell
     delimiter: str
     header_line_number: int
     body: str  # the text after the header line
+
+    @cached_property
+    def columns(self) -> tuple[str, ...]:
+        return tuple(map(normalize_column_name, self.header))
 
     def iterate_rows(self) -> Iterator[tuple[int, list[str]]]:
         """Yield (line number, stripped cells), padded to the header's length.
@@ -67,21 +72,24 @@ def decode_text(content: bytes, source: str) -> str:
         ) from error
 
 
+def iterate_header_candidates(text: str, source: str) -> Iterator[Table]:
+    """Yield the table that results from each of the first lines, with each delimiter in it."""
+    lines = re.finditer(r"([^\r\n]*)(?:\r\n?|\n|\Z)", text)
+    for line_number, line in enumerate(islice(lines, MAX_HEADER_LINE_NUMBER), start=1):
+        for delimiter in [item for item in DELIMITERS if item in line[1]] or ",":
+            with suppress(csv.Error):
+                cells = next(csv.reader([line[1]], delimiter=delimiter, skipinitialspace=True))
+                header = tuple(cell.strip() for cell in cells)
+                yield Table(source, header, delimiter, line_number, text[line.end() :])
+
+
 def parse_table(
     text: str, source: str, is_header: Callable[[tuple[str, ...]], bool], expected_header: str
 ) -> Table:
     """Find the first line and delimiter whose normalized cells satisfy `is_header`."""
-    lines = re.finditer(r"([^\r\n]*)(?:\r\n?|\n|\Z)", text)
-    for line_number, line in enumerate(islice(lines, MAX_HEADER_LINE_NUMBER), start=1):
-        for delimiter in DELIMITERS:
-            try:
-                cells = next(csv.reader([line[1]], delimiter=delimiter, skipinitialspace=True))
-            except csv.Error:
-                continue
-            header = tuple(cell.strip() for cell in cells)
-            columns = tuple(map(normalize_column_name, header))
-            if columns and is_header(columns):
-                return Table(source, header, columns, delimiter, line_number, text[line.end() :])
+    for table in iterate_header_candidates(text, source):
+        if table.header and is_header(table.columns):
+            return table
     raise InputError(
         f"{source} has no header row with {expected_header}, separated by comma, semicolon, tab "
         f"or '|'; it starts with {text[:80]!r}"

@@ -21,6 +21,9 @@ class Topology:
     coordinates: Coordinates = field(default_factory=dict)
     details: dict[str, DetectorDetails] = field(default_factory=dict)  # not for the manifest
 
+    def list_detectors(self) -> list[str]:
+        return [key for detectors in self.site_detectors.values() for key in detectors]
+
 
 def read_topology(directory: Path) -> Topology:
     for name in ("detectors.csv", "links.csv"):

@@ -1,0 +1,57 @@
+"""`site export`."""
+
+import sys
+from contextlib import closing
+from pathlib import Path
+from zoneinfo import ZoneInfo
+
+import click
+
+from splitcast.cli.changes import parse_time_option
+from splitcast.cli.options import directory_argument
+from splitcast.errors import InputError
+from splitcast.ingest.csv_export import write_csv
+from splitcast.ingest.samples import QUANTITIES
+from splitcast.ingest.source import split_list
+from splitcast.region.readings import select_detectors
+from splitcast.region.site_configuration import load_site_configuration
+from splitcast.storage.readings import ReadingStore
+
+
+@click.command()
+@directory_argument
+@click.option("--start", metavar="TIME", help="First interval to print.  [default: the oldest]")
+@click.option("--end", metavar="TIME", help="First interval to omit.  [default: none]")
+@click.option("--detectors", metavar="A,B", help="Only these detectors.")
+@click.option("--quantities", metavar="A,B", help="Only these of flow, speed and occupancy.")
+def export_readings(
+    directory: Path,
+    start: str | None,
+    end: str | None,
+    detectors: str | None,
+    quantities: str | None,
+) -> None:
+    """Print the site's stored readings as CSV, which `site import` reads back exactly.
+
+    TIME is ISO 8601, such as 2027-01-08T07:30. Without a UTC offset it is in the region's zone.
+    """
+    configuration = load_site_configuration(directory)
+    parameters = configuration.manifest.parameters
+    zone = ZoneInfo(parameters.time_zone)
+    first, last = parse_time_option("--start", start, zone), parse_time_option("--end", end, zone)
+    if first is not None and last is not None and first >= last:
+        raise InputError(f"--start {start} is not before --end {end}")
+    names = split_list(quantities) or QUANTITIES
+    if unknown_names := sorted(set(names) - set(QUANTITIES)):
+        raise InputError(
+            f"--quantities has {unknown_names[0]!r:.100}; expected some of {QUANTITIES}"
+        )
+    own_ids = configuration.manifest.sites[configuration.site_id].detectors
+    with closing(ReadingStore(configuration.state_directory, parameters.interval_s)) as store:
+        blocks = store.read_blocks(first, end=last)
+        if detectors is not None:
+            selected_ids = {detectors} if detectors in own_ids else set(split_list(detectors))
+            for name in sorted(selected_ids - set(own_ids)):  # a retired one may have readings
+                click.echo(f"Note: the manifest does not list detector {name!r:.100}.", err=True)
+            blocks = (select_detectors(block, selected_ids) for block in blocks)
+        write_csv(blocks, sys.stdout.buffer, [name for name in QUANTITIES if name in names])

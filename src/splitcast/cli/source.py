@@ -1,0 +1,95 @@
+"""The options that describe a source of readings, and `site source`, which saves them."""
+
+from collections.abc import Callable, Collection
+from functools import reduce
+from pathlib import Path
+from typing import Any
+
+import click
+import msgspec
+from msgspec import inspect
+
+from splitcast.cli.options import directory_argument
+from splitcast.ingest import source
+from splitcast.ingest.source import SourceDescription
+from splitcast.region.site_configuration import read_settings
+
+PARAMETER_PREFIX = "source_field_"
+
+Command = Callable[..., None]
+
+
+def add_source_options(
+    taken_names: Collection[str] = (), hidden: bool = False
+) -> Callable[[Command], Command]:
+    """Add --source and an option per field. One of `taken_names` becomes --source-NAME."""
+    help_text = "A saved source description: its name at the site, or a TOML file."
+    if hidden:
+        help_text = (
+            "Source description of --readings (TOML). The options of `site import` also apply."
+        )
+    decorators = [click.option("--source", metavar="SOURCE", help=help_text)]
+    struct = inspect.type_info(SourceDescription)
+    assert isinstance(struct, inspect.StructType)
+    for field in struct.fields:
+        assert isinstance(field.type, inspect.Metadata) and isinstance(
+            field.type.type, inspect.UnionType
+        )
+        value_type = field.type.type.types[0]
+        flag = f"--{'source-' * (field.name in taken_names)}{field.name.replace('_', '-')}"
+        settings: dict[str, Any] = (
+            {"is_flag": True} if isinstance(value_type, inspect.BoolType) else {}
+        )
+        if isinstance(value_type, inspect.LiteralType):
+            settings["type"] = click.Choice(value_type.values)
+        description = (field.type.extra_json_schema or {})["description"]
+        names = [flag, PARAMETER_PREFIX + field.name]
+        decorators.append(
+            click.option(*names, default=None, help=description, hidden=hidden, **settings)
+        )
+    return lambda command: reduce(lambda result, add: add(result), reversed(decorators), command)
+
+
+def pop_description(
+    options: dict[str, Any], site_directory: Path | None = None
+) -> SourceDescription:
+    """Remove the values of add_source_options from `options`, and return their description."""
+    fields = {
+        name: options.pop(PARAMETER_PREFIX + name) for name in SourceDescription.__struct_fields__
+    }
+    if (name := options.pop("source")) is None:
+        saved = SourceDescription()
+    elif site_directory and source.NAME_PATTERN.fullmatch(name):
+        saved = source.find_description(site_directory, name)
+    else:
+        saved = source.read_description(Path(name))
+    return source.create_description(fields, saved)
+
+
+@click.command()
+@directory_argument
+@click.argument("name", required=False)
+@click.option("--delete", is_flag=True, help="Delete the description NAME.")
+@add_source_options()
+def save_source(directory: Path, name: str | None, delete: bool, **options: Any) -> None:
+    """Save the options that describe a feed as NAME, or print those that are saved.
+
+    Use it with `site import --source NAME` or POST /v1/readings?source=NAME; a running site needs
+    no restart. Saving replaces all options of NAME; add `--source NAME` to change only some.
+    """
+    read_settings(directory)  # fails unless it is a site directory
+    description = pop_description(options, directory)
+    is_given = description != SourceDescription()
+    if name is None:
+        if is_given or delete:
+            raise click.UsageError("pass the NAME of the description")
+        click.echo(
+            "\n".join(source.read_saved_descriptions(directory)) or "No description is saved."
+        )
+    elif delete:
+        source.find_description(directory, name)
+        source.save_description(directory, name, None)
+    else:
+        if is_given:
+            source.save_description(directory, name, description)
+        click.echo(msgspec.toml.encode(source.find_description(directory, name)), nl=False)

@@ -1,0 +1,169 @@
+"""The role of each column of a table: from the source description, or else from its name."""
+
+import re
+from collections.abc import Sequence
+from functools import lru_cache
+
+from splitcast.errors import InputError
+from splitcast.ingest.cells import quote_text
+from splitcast.ingest.labels import TIME_UNIT, remove_brackets
+from splitcast.ingest.source import SourceDescription, format_option, split_list
+from splitcast.region.table import normalize_column_name
+
+# These patterns match normalized names without brackets: "Lane 1 Flow (Veh/h)" is "lane_1_flow".
+LANE = r"lane_?\d+_"
+PREFIX = r"((total|avg|average|mean|traffic|vehicle|hourly)_)*"
+UNIT = (
+    rf"(_(rate|in|vehs?|vehicles|per|interval|\d+|\d*({TIME_UNIT})|vph|vpm|vphpl|pcu|mph|mi|miles"
+    r"|km|kmh|kmph|kph|mps|pct|percent|fraction))*"
+)
+ZONE = r"(_(utc|gmt|local)(_\d+)*)?"
+TIME = r"(time_?stamp|date_?time|time)"
+FLOW = "(flow|volume|vol|count|vehicles|intensity|vph)"
+ERROR_COLUMN = (
+    r"((is|has|data|detector|sensor)_)?(error|err|fault|faulty|invalid|imputed|missing|suspect)"
+    r"(_flag|_code)?"
+)
+VALIDITY_COLUMN = r"((is|data)_)?(valid|validity|ok)(_flag)?"
+OBSERVED_COLUMN = r"((pct|percent)_)?observed(_pct|_percent)?"
+STATUS_COLUMN = r"((data|detector|sensor|qc)_)?(status|quality|flag|qc)(_flag|_code|_index)?"
+# The first pattern of a role that matches any column decides.
+ROLE_PATTERNS = {
+    "timestamp": [
+        "timestamp",
+        rf"((interval|period|start|local|utc|measurement)_)?({TIME}|start|\d+_minutes?)(_start)?{ZONE}",
+        "hour|hh|time_of_day|time_interval|time_period",
+    ],
+    "date": ["date", rf"(start_|local_|count_)?date{ZONE}", "day"],
+    "end": [rf"((interval|period)_)?end(_?{TIME})?{ZONE}|{TIME}_end{ZONE}|(time|period)_ending"],
+    "period": [
+        rf"((measurement|aggregation|count|sample)_)?(duration|period|intervall?)(_length)?(_in)?(_({TIME_UNIT}))?"
+    ],
+    "detector": ["detector(_id)?", "(detector|det|sensor|station|loop)(_?id|_name|_no)?", "id"],
+    "flow": ["flow", f"{PREFIX}{FLOW}{UNIT}", f"{LANE}{PREFIX}{FLOW}{UNIT}"],
+    "speed": ["speed", f"{PREFIX}speed{UNIT}", f"{LANE}{PREFIX}speed{UNIT}"],
+    "occupancy": [
+        "occupancy",
+        f"{PREFIX}(occupancy|occ){UNIT}",
+        f"{LANE}{PREFIX}(occupancy|occ){UNIT}",
+    ],
+    "quality": [f"{ERROR_COLUMN}|{VALIDITY_COLUMN}|{OBSERVED_COLUMN}|{STATUS_COLUMN}"],
+    "unit": ["units?|flow_unit"],
+    "subdivision": ["(lane|direction|dir|(vehicle_)?class)(_id|_no|_number)?"],
+    "total": [f"({PREFIX}|sum_)(total|sum|{FLOW}){UNIT}"],
+    "year": ["year|yr|yyyy"],
+    "month": ["month|mo|m"],
+    "day": ["day|dd|d"],
+    "hour": ["hour|hr|hh|h"],
+    "minute": ["minute|min|mi|mm"],
+    "second": ["second|sec|ss"],
+}
+END_NAME_PATTERN = re.compile(r"(^|_)(end|ending|endtime|ende|bis|eind|fin)(_|$)")
+STATED_ROLES = [
+    name.removesuffix("_column")
+    for name in SourceDescription.__struct_fields__
+    if name.endswith("_column")
+]
+
+
+class Header:
+    def __init__(self, cells: Sequence[str], source: str, description: SourceDescription) -> None:
+        self.cells, self.source, self._description = cells, source, description
+        self._stated = {
+            role: self._match_names(names)
+            for role in STATED_ROLES
+            if (names := getattr(description, f"{role}_column"))
+        }
+        self.ignored_indexes = {
+            index
+            for name in split_list(description.ignore_columns)
+            for index in self._match_names(name)
+        }
+        self._excluded_indexes = self.ignored_indexes.union(*self._stated.values())
+        self._matches: dict[str, dict[int, list[int]]] = {}  # role -> pattern number -> indexes
+        for index, cell in enumerate(cells):
+            for role, rank in _match_roles(cell[:200]):
+                self._matches.setdefault(role, {}).setdefault(rank, []).append(index)
+
+    def exclude_columns(self, indexes: Sequence[int]) -> None:
+        """Give these columns no role by their names."""
+        self._excluded_indexes.update(indexes)
+
+    def is_stated(self, role: str) -> bool:
+        return role in self._stated
+
+    def has_role(self, *roles: str) -> bool:
+        return any(map(self.match_role, roles))
+
+    def match_role(self, role: str) -> list[int]:
+        if role in self._stated:
+            return self._stated[role]
+        for _, indexes in sorted(self._matches.get(role, {}).items()):
+            if indexes := [index for index in indexes if index not in self._excluded_indexes]:
+                return indexes
+        return []
+
+    def find_columns(self, role: str) -> list[int]:
+        """Like match_role, but only the source description can name several columns."""
+        indexes = self.match_role(role)
+        if len(indexes) > 1 and role not in self._stated:
+            names = " and ".join(quote_text(self.cells[index]) for index in indexes[:2])
+            raise InputError(
+                f"{self.source} has several {role} columns, such as {names}; "
+                f"choose one with {format_option(f'{role}_column')}"
+            )
+        return indexes
+
+    def find_column(self, role: str) -> int | None:
+        indexes = self.find_columns(role)
+        if len(indexes) > 1:
+            raise InputError(f"{format_option(f'{role}_column')} must name one column")
+        return indexes[0] if indexes else None
+
+    def check_stated_columns(self) -> None:
+        for role, indexes in self._stated.items():
+            if not indexes:
+                name = quote_text(getattr(self._description, f"{role}_column"))
+                raise InputError(
+                    f"{self.source} has no column {name} for {role}_column; it has "
+                    f"{', '.join(map(quote_text, self.cells[:20]))}"
+                )
+
+    def match_fields(self, *roles: str) -> list[int]:
+        """Return a column for each of `roles`, or none unless each has exactly one."""
+        matches = list(map(self.match_role, roles))
+        return [indexes[0] for indexes in matches] if set(map(len, matches)) == {1} else []
+
+    def _match_names(self, names: str) -> list[int]:
+        """Return the column called `names`, or one column for each of its comma-separated parts."""
+        if names in self.cells:
+            return [self.cells.index(names)]
+        normalized_cells = list(map(normalize_column_name, self.cells))
+        indexes = []
+        for name in split_list(names):
+            if name in self.cells:
+                indexes.append(self.cells.index(name))
+            elif (normalized_name := normalize_column_name(name)) in normalized_cells:
+                indexes.append(normalized_cells.index(normalized_name))
+            else:
+                return []
+        return indexes
+
+
+@lru_cache(256)
+def _match_roles(cell: str) -> tuple[tuple[str, int], ...]:
+    """Return (role, pattern number) pairs."""
+    name = normalize_column_name(remove_brackets(cell))
+    if not _ANY_ROLE_PATTERN.fullmatch(name):
+        return ()
+    return tuple(
+        (role, rank)
+        for role, patterns in ROLE_PATTERNS.items()
+        for rank, pattern in enumerate(patterns)
+        if re.fullmatch(pattern, name)
+    )
+
+
+_ANY_ROLE_PATTERN = re.compile(
+    "|".join(pattern for patterns in ROLE_PATTERNS.values() for pattern in patterns)
+)

@@ -1,0 +1,140 @@
+"""Splits delimited text into cells, a block of lines at a time. No rule about readings is here.
+
+PyArrow, if it is installed, splits the regular blocks of large files (journal/readings-parser.md).
+"""
+
+import csv
+import io
+from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import replace
+from importlib.util import find_spec
+from itertools import chain, islice
+from typing import IO
+
+import numpy as np
+
+from splitcast.errors import InputError
+from splitcast.ingest.cells import CellBatch, Column, encode_column
+from splitcast.ingest.sample_set import ReadContext
+from splitcast.region.table import Table
+
+REQUEST_BLOCK_LENGTH = 1 << 16  # characters; short, since splitting holds the GIL
+FILE_BLOCK_LENGTH = 1 << 21
+MAX_BLOCK_CELL_COUNT = 1 << 21  # short rows under a wide header are padded
+MAX_CELL_LINE_COUNT = 10_000
+
+
+def iterate_batches(
+    text: IO[str], table: Table, indexes: list[int], context: ReadContext
+) -> Iterator[CellBatch]:
+    """Yield the columns `indexes` of the rows that follow line `table.header_line_number`."""
+    max_cell_count, line_number = context.max_cell_count, table.header_line_number
+    block_length = REQUEST_BLOCK_LENGTH if max_cell_count else FILE_BLOCK_LENGTH
+    while block := text.read(block_length) + text.readline():
+        if '"' in block and block.count('"') % 2:
+            block = _close_quote(block, text, table.delimiter)
+        if not line_number:
+            block = block.removeprefix("\ufeff")
+        line_count = _count_lines(block)
+        if max_cell_count and (line_number + line_count) * len(table.header) > max_cell_count:
+            raise InputError(
+                f"{table.source} has more than {max_cell_count:,} cells (rows x columns); "
+                "split it or use `splitcast site import`"
+            )
+        table = replace(table, header_line_number=line_number, body=block)
+        columns = None
+        if len(block) >= FILE_BLOCK_LENGTH and not max_cell_count and find_spec("pyarrow"):
+            columns = _split_with_arrow(table, indexes)
+        columns = columns or _split_regular_rows(table, indexes)
+        first = columns[indexes[0]] if columns else None
+        if (
+            columns
+            and first
+            and len(first.codes) == line_count
+            and {"", table.header[indexes[0]]}.isdisjoint(first.texts)
+        ):
+            yield CellBatch(np.arange(1, line_count + 1, dtype=np.int32) + line_number, columns)
+        else:
+            yield from _split_any_rows(table, indexes, bool(context.description.no_header))
+        line_number += line_count
+
+
+def _count_lines(block: str) -> int:
+    count = block.count("\n") + (block[-1:] not in "\r\n")
+    return count + block.count("\r") - block.count("\r\n") if "\r" in block else count
+
+
+def _close_quote(block: str, text: IO[str], delimiter: str) -> str:
+    """Add the rest of a quoted cell. A quote that is never closed becomes a part of its cell."""
+    lines = io.StringIO(block, newline="").readlines()
+    for _ in range(MAX_CELL_LINE_COUNT):
+        lines.append(text.readline())
+        if lines[-1].count('"') % 2:
+            return "".join(lines)
+    index = max(index for index, line in enumerate(lines) if line.count('"') % 2)
+    prefix, _, cell = lines[index].rstrip().rpartition('"')
+    if prefix.rstrip(" ")[-1:] in ("", delimiter):
+        lines[index] = f'{prefix}"""{cell}"\n'
+    return "".join(lines)
+
+
+def _split_with_arrow(table: Table, indexes: list[int]) -> dict[int, Column] | None:
+    import pyarrow
+    import pyarrow.csv
+
+    names, content = list(map(str, range(len(table.header)))), table.body.encode()
+    types = {
+        names[index]: pyarrow.dictionary(pyarrow.int32(), pyarrow.string()) for index in indexes
+    }
+    try:
+        result = pyarrow.csv.read_csv(
+            pyarrow.py_buffer(content),
+            pyarrow.csv.ReadOptions(
+                column_names=names, block_size=len(content) + 1, use_threads=False
+            ),
+            pyarrow.csv.ParseOptions(delimiter=table.delimiter),
+            pyarrow.csv.ConvertOptions(column_types=types, include_columns=list(types)),
+        )
+    except pyarrow.ArrowInvalid:
+        return None
+    columns = {}
+    for index, column in zip(indexes, result.columns, strict=True):
+        array = column.combine_chunks()
+        texts = list(map(str.strip, array.dictionary.to_pylist()))
+        if '"' in "".join(texts):  # Arrow does not see a quote that follows a space
+            return None
+        columns[index] = Column(texts, np.from_dlpack(array.indices).astype(np.int32, copy=False))
+    return columns
+
+
+def _split_regular_rows(table: Table, indexes: list[int]) -> dict[int, Column] | None:
+    """Rows with exactly the header's cell count need no Python code per row."""
+    column_count, lines = len(table.header), io.StringIO(table.body, newline="")
+    with suppress(csv.Error):  # iterate_rows reports it with the line number
+        rows = list(csv.reader(lines, delimiter=table.delimiter, skipinitialspace=True))
+        if set(map(len, rows)) == {column_count}:
+            cells = list(chain.from_iterable(rows))
+            columns = {index: encode_column(cells[index::column_count]) for index in indexes}
+            return {
+                index: Column(list(map(str.strip, texts)), codes)
+                for index, (texts, codes) in columns.items()
+            }
+    return None
+
+
+def _split_any_rows(
+    table: Table, indexes: list[int], allows_long_rows: bool
+) -> Iterator[CellBatch]:
+    column_count, numbered_rows = len(table.header), table.iterate_rows()
+    while rows := dict(islice(numbered_rows, MAX_BLOCK_CELL_COUNT // column_count + 1)):
+        yield CellBatch(
+            np.array(list(rows), np.int32),
+            {index: encode_column([row[index] for row in rows.values()]) for index in indexes},
+            [
+                number
+                for number, row in rows.items()
+                if any(row[column_count:]) and not allows_long_rows
+            ],
+            f"the row has more cells than the {column_count} of the header",
+        )

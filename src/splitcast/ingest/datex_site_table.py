@@ -1,0 +1,96 @@
+"""DATEX II (versions 2 and 3) measurement site tables, which say what each `index` measures."""
+
+import math
+from collections import defaultdict
+from itertools import pairwise
+from typing import IO, NamedTuple
+from xml.etree.ElementTree import Element
+
+from splitcast.errors import InputError
+from splitcast.ingest.xml_elements import iterate_records, join_text, parse_float
+
+ALL_LANES = "allLanesCompleteCarriageway"
+ANY_LENGTH = (0.0, math.inf)
+MAX_CLASS_GAP_M = 0.11  # classes such as "up to 5.6" and "from 5.7" are adjacent
+
+
+class MeasurementSite(NamedTuple):
+    version: str | None
+    # The period of each flow index, which together count every vehicle once. May be empty.
+    flow_periods: dict[str, str | None]
+    lane_speeds: list[tuple[str, str]]  # flow and speed indexes that the mean speed weighs
+
+
+SiteTable = dict[str, MeasurementSite]
+
+
+class _Entry(NamedTuple):
+    position: str  # the `index` attribute
+    lengths: tuple[float, float] | None  # None for a class that is not defined by length alone
+    period: str | None
+
+
+def read_site_table(stream: IO[bytes], source: str, max_cell_count: int | None) -> SiteTable:
+    tags = {"measurementSiteRecord", "measurementSite"}
+    try:
+        return {
+            record.get("id", ""): _parse_site(record)
+            for record in iterate_records(stream, source, tags, max_cell_count)
+        }
+    except ValueError as error:
+        raise InputError(f"{source}: {error}") from error
+
+
+def _parse_site(record: Element) -> MeasurementSite:
+    entries: dict[tuple[str, str], list[_Entry]] = defaultdict(list)  # by value type and lane
+    for element in record.findall("measurementSpecificCharacteristics"):
+        lane = join_text(element.find(".//specificLane")) or ALL_LANES
+        entry = _Entry(
+            element.get("index", ""), _parse_lengths(element), element.findtext(".//period")
+        )
+        entries[join_text(element.find(".//specificMeasurementValueType")), lane].append(entry)
+    lanes = [lane for value_type, lane in entries if value_type == "trafficFlow"]
+    flows = {lane: _select_all_vehicles(entries["trafficFlow", lane]) for lane in lanes}
+    # Lanes are subsets of the carriageway: adding them would double the count.
+    counted = [flows[ALL_LANES]] if flows.get(ALL_LANES) else list(flows.values())
+    periods = {entry.position: entry.period for lane in counted for entry in lane}
+    lane_speeds = []
+    for lane in lanes:
+        speeds = _select_all_vehicles(entries["trafficSpeed", lane])
+        if len(speeds) == 1:
+            speeds *= len(flows[lane])
+        if len(speeds) == len(flows[lane]):
+            lane_speeds += [
+                (flow.position, speed.position)
+                for flow, speed in zip(flows[lane], speeds, strict=True)
+            ]
+    return MeasurementSite(record.get("version"), periods if all(counted) else {}, lane_speeds)
+
+
+def _select_all_vehicles(entries: list[_Entry]) -> list[_Entry]:
+    """Return the entries for any vehicle, or else length classes that are disjoint and complete.
+
+    A table that omits specificLane has several entries for any vehicle, one per lane.
+    """
+    if totals := [entry for entry in entries if entry.lengths == ANY_LENGTH]:
+        return totals
+    classes = sorted((entry.lengths, entry) for entry in entries if entry.lengths)
+    lengths = [(0.0, 0.0), *(bounds for bounds, _ in classes), (math.inf, math.inf)]
+    is_partition = all(
+        low[1] <= high[0] <= low[1] + MAX_CLASS_GAP_M for low, high in pairwise(lengths)
+    )
+    return [entry for _, entry in classes] if is_partition else []
+
+
+def _parse_lengths(entry: Element) -> tuple[float, float] | None:
+    minimum, maximum = ANY_LENGTH
+    for item in entry.findall(".//specificVehicleCharacteristics/*"):
+        operator = join_text(item.find("comparisonOperator"))
+        if item.tag == "lengthCharacteristic" and operator.startswith(("less", "greater")):
+            length = parse_float(item.findtext("vehicleLength"), "vehicleLength")
+            minimum, maximum = (
+                (minimum, length) if operator.startswith("less") else (length, maximum)
+            )
+        elif join_text(item) != "anyVehicle":
+            return None
+    return minimum, maximum

@@ -1,0 +1,34 @@
+"""Maps the detector ids of an input to those of the site."""
+
+from collections.abc import Sequence
+
+from splitcast.ingest.cells import TextIndex
+from splitcast.region.table import unescape_formula
+
+UNKNOWN_DETECTOR = -1
+
+
+class DetectorIndex:
+    """`known_ids` identify columns. With `accepts_any`, other ids are valid too."""
+
+    def __init__(
+        self, known_ids: Sequence[str] = (), site_id: str = "", accepts_any: bool = False
+    ) -> None:
+        self.known_ids = tuple(known_ids)
+        self._accepts_any = accepts_any
+        # A site that publishes its detectors as SITE_ID/ID still receives ID from its feeds.
+        self.aliases = {key.removeprefix(f"{site_id}/"): key for key in known_ids}
+        self.aliases |= {key: key for key in known_ids}
+        self._indexes = TextIndex()
+
+    @property
+    def detector_ids(self) -> list[str]:
+        """The valid ids that have occurred, by index."""
+        return list(self._indexes)
+
+    def get_index(self, text: str) -> int:
+        unescaped = unescape_formula(text)
+        detector_id = self.aliases.get(unescaped) or self.aliases.get(text)
+        if detector_id is None and not (self._accepts_any and text):
+            return UNKNOWN_DETECTOR
+        return self._indexes[detector_id or unescaped]

@@ -1,0 +1,129 @@
+"""The units, periods and time zones that column labels and title rows state."""
+
+import re
+from datetime import timedelta, timezone, tzinfo
+from typing import NamedTuple
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+
+from splitcast.region.manifest import Quantity
+from splitcast.region.table import normalize_column_name
+
+BRACKET_PATTERN = re.compile(r"[(\[{]([^()\[\]{}]*)[)\]}]")
+
+# These patterns match normalized labels, with "per" for "/": "Flow (veh/h)" is "flow_veh_per_h".
+TIME_UNITS = {
+    "s|secs?|seconds?": 1,
+    "m|mins?|minutes?": 60,
+    "h|hrs?|hours?|hourly|std": 3600,
+    "d|days?|daily": 86_400,
+}
+TIME_UNIT = "|".join(TIME_UNITS)
+DURATION_PATTERN = re.compile(
+    rf"_(?:(per|vehs?|vehicles)_)?(?:([1-9]\d{{0,3}})_?)?({TIME_UNIT})(?=_)"
+)
+FLOW_RATE_UNITS = {"veh/s": 1, "veh/min": 60, "veh/h": 3600}
+HOUR = "(_per)?_(h|hr|hour)"
+UNIT_PATTERNS: dict[Quantity, dict[str, str]] = {
+    "flow": {"veh/h": "vph", "veh/min": "vpm", "veh/interval": "per_(interval|period)"},
+    "speed": {
+        "mph": f"mph|(mi|miles){HOUR}",
+        "m/s": "mps|(m|meters|metres)(_per)?_(s|sec|second)",
+        "km/h": f"kmh|kmph|kph|(km|kilometers|kilometres){HOUR}",
+    },
+    "occupancy": {"percent": "pct|percent|percentage", "fraction": "fraction|ratio"},
+}
+UNSUPPORTED_UNIT_PATTERN = re.compile(r"_(per_(lane|ln)|vphpl|pc[ue]|a?adt|knots|fps|ft|permille)_")
+UNITLESS_PATTERN = re.compile(
+    r"(_(vehs?|vehicles|kfz|counts?|number|n|total|all|lanes?|avg|average|mean|\d+))*_+"
+)
+# A figure before a unit makes it a remark, as in "speed limit 50 km/h".
+TITLE_FIGURE_PATTERN = re.compile(r"(?<![\w/])(?<!/ )(?<!per )\d[\d.,:]*\s?[\w/]*")
+TITLE_FLOW_PATTERN = re.compile(
+    r"\b(vph|(veh\w*|kfz|pcu)\s?(/|per )\s?\d*\s?\w+(/\w+)?)", re.IGNORECASE
+)
+UTC_PATTERN = re.compile(
+    r"(?<![a-z])(?:utc|gmt)(?![a-z])\s?(?:([+-])(\d\d?)(?::?([0-5]\d))?)?", re.IGNORECASE
+)
+
+
+class StatedUnit(NamedTuple):
+    unit: str | None = None
+    period_s: int | None = None
+    is_understood: bool = True
+
+
+def remove_brackets(label: str) -> str:
+    return BRACKET_PATTERN.sub("", label).strip()
+
+
+def parse_unit(label: str, quantity: Quantity) -> StatedUnit:
+    name = re.sub(r"lane_?\d+", "lane", _normalize_label(label))
+    if UNSUPPORTED_UNIT_PATTERN.search(name):
+        return StatedUnit(is_understood=False)
+    patterns = UNIT_PATTERNS[quantity].items()
+    unit = next((unit for unit, pattern in patterns if re.search(f"_({pattern})_", name)), None)
+    period_s = None
+    for prefix, count, time_unit in DURATION_PATTERN.findall(name) if quantity == "flow" else ():
+        seconds = int(count or 1) * get_unit_seconds(time_unit)
+        if count or (prefix and seconds == 60):
+            period_s = seconds
+        if prefix or (not count and (seconds == 3600 or len(time_unit) > 1)):
+            unit = unit or f"veh/{seconds} s"
+    remarks = _normalize_label(" ".join(BRACKET_PATTERN.findall(label)))
+    is_plain = "_per_" not in name and UNITLESS_PATTERN.fullmatch(remarks)
+    return StatedUnit(unit, period_s, bool(unit or period_s or is_plain))
+
+
+def parse_title_unit(title: str, quantity: Quantity) -> StatedUnit:
+    """A title is prose, so only an explicit unit counts."""
+    title = TITLE_FIGURE_PATTERN.sub("", title)
+    if quantity == "flow":
+        match = TITLE_FLOW_PATTERN.search(title)
+        return parse_unit(match[0], quantity) if match else StatedUnit()
+    if quantity == "occupancy":
+        match = re.search(r"occ\w*\W*(in )?(%|percent|fraction)", title, re.IGNORECASE)
+        title = match[0] if match else ""
+    return StatedUnit(parse_unit(title, quantity).unit)
+
+
+def get_flow_denominator(unit: str) -> int | None:
+    """Return the seconds per which a flow `unit` counts, unless that is the row's own period."""
+    match = re.fullmatch(r"veh/(\d+) s", unit)
+    return int(match[1]) if match else FLOW_RATE_UNITS.get(unit)
+
+
+def get_unit_seconds(name: str) -> int:
+    """Return the seconds of a time unit such as "min", and 0 for any other name."""
+    return next((value for pattern, value in TIME_UNITS.items() if re.fullmatch(pattern, name)), 0)
+
+
+def parse_time_zone(label: str) -> tzinfo | None:
+    """Return the zone that the label of a time column states. ValueError if it is not unique."""
+    if match := UTC_PATTERN.search(label):
+        if re.search(r"/\s?BST", label):
+            raise ValueError("GMT/BST")
+        offset = timedelta(hours=int(match[2] or 0), minutes=int(match[3] or 0))
+        return timezone(-offset if match[1] == "-" else offset)
+    if match := re.search(r"[A-Z][a-z]{3,}/[A-Z][\w/-]+", label):
+        try:
+            return ZoneInfo(match[0])
+        except (ZoneInfoNotFoundError, ValueError, OSError):
+            return None  # such as "Date/Time"
+    # Files use an abbreviation such as CET both with and without daylight saving.
+    if match := re.search(
+        r"(?<![A-Za-z])(([ABCEIJMP]|A[CEW]|[CE]E|NZ)[SD]T|[CEW]ET|MES?Z)(?![A-Za-z])", label
+    ):
+        raise ValueError(match[0])
+    return None
+
+
+def parse_title_time_zone(title: str) -> tzinfo | None:
+    """A zone after a time of day, as in "exported 10:00 UTC", is only that time's."""
+    statements = re.findall(
+        r"(?im)\b(?:times?|timestamps?|time ?zone)\b[^\d\r\n]{0,20}[\w/+:-]*", title
+    )
+    return parse_time_zone(" ".join(statements))
+
+
+def _normalize_label(label: str) -> str:
+    return f"_{normalize_column_name(label.replace('/', ' per ').replace('%', ' percent '))}_"

@@ -1,0 +1,177 @@
+"""The samples of one input, which arrive in any order and leave in windows of time.
+
+Only a batch or a window is in memory at once (journal/import-memory.md).
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from datetime import tzinfo
+from itertools import pairwise
+from typing import NamedTuple
+from zoneinfo import ZoneInfo
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitcast.ingest.cells import Column, quote_text
+from splitcast.ingest.daylight_saving import UNDETERMINED, assign_passes
+from splitcast.ingest.detector_index import UNKNOWN_DETECTOR, DetectorIndex
+from splitcast.ingest.evidence import Evidence
+from splitcast.ingest.samples import SAMPLE_TYPE, Findings, InputFacts, Samples
+from splitcast.ingest.source import SourceDescription, format_option
+from splitcast.ingest.spool import Spool
+from splitcast.ingest.timestamps import INVALID_TIME, TimeParser
+from splitcast.ingest.validation import reject_times_out_of_range
+
+HOUR_S = 3600  # every interval divides it, so no interval spans two windows
+WINDOW_SAMPLE_COUNT = 1 << 16
+MAX_CACHED_TIME_COUNT = 600_000  # a file that is sorted by detector repeats a year of minutes
+MAX_UNKNOWN_DETECTOR_COUNT = 100_000
+
+
+@dataclass(frozen=True)
+class ReadContext:
+    """What every format needs in order to read an input."""
+
+    description: SourceDescription
+    default_time_zone: str
+    detectors: DetectorIndex
+    now: float
+    interval_s: int | None = None  # None lets each input decide its own
+    max_cell_count: int | None = None  # set for a request, whose memory must stay small
+
+
+class _Run(NamedTuple):
+    """A batch in the spool, sorted by hour."""
+
+    offset: int
+    hours: NDArray[np.int64]  # distinct and ascending
+    bounds: NDArray[np.intp]  # the index of each hour's first sample, and the sample count
+
+
+class SampleSet:
+    def __init__(
+        self,
+        context: ReadContext,
+        facts: InputFacts,
+        evidence: Evidence | None = None,
+        zone: tzinfo | None = None,
+    ) -> None:
+        description = context.description
+        self.facts = facts
+        self.findings = Findings(facts.is_matrix)
+        self.time_parser = TimeParser(
+            zone or ZoneInfo(description.time_zone or context.default_time_zone),
+            evidence or Evidence(description),
+            0 if context.max_cell_count else MAX_CACHED_TIME_COUNT,
+        )
+        position = description.time_position
+        self.is_end_time = position == "end" if position else facts.is_end_time
+        self.sample_count = 0  # including the rejected ones
+        self._context = context
+        self._spool = Spool()
+        self._runs: list[_Run] = []
+        self._repeated_hours: list[tuple[Samples, NDArray[np.int64]]] = []  # with the second pass
+        self._direction = 0
+
+    def add_samples(self, samples: Samples, detectors: Column, times: Column | None) -> None:
+        """Add a batch. Without `times`, its timestamps are already Unix seconds."""
+        self.sample_count += len(samples)
+        samples["detector"] = detectors.map_texts(self._context.detectors.get_index, np.int32)
+        is_valid, is_repeated = np.ones(len(samples), np.bool_), np.zeros(len(samples), np.bool_)
+        if times is not None:
+            first, second, periods = self.time_parser.parse_texts(times.texts)
+            samples["timestamp"] = first[times.codes]
+            if periods.any():
+                samples["period_s"] = np.maximum(periods[times.codes], samples["period_s"])
+            is_valid = ((first != INVALID_TIME) & (first <= second))[times.codes]
+            is_repeated = (first < second)[times.codes]
+            self.findings.add_rejections(
+                samples,
+                ~is_valid,
+                "invalid_timestamp",
+                lambda index: self.time_parser.describe_error(times.get_text(index)),
+            )
+        if (is_unknown := is_valid & (samples["detector"] == UNKNOWN_DETECTOR)).any():
+            self._reject_unknown_detectors(samples, detectors, is_unknown)
+            is_valid &= ~is_unknown
+        if times is not None and (is_repeated := is_repeated & is_valid).any():
+            self._repeated_hours.append((samples[is_repeated], second[times.codes[is_repeated]]))
+            is_valid &= ~is_repeated
+        samples = samples if is_valid.all() else np.compress(is_valid, samples)
+        self._direction += int(np.sign(np.diff(samples["timestamp"])).sum())
+        self._spool_samples(samples)
+
+    def iterate_windows(self) -> Iterator[Samples]:
+        """Yield all samples, in ascending spans of whole hours. Repeated ones keep their order."""
+        self._resolve_repeated_hours()
+        if not self._runs:
+            return
+        hours, indexes = np.unique(
+            np.concatenate([run.hours for run in self._runs]), return_inverse=True
+        )
+        counts = np.bincount(indexes, np.concatenate([np.diff(run.bounds) for run in self._runs]))
+        _, starts = np.unique(
+            (np.cumsum(counts) - counts) // WINDOW_SAMPLE_COUNT, return_index=True
+        )
+        limits = np.append(hours[starts], hours[-1] + 1)
+        bounds = np.array([run.bounds[np.searchsorted(run.hours, limits)] for run in self._runs])
+        for firsts, ends in pairwise(bounds.T):
+            window, position = np.empty((ends - firsts).sum(), SAMPLE_TYPE), 0
+            for index in np.flatnonzero(ends > firsts):
+                part = window[position : position + ends[index] - firsts[index]]
+                offset = self._runs[index].offset + int(firsts[index]) * SAMPLE_TYPE.itemsize
+                self._spool.read_into(offset, part.view(np.uint8).data)
+                position += len(part)
+            yield window
+
+    def _reject_unknown_detectors(
+        self, samples: Samples, detectors: Column, is_unknown: NDArray[np.bool_]
+    ) -> None:
+        is_empty = is_unknown & detectors.map_texts("".__eq__, np.bool_)
+        self.findings.add_rejections(
+            samples, is_empty, "malformed", lambda _: "detector_id is empty"
+        )
+        is_unknown = is_unknown & ~is_empty
+        hint = f"; for an id of several parts, set {format_option('detector_column', 'A,B')}"
+        self.findings.add_rejections(
+            samples,
+            is_unknown,
+            "unknown_detector",
+            lambda index: (
+                f"unknown detector_id {quote_text(detectors.get_text(index))}: it does not belong "
+                f"to this site{hint if self.facts.has_unread_columns else ''}"
+            ),
+        )
+        if len(self.findings.unknown_detectors) < MAX_UNKNOWN_DETECTOR_COUNT:
+            for code in np.unique(detectors.codes[is_unknown]).tolist():
+                self.findings.unknown_detectors[detectors.texts[code]] = None
+
+    def _resolve_repeated_hours(self) -> None:
+        if not self._repeated_hours:
+            return
+        samples, second_times = map(np.concatenate, zip(*self._repeated_hours, strict=True))
+        self._repeated_hours = []
+        passes = assign_passes(samples, self._direction)
+        samples["timestamp"] = np.where(passes == 1, second_times, samples["timestamp"])
+        transition = self.time_parser.describe_transition(is_repeated=True)
+        message = f"the rows do not hold both passes in order, and {transition}"
+        self._spool_samples(
+            self.findings.reject_samples(
+                samples, passes == UNDETERMINED, "invalid_timestamp", lambda _: message
+            )
+        )
+
+    def _spool_samples(self, samples: Samples) -> None:
+        # An end time is compared with the clock again, once its period is known.
+        slack_s = HOUR_S * self.is_end_time
+        samples = reject_times_out_of_range(samples, self.findings, self._context.now, slack_s)
+        if not len(samples):
+            return
+        hours = (samples["timestamp"] - self.is_end_time) // HOUR_S
+        if (hours[1:] < hours[:-1]).any():
+            order = np.argsort(hours, kind="stable")
+            samples, hours = samples.take(order), hours[order]
+        bounds = np.concatenate([[0], np.flatnonzero(hours[1:] != hours[:-1]) + 1, [len(hours)]])
+        offset = self._spool.append_bytes(samples.view(np.uint8).data)
+        self._runs.append(_Run(offset, hours[bounds[:-1]], bounds))

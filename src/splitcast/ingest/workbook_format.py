@@ -1,0 +1,66 @@
+"""Spreadsheet workbooks (.xlsx, .xls, .ods). A worksheet follows the rules of CSV."""
+
+import csv
+import tempfile
+import zipfile
+from datetime import datetime, time, timedelta
+from typing import IO
+
+from python_calamine import CalamineError, CalamineWorkbook
+
+from splitcast.errors import InputError
+from splitcast.ingest.csv_format import read_text
+from splitcast.ingest.sample_set import ReadContext, SampleSet
+from splitcast.ingest.size_limit import check_memory
+from splitcast.ingest.source import format_option
+from splitcast.ingest.timestamps import format_clock
+
+BYTES_PER_XML_BYTE = 3
+
+
+def read_workbook(stream: IO[bytes], source: str, context: ReadContext) -> SampleSet:
+    """Read the stated worksheet, or the only one that holds readings."""
+    try:
+        if zipfile.is_zipfile(stream):
+            xml_size = sum(member.file_size for member in zipfile.ZipFile(stream).infolist())
+            check_memory(source, xml_size * BYTES_PER_XML_BYTE)
+        stream.seek(0)
+        with CalamineWorkbook.from_filelike(stream) as workbook:
+            names, stated_name = workbook.sheet_names, context.description.sheet
+            sample_sets, errors = [], []
+            for name in [name for name in names if stated_name in (None, name)]:
+                try:
+                    sample_sets.append(_read_sheet(workbook, name, source, context))
+                except InputError as error:
+                    errors.append(error)
+    except (CalamineError, zipfile.BadZipFile) as error:
+        raise InputError(f"{source} is not a readable workbook: {error}") from error
+    if len(sample_sets) == 1:
+        return sample_sets[0]
+    if errors and not sample_sets:
+        raise errors[0]
+    raise InputError(
+        f"{source} has the worksheets {names}; choose one with {format_option('sheet')}"
+    )
+
+
+def _read_sheet(
+    workbook: CalamineWorkbook, name: str, source: str, context: ReadContext
+) -> SampleSet:
+    sheet = workbook.get_sheet_by_name(name, load_merged_cells=False)
+    with tempfile.TemporaryFile("w+", encoding="utf-8", newline="") as text:
+        rows = sheet.iter_rows() if sheet.height else ()
+        csv.writer(text).writerows(map(_format_cell, row) for row in rows)
+        text.seek(0)
+        return read_text(text, source, context)
+
+
+def _format_cell(value: object) -> str:
+    """A workbook stores times as fractions of a day, so they are rounded to seconds."""
+    if isinstance(value, datetime):
+        return str((value + timedelta(seconds=0.5)).replace(microsecond=0))
+    if isinstance(value, time):
+        value = datetime.combine(datetime.min, value) - datetime.min
+    if isinstance(value, timedelta):
+        return format_clock(value.total_seconds())
+    return str(value).removesuffix(".0") if isinstance(value, float) else str(value)

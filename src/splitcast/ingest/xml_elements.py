@@ -1,0 +1,64 @@
+"""Streams the records of an XML document, in bounded memory."""
+
+from collections.abc import Collection, Iterator
+from typing import IO
+from xml.etree.ElementTree import Element, ParseError
+
+from defusedxml.ElementTree import iterparse
+
+from splitcast.errors import InputError
+from splitcast.ingest.cells import quote_text
+
+MAX_DEPTH = 64
+MAX_RECORD_ELEMENT_COUNT = 20_000
+CELLS_PER_ELEMENT = 3
+
+
+def iterate_records(
+    stream: IO[bytes], source: str, tags: Collection[str], max_cell_count: int | None
+) -> Iterator[Element]:
+    """Yield the complete elements named in `tags`, without namespaces, and then free them."""
+    ancestors: list[Element] = []
+    record: Element | None = None
+    record_start = element_count = 0
+    try:
+        for event, element in iterparse(stream, events=("start", "end")):
+            if event == "end":
+                ancestors.pop()
+                if record is not None and element is record:
+                    yield record
+                    record = None
+                if record is None and ancestors:
+                    ancestors[-1].clear()
+                continue
+            ancestors.append(element)
+            element.tag, element_count = element.tag.rpartition("}")[2], element_count + 1
+            if record is None:
+                record, record_start = element if element.tag in tags else None, element_count
+            if len(ancestors) > MAX_DEPTH:
+                raise InputError(f"{source} nests XML elements deeper than {MAX_DEPTH} levels")
+            if element_count - record_start > MAX_RECORD_ELEMENT_COUNT:
+                raise InputError(
+                    f"{source} has a record of over {MAX_RECORD_ELEMENT_COUNT:,} XML elements"
+                )
+            if max_cell_count and element_count * CELLS_PER_ELEMENT > max_cell_count:
+                raise InputError(
+                    f"{source} has more than {max_cell_count // CELLS_PER_ELEMENT:,} XML elements; "
+                    "split it or use `splitcast site import`"
+                )
+    except (ParseError, ValueError, LookupError) as error:
+        raise InputError(f"{source} is not valid XML: {error}") from error
+
+
+def join_text(element: Element | None) -> str:
+    """Return the text inside `element`, at any depth: DATEX II 3 wraps many values of version 2."""
+    return "" if element is None else " ".join("".join(element.itertext()).split())
+
+
+def parse_float(text: str | None, name: str) -> float:
+    try:
+        if abs(number := float(text or "")) < 1e10:
+            return number
+    except ValueError:
+        pass
+    raise ValueError(f"{name} is {quote_text(text) if text else 'missing'}; expected a number")

@@ -1,0 +1,74 @@
+"""Files as operators export them, each with its right values."""
+
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from splitcast.errors import InputError
+from splitcast.ingest.timestamps import format_timestamp
+from splitcast.region.manifest import Link
+from splitcast.region.topology import read_topology
+from tests.support.readings import START, create_parameters, get_cells, parse_paths
+
+SAMPLES = Path(__file__).parent / "samples"
+CASES = tomllib.loads((SAMPLES / "cases.toml").read_text("utf-8"))["cases"]
+COORDINATES = {"n1": (48.101, 9.201), "n2": (48.104, 9.205)}
+
+
+def parse_case(case, **fields):
+    parameters = create_parameters(time_zone=case["time_zone"], interval_s=case["interval_s"])
+    paths = [SAMPLES / name for name in case["files"]]
+    return parse_paths(paths, parameters, case["detectors"], **case.get("known", {}), **fields)
+
+
+def list_readings(results):
+    cells = get_cells(*(result.merge_blocks() for result in results))
+    return sorted(
+        [format_timestamp(START + 60 * minute), key, flow] for (minute, key), flow in cells.items()
+    )
+
+
+@pytest.mark.parametrize("case", CASES, ids=lambda case: case["files"][0])
+def test_sample_gives_the_right_readings(case):
+    assert list_readings(parse_case(case, **case.get("named", {}))) == case["expected"]
+
+
+@pytest.mark.parametrize(
+    "case", [case for case in CASES if "named" in case], ids=lambda case: case["files"][0]
+)
+def test_missing_option_is_named_and_nothing_is_misread(case):
+    try:
+        results = parse_case(case)
+    except InputError as error:
+        message = str(error)
+    else:
+        assert all(reading in case["expected"] for reading in list_readings(results))
+        message = " ".join(results[0].describe_rejections())
+    for name in case["named"]:
+        assert f"--{name.replace('_', '-')}" in message
+
+
+@pytest.mark.parametrize(
+    ("name", "counts"),
+    [("end_time_column.csv", {"wrong_interval": 2}), ("duration_column.csv", {"incomplete": 1})],
+)
+def test_row_with_another_period_is_rejected(name, counts):
+    [result] = parse_case(next(case for case in CASES if case["files"] == [name]))
+    assert (result.accepted_count, result.rejection_counts) == (1, counts)
+
+
+@pytest.mark.parametrize(
+    ("name", "coordinates"),
+    [
+        ("lat_long", COORDINATES),
+        ("length_m", {}),
+        ("sensor_id", COORDINATES),
+        ("from_to", {}),
+        ("missing_markers", {"n1": COORDINATES["n1"]}),
+    ],
+)
+def test_topology_sample(name, coordinates):
+    topology = read_topology(SAMPLES / f"topology_{name}")
+    assert topology.site_detectors == {"city": ("n1",), "ring": ("n2",)}
+    assert (topology.links, topology.coordinates) == ((Link("n1", "n2", 420),), coordinates)
