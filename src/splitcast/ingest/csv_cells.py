@@ -5,7 +5,8 @@ PyArrow, if it is installed, splits the regular blocks of large files (journal/r
 
 import csv
 import io
-from collections.abc import Iterator
+from collections.abc import Generator, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
 from importlib.util import find_spec
@@ -27,8 +28,22 @@ MAX_CELL_LINE_COUNT = 10_000
 
 def iterate_batches(
     text: IO[str], table: Table, indexes: list[int], context: ReadContext
-) -> Iterator[CellBatch]:
+) -> Generator[CellBatch, None, None]:
     """Yield the columns `indexes` of the rows that follow line `table.header_line_number`."""
+    batches = _split_blocks(text, table, indexes, context)
+    if context.max_cell_count:
+        yield from batches
+        return
+    with ThreadPoolExecutor(1) as executor:  # Arrow splits the next block without the GIL
+        future = executor.submit(next, batches, None)
+        while batch := future.result():
+            future = executor.submit(next, batches, None)
+            yield batch
+
+
+def _split_blocks(
+    text: IO[str], table: Table, indexes: list[int], context: ReadContext
+) -> Iterator[CellBatch]:
     max_cell_count, line_number = context.max_cell_count, table.header_line_number
     block_length = REQUEST_BLOCK_LENGTH if max_cell_count else FILE_BLOCK_LENGTH
     while block := text.read(block_length) + text.readline():

@@ -1,6 +1,7 @@
 """Reads the cells of a table with a known layout into samples. CSV, JSON and workbooks use it."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Generator
+from contextlib import closing
 from functools import partial, reduce
 
 import numpy as np
@@ -24,7 +25,7 @@ INVALID_PERIOD = -1
 
 
 def read_table(
-    open_batches: Callable[[], Iterable[CellBatch]],
+    open_batches: Callable[[], Generator[CellBatch, None, None]],
     layout: Layout,
     source: str,
     context: ReadContext,
@@ -34,13 +35,14 @@ def read_table(
     evidence = Evidence(context.description)
     while True:
         reader = _TableReader(layout, context, evidence, is_point_default)
-        for batch in open_batches():
-            reader.add_batch(batch)
-            if evidence.pop_late_proofs():
-                break
-        else:
-            _check_date_order(evidence, reader.sample_set, source)
-            return reader.sample_set
+        with closing(open_batches()) as batches:
+            for batch in batches:
+                reader.add_batch(batch)
+                if evidence.pop_late_proofs():
+                    break
+            else:
+                _check_date_order(evidence, reader.sample_set, source)
+                return reader.sample_set
 
 
 def _check_date_order(evidence: Evidence, sample_set: SampleSet, source: str) -> None:
