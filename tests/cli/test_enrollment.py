@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from splitcast.cli import cluster, credentials, enrollment, membership, region
 from splitcast.errors import InputError
 from splitcast.region.certificates import read_certificate
+from splitcast.region.detector_details import read_detector_details
 from splitcast.region.files import write_toml
 from splitcast.region.manifest_file import read_manifest, write_manifest
 from splitcast.region.membership import read_card
@@ -235,3 +236,56 @@ def test_a_manifest_is_created_with_its_directory():
 def test_a_site_directory_is_not_taken_for_a_region_directory():
     with pytest.raises(InputError, match="splitcast site run"):
         invoke(cluster.print_inventory, "a")
+
+
+def get_link_ends():
+    return [(link.from_detector, link.to_detector) for link in read_manifest(MANIFEST).links]
+
+
+def test_wrong_link_and_the_edge_that_it_made_can_be_removed():
+    revision = read_manifest(MANIFEST).revision
+    Path("links.csv").write_text("from,to\na2,b1\na1,c1\n")
+    invoke(membership.add_sites, f"{MANIFEST} --links links.csv")
+    Path("links.csv").write_text("from,to\na2,b1\na1,b2\n")
+    assert "such as a1 to c1" in invoke(membership.add_sites, f"{MANIFEST} --links links.csv")
+    invoke(membership.add_sites, f"{MANIFEST} --links links.csv --replace-links")
+    assert get_link_ends() == [("a2", "b1"), ("a1", "b2")]
+    invoke(membership.remove_link, f"{MANIFEST} a1 b2")
+    publish_card("a")
+    manifest = read_manifest(MANIFEST)
+    assert (get_link_ends(), manifest.sites["a"].neighbors) == ([("a2", "b1")], ("b",))
+    assert manifest.revision == revision + 4
+    join_region("a")
+    assert read_manifest(Path("a/region.toml")).revision == revision + 4
+
+
+def test_colliding_ids_are_reported_with_link_errors_and_can_be_qualified():
+    Path("d.csv").write_text("detector_id,name\na1,Bridge\n")
+    invoke(enrollment.initialize_site, "d --site-id d --detectors d.csv")
+    Path("links.csv").write_text("from,to\nx,b1\na1,y\n")
+    with pytest.raises(InputError, match=r"(?s)--qualify-ids.*line 2.*'x'.*line 3.*'y'"):
+        publish_card("d", "--links links.csv")
+    invoke(enrollment.update_site, "d --detectors d.csv --qualify-ids")
+    publish_card("d")
+    assert read_manifest(MANIFEST).sites["d"].detectors == ("d/a1",)
+    assert read_detector_details(Path("d"))["d/a1"].name == "Bridge"
+    assert "Bridge" not in MANIFEST.read_text() + Path("d/card.toml").read_text()
+    invoke(enrollment.update_site, "d --detectors d.csv")
+    assert read_card(Path("d/card.toml")).detectors == ("d/a1",)
+
+
+def test_suggested_links_can_be_added():
+    Path("a.csv").write_text("id,lat,lon\na1,52.000,4\na2,52.005,4\n")
+    Path("c.csv").write_text("id,lat,lon\nc1,52.010,4\nc2,52.015,4\n")
+    for site_id in "ac":
+        invoke(enrollment.update_site, f"{site_id} --detectors {site_id}.csv")
+    Path("links.csv").write_text("from,to\na1,a2\nc1,c2\n")
+    invoke(
+        membership.add_sites,
+        f"{MANIFEST} a/card.toml c/card.toml --links links.csv --replace-links",
+    )
+    suggestions = invoke(membership.print_link_suggestions, str(MANIFEST))
+    assert suggestions == "from_detector,to_detector,distance_m,note\na2,c1,556,a to c"
+    Path("links.csv").write_text(suggestions)
+    invoke(membership.add_sites, f"{MANIFEST} --links links.csv")
+    assert read_manifest(MANIFEST).sites["a"].neighbors == ("c",)

@@ -1,3 +1,5 @@
+import re
+
 import pytest
 
 from splitcast.errors import InputError
@@ -111,9 +113,56 @@ def test_sumo_counts_are_summed_per_minute(tmp_path):
         ("<detector>", "not valid XML"),
         ('<!DOCTYPE a [<!ENTITY b "c">]><a>&b;</a>', "not valid XML"),
         ("<html/>", "no DATEX II"),
+        ("<a>" * 2_000_000, "deeper than 64 levels"),
     ],
-    ids=range(6),
+    ids=range(7),
 )
 def test_unusable_xml_names_the_cause(body, message):
     with pytest.raises(InputError, match=message):
         parse_body(body, "application/xml")
+
+
+def test_datex_indexes_without_a_lane_are_summed(tmp_path):
+    (tmp_path / "table.xml").write_text(
+        re.sub("<specificLane>.*?</specificLane>", "", create_site_table())
+    )
+    (tmp_path / "data.xml").write_text(create_measured_data([900, 600, 100, 300, 60]))
+    [parsed] = parse_paths([tmp_path / "table.xml", tmp_path / "data.xml"])
+    assert get_cells(parsed.merge_blocks()) == {(0, "a"): 20}
+    assert get_cells(parsed.merge_blocks(), quantity="speed") == {(0, "a"): 90}
+
+
+@pytest.mark.parametrize(
+    ("content", "count", "cells", "causes"),
+    [
+        (
+            "<measurementOrCalculationTime>2024-03-14T07:58:00Z</measurementOrCalculationTime>",
+            5,
+            {(-2, "a"): 20},
+            {},
+        ),
+        (
+            "<measurementOrCalculationTime>2024-03-14T07:58:00Z</measurementOrCalculationTime>",
+            1,
+            {},
+            {1: "malformed"},
+        ),
+        (
+            "<measurementOrCalculationPeriod>300</measurementOrCalculationPeriod>",
+            5,
+            {},
+            {1: "wrong_interval"},
+        ),
+        ("<measurementEquipmentFault/>", 1, {}, {1: "missing"}),
+    ],
+)
+def test_datex_time_period_and_fault_of_a_value(content, count, cells, causes):
+    data = create_measured_data([900, 600, 100, 300, 60])
+    parsed = parse_datex(data.replace("<basicData>", f"<basicData>{content}", count))
+    assert (get_cells(parsed.merge_blocks()), get_causes(parsed)) == (cells, causes)
+
+
+def test_sumo_time_may_be_a_clock_time():
+    body = '<a><interval begin="1:00:01:00" end="1:00:02:00.00" id="a" nVehContrib="4"/></a>'
+    parsed = parse_body(body, start="2024-03-14T08:00:00Z")
+    assert get_cells(parsed.merge_blocks()) == {(1441, "a"): 4}

@@ -20,7 +20,7 @@ from splitcast.cluster.site_directory import create_settings, initialize_site_di
 from splitcast.errors import InputError
 from splitcast.region.approval import install_manifest, list_recipients, review_manifest
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
-from splitcast.region.manifest_file import read_manifest
+from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.membership import CARD_FILE, SiteCard, read_card
 from splitcast.region.site_configuration import (
     compute_fingerprint,
@@ -113,13 +113,14 @@ def initialize_site(directory: Path, site_id: str, advertise_host: str, **option
 def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **address: Any) -> None:
     """Change the detectors or the address on the site's card."""
     changes = {name: value for name, value in address.items() if value is not None}
+    previous_card = read_card(directory / CARD_FILE)
     if detectors:
-        site_id = read_settings(directory).site_id
+        site_id = previous_card.site_id
+        qualify_ids |= all(key.startswith(f"{site_id}/") for key in previous_card.detectors)
         card_fields, details = _read_own_detectors(detectors, site_id, qualify_ids)
         changes |= card_fields
     if not changes:
         raise click.UsageError("pass --detectors, --advertise-host or --advertise-port")
-    previous_card = read_card(directory / CARD_FILE)
     update_card(directory, **changes)
     if detectors:
         write_detector_details(directory, details, changes["detectors"])
@@ -142,6 +143,13 @@ def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **ad
 def join_region(directory: Path, manifest_path: Path, approve: tuple[str, ...], yes: bool) -> None:
     """Review a manifest and approve the neighbors that get embeddings."""
     excerpt = review_manifest(directory, read_manifest(manifest_path))
+    if (directory / MANIFEST_FILE).exists():
+        joined_revision = read_manifest(directory / MANIFEST_FILE).revision
+        if excerpt.revision < joined_revision:
+            click.echo(
+                f"Note: revision {excerpt.revision} is older than the joined {joined_revision}.",
+                err=True,
+            )
     recipients = list_recipients(read_settings(directory), excerpt)
     click.echo(f"Recipients of embeddings and gradients:{'' if recipients else ' none'}")
     for recipient in recipients:

@@ -1,13 +1,19 @@
-"""`splitcast region add`, `remove`, `connect` and `disconnect`: edit a manifest."""
+"""The `splitcast region` commands that edit a manifest, and `suggest-links`."""
 
+import csv
+import sys
 from pathlib import Path
 
 import click
+from msgspec.structs import replace
 
 from splitcast.cli.options import EXISTING_FILE
+from splitcast.errors import InputError
 from splitcast.region import membership
+from splitcast.region.link_suggestions import suggest_links
 from splitcast.region.manifest import Manifest
 from splitcast.region.manifest_file import read_manifest, write_manifest
+from splitcast.region.table import escape_formula
 from splitcast.region.topology import extract_site_manifests
 from splitcast.region.topology_files import read_links
 
@@ -18,21 +24,93 @@ manifest_argument = click.argument("manifest_path", metavar="MANIFEST", type=EXI
 @manifest_argument
 @click.argument("card_paths", metavar="[CARD]...", type=EXISTING_FILE, nargs=-1)
 @click.option("--links", type=EXISTING_FILE, help="Road links; sites they join become neighbors.")
+@click.option("--replace-links", is_flag=True, help="Remove every link that --links does not list.")
 @click.option("--replace-identity", is_flag=True, help="Accept an unrelated key for a listed site.")
 def add_sites(
-    manifest_path: Path, card_paths: tuple[Path, ...], links: Path | None, replace_identity: bool
+    manifest_path: Path,
+    card_paths: tuple[Path, ...],
+    links: Path | None,
+    replace_links: bool,
+    replace_identity: bool,
 ) -> None:
     """Add or update sites from their public cards."""
-    if not card_paths and not links:
-        raise click.UsageError("pass at least one CARD, or --links")
+    if not links and (replace_links or not card_paths):
+        raise click.UsageError("pass at least one CARD, or --links; --replace-links needs --links")
     manifest = previous = read_manifest(manifest_path)
+    errors = []
     for card_path in card_paths:
-        manifest = membership.add_site(manifest, membership.read_card(card_path), replace_identity)
+        try:
+            manifest = membership.add_site(
+                manifest, membership.read_card(card_path), replace_identity
+            )
+        except InputError as error:
+            errors.append(str(error))
+    errors += membership.list_id_collisions(manifest)
+    try:
+        given_links = read_links(links, membership.get_detector_owners(manifest)) if links else ()
+    except InputError as error:
+        errors.append(str(error))
+    if errors:
+        raise InputError("\n".join(errors))
     membership.validate_identities(manifest)
-    if links:
-        owners = membership.get_detector_owners(manifest)
-        manifest = membership.add_links(manifest, read_links(links, owners))
+    manifest = membership.add_links(manifest, given_links)
+    given_ends = {(link.from_detector, link.to_detector) for link in given_links}
+    other_ends = {(link.from_detector, link.to_detector) for link in manifest.links} - given_ends
+    if replace_links:
+        manifest = membership.remove_links(manifest, other_ends)
     _save_change(manifest_path, previous, manifest)
+    if links and other_ends and not replace_links:
+        click.echo(
+            f"{len(other_ends):,} links that {links} does not list remain, such as "
+            f"{' to '.join(min(other_ends))}; see --replace-links and `region unlink`."
+        )
+
+
+@click.command()
+@manifest_argument
+@click.argument("ends", metavar="FROM_DETECTOR TO_DETECTOR", nargs=2)
+def remove_link(manifest_path: Path, ends: tuple[str, str]) -> None:
+    """Remove a road link. Two sites that lose their last link stop being neighbors."""
+    previous = read_manifest(manifest_path)
+    _save_change(manifest_path, previous, membership.remove_links(previous, {ends}))
+
+
+@click.command()
+@manifest_argument
+@click.option(
+    "--max-distance",
+    "max_distance_m",
+    type=click.FloatRange(0, 100_000, min_open=True),
+    default=3000,
+    show_default=True,
+    help="Longest link, in meters of straight line.",
+)
+def print_link_suggestions(manifest_path: Path, max_distance_m: float) -> None:
+    """Print likely links between sites, to review and pass to `region add --links`.
+
+    It needs coordinates. Add each site's own links first: they show the driving direction.
+    """
+    manifest = read_manifest(manifest_path)
+    if not manifest.coordinates:
+        raise InputError(
+            f"{manifest_path} has no coordinates; operators add them with `site update`"
+        )
+    owners, suggestions = (
+        membership.get_detector_owners(manifest),
+        suggest_links(manifest, max_distance_m),
+    )
+    writer = csv.writer(sys.stdout, lineterminator="\n")
+    writer.writerow(["from_detector", "to_detector", "distance_m", "note"])
+    for link, has_direction in suggestions:
+        note = f"{owners[link.from_detector]} to {owners[link.to_detector]}"
+        note += "" if has_direction else "; check the direction"
+        cells = [link.from_detector, link.to_detector, f"{link.distance_m:.0f}", note]
+        writer.writerow(map(escape_formula, cells))
+    click.echo(
+        f"{len(suggestions):,} suggestions; {len(owners.keys() - manifest.coordinates.keys()):,} "
+        "detectors have no coordinates.",
+        err=True,
+    )
 
 
 @click.command()
@@ -63,8 +141,11 @@ def disconnect_sites(manifest_path: Path, edge: tuple[str, str]) -> None:
 
 
 def _save_change(path: Path, previous: Manifest, manifest: Manifest) -> None:
+    manifest = replace(manifest, revision=previous.revision + (manifest != previous))
     write_manifest(path, manifest)
-    previous_excerpts = extract_site_manifests(previous)
+    link_count, previous_count = len(manifest.links), len(previous.links)
+    click.echo(f"Revision {manifest.revision}: {link_count:,} links, {previous_count:,} before")
+    previous_excerpts = extract_site_manifests(replace(previous, revision=manifest.revision))
     affected_ids = [
         site_id
         for site_id, excerpt in extract_site_manifests(manifest).items()

@@ -62,6 +62,7 @@ class Link(Struct, frozen=True, array_like=True):
 
 class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format_version: int = MANIFEST_VERSION
+    revision: int = 0  # each change by a `region` command increases it
     parameters: RegionParameters
     sites: dict[str, SiteEntry]
     links: tuple[Link, ...]

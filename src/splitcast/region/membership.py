@@ -1,9 +1,11 @@
 """Public site cards, and the manifest changes that add, connect and remove sites."""
 
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Collection, Iterable
 from pathlib import Path
 
-from msgspec import Struct
+import hashlib
+from msgspec import Struct, json
 from msgspec.structs import replace
 
 from splitcast.errors import InputError
@@ -49,6 +51,12 @@ def get_detector_owners(manifest: Manifest) -> dict[str, str]:
     return {key: site_id for site_id, site in manifest.sites.items() for key in site.detectors}
 
 
+def compute_manifest_digest(manifest: Manifest) -> str:
+    """Identify the content apart from the revision, which also counts changes to other sites."""
+    content = json.encode(replace(manifest, revision=0), order="sorted")
+    return hashlib.sha256(content).hexdigest()[:16]
+
+
 def validate_identities(manifest: Manifest) -> None:
     """Require that every site has a certificate, and that each one identifies a single site."""
     owners: dict[str, str] = {}
@@ -90,6 +98,37 @@ def add_links(manifest: Manifest, links: tuple[Link, ...]) -> Manifest:
     given = {(link.from_detector, link.to_detector): link for link in links}
     edges = [(owners[source], owners[target]) for source, target in given.keys() - known.keys()]
     return change_edges(replace(manifest, links=tuple((known | given).values())), added=edges)
+
+
+def remove_links(manifest: Manifest, ends: Collection[tuple[str, str]]) -> Manifest:
+    """Remove road links. Two sites that lose their last link stop being neighbors."""
+    owners = get_detector_owners(manifest)
+    known = {(link.from_detector, link.to_detector): link for link in manifest.links}
+    if unknown := sorted(set(ends) - known.keys()):
+        raise InputError(f"the manifest has no link from {unknown[0][0]!r} to {unknown[0][1]!r}")
+    kept = {key: link for key, link in known.items() if key not in ends}
+    lost_pairs, kept_pairs = (
+        {(min(owners[a], owners[b]), max(owners[a], owners[b])) for a, b in keys}
+        for keys in (ends, kept)
+    )
+    edges = [(a, b) for a, b in lost_pairs - kept_pairs if b in manifest.sites[a].neighbors]
+    return change_edges(replace(manifest, links=tuple(kept.values())), removed=edges)
+
+
+def list_id_collisions(manifest: Manifest) -> list[str]:
+    """Describe each pair of sites that list the same detector ids."""
+    owners: dict[str, str] = {}
+    collisions = defaultdict(list)
+    for site_id, site in manifest.sites.items():
+        for key in site.detectors:
+            if owners.setdefault(key, site_id) != site_id:
+                collisions[owners[key], site_id].append(key)
+    return [
+        f"sites {first!r} and {second!r} both list {len(ids)} detectors, such as {ids[:5]}; ids "
+        "must be unique in the region, so one operator runs `splitcast site update --detectors "
+        "FILE --qualify-ids` and sends its card again"
+        for (first, second), ids in collisions.items()
+    ]
 
 
 def change_edges(

@@ -74,6 +74,7 @@ def extract_site_manifests(manifest: Manifest) -> dict[str, Manifest]:
         link_indices = sorted(index for key in detectors for index in outgoing_links[key])
         links = (manifest.links[index] for index in link_indices)
         excerpts[site_id] = Manifest(
+            revision=manifest.revision,
             parameters=manifest.parameters,
             sites={
                 member_id: replace(

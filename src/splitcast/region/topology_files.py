@@ -41,6 +41,7 @@ LINK_COLUMNS = {
     "distance_m": f"{DISTANCE}(_in)?_(m|meters|metres)",
     "distance_km": f"{DISTANCE}(_in)?_km",
     "distance_mi": f"{DISTANCE}(_in)?_(mi|miles)",
+    "note": "notes|comment",
 }
 METERS_PER_UNIT = {"distance_m": 1.0, "distance_km": 1000.0, "distance_mi": 1609.344}
 
@@ -186,7 +187,7 @@ def _visit_rows(
         if matches:
             indexes[role] = matches[0]
     rows = list(table.iterate_rows())
-    number_indexes = [indexes[role] for role in indexes.keys() - {*required_roles, "name"}]
+    number_indexes = [indexes[role] for role in indexes.keys() - {*required_roles, "name", "note"}]
     numbers = "\n".join(cells[index] for _, cells in rows for index in number_indexes)
     marks = set(re.findall(r"(?m)\d([.,])(?:\d\d?|\d{4,})$", numbers))
     is_point_decimal = "," not in marks if marks or table.delimiter == "," else None

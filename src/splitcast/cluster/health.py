@@ -1,0 +1,128 @@
+"""The health of a region, from the status that each site shows to a read token."""
+
+import ssl
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from splitcast.cluster.api_client import send_request
+from splitcast.errors import InputError
+from splitcast.region.manifest import Manifest
+from splitcast.region.membership import compute_manifest_digest
+from splitcast.region.table import decode_text, parse_table
+from splitcast.region.topology import extract_site_manifests
+
+MAX_THREAD_COUNT = 64
+
+
+class StatusEndpoint(NamedTuple):
+    site_id: str
+    url: str
+    read_token: str
+    ca_file: str | None = None
+
+
+class _Neighbor(msgspec.Struct):
+    state: str
+
+
+class _Status(msgspec.Struct):
+    """The part of GET /v1/status that is used. A site of release 0.3.0 has no manifest fields."""
+
+    site_id: str
+    serving: bool
+    mode: str | None
+    step: int
+    neighbors: dict[str, _Neighbor]
+    problems: list[str] = []
+    manifest_revision: int | None = None
+    manifest_digest: str | None = None
+
+
+class SiteHealth(msgspec.Struct, kw_only=True):
+    site_id: str
+    state: Literal["ok", "degraded", "not_serving", "unreachable", "unknown"]
+    mode: str | None = None
+    step: int | None = None
+    manifest_revision: int | None = None
+    needs_join: bool | None = None  # its part of the manifest has changed
+    fresh_neighbor_count: int | None = None
+    neighbor_count: int
+    heard_by: list[str]  # the queried neighbors that have a fresh embedding of this site
+    problems: list[str] = []
+
+
+def read_endpoints(path: Path) -> list[StatusEndpoint]:
+    """Read site_id, url, read_token and an optional ca_file, which is relative to `path`."""
+    required = ("site_id", "url", "read_token")
+    text = decode_text(path.read_bytes(), str(path))
+    table = parse_table(text, str(path), set(required).issubset, "site_id, url and read_token")
+    endpoints = []
+    for line_number, cells in table.iterate_rows():
+        row = dict(zip(table.columns, cells, strict=False))
+        if not row["url"].startswith(("http://", "https://")):
+            raise InputError(f"{path}, line {line_number}: url must start with http:// or https://")
+        ca_file = str(path.parent / row["ca_file"]) if row.get("ca_file") else None
+        endpoints.append(StatusEndpoint(row["site_id"], row["url"], row["read_token"], ca_file))
+    return endpoints
+
+
+def check_region(
+    manifest: Manifest, endpoints: Sequence[StatusEndpoint], timeout_s: float
+) -> list[SiteHealth]:
+    """Describe every site. One without an endpoint is judged by what its neighbors report."""
+    if unknown_ids := sorted({item.site_id for item in endpoints} - manifest.sites.keys()):
+        raise InputError(f"the manifest does not list the sites {unknown_ids}")
+    with ThreadPoolExecutor(MAX_THREAD_COUNT) as executor:
+        futures = {
+            item.site_id: executor.submit(_fetch_status, item, timeout_s) for item in endpoints
+        }
+        excerpts = extract_site_manifests(manifest)
+    results = {site_id: future.result() for site_id, future in futures.items()}
+    statuses = {site_id: item for site_id, item in results.items() if isinstance(item, _Status)}
+    sites = []
+    for site_id, entry in manifest.sites.items():
+        reports = {
+            key: statuses[key].neighbors.get(site_id) for key in entry.neighbors if key in statuses
+        }
+        heard_by = [key for key, report in reports.items() if report and report.state == "fresh"]
+        health = SiteHealth(
+            site_id=site_id, state="unknown", neighbor_count=len(entry.neighbors), heard_by=heard_by
+        )
+        if site_id in statuses:
+            _apply_status(health, statuses[site_id], excerpts[site_id])
+        elif site_id in results:
+            health.state, health.problems = "unreachable", [str(results[site_id])]
+        elif reports and not heard_by:
+            health.state, health.problems = "unreachable", ["no queried neighbor hears this site"]
+        sites.append(health)
+    return sites
+
+
+def _apply_status(health: SiteHealth, status: _Status, excerpt: Manifest) -> None:
+    health.mode, health.step, health.problems = status.mode, status.step, status.problems
+    health.manifest_revision = status.manifest_revision
+    health.fresh_neighbor_count = sum(item.state == "fresh" for item in status.neighbors.values())
+    if status.manifest_digest:
+        health.needs_join = status.manifest_digest != compute_manifest_digest(excerpt)
+    is_degraded = (
+        health.problems or health.needs_join or health.fresh_neighbor_count < health.neighbor_count
+    )
+    health.state = "not_serving" if not status.serving else "degraded" if is_degraded else "ok"
+
+
+def _fetch_status(endpoint: StatusEndpoint, timeout_s: float) -> _Status | str:
+    """Return the status, or why there is none."""
+    try:
+        is_https = endpoint.url.startswith("https:")
+        context = ssl.create_default_context(cafile=endpoint.ca_file) if is_https else None
+        content = send_request(endpoint.url, "/v1/status", endpoint.read_token, context, timeout_s)
+        status = msgspec.json.decode(content, type=_Status)
+    except (OSError, ValueError, msgspec.MsgspecError) as error:
+        return f"{endpoint.url}: {error}"
+    if status.site_id != endpoint.site_id:
+        return f"{endpoint.url} is site {status.site_id!r:.100}"
+    return status
