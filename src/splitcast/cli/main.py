@@ -52,6 +52,9 @@ REGION_COMMANDS = {
     "remove": "membership:remove_site",
     "connect": "membership:connect_sites",
     "disconnect": "membership:disconnect_sites",
+    "unlink": "membership:remove_link",
+    "suggest-links": "membership:print_link_suggestions",
+    "health": "health:print_health",
     "create": "region:create_region",
     "generate-history": "region:generate_history",
 }

@@ -10,8 +10,7 @@ import msgspec
 
 from splitcast.cluster.api_client import send_request
 from splitcast.errors import InputError
-from splitcast.region.manifest import Manifest
-from splitcast.region.membership import compute_manifest_digest
+from splitcast.region.manifest import Manifest, compute_manifest_digest
 from splitcast.region.table import decode_text, parse_table
 from splitcast.region.topology import extract_site_manifests
 

@@ -83,6 +83,8 @@ class SiteStatus(Struct, kw_only=True):
     commit_time_s: Annotated[float, Meta(description="Time spent saving steps since the start")] = (
         0.0
     )
+    manifest_revision: Annotated[int, Meta(description="The revision of the joined manifest")] = 0
+    manifest_digest: Annotated[str, Meta(description="Identifies the site's part of it")] = ""
     flagged_detectors: Annotated[dict[str, int], Meta(description="Detector counts by flag")] = {}
     accepted_rows: Annotated[int, Meta(description="Posted rows accepted since the start")] = 0
     rejected_rows: Annotated[

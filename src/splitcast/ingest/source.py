@@ -21,6 +21,8 @@ SOURCE_VERSION = 1
 MAX_PERIOD_S = 86_400
 NAME_PATTERN = re.compile(r"[A-Za-z0-9_-]{1,64}")
 
+DateOrder = Literal["dmy", "mdy", "ymd"]
+
 
 class SourceDescription(
     msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True
@@ -73,9 +75,9 @@ class SourceDescription(
         str | None,
         Meta(description="IANA zone of times without a UTC offset; default the region's."),
     ] = None
-    date_order: Annotated[
-        Literal["dmy", "mdy", "ymd"] | None, Meta(description="For dates such as 04/03/2016.")
-    ] = None
+    date_order: Annotated[DateOrder | None, Meta(description="For dates such as 04/03/2016.")] = (
+        None
+    )
     start: Annotated[str | None, Meta(description="Date and time of second 0 of SUMO output.")] = (
         None
     )

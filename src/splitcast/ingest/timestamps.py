@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from splitcast.ingest.cells import MAX_QUOTED_LENGTH, TextIndex, quote_text
 from splitcast.ingest.evidence import Evidence
-from splitcast.ingest.source import format_option
+from splitcast.ingest.source import DateOrder, SourceDescription, format_option
 
 DAY_S = 86_400
 MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
@@ -216,6 +216,15 @@ class TimeParser:
                 f"set {format_option('time_suffix')}"
             )
         return suffix == "end"
+
+
+def parse_timestamp(text: str, zone: tzinfo, date_order: DateOrder | None = None) -> int:
+    """Return the Unix seconds of a single time, such as an option's, or raise ValueError."""
+    parser = TimeParser(zone, Evidence(SourceDescription(date_order=date_order)))
+    first, second, _ = parser.parse_text(text)
+    if first != second:
+        raise ValueError(parser.describe_transition(first < second))
+    return first
 
 
 def _count_seconds(hour: str, minute: str, second: str | None, meridiem: str | None) -> float:

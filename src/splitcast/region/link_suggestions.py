@@ -89,5 +89,6 @@ def _convert_to_cartesian(coordinates: list[tuple[float, float]]) -> NDArray[np.
 
 
 def _normalize_vectors(vectors: NDArray[np.float64]) -> NDArray[np.float64]:
-    lengths: NDArray[np.float64] = np.linalg.norm(vectors, axis=-1, keepdims=True)
-    return vectors / lengths.clip(1e-6)
+    lengths = np.linalg.norm(vectors, axis=-1, keepdims=True)
+    units: NDArray[np.float64] = vectors / lengths.clip(1e-6)
+    return units

@@ -1,9 +1,10 @@
 """The public manifest: protocol parameters, sites and the detector road graph."""
 
+import hashlib
 from typing import Literal
 
-from msgspec import Struct
-from msgspec.structs import force_setattr
+from msgspec import Struct, json
+from msgspec.structs import force_setattr, replace
 
 MANIFEST_VERSION = 1
 HORIZONS_MIN = (15, 30, 60)
@@ -67,3 +68,9 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     sites: dict[str, SiteEntry]
     links: tuple[Link, ...]
     coordinates: dict[str, tuple[float, float]] = {}  # detector_id -> (latitude, longitude)
+
+
+def compute_manifest_digest(manifest: Manifest) -> str:
+    """Identify the content apart from the revision, which also counts changes to other sites."""
+    content = json.encode(replace(manifest, revision=0), order="sorted")
+    return hashlib.sha256(content).hexdigest()[:16]

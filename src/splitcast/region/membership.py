@@ -4,8 +4,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable
 from pathlib import Path
 
-import hashlib
-from msgspec import Struct, json
+from msgspec import Struct
 from msgspec.structs import replace
 
 from splitcast.errors import InputError
@@ -49,12 +48,6 @@ def read_card(path: Path) -> SiteCard:
 
 def get_detector_owners(manifest: Manifest) -> dict[str, str]:
     return {key: site_id for site_id, site in manifest.sites.items() for key in site.detectors}
-
-
-def compute_manifest_digest(manifest: Manifest) -> str:
-    """Identify the content apart from the revision, which also counts changes to other sites."""
-    content = json.encode(replace(manifest, revision=0), order="sorted")
-    return hashlib.sha256(content).hexdigest()[:16]
 
 
 def validate_identities(manifest: Manifest) -> None:

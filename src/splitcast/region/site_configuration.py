@@ -7,6 +7,7 @@ import os
 import ssl
 from collections.abc import Hashable
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
@@ -17,7 +18,7 @@ from splitcast.errors import InputError
 from splitcast.region.api_access import CorsOrigin, NamedToken, TokenName
 from splitcast.region.detector_details import DETAILS_FILE
 from splitcast.region.files import PRIVATE_MODE, read_toml, write_toml
-from splitcast.region.manifest import Manifest, SiteEntry
+from splitcast.region.manifest import Manifest, SiteEntry, compute_manifest_digest
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 
 SETTINGS_VERSION = 1
@@ -83,6 +84,10 @@ class SiteConfiguration:
     @property
     def site_id(self) -> str:
         return self.settings.site_id
+
+    @cached_property
+    def manifest_digest(self) -> str:
+        return compute_manifest_digest(self.manifest)
 
     @property
     def identity_path(self) -> Path:
