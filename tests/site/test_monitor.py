@@ -50,7 +50,7 @@ def test_rejections_are_a_warning_only_while_nothing_is_accepted():
     monitor, severities = FeedMonitor(60), []
     for accepted_count in (0, 1):
         monitor.count_rows(accepted_count, {"future": 3})
-        monitor.extend_status(status := build_status(), None)
+        monitor.add_post_counters(status := build_status())
         severities += [item.severity for item in status.problem_details if "future" in item.message]
     assert (severities, status.rejected_rows) == (["warning", "info"], {"future": 6})
 

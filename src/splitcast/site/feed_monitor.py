@@ -81,13 +81,14 @@ class FeedMonitor:
         limit_s = max(self._stop_delay_s, 2 * self._interval_s)
         return latest_reading is None or origin - latest_reading - self._interval_s > limit_s
 
-    def extend_status(self, status: SiteStatus, future_timestamp: int | None) -> None:
+    def add_post_counters(self, status: SiteStatus) -> None:
+        """Add what was posted to this process, which on a replica differs from the trainer's."""
         status.accepted_rows = self._accepted_count
         status.rejected_rows = dict(self._rejection_counts)
         status.overwritten_readings = self._overwritten_count
-        status.add_problems(self._list_problems(status, future_timestamp))
+        status.add_problems(self._list_post_problems())
 
-    def _list_problems(self, status: SiteStatus, future_timestamp: int | None) -> Iterator[Problem]:
+    def list_problems(self, status: SiteStatus, future_timestamp: int | None) -> Iterator[Problem]:
         if status.latest_reading is None:
             remedy = "use `splitcast site import` or POST /v1/readings"
             yield Problem("no_readings", "warning", "the site has no readings", remedy)
@@ -99,6 +100,8 @@ class FeedMonitor:
             yield Problem("feed_stopped", "warning", f"no readings since {end}", remedy)
         if future_timestamp:
             yield describe_future_readings(future_timestamp)
+
+    def _list_post_problems(self) -> Iterator[Problem]:
         since = time.monotonic() - REPORT_DURATION_S
         if (overwrite := self._last_overwrite) and overwrite[0] > since:
             yield overwrite[1]

@@ -60,7 +60,7 @@ class SiteMonitor:
         flags = forecast.detector_flags if forecast else {}
         status.commit_time_s = round(self._checkpoints.get_commit_time_s(), 3)
         status.flagged_detectors = {flag: len(detector_ids) for flag, detector_ids in flags.items()}
-        self.feed.extend_status(status, self._runtime.loader.future_timestamp)
+        status.add_problems(self.feed.list_problems(status, self._runtime.loader.future_timestamp))
         if forecast and not self.feed.is_stopped(status.origin, status.latest_reading):
             status.add_problems(list_detector_problems(flags, len(forecast.detector_ids)))
         training_problems = list(self._list_training_problems())

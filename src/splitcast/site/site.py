@@ -92,7 +92,9 @@ class Site:
         return self.replica.wait_for_forecast() if self.replica else None
 
     def get_status(self) -> SiteStatus:
-        return self.replica.get_status() if self.replica else self._get_local_status()
+        status = self.replica.get_status() if self.replica else self._get_local_status()
+        self._monitor.feed.add_post_counters(status)
+        return status
 
     def _get_local_status(self) -> SiteStatus:
         status = self._runtime.get_status()
