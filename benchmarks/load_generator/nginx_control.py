@@ -26,17 +26,17 @@ http {{
 """
 
 
-def format_server(site: Site, port_offset: int) -> str:
+def format_server(site: Site, port_offset: int, groups: str) -> str:
     with SiteClient(site) as client:
         status, reply = client.send_request("/v1/forecast")
     if status != 200:
         raise click.ClickException(f"site {site.site_id} answered {status}: {reply}")
     url, body = urlsplit(site.url), json.dumps(reply, separators=(",", ":"))
-    listen = f"listen {url.port + port_offset}"
+    listen = f"listen {url.port + port_offset} backlog=4096"
     if url.scheme == "https":
         listen += (
             f" ssl; ssl_protocols TLSv1.3; ssl_certificate {site.directory}/api-certificate.pem;"
-            f" ssl_certificate_key {site.directory}/api-key.pem"
+            f" ssl_certificate_key {site.directory}/api-key.pem; ssl_ecdh_curve {groups}"
         )
     return f"server {{ {listen}; return 200 '{body}'; }}"
 
@@ -44,10 +44,11 @@ def format_server(site: Site, port_offset: int) -> str:
 @click.command(help=__doc__)
 @click.argument("region_directory", type=click.Path(resolve_path=True, path_type=Path))
 @click.option("--port-offset", default=1000, show_default=True)
-def main(region_directory, port_offset) -> None:
+@click.option("--groups", default="auto", help="TLS groups, such as X25519:prime256v1.")
+def main(region_directory, port_offset, groups) -> None:
     sites = [site for site in load_region(region_directory).sites if site.pid]
-    path = region_directory / "nginx.conf"
-    servers = "\n".join(format_server(site, port_offset) for site in sites)
+    path = region_directory / f"nginx-{port_offset}.conf"
+    servers = "\n".join(format_server(site, port_offset, groups) for site in sites)
     path.write_text(CONFIGURATION.format(servers=servers))
     os.execvp("nginx", ["nginx", "-p", region_directory, "-c", path, "-e", "stderr"])
 

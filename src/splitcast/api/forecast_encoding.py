@@ -23,18 +23,18 @@ class ForecastEncoder:
     __slots__ = (
         "_content",
         "_detectors",
-        "_forecast",
         "_layouts",
         "_manifest",
         "_site_responses",
         "_tags",
+        "forecast",
     )
 
     def __init__(self, manifest: Manifest) -> None:
         self._manifest = manifest
         self._detectors = Detectors(manifest, ())
         # These change with every step.
-        self._forecast: Forecast | None = None
+        self.forecast: Forecast | None = None
         self._tags = b""
         self._site_responses: dict[Variant, bytes] = {}
         # These change with the content, which is everything but the numbers of the steps.
@@ -44,7 +44,7 @@ class ForecastEncoder:
     def encode_response(
         self, forecast: Forecast, detectors: bytes | None = None, variant: Variant = DEFAULT_VARIANT
     ) -> bytes:
-        if forecast is not self._forecast:
+        if forecast is not self.forecast:
             self._replace_forecast(forecast)
         if detectors is None and (response := self._site_responses.get(variant)):
             return response
@@ -84,7 +84,7 @@ class ForecastEncoder:
         }
         self._tags = orjson.dumps(tags)[:-1]
         self._site_responses.clear()
-        self._forecast = forecast
+        self.forecast = forecast
 
     def _create_layout(self, forecast: Forecast, variant: Variant) -> Layout:
         if len(self._layouts) >= MAX_CACHED_VARIANTS:

@@ -29,14 +29,14 @@ class ForecastService:
         self.reload_manifest()
 
     def reload_manifest(self) -> None:
-        self._encoder = ForecastEncoder(self._backend.configuration.manifest)
+        self.encoder = ForecastEncoder(self._backend.configuration.manifest)
 
     def answer_query(self, query: bytes, known_tags: bytes | None = None) -> bytes | Retry:
         """`known_tags` is the value of If-None-Match."""
         detectors, variant = parse_forecast_query(query) if query else (None, DEFAULT_VARIANT)
         if (forecast := self._backend.get_forecast()) is None:
             return self._answer_without_forecast()
-        response = self._encoder.encode_response(forecast, detectors, variant)
+        response = self.encoder.encode_response(forecast, detectors, variant)
         if known_tags and ((tag := get_entity_tag(response)) in known_tags or known_tags == b"*"):
             return encode_not_modified(forecast, tag)
         return response

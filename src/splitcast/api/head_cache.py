@@ -9,11 +9,12 @@ from string import ascii_letters, digits
 from time import time
 
 from splitcast.api.authentication import Grant
+from splitcast.api.backend import SiteBackend
 from splitcast.api.endpoint import Retry
 from splitcast.api.forecast_endpoint import ForecastService
 from splitcast.api.limits import ApiCounters
 from splitcast.api.request_parser import MAX_FEED_BYTES, Request
-from splitcast.api.responses import add_headers, encode_error_response, get_status_code
+from splitcast.api.responses import add_headers, get_status_code
 
 MAX_CACHED_HEADS = 128  # each at most MAX_FEED_BYTES long
 # The request parser accepts these bytes in a query, and passes them on unchanged.
@@ -30,20 +31,29 @@ class _Head:
 
 
 class HeadCache:
-    __slots__ = ("_counters", "_forecasts", "heads")
+    __slots__ = ("_backend", "_counters", "_forecasts", "_heads", "_site_responses")
 
-    def __init__(self, forecasts: ForecastService, counters: ApiCounters) -> None:
+    def __init__(
+        self, backend: SiteBackend, forecasts: ForecastService, counters: ApiCounters
+    ) -> None:
         self._forecasts = forecasts
         self._counters = counters
-        self.heads: dict[bytes, _Head] = {}  # by header block; clear it when the settings change
+        self._backend = backend
+        self._heads: dict[bytes, _Head] = {}  # by header block
+        # By whole request without a query: its last response, and that one's forecast and Date.
+        self._site_responses: dict[bytes, tuple[bytes, object, float]] = {}
+
+    def clear(self) -> None:
+        self._heads.clear()
+        self._site_responses.clear()
 
     def add_request(self, request: Request, response_headers: bytes) -> None:
         """Remember the header block of an authorized request for /v1/forecast."""
         request_line = b"GET %b HTTP/1.1\r\n" % request.target
         if request.grant and request.keep_alive and request.raw_bytes.startswith(request_line):
-            if len(self.heads) >= MAX_CACHED_HEADS:
-                self.heads.clear()
-            self.heads[request.raw_bytes.removeprefix(request_line)] = _Head(
+            if len(self._heads) >= MAX_CACHED_HEADS:
+                self.clear()
+            self._heads[request.raw_bytes.removeprefix(request_line)] = _Head(
                 request.grant if request.grant.name else None,
                 request.headers.get(b"if-none-match"),
                 response_headers,
@@ -51,10 +61,15 @@ class HeadCache:
 
     def answer_request(self, data: bytes) -> bytes | None:
         """Return the final response to `data`, or None if it needs the parser."""
+        if previous := self._site_responses.get(data):
+            previous_response, forecast, date_s = previous
+            if 0 <= time() - date_s < 1 and forecast is self._backend.get_forecast():
+                self._counters.cached_request_count += 1
+                return previous_response
         line, _, header_block = data.partition(b" HTTP/1.1\r\n")
         prefix, _, query = line.partition(b"?")
         if (
-            (head := self.heads.get(header_block)) is None
+            (head := self._heads.get(header_block)) is None
             or prefix != b"GET /v1/forecast"
             or (query and (len(query) > MAX_FEED_BYTES or query.strip(_QUERY_BYTES)))
             or (head.named_grant and not head.named_grant.take_request())
@@ -62,14 +77,17 @@ class HeadCache:
             return None
         try:
             response = self._forecasts.answer_query(query, head.known_tags)
-        except Exception as error:
-            response = encode_error_response(error)
+        except Exception:
+            return None  # the router reports the error
         if isinstance(response, Retry):
             return None
-        if response[9] == 0x32:  # the first digit of 200
-            self._counters.cached_request_count += 1
-        else:
-            self._counters.responses_by_status[get_status_code(response)] += 1
         if not 0 <= (now := time()) - head.date_s < 1:
             head.date_s, head.dated_headers = now // 1, add_headers(b"\r\n", head.response_headers)
-        return response.replace(b"\r\n", head.dated_headers, 1)
+        response = response.replace(b"\r\n", head.dated_headers, 1)
+        if response[9] != 0x32:  # the first digit of 200
+            self._counters.responses_by_status[get_status_code(response)] += 1
+            return response
+        self._counters.cached_request_count += 1
+        if not (query or head.named_grant):
+            self._site_responses[data] = response, self._forecasts.encoder.forecast, head.date_s
+        return response

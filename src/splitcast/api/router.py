@@ -50,7 +50,7 @@ class Router:
         self._query_worker = BackgroundWorker("query", job_timeout_s)
         self.streams = StreamHub(backend)
         self._forecasts = ForecastService(backend, partial(self._verify_token, "read"))
-        self.head_cache = HeadCache(self._forecasts, counters)
+        self.head_cache = HeadCache(backend, self._forecasts, counters)
         self.endpoints = self._forecasts.build_endpoints()
         for name in ENDPOINT_MODULES:
             self.endpoints += import_module(f"splitcast.api.{name}").ENDPOINTS
@@ -73,7 +73,7 @@ class Router:
         )
         self._cors_origins = frozenset(settings.cors_origins)
         self._forecasts.reload_manifest()
-        self.head_cache.heads.clear()
+        self.head_cache.clear()
 
     def stop_workers(self) -> None:
         self._ingest_worker.stop()
