@@ -1,5 +1,6 @@
 import dataclasses
 import logging
+import shutil
 from contextlib import ExitStack, closing
 
 import pytest
@@ -7,6 +8,7 @@ from msgspec.structs import replace
 
 from splitcast.errors import InputError, StorageError
 from splitcast.region.site_configuration import load_site_configuration
+from splitcast.site.neighbor_problems import list_neighbor_problems
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.readings import ReadingStore
 from splitcast.transport.network import PeerNetwork
@@ -122,3 +124,45 @@ def test_connections_are_polled_while_the_history_loads(tmp_path, monkeypatch):
     with ExitStack() as stack:
         history = open_runtime(stack, configuration).engine.history
     assert loaded_timestamps[0] < history.latest_timestamp == block.timestamps[-1]
+
+
+def test_copy_beside_the_original_is_refused_and_named_at_all_three_processes(tmp_path):
+    north, south = create_configurations(tmp_path)
+    shutil.copytree(north.directory, tmp_path / "copy")
+    copy = change_settings(load_site_configuration(tmp_path / "copy"), peer_port=0)
+    with ExitStack() as stack:
+        runtimes = [open_runtime(stack, configuration) for configuration in (north, south)]
+        run_until(runtimes, lambda: runtimes[0].get_status().mode == "joint")
+        runtimes.append(open_runtime(stack, copy))
+
+        def list_codes():
+            statuses = [runtime.get_status() for runtime in runtimes]
+            return [item.code for status in statuses for item in list_neighbor_problems(status)]
+
+        run_until(runtimes, lambda: list_codes() == ["neighbor_duplicate_identity"] * 3)
+        edge, original = runtimes[1].network.edges["north"], runtimes[0]
+        connection, duplicate_time = edge.connection, edge.duplicate_time
+        run_until(runtimes, lambda: edge.duplicate_time > duplicate_time)
+        assert edge.connection is connection and edge.incarnation == original.engine.incarnation
+        assert original.get_status().mode == "joint" and not original.engine.recovery.lost_span
+        original.network.close()
+        del runtimes[0]
+        run_until(runtimes, lambda: runtimes[1].get_status().mode == "joint")
+
+
+def test_neighbor_with_another_layout_is_not_used_until_both_manifests_agree(
+    configurations, runtimes
+):
+    def change_distances(configuration):
+        links = tuple(replace(link, distance_m=123.0) for link in configuration.manifest.links)
+        manifest = replace(configuration.manifest, links=links)
+        return dataclasses.replace(configuration, manifest=manifest)
+
+    def list_states():
+        statuses = [runtime.get_status() for runtime in runtimes]
+        return [(status.mode, *(n.state for n in status.neighbors.values())) for status in statuses]
+
+    runtimes[0].reconfigure(change_distances(configurations[0]))
+    run_until(runtimes, lambda: list_states() == [("local_only", "layout_mismatch")] * 2)
+    runtimes[1].reconfigure(change_distances(configurations[1]))
+    run_until(runtimes, lambda: list_states() == [("joint", "fresh")] * 2)

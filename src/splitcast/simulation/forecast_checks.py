@@ -19,7 +19,8 @@ class ForecastChecker:
         self._require = steps.require
         self._is_strict = schedule.strict_fallback
         self._has_clock_faults = bool(schedule.select_faults(*CLOCK_KINDS))
-        self.rollbacks = RollbackChecker(steps, self._has_clock_faults)
+        self._step_period_s = schedule.step_period_s
+        self.rollbacks = RollbackChecker(steps, self._has_clock_faults, schedule.step_period_s)
         self._max_value = 1.5 * max_reading
         self._checked_forecast: Forecast | None = None
 
@@ -63,7 +64,7 @@ class ForecastChecker:
         self._require(mode != "partial" or not self._is_strict, "P4", "ignored strict fallback")
 
     def _check_staleness(self, forecast: Forecast, time: float, local_time: float) -> None:
-        period_s = PARAMETERS.step_period_s
+        period_s = self._step_period_s
         elapsed_s = local_time - self._steps.saved_steps[forecast.step].local_time
         min_clock_step = forecast.step + math.floor(elapsed_s / period_s)
         for neighbor_id, tag in forecast.neighbor_steps.items():

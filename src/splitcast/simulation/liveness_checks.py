@@ -4,7 +4,6 @@ from collections.abc import Collection
 
 from splitcast.engine.checkpoint import Provenance
 from splitcast.region.site_configuration import DEFAULT_PEER_BUDGET
-from splitcast.simulation.region import PARAMETERS
 from splitcast.simulation.schedule import CLOCK_KINDS, FaultKind, Schedule
 from splitcast.simulation.site import SimulatedSite
 
@@ -12,8 +11,8 @@ START_TIMEOUT_S = 5.0
 REJOIN_TIMEOUT_S = 10.0
 # A bad clock is distrusted for 15 s more, and then so may be the sites that jump to follow it.
 CLOCK_REJOIN_TIMEOUT_S = 40.0
-MAX_UPDATE_GAP_S = 1.1 * PARAMETERS.step_period_s
-OWN_FAULT_MARGIN_S = 2 * PARAMETERS.step_period_s
+MAX_UPDATE_GAP_STEPS = 1.1
+OWN_FAULT_MARGIN_STEPS = 2
 STALLING_KINDS = (FaultKind.PAUSE, FaultKind.SLOW_DISK, FaultKind.FULL_DISK, FaultKind.CLOCK_RATE)
 
 
@@ -37,15 +36,18 @@ def check_progress(site: SimulatedSite) -> None:
     """A running site with a healthy host saves an update in every slot, whatever others do."""
     if site.engine is None or is_waiting_for_neighbor(site):
         return
+    period_s = site.engine.parameters.step_period_s
     for fault in site.host.faults:
         if (
             fault.kind in STALLING_KINDS
-            and fault.start <= site.time < fault.end + OWN_FAULT_MARGIN_S
+            and fault.start <= site.time < fault.end + OWN_FAULT_MARGIN_STEPS * period_s
         ):
             return
     if site.save_time > site.start_time or site.time > site.start_time + START_TIMEOUT_S:
         gap_s = site.time - site.save_time
-        site.steps.require(gap_s <= MAX_UPDATE_GAP_S, "P8", f"saved no update for {gap_s:.2f} s")
+        site.steps.require(
+            gap_s <= MAX_UPDATE_GAP_STEPS * period_s, "P8", f"saved no update for {gap_s:.2f} s"
+        )
 
 
 def find_recovery_problem(site: SimulatedSite, schedule: Schedule, start_time: float) -> str | None:

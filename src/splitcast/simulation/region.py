@@ -4,6 +4,8 @@ import random
 from dataclasses import replace
 from functools import lru_cache
 
+from msgspec import structs
+
 from splitcast.region.manifest import Manifest, RegionParameters
 from splitcast.region.readings import ReadingBlock
 from splitcast.region.topology import Topology, build_manifest, extract_site_manifests
@@ -30,8 +32,12 @@ def build_region(schedule: Schedule) -> dict[str, tuple[Manifest, ReadingBlock]]
             if stays_connected and generator.random() < schedule.removed_edge_fraction:
                 neighbors[site_id].remove(other_id)
                 neighbors[other_id].remove(site_id)
+    if schedule.is_star:
+        hub_id, *leaf_ids = neighbors
+        neighbors = {hub_id: leaf_ids} | {leaf_id: [hub_id] for leaf_id in leaf_ids}
     topology = replace(topology, site_neighbors={key: tuple(ids) for key, ids in neighbors.items()})
-    manifests = extract_site_manifests(build_manifest(topology, PARAMETERS))
+    parameters = structs.replace(PARAMETERS, step_period_s=schedule.step_period_s)
+    manifests = extract_site_manifests(build_manifest(topology, parameters))
     return {site_id: (manifest, readings[site_id]) for site_id, manifest in manifests.items()}
 
 

@@ -9,14 +9,14 @@ from collections import Counter
 
 from splitcast.engine.checkpoint import Checkpoint, Provenance, SavedState
 from splitcast.protocol.messages import Frame
-from splitcast.simulation.region import PARAMETERS
 from splitcast.simulation.step_checks import StepChecker
 
 MAX_REGION_TIME_S = 365 * 86400
 
 
 class RollbackChecker:
-    def __init__(self, steps: StepChecker, has_clock_faults: bool) -> None:
+    def __init__(self, steps: StepChecker, has_clock_faults: bool, step_period_s: float) -> None:
+        self._step_period_s = step_period_s
         self.counts = Counter(isolated_rollbacks=0, unrecorded_rollbacks=0)
         self.neighbors: dict[str, RollbackChecker] = {}
         self._steps = steps
@@ -51,7 +51,7 @@ class RollbackChecker:
         for incarnation in self._incarnations:
             self._known_step = max(self._known_step, records[self._steps.site_id, incarnation])
         if frame.region_time <= MAX_REGION_TIME_S:
-            step = int(frame.region_time / PARAMETERS.step_period_s)
+            step = int(frame.region_time / self._step_period_s)
             key = (neighbor_id, frame.incarnation)
             self._neighbor_steps[key] = max(self._neighbor_steps[key], step)
 

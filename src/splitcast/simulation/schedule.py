@@ -112,7 +112,9 @@ class Schedule:
     site_count: int
     faults: tuple[Fault, ...] = ()
     uneven: bool = False  # hubs of degree 25, leaves, and varying detector counts
+    is_star: bool = False  # the first site is the only neighbor of all others
     removed_edge_fraction: float = 0.0
+    step_period_s: float = 0.5
     budget_bytes_per_s: int = DEFAULT_PEER_BUDGET
     latency_s: float = 0.01  # maximum one-way delay without faults
     strict_fallback: bool = False

@@ -76,7 +76,9 @@ class SimulatedTransport:
         return [link]
 
     def record_packet(self, byte_count: int) -> None:
-        self.steps.record_sent_bytes(byte_count, self.host.get_local_time(self.network.time))
+        local_time = self.host.get_local_time(self.network.time)
+        self.steps.record_sent_bytes(byte_count, local_time)
+        self.steps.check_budget(local_time)
 
     def wake_trainer(self) -> None:
         self.on_wake()
@@ -153,4 +155,3 @@ class ObservedMachine(PeerMachine):
         if host.find_fault(FaultKind.WRONG_SIZES, time):
             frame = self._corrupter.resize_frame(frame)
         super()._write_frame(connection, frame, prefix)
-        self._transport.steps.check_budget(host.get_local_time(time))

@@ -1,0 +1,115 @@
+"""The transport's rules in simulated time. The simulator checks P7 at every packet."""
+
+import ast
+from itertools import pairwise
+from pathlib import Path
+
+import pytest
+
+from splitcast import transport
+from splitcast.engine.report import build_status
+from splitcast.protocol.outbox import FULL_FRAME_COST
+from splitcast.simulation.schedule import Fault, FaultKind, Schedule
+from splitcast.simulation.simulator import Simulator
+from splitcast.transport.states import State
+
+HUB = "s000"
+
+
+def create_star(degree, *faults, **fields):
+    return Simulator(Schedule(0, degree + 1, faults, is_star=True, digest_model=True, **fields))
+
+
+def get_machine(simulator, site_id=HUB):
+    return simulator.sites[site_id].transport.machine
+
+
+def list_open_times(simulator):
+    return [edge.open_time for edge in get_machine(simulator).edges.values()]
+
+
+@pytest.mark.parametrize("latency_s", [0.001, 0.05])
+@pytest.mark.parametrize(
+    ("degree", "step_period_s", "budget"),
+    [(30, 0.5, 50_000), (24, 2.0, 50_000), (6, 2.0, 5000), (12, 2.0, 5000), (6, 0.5, 50_000)],
+)
+def test_traffic_is_dropped_only_near_the_budget(degree, step_period_s, budget, latency_s):
+    simulator = create_star(
+        degree, step_period_s=step_period_s, budget_bytes_per_s=budget, latency_s=latency_s
+    )
+    hub, step_count = simulator.sites[HUB], 50
+    simulator.run_until(20)
+    sent_bytes, gradient_count = get_machine(simulator).bytes_sent, hub.counts["gradients"]
+    simulator.run_until(20 + step_count * step_period_s)
+    allowed_bytes = step_count * step_period_s * budget
+    codes = [item.code for item in build_status(hub.engine, hub._read_clocks()).problem_details]
+    if degree * FULL_FRAME_COST > 0.86 * step_period_s * budget:
+        assert get_machine(simulator).bytes_sent - sent_bytes > 0.8 * allowed_bytes
+        assert codes == ["peer_budget_saturated"]
+    else:
+        assert hub.counts["gradients"] - gradient_count >= 0.98 * step_count * degree
+        assert codes == []
+
+
+def test_dead_edges_do_not_hold_up_a_live_one():
+    partition = Fault(FaultKind.PARTITION, tuple(range(2, 13)), 20, 60)
+    simulator = create_star(12, partition, budget_bytes_per_s=5000)
+    simulator.run_until(20)
+    neighbor, steps = simulator.sites["s001"].engine.neighbors[HUB], set()
+    for index in range(160):
+        simulator.run_until(20 + index / 4)
+        steps.add(neighbor.live_message.step)
+    steps = sorted(steps)
+    assert max(later - earlier for earlier, later in pairwise(steps)) <= 10
+
+
+@pytest.mark.parametrize("duration_s", [2.5, 4.0, 12.0])
+def test_hub_with_a_small_budget_keeps_its_connections_through_a_delay_spike(duration_s):
+    spike = Fault(FaultKind.DELAY_SPIKE, (0,), 30, 30 + duration_s)
+    simulator = create_star(25, spike, budget_bytes_per_s=5000, latency_s=0.05)
+    simulator.run_until(29.9)
+    open_times, edges = list_open_times(simulator), get_machine(simulator).edges.values()
+    simulator.run_until(spike.end - 0.01)
+    assert any(edge.connection.state is State.FILTERED for edge in edges)
+    simulator.run_until(spike.end + 30)
+    assert list_open_times(simulator) == open_times
+    assert all(edge.connection.state is State.OPEN for edge in edges)
+
+
+def test_reconnections_are_spread_after_an_outage():
+    simulator = create_star(25, Fault(FaultKind.PARTITION, (0,), 5, 20))
+    simulator.run_until(26)
+    open_times = sorted(list_open_times(simulator))
+    assert all(edge.connection for edge in get_machine(simulator).edges.values())
+    assert open_times[-3] - open_times[2] > 1.0
+
+
+@pytest.mark.parametrize("index", [0, 3])
+@pytest.mark.parametrize("downtime_s", [1, 20])
+def test_restarted_site_reaches_its_neighbors_at_once_whatever_its_id(index, downtime_s):
+    crash = Fault(FaultKind.CRASH, (index,), 5, 5 + downtime_s)
+    simulator = create_star(3, crash)
+    simulator.run_until(crash.end + 0.6)
+    assert simulator.sites[f"s00{index}"].request_forecast() is not None
+
+
+@pytest.mark.parametrize("latency_s", [0.001, 0.06, 0.1, 0.3])
+def test_simultaneous_dials_leave_one_connection(latency_s):
+    simulator = create_star(12, latency_s=latency_s)
+    simulator.run_until(4)
+    open_times = list_open_times(simulator)
+    simulator.run_until(15)
+    assert list_open_times(simulator) == open_times
+    for neighbor_id, edge in get_machine(simulator).edges.items():
+        other = get_machine(simulator, neighbor_id)
+        assert edge.connection.link.peer is other.edges[HUB].connection.link
+        assert not other.attempts
+
+
+@pytest.mark.parametrize("name", ["machine", "edge", "flow_control", "link", "states"])
+def test_state_machine_imports_no_io(name):
+    tree = ast.parse((Path(transport.__file__).parent / f"{name}.py").read_text())
+    modules = {node.module for node in ast.walk(tree) if isinstance(node, ast.ImportFrom)}
+    modules |= {node.names[0].name for node in ast.walk(tree) if isinstance(node, ast.Import)}
+    names = {module.rpartition(".")[2] for module in modules}
+    assert names.isdisjoint({"socket", "selectors", "time", "logging", "system_clock", "threading"})
