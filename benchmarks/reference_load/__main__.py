@@ -26,6 +26,10 @@ from splitcast.cli.cluster import parse_cpu_list
 @click.option("--region", "directory", type=Path, help="Region to reuse, or to create and keep.")
 @click.option("--base-port", default=20000, help="First port of a new region.")
 @click.option("--https", is_flag=True, help="Serve the API of a new region over HTTPS.")
+@click.option("--uneven", is_flag=True, help="Give a new region hubs, leaves and large sites.")
+@click.option(
+    "--restart", "restart_fraction", default=0.0, help="Fraction of sites to kill under load."
+)
 @click.option("--site-cpus", type=parse_cpu_list, metavar="LIST", help="Default: the other CPUs.")
 @click.option(
     "--client-cpus", type=parse_cpu_list, metavar="LIST", help="Default: the last quarter."
@@ -40,6 +44,8 @@ def main(
     directory,
     base_port,
     https,
+    uneven,
+    restart_fraction,
     site_cpus,
     client_cpus,
     warmup_s,
@@ -66,16 +72,19 @@ def main(
         if not (directory / "region.toml").exists():
             options = ["--sites", site_count, "--base-port", base_port, "--seed", workload.seed]
             options += ["--https"] if https else []
+            options += ["--uneven"] if uneven else []
             figures["creation_s"] = create_region(
                 directory, options, site_cpus + client_cpus, log_path
             )
-        arguments = ["cluster", "up", directory, "--no-restart"]
+        arguments = ["cluster", "up", directory, *([] if restart_fraction else ["--no-restart"])]
         supervisor = stack.enter_context(run_splitcast(arguments, site_cpus, log_path))
         region, figures["all_joint_s"] = wait_until_joint(directory, supervisor, log_path)
         feed = stack.enter_context(run_splitcast(["feed", directory], client_cpus, log_path))
         time.sleep(warmup_s)
         record_directory = record_directory or temporary_directory / "record"
-        figures |= measure_region(region, workload, idle_s, site_cpus, record_directory)
+        figures |= measure_region(
+            region, workload, idle_s, site_cpus, record_directory, restart_fraction
+        )
         if feed.poll() is not None:
             raise click.ClickException(f"the feed exited: {log_path.read_text()}")
     figures |= {"site_count": len(region.sites), "service_level_met": meets_service_level(figures)}

@@ -3,7 +3,7 @@
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from urllib.parse import quote
 
@@ -12,6 +12,11 @@ import numpy as np
 import psutil
 
 from benchmarks.load_generator.runner import Workload, generate_load
+from benchmarks.reference_load.restart import (
+    kill_sites,
+    select_restarted_indexes,
+    summarize_restart,
+)
 from verification.checks.responses import check_responses
 from verification.checks.timeline import Timeline, load_timeline
 from verification.client import SiteClient
@@ -72,13 +77,14 @@ def measure_freshness_s(site: Site, interval_s: int, delay_s: float) -> float:
         return time.monotonic() - start
 
 
-def get_neighbor_use(timeline: Timeline) -> float:
-    """Return the fraction of neighbors used, over all responses."""
+def get_neighbor_use(timeline: Timeline, site_ids: set[str]) -> float:
+    """Return the fraction of neighbors used, over all responses and edges within site_ids."""
     used_count = possible_count = 0
-    for site in timeline.sites.values():
-        used_count += int((site.responses["neighbor_lags"] != NEIGHBOR_UNUSED).sum())
-        degree = min(len(site.site.neighbors), RECORDED_NEIGHBOR_COUNT)
-        possible_count += len(site.responses) * degree
+    for site in map(timeline.sites.get, site_ids):
+        neighbor_ids = site.site.neighbors[:RECORDED_NEIGHBOR_COUNT]
+        columns = [index for index, key in enumerate(neighbor_ids) if key in site_ids]
+        used_count += int((site.responses["neighbor_lags"][:, columns] != NEIGHBOR_UNUSED).sum())
+        possible_count += len(site.responses) * len(columns)
     return used_count / possible_count if possible_count else 1.0
 
 
@@ -105,9 +111,20 @@ def summarize_samples(region: Region, before: list[SiteSample], after: list[Site
 
 
 def measure_region(
-    region: Region, workload: Workload, idle_s: float, site_cpus: list[int], record_directory: Path
+    region: Region,
+    workload: Workload,
+    idle_s: float,
+    site_cpus: list[int],
+    record_directory: Path,
+    restart_fraction: float = 0.0,
 ) -> dict:
-    """Measure idle_s seconds without forecast requests, and then workload."""
+    """Measure idle_s seconds without forecast requests, and then workload.
+
+    The service level is that of the sites that are not restarted.
+    """
+    killed_indexes = select_restarted_indexes(region, restart_fraction)
+    indexes = sorted(set(range(len(region.sites))).difference(killed_indexes))
+    whole_region, region = region, replace(region, sites=[region.sites[i] for i in indexes])
     processes = [list_processes(site) for site in region.sites]
 
     def sample_sites() -> list[SiteSample]:
@@ -119,13 +136,14 @@ def measure_region(
     idle_figures = summarize_samples(region, idle_samples, sample_sites())
     probed_sites = random.sample(region.sites, min(FRESHNESS_PROBE_COUNT, len(region.sites)))
     with (
-        generate_load(region, workload, record_directory) as load,
-        ThreadPoolExecutor(len(probed_sites)) as executor,
+        generate_load(whole_region, workload, record_directory) as load,
+        ThreadPoolExecutor(len(probed_sites) + 1) as executor,
     ):
         start, start_busy_s = time.monotonic(), read_busy_time_s(site_cpus)
         delays_s = np.linspace(0.1, 0.9, len(probed_sites)) * workload.duration_s
         intervals_s = [region.interval_s] * len(probed_sites)
         freshness_s = executor.map(measure_freshness_s, probed_sites, intervals_s, delays_s)
+        kill = executor.submit(kill_sites, whole_region, killed_indexes, workload.duration_s / 3)
         before = sample_sites()
         # The last samples take as long as the first, and must also be taken under load.
         time.sleep(max(0.0, workload.duration_s - 2 * (time.monotonic() - start)))
@@ -134,13 +152,17 @@ def measure_region(
         generator = load.wait_for_summary()
     pss_mb = [sum(process.memory_full_info().pss for process in group) / 1e6 for group in processes]
     timeline = load_timeline(record_directory)
-    latency = summarize_histogram(build_histogram(timeline.requests))
+    requests = timeline.requests[np.isin(timeline.requests["site_index"], indexes)]
+    latency = summarize_histogram(build_histogram(requests))
     findings = list(check_responses(timeline))
     return {
         **latency,
+        **summarize_restart(timeline.requests, killed_indexes, kill.result()),
         **summarize_samples(region, before, after),
         "error_fraction": latency["error_count"] / max(1, latency["request_count"]),
-        "neighbor_use_fraction": get_neighbor_use(timeline),
+        "neighbor_use_fraction": get_neighbor_use(
+            timeline, {site.site_id for site in region.sites}
+        ),
         "max_freshness_s": max(freshness_s),
         "violation_count": sum(finding.violation_count for finding in findings),
         "violations": [f"{f.description}: {example}" for f in findings for example in f.examples],

@@ -37,15 +37,19 @@ SECTIONS = {
         Row("p99 of the worst site", "worst_site_p99_ms", "{:.2f} ms"),
     ],
     "Resources": [
-        Row("cores used by site processes", "cores_used", "{:.2f}", "<=", 8),
+        Row("cores used by site processes", "cores_used", "{:.2f}", "<=", 4),
         Row("busy site CPUs, all processes and kernel", "busy_site_cores", "{:.2f}"),
         Row("cores used without requests", "idle_cores_used", "{:.2f}"),
         Row(
-            "CPU per saved update, without requests", "idle_cpu_ms_per_update", "{:.2f} ms", "<=", 6
+            "CPU per saved update, without requests",
+            "idle_cpu_ms_per_update",
+            "{:.2f} ms",
+            "<=",
+            2.5,
         ),
         Row("CPU per saved update, with requests", "cpu_ms_per_update", "{:.2f} ms"),
         Row("PSS per site, mean", "mean_pss_mb", "{:.1f} MB"),
-        Row("PSS per site, maximum", "max_pss_mb", "{:.1f} MB", "<=", 60),
+        Row("PSS per site, maximum", "max_pss_mb", "{:.1f} MB", "<=", 100),
         Row("peer traffic by own count, mean", "mean_peer_bytes_per_s", "{:,.0f} B/s"),
         Row(
             "peer traffic by own count, maximum",
@@ -58,6 +62,8 @@ SECTIONS = {
     "Start": [
         Row("region create", "creation_s", "{:.1f} s", "<=", 60),
         Row("cluster up until all joint", "all_joint_s", "{:.1f} s", "<=", 30),
+        Row("kill until all serve", "restart_serving_s", "{:.1f} s", "<=", 5),
+        Row("kill until all are joint", "restart_joint_s", "{:.1f} s", "<=", 10),
     ],
     "Load generator": [
         Row("requests submitted over 1 ms late", "generator_late_fraction", "{:.3%}", "<=", 0.005),

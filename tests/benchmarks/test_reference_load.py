@@ -2,10 +2,13 @@ import json
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 
+from benchmarks.reference_load.restart import summarize_restart
 from tests.support.cluster import reserve_ports
 from tests.support.compiler import requires_compiler
+from verification.record import REQUEST_DTYPE
 
 
 @requires_compiler
@@ -21,3 +24,14 @@ def test_small_region_is_measured_without_violations():
     assert (figures["error_count"], figures["violation_count"]) == (0, 0)
     assert figures["updates_per_s"] > 0
     assert " sites=2 rate=100 " in summary
+
+
+def test_restart_ends_with_the_first_good_response_of_the_slowest_killed_site():
+    requests = np.zeros(6, REQUEST_DTYPE)
+    requests["site_index"] = [0, 0, 0, 1, 1, 2]
+    requests["scheduled_us"] = np.array([99, 102, 104, 101, 103, 109]) * 1e6
+    requests["status"] = [200, 200, 200, 1, 200, 200]
+    requests["mode"] = [2, 1, 2, 0, 2, 1]
+    figures = summarize_restart(requests, [0, 1], kill_time=100.0)
+    assert figures == {"restart_serving_s": 3.0, "restart_joint_s": 4.0}
+    assert summarize_restart(requests, [2], kill_time=100.0)["restart_joint_s"] is None

@@ -93,3 +93,18 @@ def test_successors_keep_serving_while_every_commit_fails(driver):
         assert driver.get_forecast().step == saved_step
     driver.run_steps()
     assert driver.get_forecast().step == saved_step + 4
+
+
+def test_shed_step_saves_nothing_and_serves_the_newest_embedding(driver):
+    driver.deliver_live_embedding(FIRST, driver.step)
+    driver.run_steps()
+    checkpoint = driver.engine.checkpoint
+    driver.advance_time(driver.engine.get_next_step_time() - driver.now.monotonic)
+    driver.deliver_live_embedding(FIRST, checkpoint.step + 1)
+    driver.deliver_live_embedding(SECOND, checkpoint.step + 1)  # its model is not recorded yet
+    driver.engine.shed_step(driver.now)
+    forecast = driver.get_forecast()
+    assert driver.engine.checkpoint is checkpoint and forecast.step == checkpoint.step
+    assert forecast.neighbor_steps == {FIRST: checkpoint.step + 1}
+    driver.run_steps()
+    assert driver.step == checkpoint.step + 2

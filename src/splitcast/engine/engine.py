@@ -111,6 +111,7 @@ class Engine:
         self.serving_publisher = self.publisher  # a predecessor's, until a step is saved
         self.bucket = TokenBucket(options.budget_bytes_per_s, now.monotonic)
         self.drop_counts: Counter[str] = Counter()
+        self.shed_time = -math.inf  # of the newest step that was shed
         self.loss: float | None = None
         self.commit_error: str | None = None
 
@@ -217,7 +218,7 @@ class Engine:
         update = self._trainer.run_update(step, self.publisher.get_origin(now.wall))
         for neighbor_id, message in update.messages:
             self.outbox.offer_message(neighbor_id, message)
-        publication = self._prepare_publication(step, now)
+        publication = self._prepare_publication(step, neighbor_model_ids, now)
         self._select_messages(step, now, window)
         pending = self._build_pending_step(step, now, update, neighbor_model_ids)
         self._pending = (pending.checkpoint, publication, update.loss)
@@ -227,6 +228,21 @@ class Engine:
         """Return the pending step's local-only forecast, which a replica saves with the step."""
         assert self._pending is not None
         return self.publisher.get_fallback_forecast(self._pending[1])
+
+    def shed_step(self, now: Instant) -> None:
+        """Skip the due update for lack of CPU time, and serve the newest embeddings instead."""
+        assert self._pending is None, "the previous step was neither confirmed nor aborted"
+        step, snapshot = self.clock.get_step(now.monotonic, self._phase), self.publisher.snapshot
+        if snapshot and step > self._last_slot:
+            self._last_slot, self.shed_time = step, now.monotonic
+            self.drop_counts["step_shed"] += 1
+            self._confirmed = self.publisher.prepare_publication(
+                snapshot.step,
+                snapshot.forecaster,
+                self._list_live_messages(self.checkpoint.neighbor_model_ids),
+                now,
+            )
+            self.publish_step()
 
     def confirm_step(self) -> None:
         """Release the pending step. Call it only after the step is durable."""
@@ -288,11 +304,21 @@ class Engine:
                 self.model.reset_neighbor(neighbor_id)
         return model_ids
 
-    def _prepare_publication(self, step: int, now: Instant) -> Publication:
-        live_messages = [
-            None if self.has_wall_clock_skew(neighbor) else neighbor.live_message
-            for neighbor in self.neighbors.values()
+    def _list_live_messages(self, model_ids: dict[str, int]) -> list[Message | None]:
+        """`model_ids` are those of the neighbors' models that the weights expect."""
+        return [
+            neighbor.live_message
+            if neighbor.frame
+            and neighbor.frame.model_id == model_ids.get(neighbor_id)
+            and not self.has_wall_clock_skew(neighbor)
+            else None
+            for neighbor_id, neighbor in self.neighbors.items()
         ]
+
+    def _prepare_publication(
+        self, step: int, neighbor_model_ids: dict[str, int], now: Instant
+    ) -> Publication:
+        live_messages = self._list_live_messages(neighbor_model_ids)
         forecaster = self.model.create_forecaster()
         publication = self.publisher.prepare_publication(step, forecaster, live_messages, now)
         origin = publication.forecast.origin

@@ -13,7 +13,13 @@ REJOIN_TIMEOUT_S = 10.0
 CLOCK_REJOIN_TIMEOUT_S = 40.0
 MAX_UPDATE_GAP_STEPS = 1.1
 OWN_FAULT_MARGIN_STEPS = 2
-STALLING_KINDS = (FaultKind.PAUSE, FaultKind.SLOW_DISK, FaultKind.FULL_DISK, FaultKind.CLOCK_RATE)
+STALLING_KINDS = (
+    FaultKind.PAUSE,
+    FaultKind.SLOW_DISK,
+    FaultKind.FULL_DISK,
+    FaultKind.CLOCK_RATE,
+    FaultKind.OVERLOAD,
+)
 
 
 def get_rejoin_time(schedule: Schedule) -> float:

@@ -39,6 +39,7 @@ class FaultKind(StrEnum):
     ABSURD_TIMES = auto()  # seconds added to the region time of each frame
     RESENT_MESSAGES = auto()  # old messages in new frames
     DELAY_SPIKE = auto()  # packets are held, and all delivered when the fault ends
+    OVERLOAD = auto()  # probability that a step is shed
 
 
 class CrashPoint(StrEnum):
@@ -64,15 +65,16 @@ CLOCK_KINDS = (
     FaultKind.WALL_JUMP,
     FaultKind.ABSURD_TIMES,
 )
-# A seed keeps its faults, since tests name seeds; delay spikes are drawn after all others.
-_DRAWN_KINDS: list[FaultKind] = [kind for kind in FaultKind if kind is not FaultKind.DELAY_SPIKE]
+# A seed keeps its faults, since tests name seeds, so these have generators of their own.
+_SEPARATE_KINDS = (FaultKind.DELAY_SPIKE, FaultKind.OVERLOAD)
+_DRAWN_KINDS: list[FaultKind] = [kind for kind in FaultKind if kind not in _SEPARATE_KINDS]
 _GROUP_KINDS = (
     FaultKind.PARTITION,
     FaultKind.ONE_WAY_PARTITION,
     FaultKind.PAUSE,
     FaultKind.CRASH,
     FaultKind.RECONFIGURATION,
-    FaultKind.DELAY_SPIKE,
+    *_SEPARATE_KINDS,
 )
 _MAGNITUDES: dict[FaultKind, tuple[float, ...]] = {
     FaultKind.LOSS: (0.01, 0.3, 0.9),
@@ -83,6 +85,7 @@ _MAGNITUDES: dict[FaultKind, tuple[float, ...]] = {
     FaultKind.SLOW_DISK: (0.3, 0.8, 2.5, 60.0),
     FaultKind.FULL_DISK: (0.3, 1.0),
     FaultKind.RECONFIGURATION: (0.2, 1.0),
+    FaultKind.OVERLOAD: (0.3, 0.7),
     FaultKind.CLOCK_RATE: (0.5, 0.98, 1.005, 1.05, 2.0, 10.0),
     FaultKind.MONOTONIC_JUMP: (0.7, 30.0, 86400.0),
     FaultKind.WALL_JUMP: (-1.7e9, -3600.0, -45.0, 45.0, 3600.0, 3e8),
@@ -137,9 +140,9 @@ def generate_schedule(
     fault_count = generator.randint(1, 8) + site_count // SITES_PER_FAULT
     faults = [_generate_fault(generator, site_count, _DRAWN_KINDS) for _ in range(fault_count)]
     is_constrained = generator.random() < 0.1
-    spike_generator = random.Random(f"{seed}:spike")
-    if spike_generator.random() < 0.25:
-        faults.append(_generate_fault(spike_generator, site_count, [FaultKind.DELAY_SPIKE]))
+    for kind in _SEPARATE_KINDS:
+        if (own_generator := random.Random(f"{seed}:{kind}")).random() < 0.25:
+            faults.append(_generate_fault(own_generator, site_count, [kind]))
     return Schedule(
         seed=seed,
         site_count=site_count,

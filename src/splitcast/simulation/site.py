@@ -145,6 +145,11 @@ class SimulatedSite:
         window = machine.receive_frames(self._read_clocks())
         if self._crash_at(CrashPoint.AFTER_RECEIVE):
             return
+        fault = self.host.find_fault(FaultKind.OVERLOAD, self.time)
+        if fault and engine.publisher.snapshot and self._generator.random() < fault.magnitude:
+            engine.shed_step(self._read_clocks())
+            self.request_forecast()
+            return
         if pending := engine.run_step(self._read_clocks(), window):
             yield from self._commit_step(engine, pending)
         if self.engine is not engine:
