@@ -1,11 +1,12 @@
 """A history of one road, with readings that depend only on their time."""
 
+from datetime import UTC, datetime
 from itertools import pairwise
 
 import numpy as np
 
-from splitcast.history.annotations import Annotation
 from splitcast.history.history import History
+from splitcast.region.annotations import Annotation
 from splitcast.region.manifest import Link, RegionParameters
 from splitcast.region.readings import ReadingBlock
 
@@ -62,7 +63,8 @@ class Road:
         self.history.add_readings(ReadingBlock(timestamps, tuple(self.ids), values))
 
     def annotate(self, kind, columns, start, end=None):
-        detectors = tuple(np.array(self.ids)[columns])
+        detectors = tuple(np.array(self.ids)[columns].tolist())
+        start, end = (time and datetime.fromtimestamp(time, UTC) for time in (start, end))
         self.annotations.append(
             Annotation(id="", kind=kind, detectors=detectors, start=start, end=end)
         )

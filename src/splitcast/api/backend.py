@@ -1,7 +1,7 @@
 """The interface between the HTTP API and the site process."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Protocol
 
 from splitcast.engine.forecast import Forecast
@@ -32,6 +32,9 @@ class SiteBackend(Protocol):
 
     def get_origin(self) -> int:
         """Return the current forecast origin, even while the site serves no forecast."""
+
+    def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
+        """Durably change a file of the site directory. transform may be called more than once."""
 
     def defer_ingest(self) -> None:
         """Block for a bounded time while parsing and storing readings would delay forecasts."""

@@ -76,6 +76,12 @@ def _collect_site_metrics(status: SiteStatus) -> Iterator[Metric]:
     for name, documentation, label, counts in [
         ("drops_total", "Dropped peer messages", "reason", status.drop_counts),
         ("rejected_rows_total", "Posted rows that were rejected", "cause", status.rejected_rows),
+        (
+            "masked_readings",
+            "Masked readings of the last 24 hours",
+            "cause",
+            status.masked_readings,
+        ),
         ("flagged_detectors", "Detectors that have a flag", "flag", status.flagged_detectors),
     ]:
         values = {(key,): count for key, count in counts.items()}

@@ -28,6 +28,7 @@ from splitcast.api.worker import BackgroundWorker
 
 # Each module of this package that is listed here defines ENDPOINTS.
 ENDPOINT_MODULES = (
+    "annotation_endpoints",
     "archive_endpoints",
     "detector_endpoints",
     "readings_endpoint",

@@ -93,6 +93,10 @@ SITE_COMMANDS = {
     "undo": "changes:undo_changes",
     "redo": "changes:redo_changes",
     "delete": "changes:delete_readings",
+    "confirm-level": "annotations:confirm_level",
+    "plan": "annotations:plan_period",
+    "annotations": "annotations:list_annotations",
+    "remove-annotation": "annotations:delete_annotation",
     "force-recovery": "run:force_recovery",
     "run": "run:run_site",
 }

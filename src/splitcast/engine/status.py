@@ -86,6 +86,9 @@ class SiteStatus(Struct, kw_only=True):
     manifest_revision: Annotated[int, Meta(description="The revision of the joined manifest")] = 0
     manifest_digest: Annotated[str, Meta(description="Identifies the site's part of it")] = ""
     flagged_detectors: Annotated[dict[str, int], Meta(description="Detector counts by flag")] = {}
+    masked_readings: Annotated[
+        dict[str, int], Meta(description="Of the last 24 hours, by cause")
+    ] = {}
     accepted_rows: Annotated[int, Meta(description="Posted rows accepted since the start")] = 0
     rejected_rows: Annotated[
         dict[str, int], Meta(description="Posted rows rejected, by cause")

@@ -16,8 +16,10 @@ SMOOTHING_KERNEL = np.array([1, 2, 3, 2, 1], np.float32)
 SAME_WEEKDAY_WEIGHT = 2.0
 OTHER_WEEKEND_DAY_WEIGHT = 0.3
 OTHER_DAY_TYPE_WEIGHT = 0.005
-DAILY_DECAY = 0.97
-MAX_DEVIATIONS = 2.0  # median absolute deviations by which one day can differ from the median
+DAILY_DECAY = 0.95
+MAX_DEVIATIONS = (
+    2.0  # median absolute deviations from the median; the middle days are never clipped
+)
 PERSISTENCE_BINS = 12
 
 
@@ -50,10 +52,10 @@ def compute_typical(history: History, end_times: Integers) -> Floats:
     with np.errstate(invalid="ignore"):
         days = np.tensordot(SMOOTHING_KERNEL, np.fmax(means, 0), 1) / coverage
         similar_days = np.where(is_same_type[:, :, None], days, np.float32(np.nan))
-        (median,) = compute_quantiles(similar_days, (0.5,))
+        low, median, high = compute_quantiles(similar_days, (0.3, 0.5, 0.7))
         (spread,) = compute_quantiles(np.abs(similar_days - median), (0.5,))
         limit = MAX_DEVIATIONS * spread
-        days = np.fmin(np.fmax(days, median - limit), median + limit)
+        days = np.fmin(np.fmax(days, np.fmin(low, median - limit)), np.fmax(high, median + limit))
         typical: Floats = (np.fmax(days, 0) * weights).sum(axis=0) / weights.sum(axis=0)
     return typical
 

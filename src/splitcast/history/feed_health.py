@@ -7,8 +7,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.annotations import mark_periods
 from splitcast.history.arrays import Booleans, Floats, average_present
+from splitcast.history.periods import mark_periods
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause
 from splitcast.history.time_grid import DAY_S, HOUR_S

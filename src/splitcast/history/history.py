@@ -6,14 +6,15 @@ from itertools import pairwise
 
 import numpy as np
 
-from splitcast.history.annotations import Annotation, mark_periods, resolve_annotations
 from splitcast.history.arrays import Floats, Integers
 from splitcast.history.feed_health import FeedHealth, ScreeningReport, Span, find_suspect_spans
 from splitcast.history.legacy import LegacyHistory
+from splitcast.history.periods import mark_periods, resolve_annotations
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.closures import find_nearby_detectors
 from splitcast.history.time_grid import DAY_S, TimeGrid
 from splitcast.history.window import LiveWindow, Window
+from splitcast.region.annotations import Annotation
 from splitcast.region.manifest import Link, Quantity, RegionParameters
 from splitcast.region.readings import ReadingBlock
 
@@ -91,6 +92,15 @@ class History:
             other._readings.set_nearby(self._readings.screener.nearby)
             self._readings, self._legacy = other._readings, other._legacy
             self._publish_changes()
+
+    def export_memory(self) -> bytes | None:
+        """Return what screening has learned from expired readings, or None if it has nothing."""
+        with self._lock:
+            return self._readings.screener.export_memory()
+
+    def restore_memory(self, memory: bytes) -> None:
+        """Start from an export_memory of the same detectors. Call it before adding readings."""
+        self._readings.screener.restore_memory(memory)
 
     def has_quantity(self, quantity: Quantity) -> bool:
         """Return whether any reading of quantity was added."""
@@ -172,6 +182,7 @@ class History:
             latest_row = self._readings.targets.latest_row
             self.latest_timestamp = latest_row * self.grid.interval_s if latest_row >= 0 else None
             self._health = None
+            self._legacy.version += 1
             self.version += 1
 
     def _align_block(self, block: ReadingBlock) -> tuple[Integers, dict[Quantity, Floats]]:

@@ -4,16 +4,16 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from splitcast.history.annotations import Period
 from splitcast.history.arrays import Floats, Integers, average_present
+from splitcast.history.periods import Period
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
-from splitcast.history.screening.screener import NOT_CLOSED, Screener
+from splitcast.history.screening.screener import BLOCK_SIZE, NOT_CLOSED, Screener
 from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
 from splitcast.region.manifest import Quantity, RegionParameters
 
 MAX_COVARIATE = 250.0  # above any speed or occupancy; 255 is a common error code
-RUN_CAUSES = (Cause.STUCK, Cause.DEAD, Cause.CLOSED)
+IS_RUN_CAUSE = np.array([cause in (Cause.STUCK, Cause.DEAD, Cause.CLOSED) for cause in Cause])
 
 
 class ScreenedReadings:
@@ -94,10 +94,9 @@ class ScreenedReadings:
         stop = latest_row + self.grid.rows_per_bin
         for ring in self.means.values():
             ring.advance(stop - 1)
-        for row in range(
-            max(start, latest_row + 1 - self.window_rows), stop, 2 * self._rows_per_day
-        ):
-            self._write_means(row, min(row + 2 * self._rows_per_day, stop))
+        block_rows = max(2 * self._run_rows, BLOCK_SIZE // self._width)
+        for row in range(max(start, latest_row + 1 - self.window_rows), stop, block_rows):
+            self._write_means(row, min(row + block_rows, stop))
 
     def read_causes(self, start: int, stop: int, column: int | None = None) -> Causes:
         """Return [stop - start, D]. A proven run of one value includes its first rows."""
@@ -105,7 +104,7 @@ class ScreenedReadings:
         causes: Causes = self.screener.causes.read_rows(rows, column)
         is_onset = causes[1:] != causes[:-1]
         onsets, columns = np.divmod(np.flatnonzero(is_onset), causes.shape[1])
-        is_run = np.isin(causes[onsets + 1, columns], RUN_CAUSES)
+        is_run = IS_RUN_CAUSE[causes[onsets + 1, columns]]
         if is_run.any():
             onsets, columns = onsets[is_run, None] + 1, columns[is_run, None]
             earlier = onsets - np.arange(self._run_rows + 1)

@@ -3,10 +3,15 @@
 import threading
 import time
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 
+from splitcast.errors import InputError
 from splitcast.history.history import History
 from splitcast.history.time_grid import DAY_S
+from splitcast.region.annotations import read_annotations
 from splitcast.region.readings import ReadingBlock
+from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.site.screening_memory import ScreeningMemory
 from splitcast.storage.changes import ChangePlanner
 from splitcast.storage.operations import Operation
 from splitcast.storage.readings import ReadingStore
@@ -75,6 +80,20 @@ class HistoryLoader:
             yield from self._store.read_blocks(start, self._loaded_version, end)
         if self.future_timestamp and newest >= self._loaded_end:  # the clock has caught up
             yield from self._store.read_blocks(max(start, self._loaded_end), end=end)
+
+
+def create_history_loader(configuration: SiteConfiguration, store: ReadingStore) -> HistoryLoader:
+    manifest = configuration.manifest
+
+    def create_history() -> History:
+        detector_ids = manifest.sites[configuration.site_id].detectors
+        history = History(manifest.parameters, detector_ids, manifest.links)
+        ScreeningMemory(configuration.state_directory, store).restore_history(history)
+        with suppress(InputError):  # ScreeningMonitor reports it
+            history.set_annotations(read_annotations(configuration.directory))
+        return history
+
+    return HistoryLoader(store, create_history)
 
 
 def get_loadable_end() -> int:

@@ -5,7 +5,6 @@ import secrets
 import socket
 import time
 from collections.abc import Callable
-from functools import partial
 from typing import Protocol
 
 import numpy as np
@@ -19,10 +18,9 @@ from splitcast.engine.model_settings import parse_model_settings
 from splitcast.engine.report import build_status
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import StorageError
-from splitcast.history.history import History
 from splitcast.protocol.clock import compute_phase
 from splitcast.region.site_configuration import SiteConfiguration
-from splitcast.site.history_loader import HistoryLoader
+from splitcast.site.history_loader import create_history_loader
 from splitcast.storage.readings import ReadingStore
 from splitcast.transport.network import PeerNetwork, open_listener
 from splitcast.transport.system_clock import read_instant, read_monotonic
@@ -74,7 +72,7 @@ class SiteRuntime:
         self._checkpoints = checkpoints
         self._readings = readings
         # A replaced history is served until the new engine has saved a step.
-        self._serving_loader = self.loader = self._create_loader(configuration)
+        self._serving_loader = self.loader = create_history_loader(configuration, self._readings)
         self.recorder = ForecastRecorder(configuration)
         self.engine = self._create_engine(configuration, epoch=0)
         self._engine_settings = _get_engine_settings(configuration)
@@ -121,7 +119,7 @@ class SiteRuntime:
         if keeps_history:
             loader.history.set_links(manifest.links)
         else:
-            loader = self._create_loader(configuration)
+            loader = create_history_loader(configuration, self._readings)
             loader.load_changes()
         engine = previous.create_successor(manifest, loader.history, options, read_instant())
         if self.network:
@@ -193,13 +191,6 @@ class SiteRuntime:
         )
         logger.info("engine started", extra={"saved_step": engine.checkpoint.step})
         return engine
-
-    def _create_loader(self, configuration: SiteConfiguration) -> HistoryLoader:
-        manifest = configuration.manifest
-        detector_ids = manifest.sites[configuration.site_id].detectors
-        return HistoryLoader(
-            self._readings, partial(History, manifest.parameters, detector_ids, manifest.links)
-        )
 
     def _commit_step(self, pending: PendingStep) -> None:
         was_failing = self.engine.commit_error is not None

@@ -26,9 +26,12 @@ from splitcast.region.site_configuration import (
     load_site_configuration,
     select_peers,
 )
+from splitcast.region.site_files import update_site_file
 from splitcast.site import pacing
 from splitcast.site.monitor import SiteMonitor
 from splitcast.site.runtime import SiteRuntime, TrainingEndedError
+from splitcast.site.screening_memory import ScreeningMemory
+from splitcast.site.screening_monitor import ScreeningMonitor
 from splitcast.storage.changes import run_operations
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.operations import Operation, OperationResult
@@ -73,6 +76,8 @@ class Site:
         listener = None if self._replica_settings else open_listener(configuration.settings)
         self._runtime = SiteRuntime(configuration, checkpoints, self._readings, listener)
         self._monitor = SiteMonitor(self._runtime, checkpoints, self._readings)
+        memory = ScreeningMemory(configuration.state_directory, self._readings)
+        self._screening = ScreeningMonitor(directory, memory, self.get_history)
         self._failures: dict[str, Problem] = {}  # by code
         self.problem_sources: list[ProblemSource] = [lambda: list(self._failures.values())]
         self.recorder = self._runtime.recorder
@@ -99,6 +104,7 @@ class Site:
     def _get_local_status(self) -> SiteStatus:
         status = self._runtime.get_status()
         self._monitor.extend_status(status)
+        self._screening.extend_status(status)
         status.add_problems(problem for source in self.problem_sources for problem in source())
         return status
 
@@ -107,6 +113,13 @@ class Site:
 
     def get_origin(self) -> int:
         return self._runtime.engine.serving_publisher.get_origin(time.time())
+
+    def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
+        if self.replica:
+            self.replica.files.update_file(name, transform)
+        else:
+            update_site_file(self.configuration.directory, name, transform)
+        self._screening.apply_annotations()
 
     def defer_ingest(self) -> None:
         parameters = self.configuration.manifest.parameters
@@ -156,6 +169,7 @@ class Site:
             with self._report_failure(READING_STORE_FAILED):
                 self._runtime.load_readings()
                 self._runtime.loader.rebuild_if_outdated()
+                self._screening.observe_history(self.get_origin())
                 if self._runtime.network is None:
                     continue
                 self._monitor.observe_site()

@@ -42,9 +42,7 @@ from splitcast.storage.restoration import (
 FORMAT_VERSION = 1
 INDEX_NAME = "backup.json"
 STORE_NAMES = ("checkpoints", "readings")
-MEMBER_PATTERN = re.compile(
-    r"\w[\w.-]*\.(toml|pem)|state/annotations\.json|state/(checkpoints|readings)/data\.mdb"
-)
+MEMBER_PATTERN = re.compile(r"\w[\w.-]*\.(toml|pem)|state/(checkpoints|readings)/data\.mdb")
 REPLICA_FILES = (REPLICA_FILE, REPLICATION_IDENTITY_FILE)  # a restored site has no replicas
 ARCHIVE_ERRORS = (zipfile.BadZipFile, zlib.error, EOFError, KeyError, RuntimeError, ValueError)
 

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -9,6 +10,7 @@ from splitcast.history.arrays import Booleans, Integers
 from splitcast.region.manifest import Link
 
 MAX_NEARBY_DETECTORS = 16
+MAX_STOP_LAG_S = 1200
 BLOCKED_OCCUPANCY = 0.5  # as a fraction: vehicles stand on the loop
 
 
@@ -28,28 +30,41 @@ def find_nearby_detectors(detector_ids: Sequence[str], links: Iterable[Link]) ->
     return nearby[:, (nearby < len(columns)).any(axis=0)]
 
 
-def find_closures(
-    is_stopped: Booleans,
-    is_reduced: Booleans,
-    is_flowing: Booleans,
-    is_blocked: Booleans,
-    nearby: Integers,
-) -> Booleans:
-    """Return which stopped detectors [row, D] are on a closed road.
+class Traffic(NamedTuple):
+    """The state of each detector, each [row, D]."""
 
-    A nearby detector with reduced or no traffic is one vote, and so is a blocked loop. Two votes
-    prove a closure unless most nearby detectors flow; one does if none flows. A closure extends to
-    the stopped detectors nearby.
+    is_stopped: Booleans
+    stop_times: Integers  # when a stopped detector stopped, in seconds
+    is_reduced: Booleans  # far below its usual level, but not stopped
+    is_flowing: Booleans
+    is_stuck: Booleans
+    is_blocked: Booleans  # its occupancy is above BLOCKED_OCCUPANCY
+
+
+def find_closures(traffic: Traffic, nearby: Integers) -> Booleans:
+    """Return which detectors [row, D] are on a closed road.
+
+    A stopped detector gets a vote from each nearby one that stopped with it or is reduced, and one
+    for a blocked loop. Two votes prove a closure unless most nearby detectors flow; one does if
+    none flows. A closure extends to nearby detectors that are stopped, or stuck and surrounded.
     """
-    rows, columns = np.nonzero(is_stopped)
+    rows, columns = np.nonzero(traffic.is_stopped | traffic.is_stuck)
+    width = len(nearby)
+    is_detector = nearby[columns] < width
+    indices = rows[:, None] * width + nearby[columns] % width  # [candidate, K]
 
-    def count_nearby(mask: Booleans) -> Integers:
-        padded = np.hstack([mask, np.zeros((len(mask), 1), np.bool_)])
-        counts: Integers = padded[rows[:, None], nearby[columns]].sum(axis=1)
+    def count_nearby(mask: Booleans, condition: Booleans = is_detector) -> Integers:
+        counts: Integers = (mask.take(indices) & condition).sum(axis=1)
         return counts
 
-    votes, flowing = count_nearby(is_reduced) + is_blocked[rows, columns], count_nearby(is_flowing)
-    is_closed = np.zeros_like(is_stopped)
-    is_closed[rows, columns] = np.where(flowing > 0, votes >= np.maximum(2, flowing / 2), votes > 0)
-    is_closed[rows, columns] |= count_nearby(is_closed) > 0
+    lags_s = np.abs(traffic.stop_times.take(indices) - traffic.stop_times[rows, columns, None])
+    votes = count_nearby(traffic.is_stopped, is_detector & (lags_s <= MAX_STOP_LAG_S))
+    votes += count_nearby(traffic.is_reduced) + traffic.is_blocked[rows, columns]
+    flowing, is_stopped = count_nearby(traffic.is_flowing), traffic.is_stopped[rows, columns]
+    is_closed = np.zeros_like(traffic.is_stopped)
+    is_closed[rows, columns] = is_stopped & (
+        votes >= np.where(flowing, np.maximum(2, flowing / 2), 1)
+    )
+    required_counts = np.where(is_stopped, 1, np.maximum(2, flowing))
+    is_closed[rows, columns] |= count_nearby(is_closed) >= required_counts
     return is_closed

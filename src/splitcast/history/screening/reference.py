@@ -17,7 +17,7 @@ REFERENCE_DAYS = 21
 MATURE_DAYS = 7  # before a detector has seen each weekday, its peak may be far from the highest
 IMMATURE_CEILING_FACTOR = 3
 MIN_CEILING_HOURS = 20
-MAX_EXCESS_HOURS = 2  # a day with more of them contributes nothing, so no excess is learned
+MAX_EXCESS_HOURS = 2  # nothing is learned from a day with more of them above the ceiling
 
 
 class Tolerances(NamedTuple):
@@ -62,14 +62,14 @@ class Reference:
     # [D] The lowest reading, if the detector rests at it on several days. A station that adds a
     # constant for a failed lane reports it whenever the other lanes are empty, for any duration.
     floor: Floats
-    was_excessive: Booleans  # [D] yesterday
+    was_excessive: Booleans  # [D] on one of the last three days
 
 
-def summarize_day(values: Floats, causes: Causes) -> Floats:
+def summarize_day(values: Floats, causes: Causes, ceiling: Floats) -> Floats:
     """Return the Statistics [6, hour, D] of a whole day's values and causes [row, D]."""
     rows_per_hour = len(values) // HOURS
     is_learned = (causes < FIRST_SUSPECT) & (causes != Cause.PLANNED)
-    excess_counts = (causes == Cause.EXCESS).sum(axis=0, dtype=np.int32)
+    excess_counts = (values > ceiling).sum(axis=0, dtype=np.int32)
     is_excessive = excess_counts > MAX_EXCESS_HOURS * rows_per_hour
     is_learned &= ~is_excessive
     usable = np.where(is_learned, values, np.float32(np.nan))
@@ -147,7 +147,7 @@ def build_reference(
     frequencies = (floors == floors[:, None]).sum(axis=0, dtype=np.uint8)
     floor = floors[frequencies.argmax(axis=0), np.arange(len(peak))]
     floor[frequencies.max(axis=0) < 2] = np.nan
-    was_excessive = (days.is_excessive[-2:, 0] > 0).sum(axis=0) > 0
+    was_excessive = (days.is_excessive[-4:, 0] > 0).sum(axis=0) > 0
     return Reference(**hourly, peak=peak, ceiling=ceiling, floor=floor, was_excessive=was_excessive)
 
 

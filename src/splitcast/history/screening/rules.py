@@ -18,8 +18,10 @@ from splitcast.history.screening.reference import Reference, Tolerances
 
 EVIDENCE_PER_NAT = 16  # evidence is a negative log probability, as an integer
 RECENT_ROWS = 2
-SPIKE_DEVIATIONS = 6.0
-UNKNOWN_NOISE_SPIKE_FACTOR = 4.0
+SPIKE_DEVIATIONS = 4.5
+ERROR_CODES = (255, 511, 999, 1023, 4095, 9999)  # what overflowing or failed counters report
+ERROR_CODE_DEVIATIONS = 2.0  # in either direction
+UNKNOWN_NOISE, UNKNOWN_NOISE_SPIKE_FACTOR = 0.7, 4.0  # before any history: Poisson, and a margin
 EXCESS_JUMP_FACTOR = 2.0  # times level_factor, above the highest level of that hour
 STUCK_EVIDENCE = 16 * EVIDENCE_PER_NAT
 MAX_JUMP_EVIDENCE = 13 * EVIDENCE_PER_NAT  # a jump alone is not a stuck run
@@ -77,14 +79,30 @@ class DetectorRules:
         )
         if self._tolerances.is_count and np.isnan(self.reference.noise).any():
             # Zeros before it may have been a closure, which says nothing about the level.
-            default_limits = expected * UNKNOWN_NOISE_SPIKE_FACTOR**0.5 + SPIKE_DEVIATIONS / 2
+            default_limits = (
+                expected * UNKNOWN_NOISE_SPIKE_FACTOR**0.5 + SPIKE_DEVIATIONS * UNKNOWN_NOISE
+            )
             np.copyto(limits, default_limits, where=np.isnan(noise) & (expected > 0))
-        return roots > limits, jumps
+        is_spike = roots > limits
+        if (is_large := values[RECENT_ROWS:] >= ERROR_CODES[0]).any():
+            is_large[is_large] = np.isin(values[RECENT_ROWS:][is_large], ERROR_CODES)
+            is_spike |= is_large & (
+                np.fmin(jumps, np.abs(roots - expected) / noise) > ERROR_CODE_DEVIATIONS
+            )
+        return is_spike, jumps
 
     def find_excess(
-        self, values: Floats, hours: Integers, is_spike: Booleans, was_excess: Booleans
+        self,
+        values: Floats,
+        previous: Floats,
+        hours: Integers,
+        is_spike: Booleans,
+        was_excess: Booleans,
     ) -> Booleans:
-        """Return where a level is excessive: from the reading that proves it until a usual one."""
+        """Return where a level is excessive: from its proof until a usual level or a step down.
+
+        previous holds the last reading before each row.
+        """
         is_excess: Booleans = values > self._ceilings[hours]
         if is_spike.any():
             is_excess |= is_spike & (values > self._jump_limits[hours])
@@ -92,6 +110,7 @@ class DetectorRules:
         if len(columns):
             values, is_set = values[:, columns], is_excess[:, columns]
             is_released = (values >= 0) & ~(values > self._release_limits[:, columns][hours])
+            is_released |= values * self._tolerances.level_factor < previous[:, columns]
             is_excess[:, columns] = fill_forward(is_set, is_set | is_released, was_excess[columns])[
                 1:
             ]
@@ -111,7 +130,8 @@ class DetectorRules:
         )
         terms = self._repeat_evidence[hours] * is_repeat + jump_evidence.astype(np.int32) * is_start
         evidence = sum_runs(terms, is_start, initial)
-        is_stuck = is_repeat & (evidence >= STUCK_EVIDENCE) & (values != self.reference.floor)
+        # It holds through a gap, where values is NaN.
+        is_stuck = ~is_start & (evidence >= STUCK_EVIDENCE) & (previous != self.reference.floor)
         return is_stuck, np.minimum(evidence[-1], STUCK_EVIDENCE)
 
     def sum_zero_evidence(

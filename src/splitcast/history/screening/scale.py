@@ -17,6 +17,7 @@ MIN_DETECTORS_FOR_DROP = 12  # fewer may all lie on one closed road
 MIN_TYPICAL_COUNT = 2.0  # the ratio of a smaller count is mostly noise
 MIN_RATIO = 1e-3
 DROP_QUANTILE = 0.8  # a drop must include this fraction of the detectors
+MIN_BASELINE = -0.6  # times the step; a rise from a lower level may be a return to normal
 MAX_GAP_S = 3600
 
 
@@ -28,11 +29,21 @@ class ScaleState(NamedTuple):
     episode_length: int = 0
     episode_total: float = 0.0  # of the levels
 
+    def get_offset(self) -> float:
+        """Return the episode's mean level above its baseline, or 0 outside an episode."""
+        return self.episode_total / max(self.episode_length, 1) - self.baseline
+
     def get_factor(self) -> float | None:
         """Return the ratio of the readings to the expected ones, or None outside an episode."""
-        if not self.episode_length:
-            return None
-        return math.exp(self.episode_total / self.episode_length - self.baseline)
+        return math.exp(self.get_offset()) if self.episode_length else None
+
+
+class _Sample(NamedTuple):
+    row: int
+    level: float
+    upper_level: float  # that DROP_QUANTILE of the detectors do not exceed
+    detector_count: int
+    has_reference: bool
 
 
 def find_wrong_scale(
@@ -49,41 +60,70 @@ def find_wrong_scale(
     ratios = values / np.where(typical >= minimum, typical, np.float32(np.nan))
     if not has_reference.all():
         # Raw medians are comparable only between rows with nearly the same detectors.
-        is_complete = (values > 0).mean(axis=1) >= DROP_QUANTILE
-        ratios[~has_reference & is_complete] = values[~has_reference & is_complete]
+        is_raw = ~has_reference & ((values > 0).mean(axis=1) >= DROP_QUANTILE)
+        ratios[is_raw] = values[is_raw]
     counts = (ratios >= 0).sum(axis=1, dtype=np.int32)
     quantiles = np.array(compute_quantiles(ratios.T, (0.5, DROP_QUANTILE)), np.float64)
-    medians, uppers = np.log(np.maximum(quantiles, MIN_RATIO)).tolist()
+    levels, upper_levels = np.log(np.maximum(quantiles, MIN_RATIO))
     up, down = math.log(tolerances.scale_up), math.log(tolerances.scale_down)
-    directions = np.zeros(len(values), np.float32)
-    row, level, had_reference, baseline, length, total = state
-    samples = zip(medians, uppers, counts.tolist(), has_reference.tolist(), strict=True)
-    for index, (median, upper, count, is_relative) in enumerate(samples):
-        if count >= MIN_DETECTORS:
-            is_continuous = (
-                is_relative == had_reference and (first_row + index - row) * interval_s <= MAX_GAP_S
-            )
-            if length:
-                mean = total / length - baseline
-                sign, limit = (1, up) if mean > 0 else (-1, down)
-                offset = sign * (median - baseline)
-                has_returned = sign * (level - median) > limit / 2 and offset < 0.75 * limit
-                if has_returned or offset < limit / 3 or abs(mean) < 0.85 * limit:
-                    length = 0
-                elif is_relative != had_reference:
-                    length = length if is_relative and baseline == 0 else 0
-            elif is_continuous or is_relative:
-                # After a gap the day may be a holiday, so only twice the usual drop counts.
-                before, drop = (level, down) if is_continuous else (0.0, 2 * down)
-                baseline, total = 0.0 if is_relative else level, 0.0
-                is_rise = median > max(before, baseline - 0.15 * up) + up
-                is_drop = count >= MIN_DETECTORS_FOR_DROP and (
-                    median < min(before, baseline) - drop and upper < before - drop / 2
-                )
-                length = -1 if is_rise or is_drop else 0
-            if length:
-                length, total = max(length, 0) + 1, total + median
-            row, level, had_reference = first_row + index, median, is_relative
-        if length:
-            directions[index] = math.copysign(1, total / length - baseline)
-    return directions, ScaleState(row, level, had_reference, baseline, length, total)
+    indices = np.flatnonzero(counts >= MIN_DETECTORS)
+    directions = np.full(len(values), np.sign(state.get_offset()), np.float32)
+    if not state.episode_length and len(indices) > 1:
+        # Up to the first step or gap, only the last row affects the state.
+        is_quiet = np.abs(np.diff(levels[indices], prepend=state.level)) < min(up, down)
+        is_quiet &= np.diff(indices, prepend=state.row - first_row) * interval_s <= MAX_GAP_S
+        is_quiet &= has_reference[indices] == state.has_reference
+        if quiet_count := int(np.logical_and.accumulate(is_quiet).sum()):
+            last, indices = int(indices[quiet_count - 1]), indices[quiet_count:]
+            state = ScaleState(first_row + last, float(levels[last]), state.has_reference)
+    columns = (first_row + np.arange(len(values)), levels, upper_levels, counts, has_reference)
+    for sample in map(_Sample, *(column[indices].tolist() for column in columns)):
+        was_wrong = state.episode_length > 0
+        if was_wrong:
+            state = _continue_episode(state, sample, up, down)
+        else:
+            has_gap = (sample.row - state.row) * interval_s > MAX_GAP_S
+            state = _start_episode(state, sample, has_gap, up, down)
+        if was_wrong != (state.episode_length > 0):
+            directions[sample.row - first_row :] = np.sign(state.get_offset())
+    return directions, state
+
+
+def _start_episode(
+    state: ScaleState, sample: _Sample, has_gap: bool, up: float, down: float
+) -> ScaleState:
+    """Return the state after sample, which is in an episode if sample is a step."""
+    normal = ScaleState(sample.row, sample.level, sample.has_reference)
+    before = state.level
+    if has_gap or sample.has_reference != state.has_reference:
+        if not sample.has_reference:
+            return normal
+        before, down = 0.0, 2 * down  # the day may be a holiday
+    baseline = min(max(before, MIN_BASELINE * up), 0) if sample.has_reference else before
+    is_rise = sample.level > max(before, baseline) + up
+    is_drop = (
+        sample.detector_count >= MIN_DETECTORS_FOR_DROP
+        and sample.level < min(before, baseline) - down
+        and sample.upper_level < before - down / 2
+    )
+    if is_rise or is_drop:
+        return normal._replace(baseline=baseline, episode_length=1, episode_total=sample.level)
+    return normal
+
+
+def _continue_episode(state: ScaleState, sample: _Sample, up: float, down: float) -> ScaleState:
+    """An episode ends with a step back, at a normal level, or if its mean no longer proves it."""
+    normal = ScaleState(sample.row, sample.level, sample.has_reference)
+    sign, step = (1, up) if state.get_offset() > 0 else (-1, down)
+    offset = sign * (sample.level - state.baseline) / step
+    has_stepped_back = sign * (state.level - sample.level) > step / 2 and offset < 3 / 4
+    is_unproven = (
+        abs(state.get_offset()) < 0.85 * step or sample.has_reference != state.has_reference
+    )
+    if has_stepped_back or offset < 1 / 3 or is_unproven:
+        return normal
+    return normal._replace(
+        baseline=state.baseline,
+        episode_length=state.episode_length + 1,
+        episode_total=state.episode_total + sample.level,
+    )

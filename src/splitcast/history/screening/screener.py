@@ -1,15 +1,16 @@
 """Applies the rules to a window of readings, and again from a checkpoint when a reading changes."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass, replace
+from dataclasses import asdict, dataclass, replace
 
+import msgspec
 import numpy as np
 
-from splitcast.history.annotations import Period, mark_periods
 from splitcast.history.arrays import Booleans, Floats, Integers, fill_forward
+from splitcast.history.periods import Period, mark_periods
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
-from splitcast.history.screening.closures import BLOCKED_OCCUPANCY, find_closures
+from splitcast.history.screening.closures import BLOCKED_OCCUPANCY, Traffic, find_closures
 from splitcast.history.screening.reference import (
     HOURS,
     REFERENCE_DAYS,
@@ -20,12 +21,13 @@ from splitcast.history.screening.reference import (
     interpolate_typical,
     summarize_day,
 )
-from splitcast.history.screening.rules import RECENT_ROWS, DetectorRules
+from splitcast.history.screening.rules import RECENT_ROWS, STOPPED_EVIDENCE, DetectorRules
 from splitcast.history.screening.scale import ScaleState, find_wrong_scale
 from splitcast.history.time_grid import DAY_S, HOUR_S, SATURDAY, TimeGrid
 from splitcast.region.manifest import Quantity
 
 CHECKPOINT_ROWS = 16  # a reading that is later than this is screened from the start of its day
+BLOCK_SIZE = 1 << 17  # readings that are screened at once, so that temporaries stay in the cache
 NOT_CLOSED = np.iinfo(np.int64).max
 
 
@@ -39,6 +41,7 @@ class ScreeningState:
     is_excess: Booleans
     repeat_evidence: Integers
     zero_evidence: Integers
+    stop_times: Integers  # when traffic last stopped
     closed_rows: Integers  # the first row of an ongoing closure, or NOT_CLOSED
     usable_counts: Integers  # since the first row
     usable_totals: Floats
@@ -67,10 +70,12 @@ class Screener:
             is_excess=np.zeros(width, np.bool_),
             repeat_evidence=np.zeros(width, np.int32),
             zero_evidence=np.zeros(width, np.int32),
+            stop_times=np.zeros(width, np.int64),
             closed_rows=np.full(width, NOT_CLOSED),
             usable_counts=np.zeros(width, np.int64),
             usable_totals=np.zeros(width),
         )
+        self._initial_state = self._empty_state
         self._checkpoints: dict[int, ScreeningState] = {}  # row -> the state before it; ascending
         self._summaries: dict[int, Floats] = {}  # day -> Statistics
         self._rules: DetectorRules | None = None
@@ -80,7 +85,7 @@ class Screener:
         day_rows, stop = self._rows_per_day, self._targets.latest_row + 1
         oldest_row = stop - self._targets.capacity
         start = max((row for row in self._checkpoints if row <= changed_row), default=None)
-        state = self._empty_state if start is None else self._checkpoints[start]
+        state = self._initial_state if start is None else self._checkpoints[start]
         start = max(changed_row // day_rows * day_rows if start is None else start, oldest_row)
         recent_row = (stop // CHECKPOINT_ROWS - 1) * CHECKPOINT_ROWS
         self._checkpoints = {
@@ -97,12 +102,16 @@ class Screener:
         confirmations = [period for period in self.periods if period.kind == "confirmed_level"]
         boundaries = {recent_row, stop, *(period.first_row for period in confirmations)}
         boundaries.update(range(start // day_rows * day_rows, stop, day_rows))
+        boundaries.update(range(start, stop, max(CHECKPOINT_ROWS, BLOCK_SIZE // self._width)))
         for end in sorted(row for row in boundaries if start < row <= stop):
             state = self._begin_rows(start, state, confirmations)
-            self.state = self._checkpoints[end] = state = self._screen_rows(start, end, state)
-            if end % day_rows == 0:
+            self.state = state = self._screen_rows(start, end, state)
+            if end % day_rows == 0 or end >= recent_row:
+                self._checkpoints[end] = state
+            if end % day_rows == 0 and state.reference is not None:
                 rows = np.arange(end - day_rows, end)
-                summary = summarize_day(self._targets.read_rows(rows), self.causes.read_rows(rows))
+                values, causes = self._targets.read_rows(rows), self.causes.read_rows(rows)
+                summary = summarize_day(values, causes, state.reference.ceiling)
                 self._summaries[end // day_rows - 1] = summary
             start = end
 
@@ -112,7 +121,28 @@ class Screener:
 
     def discard_checkpoints(self) -> None:
         """Forget what expired readings taught. The next screen_from must cover every row."""
-        self._checkpoints, self._summaries = {}, {}
+        self._checkpoints, self._summaries, self._initial_state = {}, {}, self._empty_state
+
+    def export_memory(self) -> bytes | None:
+        """Return the reference and the scale state with which the window begins."""
+        state = self.get_first_state()
+        if state.reference is None or np.isnan(state.reference.typical).all():
+            return None
+        arrays = {
+            name: (array.dtype.str, array.shape, array.tobytes())
+            for name, array in asdict(state.reference).items()
+        }
+        return msgspec.msgpack.encode((arrays, state.scale))
+
+    def restore_memory(self, memory: bytes) -> None:
+        arrays, scale = msgspec.msgpack.decode(memory)
+        fields: dict[str, Floats] = {
+            name: np.frombuffer(data, dtype).reshape(shape)
+            for name, (dtype, shape, data) in arrays.items()
+        }
+        self._initial_state = replace(
+            self._empty_state, reference=Reference(**fields), scale=ScaleState(*scale)
+        )
 
     def _begin_rows(
         self, row: int, state: ScreeningState, confirmations: list[Period]
@@ -166,32 +196,41 @@ class Screener:
 
         typical = interpolate_typical(state.reference, fractional_hours)
         is_spike, jumps = rules.find_spikes(extended, hours, typical)
-        is_excess = rules.find_excess(values, hours, is_spike, state.is_excess)
         filled = fill_forward(values, is_present, state.last_values)
+        is_excess = rules.find_excess(values, filled[:-1], hours, is_spike, state.is_excess)
         is_stuck, repeat_evidence = rules.sum_repeat_evidence(
             values, filled[:-1], hours, jumps, state.repeat_evidence
         )
+        # A jam that is usual at this hour may be absent, so speeds are compared with free flow.
+        usual = typical if self._tolerances.is_count else state.reference.high[hours]
         directions, scale = find_wrong_scale(
-            values, typical, start, self._grid.interval_s, self._tolerances, state.scale
+            values, usual, start, self._grid.interval_s, self._tolerances, state.scale
         )
         causes: Causes = np.zeros(values.shape, np.uint8)
         causes[is_spike] = Cause.SPIKE
         causes[is_excess] = Cause.EXCESS
-        causes[is_stuck] = Cause.STUCK
+        causes[is_stuck & is_present] = Cause.STUCK
         causes[directions != 0] = Cause.WRONG_SCALE
 
         # A suspect reading does not end a run of zeros, and a zero is a zero in any larger unit.
         is_ignored = (causes != Cause.NONE) & ((values > 0) | (directions < 0)[:, None])
         trusted = np.where(is_ignored, np.float32(np.nan), values)
         is_stopped, zero_evidence = rules.sum_zero_evidence(trusted, hours, state.zero_evidence)
-        closed_rows = self._empty_state.closed_rows
+        closed_rows, stop_times = self._empty_state.closed_rows, state.stop_times
         if is_stopped.any():
-            is_reduced = is_stopped | (trusted < state.reference.low[hours] / 2) & (trusted > 0)
-            is_flowing = (filled[1:] > 0) & ~is_reduced & ~is_stuck
+            was_stopped = np.vstack([state.zero_evidence >= STOPPED_EVIDENCE, is_stopped[:-1]])
+            onset_times = (is_stopped & ~was_stopped) * rows[:, None] * self._grid.interval_s
+            all_stop_times = np.maximum(np.maximum.accumulate(onset_times), stop_times)
+            stop_times = all_stop_times[-1].copy()
+            is_reduced = ~is_stopped & (trusted > 0) & (trusted < state.reference.low[hours] / 2)
+            is_flowing = (filled[1:] > 0) & ~(is_stopped | is_reduced | is_stuck)
             is_blocked = np.zeros_like(is_stopped)
             if occupancies := self._readings.get("occupancy"):
                 is_blocked = occupancies.read_rows(rows) >= BLOCKED_OCCUPANCY
-            is_closed = find_closures(is_stopped, is_reduced, is_flowing, is_blocked, self.nearby)
+            traffic = Traffic(
+                is_stopped, all_stop_times, is_reduced, is_flowing, is_stuck, is_blocked
+            )
+            is_closed = find_closures(traffic, self.nearby)
             causes[is_stopped & (trusted == 0)] = Cause.DEAD
             causes[is_closed & ~is_ignored] = Cause.CLOSED
             closed_rows = np.where(
@@ -214,6 +253,7 @@ class Screener:
             is_excess=is_excess[-1].copy(),
             repeat_evidence=repeat_evidence,
             zero_evidence=zero_evidence,
+            stop_times=stop_times,
             closed_rows=closed_rows,
             usable_counts=state.usable_counts + is_usable.sum(axis=0, dtype=np.int32),
             usable_totals=state.usable_totals + (np.fmax(values, 0) * is_usable).sum(axis=0),

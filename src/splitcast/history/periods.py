@@ -1,27 +1,16 @@
-"""What an operator knows about some detectors that their readings cannot show."""
+"""An operator's annotations in terms of one history's rows and columns."""
 
 from collections.abc import Mapping, Sequence
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 import numpy as np
-from msgspec import Struct
 
 from splitcast.history.arrays import Booleans, Integers
-
-Kind = Literal["confirmed_level", "closure", "event"]
-
-
-class Annotation(Struct, frozen=True, kw_only=True):
-    id: str
-    kind: Kind
-    detectors: tuple[str, ...]
-    start: int  # Unix seconds
-    end: int | None = None  # None for a confirmed_level
-    note: str = ""
+from splitcast.region.annotations import Annotation, Kind
 
 
 class Period(NamedTuple):
-    """An annotation in terms of one history: the rows that it overlaps, and its columns."""
+    """It has the rows that the annotation overlaps."""
 
     kind: Kind
     first_row: int
@@ -35,8 +24,8 @@ def resolve_annotations(
     return frozenset(
         Period(
             annotation.kind,
-            annotation.start // interval_s,
-            -(-(annotation.end or annotation.start) // interval_s),
+            int(annotation.start.timestamp()) // interval_s,
+            -(-int((annotation.end or annotation.start).timestamp()) // interval_s),
             tuple(columns[name] for name in annotation.detectors if name in columns),
         )
         for annotation in annotations

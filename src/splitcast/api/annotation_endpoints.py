@@ -1,0 +1,68 @@
+"""/v1/annotations: confirmed levels, planned closures and events."""
+
+from functools import partial
+from typing import Annotated
+
+from msgspec import Struct
+
+from splitcast.api.endpoint import Call, Endpoint, describe
+from splitcast.history.annotation_request import AnnotationRequest, plan_annotation
+from splitcast.region.annotations import (
+    ANNOTATIONS_FILE,
+    Annotation,
+    AnnotationList,
+    read_annotations,
+    remove_annotation,
+)
+
+_INVALID = {400: "The request is invalid", 507: "The change could not be stored"}
+
+
+class AnnotationQuery(Struct):
+    id: Annotated[str, describe("The id of an annotation")]
+
+
+def list_annotations(call: Call) -> AnnotationList:
+    return AnnotationList(annotations=read_annotations(call.backend.configuration.directory))
+
+
+def add_annotation(call: Call) -> Annotation:
+    request = call.parse_body(AnnotationRequest)
+    annotation, transform = plan_annotation(request, call.backend.get_history())
+    call.backend.update_file(ANNOTATIONS_FILE, transform)
+    return annotation
+
+
+def delete_annotation(call: Call) -> AnnotationList:
+    transform = partial(remove_annotation, annotation_id=call.parse_query(AnnotationQuery).id)
+    call.backend.update_file(ANNOTATIONS_FILE, transform)
+    return list_annotations(call)
+
+
+_create_endpoint = partial(Endpoint, path="/v1/annotations", permission="operator")
+ENDPOINTS = [
+    _create_endpoint(
+        handler=list_annotations,
+        thread="query",
+        summary="Confirmed levels, planned closures and events",
+        response=AnnotationList,
+    ),
+    _create_endpoint(
+        method="POST",
+        handler=add_annotation,
+        thread="ingest",
+        summary="Confirm a masked level, or declare a closure or an event",
+        body=AnnotationRequest,
+        response=Annotation,
+        other_statuses=_INVALID,
+    ),
+    _create_endpoint(
+        method="DELETE",
+        handler=delete_annotation,
+        thread="ingest",
+        summary="Remove an annotation",
+        query=AnnotationQuery,
+        response=AnnotationList,
+        other_statuses=_INVALID,
+    ),
+]

@@ -1,0 +1,107 @@
+"""Checks an operator's request for an annotation, and completes it from the site's history."""
+
+import time
+from collections.abc import Callable
+from datetime import UTC, datetime, timedelta
+from functools import partial
+from typing import Annotated
+from zoneinfo import ZoneInfo
+
+import xxhash
+from msgspec import Meta, Struct
+
+from splitcast.errors import InputError
+from splitcast.history.history import History
+from splitcast.history.time_grid import DAY_S
+from splitcast.region.annotations import Annotation, Kind, insert_annotation
+
+MIN_LEVEL_FRACTION = 0.9  # of the readings since a level began, that are masked
+
+
+class AnnotationRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    kind: Annotated[
+        Kind,
+        Meta(description="confirmed_level: masked readings are right. closure, event: a period."),
+    ]
+    detectors: Annotated[
+        tuple[str, ...], Meta(description="For confirmed_level, by default the implausible ones")
+    ] = ()
+    start: Annotated[
+        datetime | None,
+        Meta(description="By default now, or for confirmed_level when the masking began"),
+    ] = None
+    end: Annotated[datetime | None, Meta(description="Required for a closure or an event")] = None
+    note: Annotated[str, Meta(max_length=500, description="Free text")] = ""
+
+
+def plan_annotation(
+    request: AnnotationRequest, history: History
+) -> tuple[Annotation, Callable[[bytes], bytes]]:
+    """Return the annotation, and the function that adds it to the content of annotations.toml.
+
+    Equal annotations have equal ids, so a repeated request adds nothing.
+    """
+    parameters = history.parameters
+    data_end = (history.latest_timestamp or 0) + parameters.interval_s
+    now = datetime.fromtimestamp(data_end if parameters.replay else int(time.time()), UTC)
+    zone = ZoneInfo(parameters.time_zone)
+    start, end = (
+        _convert_time("start", request.start, zone),
+        _convert_time("end", request.end, zone),
+    )
+    detectors = tuple(dict.fromkeys(request.detectors))
+    if unknown_ids := sorted(set(detectors) - set(history.detector_ids)):
+        raise InputError(f"unknown detector {unknown_ids[0]!r:.100}")
+    if request.kind == "confirmed_level":
+        if end is not None:
+            raise InputError("a confirmed_level has no end")
+        detectors = detectors or tuple(history.get_detector_flags(data_end).get("implausible", ()))
+        if not detectors:
+            raise InputError("no detector is flagged implausible; name the detectors to confirm")
+        if start is None:
+            starts = [_find_level_start(history, name, data_end) for name in detectors]
+            start = datetime.fromtimestamp(min(starts), UTC)
+        window_start = max(data_end - parameters.history_days * DAY_S, 0)
+        start = max(start, datetime.fromtimestamp(window_start, UTC))
+    else:
+        start = start or now
+        if not detectors or end is None:
+            raise InputError(f"a planned {request.kind} needs detectors and an end")
+        if end <= start:
+            raise InputError(f"end {end.isoformat()} is not after start {start.isoformat()}")
+    key = repr((request.kind, sorted(detectors), start.timestamp(), end and end.timestamp()))
+    annotation = Annotation(
+        id=xxhash.xxh32_hexdigest(key.encode()),
+        kind=request.kind,
+        detectors=detectors,
+        start=start,
+        end=end,
+        note=request.note,
+    )
+    newest = min(now, datetime.fromtimestamp(data_end, UTC))
+    expiry = newest - timedelta(days=parameters.history_days + 2)
+    return annotation, partial(insert_annotation, annotation=annotation, expiry=expiry)
+
+
+def _convert_time(name: str, moment: datetime | None, zone: ZoneInfo) -> datetime | None:
+    if moment is None:
+        return None
+    if not 1970 < moment.year < 9999:
+        raise InputError(f"{name} has the year {moment.year}; expected 1971 to 9998")
+    if moment.tzinfo is None:
+        moment = moment.replace(tzinfo=zone)
+        if moment.utcoffset() != moment.replace(fold=1).utcoffset():
+            raise InputError(f"{name} is at a daylight-saving change; add the UTC offset")
+    return moment.astimezone(UTC).replace(microsecond=0)
+
+
+def _find_level_start(history: History, detector_id: str, end: int) -> int:
+    """Return the start of the masked spans that lead up to end, with only brief gaps."""
+    start, masked_s = end, 0
+    for span in reversed(history.get_suspect_spans(detector_id, 0, end)):
+        if masked_s and (start - span.end > min(DAY_S, (1 - MIN_LEVEL_FRACTION) * masked_s)):
+            break
+        if not masked_s and end - span.end > DAY_S:
+            break
+        start, masked_s = span.start, masked_s + span.end - span.start
+    return start

@@ -1,0 +1,73 @@
+"""annotations.toml: what an operator knows about some detectors that their readings cannot show."""
+
+from collections.abc import Sequence
+from datetime import datetime
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+
+from splitcast.errors import InputError
+from splitcast.region.files import read_toml
+
+ANNOTATIONS_FILE = "annotations.toml"
+ANNOTATIONS_VERSION = 1
+MAX_ANNOTATIONS = 1000
+
+Kind = Literal["confirmed_level", "closure", "event"]
+Time = Annotated[datetime, Meta(tz=True)]
+
+
+class Annotation(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    id: Annotated[str, Meta(description="Names the annotation for removal")]
+    kind: Annotated[Kind, Meta(description="What the operator has declared")]
+    detectors: Annotated[tuple[str, ...], Meta(description="The detectors that it applies to")]
+    start: Annotated[Time, Meta(description="The start of the period or of the new level")]
+    end: Annotated[Time | None, Meta(description="The end of a closure or an event")] = None
+    note: Annotated[str, Meta(description="Free text")] = ""
+
+
+class AnnotationList(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    format_version: Annotated[int, Meta(description="Of annotations.toml")] = ANNOTATIONS_VERSION
+    annotations: Annotated[tuple[Annotation, ...], Meta(description="Ordered by start")] = ()
+
+
+def read_annotations(directory: Path) -> tuple[Annotation, ...]:
+    path = directory / ANNOTATIONS_FILE
+    if not path.exists():
+        return ()
+    return read_toml(path, AnnotationList, ANNOTATIONS_VERSION).annotations
+
+
+def insert_annotation(content: bytes, annotation: Annotation, expiry: datetime) -> bytes:
+    """Return the file's content with annotation, and without those that ended before expiry."""
+    kept = [
+        item
+        for item in _decode_annotations(content)
+        if item.id != annotation.id and (item.end or item.start) >= expiry
+    ]
+    if len(kept) >= MAX_ANNOTATIONS:
+        raise InputError(f"the site has the maximum of {MAX_ANNOTATIONS} annotations; remove some")
+    return _encode_annotations([*kept, annotation])
+
+
+def remove_annotation(content: bytes, annotation_id: str) -> bytes:
+    """Return the file's content without that annotation."""
+    annotations = _decode_annotations(content)
+    if all(item.id != annotation_id for item in annotations):
+        raise InputError(f"no annotation has the id {annotation_id!r:.100}")
+    return _encode_annotations([item for item in annotations if item.id != annotation_id])
+
+
+def _decode_annotations(content: bytes) -> tuple[Annotation, ...]:
+    try:
+        return msgspec.convert(msgspec.toml.decode(content), AnnotationList).annotations
+    except (msgspec.DecodeError, UnicodeError) as error:
+        raise InputError(f"{ANNOTATIONS_FILE}: {error}") from error
+
+
+def _encode_annotations(annotations: Sequence[Annotation]) -> bytes:
+    ordered = tuple(sorted(annotations, key=lambda item: (item.start, item.id)))
+    # Times are written as strings, which every TOML parser reads alike.
+    return msgspec.toml.encode(msgspec.to_builtins(AnnotationList(annotations=ordered)))

@@ -1,0 +1,79 @@
+"""Connects a running site's screening to its operator: annotations in, problems out."""
+
+import threading
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from splitcast.engine.status import SiteStatus
+from splitcast.errors import InputError
+from splitcast.history.feed_health import ScreeningReport
+from splitcast.history.history import History
+from splitcast.ingest.timestamps import format_timestamp
+from splitcast.problems import Problem
+from splitcast.region.annotations import ANNOTATIONS_FILE, read_annotations
+from splitcast.site.screening_memory import ScreeningMemory
+
+
+class ScreeningMonitor:
+    def __init__(
+        self, directory: Path, memory: ScreeningMemory, get_history: Callable[[], History]
+    ) -> None:
+        self._directory, self._memory, self._get_history = directory, memory, get_history
+        self._applied_version: object = None
+        self._annotation_error: str | None = None
+        self._report = ScreeningReport({}, None, None, None)
+        self._lock = threading.Lock()
+
+    def apply_annotations(self) -> None:
+        """Load annotations.toml if it has changed. An invalid one leaves the previous in force."""
+        with self._lock:
+            history, path = self._get_history(), self._directory / ANNOTATIONS_FILE
+            status = path.stat() if path.exists() else None
+            version = (id(history), status and (status.st_ino, status.st_ctime_ns, status.st_size))
+            if version != self._applied_version:
+                self._applied_version, self._annotation_error = version, None
+                try:
+                    history.set_annotations(read_annotations(self._directory))
+                except InputError as error:
+                    self._annotation_error = str(error)
+
+    def observe_history(self, origin: int) -> None:
+        """Call it once a second, on a thread that may wait for the disk."""
+        self.apply_annotations()
+        history = self._get_history()
+        self._report = history.get_screening_report(origin)
+        self._memory.save_daily(history)
+
+    def extend_status(self, status: SiteStatus) -> None:
+        status.masked_readings = self._report.masked_counts
+        status.add_problems(self._list_problems(self._report))
+
+    def _list_problems(self, report: ScreeningReport) -> Iterator[Problem]:
+        if (factor := report.scale_factor) is not None:
+            size = "near zero" if factor < 0.005 else f"about {factor:.3g} times their usual level"
+            yield Problem(
+                "wrong_scale",
+                "warning",
+                f"the readings of the whole site have stepped to {size}, and are masked",
+                "check the feed's unit and period; if they are right, use `splitcast site "
+                "confirm-level`",
+            )
+        elif report.last_wrong_scale_time is not None:
+            last_time = format_timestamp(report.last_wrong_scale_time)
+            message = f"the whole site's readings were in a wrong unit until {last_time}"
+            yield Problem("wrong_scale", "info", message, "send that period again, if you can")
+        if report.reading_period_s is not None:
+            interval_s = self._get_history().parameters.interval_s
+            yield Problem(
+                "wrong_period",
+                "warning",
+                f"readings arrive for one interval in every {report.reading_period_s} s, but are "
+                f"stored as covering {interval_s} s",
+                f"if they are totals, declare source_interval={report.reading_period_s}",
+            )
+        if counts := [f"{n:,} as {cause}" for cause, n in report.masked_counts.items() if n]:
+            message = f"readings of the last 24 hours are masked: {', '.join(counts)}"
+            yield Problem("readings_masked", "info", message, "the dashboard marks their spans")
+        if self._annotation_error:
+            message = f"the annotations are not applied: {self._annotation_error}"
+            yield Problem("annotations_rejected", "warning", message, "correct or delete the file")

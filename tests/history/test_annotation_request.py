@@ -1,0 +1,53 @@
+from datetime import UTC, datetime
+
+import msgspec
+import pytest
+
+from splitcast.errors import InputError
+from splitcast.history.annotation_request import AnnotationRequest, plan_annotation
+from splitcast.history.history import History
+from splitcast.region.annotations import ANNOTATIONS_FILE, read_annotations, remove_annotation
+from tests.history.support import DAY_S, HOUR_S, Road, create_parameters
+
+EVENT = {"kind": "event", "detectors": ["a"], "start": "2030-07-01T18:00:00"}
+
+
+def plan_request(fields, history=None):
+    history = history or History(create_parameters(time_zone="Europe/Zurich"), "ab")
+    return plan_annotation(msgspec.convert(fields, AnnotationRequest), history)
+
+
+def test_annotation_is_saved_once_in_the_zone_of_the_region(tmp_path):
+    annotation, transform = plan_request(EVENT | {"end": "2030-07-01T20:00:00Z", "note": 'ü "\n'})
+    assert annotation.start == datetime(2030, 7, 1, 16, tzinfo=UTC)
+    content = transform(transform(b""))
+    (tmp_path / ANNOTATIONS_FILE).write_bytes(content)
+    assert read_annotations(tmp_path) == (annotation,)
+    with pytest.raises(InputError, match="no annotation has the id"):
+        remove_annotation(remove_annotation(content, annotation.id), annotation.id)
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        (EVENT, "needs detectors and an end"),
+        (EVENT | {"end": "2030-07-01T17:00:00"}, "is not after start"),
+        (EVENT | {"end": "2030-10-27T02:30:00"}, "daylight-saving"),
+        (EVENT | {"end": "9999-12-31T23:59:59-10:00"}, "year 9999"),
+        (EVENT | {"detectors": ["x"]}, "unknown detector 'x'"),
+        ({"kind": "confirmed_level"}, "no detector is flagged"),
+    ],
+)
+def test_invalid_request_names_its_cause(fields, message):
+    with pytest.raises(InputError, match=message):
+        plan_request(fields)
+
+
+def test_confirmation_starts_with_the_masked_level_and_not_with_an_earlier_fault():
+    road = Road(300)
+    road.feed(HOUR_S, columns=[2], factor=12)
+    road.feed(DAY_S)
+    start = road.now
+    road.feed(2 * DAY_S, columns=[2], factor=6)
+    annotation, _ = plan_request({"kind": "confirmed_level"}, road.history)
+    assert (annotation.detectors, annotation.start.timestamp()) == (("d2",), start)
