@@ -191,6 +191,28 @@ def test_five_minute_totals_at_a_minute_site_are_masked_and_reported():
     assert np.isnan(road.history.read_means(road.now - 60 * np.arange(15))).all()
 
 
+def test_evenly_divided_totals_are_usable_but_a_frozen_feed_is_not():
+    road = Road()
+    totals = road.generate_flows(NOON, 4 * HOUR_S).reshape(16, 15, -1).mean(axis=1)
+    road.add_flows(NOON, totals.repeat(15, axis=0))
+    road.now += 4 * HOUR_S
+    assert not np.isnan(road.read_all_means()[:240]).any()
+    road.feed(600, value=totals[-1])
+    assert road.get_flags() == {"stuck": road.ids}
+
+
+@pytest.mark.parametrize("interval_s", [60, 120, 900, 3600])
+def test_hour_mean_needs_half_of_its_bins(interval_s):
+    road = Road(interval_s)
+    road.feed(HOUR_S)
+    expected = road.generate_flows(NOON, HOUR_S).mean(axis=0)
+    means = road.history.read_hour_means(
+        road.now + np.array([0, 60, 3000 // interval_s * interval_s or HOUR_S])
+    )
+    assert_allclose(means[:2], [expected, expected], rtol=1e-5)
+    assert np.isnan(means[2]).all()
+
+
 def test_detector_without_readings_gets_no_forecast():
     road, values = Road(day_count=0), np.ones((16, 3), np.float32)
     assert np.isnan(road.history.adjust_forecasts(NOON, values)).all()
@@ -256,6 +278,8 @@ def test_result_does_not_depend_on_the_order_or_size_of_blocks(seed, interval_s)
         shuffled.add_flows(NOON + start * interval_s, 3 * flows[start:stop])
         shuffled.add_flows(NOON + start * interval_s, flows[start:stop])
     assert sum(bulk.get_report().masked_counts.values()) > 0
+    times = np.arange(NOON, bulk.now + HOUR_S, interval_s)
     for road in (live, shuffled):
         assert_array_equal(road.read_all_means(), bulk.read_all_means())
+        assert_array_equal(*(item.history.read_hour_means(times) for item in (road, bulk)))
         assert (road.get_flags(), road.get_report()) == (bulk.get_flags(), bulk.get_report())

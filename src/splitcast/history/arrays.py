@@ -67,3 +67,16 @@ def average_present(values: Floats) -> Floats:
     with np.errstate(invalid="ignore"):
         means: Floats = np.fmax(values, 0).sum(axis=0) / (values >= 0).sum(axis=0, dtype=np.float32)
     return means
+
+
+def average_trailing_rows(values: Floats, length: int, min_count: float) -> Floats:
+    """Return the means of each length consecutive rows, NaN with under min_count values >= 0."""
+    if length == 1:
+        return values
+    terms = np.array([np.fmax(values, 0), values >= 0])
+    totals = terms[:, length - 1 :].copy()
+    for offset in range(length - 1):
+        totals += terms[:, offset : offset + 1 - length]
+    totals[1][totals[1] < min_count] = np.nan
+    means: Floats = totals[0] / totals[1]
+    return means

@@ -119,6 +119,14 @@ class History:
             means = ring.read_rows(end_times // self.grid.interval_s - 1)
         return means.astype(np.float32, copy=False)
 
+    def read_hour_means(self, end_times: Integers) -> Floats:
+        """Return [*end_times.shape, D]: the mean of the target's bins in the hour before each time.
+
+        Times are rounded down to a multiple of bin_s. NaN if under half of the bins are usable.
+        """
+        with self._lock:
+            return self._readings.hour_means.read_rows(end_times // self.grid.bin_s - 1)
+
     def get_labels(self, origins: Integers) -> Floats:
         """Return [len(origins), D, 3]: the value at each horizon, NaN if missing or suspect."""
         end_times = np.asarray(origins, np.int64)[:, None] + self.grid.label_ends_s

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from splitcast.history.arrays import Floats, Integers, average_present
+from splitcast.history.arrays import Floats, Integers, average_present, average_trailing_rows
 from splitcast.history.periods import Period
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
@@ -29,6 +29,9 @@ class ScreenedReadings:
         self.targets = Ring(self.window_rows + self._rows_per_day, self._width, np.float32)
         self._readings: dict[Quantity, Ring] = {self._target: self.targets}
         self.means: dict[Quantity, Ring] = {}  # of the bin that ends with each row
+        self._hour_bins = max(1, HOUR_S // grid.bin_s)
+        bin_count = self.window_rows // grid.rows_per_bin + self._hour_bins
+        self.hour_means = Ring(bin_count, self._width, np.float32)  # that end with each bin
         self.screener = Screener(grid, self._target, self._readings, nearby)
         self._changed_row: int | None = None
         self._first_row = NOT_CLOSED
@@ -94,9 +97,12 @@ class ScreenedReadings:
         stop = latest_row + self.grid.rows_per_bin
         for ring in self.means.values():
             ring.advance(stop - 1)
+        self.hour_means.advance(latest_row // self.grid.rows_per_bin + self._hour_bins - 1)
         block_rows = max(2 * self._run_rows, BLOCK_SIZE // self._width)
         for row in range(max(start, latest_row + 1 - self.window_rows), stop, block_rows):
             self._write_means(row, min(row + block_rows, stop))
+            if self._target in self.means:
+                self._write_hour_means(row, min(row + block_rows, stop))
 
     def read_causes(self, start: int, stop: int, column: int | None = None) -> Causes:
         """Return [stop - start, D]. A proven run of one value includes its first rows."""
@@ -164,11 +170,12 @@ class ScreenedReadings:
         for quantity, ring in self.means.items():
             values = self._readings[quantity].read_rows(rows).astype(np.float32, copy=False)
             values[is_hidden] = np.nan
-            if margin:
-                terms = np.array([np.fmax(values, 0), values >= 0])
-                totals = terms[:, margin:].copy()
-                for offset in range(margin):
-                    totals += terms[:, offset : offset - margin]
-                with np.errstate(invalid="ignore"):
-                    values = totals[0] / totals[1]
-            ring.write_rows(rows[margin:], values)
+            ring.write_rows(rows[margin:], average_trailing_rows(values, margin + 1, 1))
+
+    def _write_hour_means(self, start: int, stop: int) -> None:
+        """Rewrite the hours that contain the means of rows start to stop."""
+        rows_per_bin, margin = self.grid.rows_per_bin, self._hour_bins - 1
+        bins = np.arange(start // rows_per_bin - margin, (stop - 1) // rows_per_bin + 1 + margin)
+        means = self.means[self._target].read_rows((bins + 1) * rows_per_bin - 1)
+        hour_means = average_trailing_rows(means, self._hour_bins, self._hour_bins / 2)
+        self.hour_means.write_rows(bins[margin:], hour_means)

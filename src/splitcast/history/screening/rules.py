@@ -27,15 +27,18 @@ STUCK_EVIDENCE = 16 * EVIDENCE_PER_NAT
 MAX_JUMP_EVIDENCE = 13 * EVIDENCE_PER_NAT  # a jump alone is not a stuck run
 STOPPED_EVIDENCE = 20 * EVIDENCE_PER_NAT
 STOPPED_FRACTION = 0.08  # of the low reference: a closed road still counts a few vehicles
+SITE_REPEAT_S = 1200  # all detectors repeat for less when longer totals are divided evenly
+SITE_REPEAT_FRACTION = 0.8
 NONCOUNT_ZERO_NATS = 5.0
 
 
 class DetectorRules:
     """The thresholds of one day, each [hour, D]."""
 
-    def __init__(self, reference: Reference, tolerances: Tolerances) -> None:
+    def __init__(self, reference: Reference, tolerances: Tolerances, interval_s: int) -> None:
         self.reference = reference
         self._tolerances = tolerances
+        self._site_repeat_evidence = STUCK_EVIDENCE * interval_s // SITE_REPEAT_S
         factor, noise = tolerances.level_factor, reference.noise
         self._low_roots, self._high_roots = np.sqrt(reference.low), np.sqrt(reference.high)
         self._jump_limits = np.where(
@@ -128,7 +131,10 @@ class DetectorRules:
         jump_evidence = np.fmin(
             np.fmax(jumps * jumps * (EVIDENCE_PER_NAT / 4), 0), MAX_JUMP_EVIDENCE
         )
-        terms = self._repeat_evidence[hours] * is_repeat + jump_evidence.astype(np.int32) * is_start
+        terms = self._repeat_evidence[hours] * is_repeat
+        is_shared = is_repeat.sum(axis=1) > SITE_REPEAT_FRACTION * (values > 0).sum(axis=1)
+        terms[is_shared] = np.minimum(terms[is_shared], self._site_repeat_evidence)
+        terms += jump_evidence.astype(np.int32) * is_start
         evidence = sum_runs(terms, is_start, initial)
         # It holds through a gap, where values is NaN.
         is_stuck = ~is_start & (evidence >= STUCK_EVIDENCE) & (previous != self.reference.floor)

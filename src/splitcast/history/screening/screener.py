@@ -185,7 +185,7 @@ class Screener:
     def _screen_rows(self, start: int, stop: int, state: ScreeningState) -> ScreeningState:
         assert state.reference is not None
         if self._rules is None or self._rules.reference is not state.reference:
-            self._rules = DetectorRules(state.reference, self._tolerances)
+            self._rules = DetectorRules(state.reference, self._tolerances, self._grid.interval_s)
         rules, rows = self._rules, np.arange(start - RECENT_ROWS, stop)
         extended = self._targets.read_rows(rows)
         is_planned = mark_periods(self.periods, "closure", rows, self._width)
