@@ -194,6 +194,7 @@ def test_five_minute_totals_at_a_minute_site_are_masked_and_reported():
 def test_evenly_divided_totals_are_usable_but_a_frozen_feed_is_not():
     road = Road()
     totals = road.generate_flows(NOON, 4 * HOUR_S).reshape(16, 15, -1).mean(axis=1)
+    totals[::2] += 0.01  # two equal totals in a row would be a run of 30 minutes
     road.add_flows(NOON, totals.repeat(15, axis=0))
     road.now += 4 * HOUR_S
     assert not np.isnan(road.read_all_means()[:240]).any()
