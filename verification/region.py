@@ -9,6 +9,13 @@ from urllib.parse import urlsplit
 
 
 @dataclass(frozen=True)
+class Replica:
+    url: str
+    directory: str
+    pid: int | None
+
+
+@dataclass(frozen=True)
 class Site:
     site_id: str
     url: str
@@ -19,6 +26,7 @@ class Site:
     directory: str
     pid: int | None
     peer_port: int = 0
+    replicas: tuple[Replica, ...] = ()  # empty for a site with only one
 
     @property
     def host(self) -> str:
@@ -57,6 +65,11 @@ def load_region(directory: Path, cluster_files: Iterable[Path] = ()) -> Region:
             directory=entry["directory"],
             pid=entry.get("pid"),
             peer_port=entry.get("peer_port", 0),
+            replicas=tuple(
+                Replica(each["url"], each["directory"], each.get("pid"))
+                for each in entry.get("replicas", [])
+                if len(entry["replicas"]) > 1
+            ),
         )
         for site_id, entry in sorted(entries.items())
     ]

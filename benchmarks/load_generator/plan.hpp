@@ -10,12 +10,17 @@
 
 constexpr size_t MAX_SUBSET_SIZE = 5;
 
-struct SitePlan {
-  std::string site_id, address, token;
+struct ReplicaPlan {
+  std::string address;
   uint16_t port;
   bool uses_tls;
+};
+
+struct SitePlan {
+  std::string site_id, token;
   double weight;
-  size_t connection_count;
+  size_t connection_count;  // per replica
+  std::vector<ReplicaPlan> replicas;
   std::vector<std::string> neighbors, detectors, url_encoded_detectors;
 };
 
@@ -51,8 +56,12 @@ inline Plan read_plan(std::istream& input) {
       plan.burst_window_s >> plan.clock_offset_us >> plan.seed >> site_count;
   plan.sites.resize(site_count);
   for (auto& site : plan.sites) {
-    input >> std::quoted(site.site_id) >> std::quoted(site.address) >> site.port >>
-        site.uses_tls >> std::quoted(site.token) >> site.weight >> site.connection_count;
+    size_t replica_count = 0;
+    input >> std::quoted(site.site_id) >> std::quoted(site.token) >> site.weight >>
+        site.connection_count >> replica_count;
+    site.replicas.resize(replica_count);
+    for (auto& replica : site.replicas)
+      input >> std::quoted(replica.address) >> replica.port >> replica.uses_tls;
     site.neighbors = read_strings(input);
     site.detectors = read_strings(input);
     site.url_encoded_detectors = read_strings(input);

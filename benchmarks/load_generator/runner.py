@@ -69,12 +69,13 @@ def format_plan(region: Region, workload: Workload, record_path: Path) -> str:
     fields += [zlib.crc32(record_path.name.encode(), workload.seed), len(region.sites)]
     weights = get_site_weights(len(region.sites), workload)
     for site, weight in zip(region.sites, weights.tolist(), strict=True):
-        url = urlsplit(site.url)
+        urls = [urlsplit(replica.url) for replica in site.replicas or [site]]
         # Half of the connections are spread evenly, and half by popularity.
         connection_count = workload.connection_count * share * (weight + 1 / len(weights)) / 2
-        fields += [site.site_id, socket.gethostbyname(url.hostname), url.port]
-        fields += [int(url.scheme == "https"), site.read_token, weight]
-        fields += [max(2, round(connection_count))]
+        fields += [site.site_id, site.read_token, weight]
+        fields += [max(2, round(connection_count / len(urls))), len(urls)]
+        for url in urls:
+            fields += [socket.gethostbyname(url.hostname), url.port, int(url.scheme == "https")]
         url_encoded_detectors = [quote(detector, safe="") for detector in site.detectors]
         for strings in (site.neighbors, site.detectors, url_encoded_detectors):
             fields += [len(strings), *strings]

@@ -20,18 +20,18 @@ class Stream {
   int descriptor = -1;
 
   // The server certificate is not verified: test regions use self-signed ones.
-  bool start_connect(const SitePlan& site) {
+  bool start_connect(const ReplicaPlan& replica) {
     static SSL_CTX* context = SSL_CTX_new(TLS_client_method());
     descriptor = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0);
     if (descriptor < 0) exit_with_errno("socket");
     int enabled = 1;
     setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled);
-    if (site.uses_tls) {
+    if (replica.uses_tls) {
       tls = SSL_new(context);
       SSL_set_fd(tls, descriptor);
       SSL_set_read_ahead(tls, 1);
     }
-    sockaddr_in address = {AF_INET, htons(site.port), {inet_addr(site.address.c_str())}, {}};
+    sockaddr_in address = {AF_INET, htons(replica.port), {inet_addr(replica.address.c_str())}, {}};
     return connect(descriptor, reinterpret_cast<sockaddr*>(&address), sizeof address) == 0 ||
            errno == EINPROGRESS;
   }

@@ -3,6 +3,7 @@
 import json
 import socket
 import threading
+from dataclasses import replace
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import count
 from urllib.parse import parse_qs, urlsplit
@@ -13,7 +14,7 @@ import pytest
 from benchmarks.load_generator.runner import Workload, generate_load, get_site_weights
 from tests.support.compiler import requires_compiler
 from verification.record import NEIGHBOR_UNUSED, Defect, Failure, read_requests
-from verification.region import Region, Site
+from verification.region import Region, Replica, Site
 
 DETECTORS = ["a", "b/1", "c d"]
 DESCENDING_STEPS = count(1_000_000, -1)
@@ -85,6 +86,8 @@ def requests_by_site(tmp_path_factory):
         sockets |= {"silent": silent_socket, "closed": closed_socket}
         urls = {key: f"http://127.0.0.1:{value.getsockname()[1]}" for key, value in sockets.items()}
         sites = [Site(key, urls[key], key, "", ["x", "y"], DETECTORS, "", None) for key in urls]
+        replicas = tuple(Replica(urls[key], "", None) for key in ("closed", "silent", "correct"))
+        sites.append(replace(sites[0], replicas=replicas))
         workload = Workload(
             rate=500, duration_s=1, zipf_exponent=0, connection_count=0, process_count=1
         )
@@ -93,7 +96,8 @@ def requests_by_site(tmp_path_factory):
         server.shutdown()
     requests = read_requests(directory)
     assert len(requests) == request_count == pytest.approx(500, rel=0.2)
-    return {key: requests[requests["site_index"] == index] for index, key in enumerate(urls)}
+    names = [*urls, "replicated"]
+    return {key: requests[requests["site_index"] == index] for index, key in enumerate(names)}
 
 
 @pytest.mark.parametrize("site_id", CASES)
@@ -118,6 +122,14 @@ def test_requests_to_dead_sites_are_recorded_as_failures(requests_by_site):
     assert set(requests_by_site["closed"]["status"]) == {Failure.UNREACHABLE}
     assert set(requests_by_site["silent"]["status"]) == {Failure.TIMEOUT}
     assert requests_by_site["silent"]["latency_us"].min() >= 2_000_000
+
+
+@requires_compiler
+def test_requests_fail_over_to_another_replica(requests_by_site):
+    requests = requests_by_site["replicated"]
+    assert set(requests["status"]) == {200}
+    assert not requests["defects"].any()
+    assert requests["latency_us"].max() > 250_000  # the attempt on the silent replica counts
 
 
 def test_hottest_of_400_sites_gets_15_percent():
