@@ -10,6 +10,7 @@ from msgspec import UNSET, Meta, Struct, UnsetType
 from splitcast.archive.records import Layout, unpack_codes
 from splitcast.archive.store import FORECASTS, ArchiveStore
 from splitcast.engine.forecast import Mode
+from splitcast.region.manifest import HORIZONS_MIN
 
 Values = dict[str, list[float | None]]
 OptionalValues = Annotated[
@@ -52,7 +53,8 @@ def read_forecasts(
         fields = {}
         for name, packed in record.fields.items():
             if name == "forecasts" or name in field_names:
-                rows = unpack_codes(packed.get_codes().take(columns, 0), packed.decimal_count)
+                codes = packed.get_codes().reshape(-1, len(HORIZONS_MIN)).take(columns, 0)
+                rows = unpack_codes(codes, packed.decimal_count, np.float64)
                 fields[name] = dict(zip(ids_by_column.values(), rows.tolist(), strict=True))
         flags = {
             flag: flagged_ids

@@ -1,15 +1,19 @@
 """The archive's records. Values are stored as integers at the precision that the API serves."""
 
+from typing import TypeVar
+
 import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
 from splitcast.engine.forecast import Forecast, Mode
-from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN, Quantity
+from splitcast.region.manifest import DECIMAL_COUNTS, Quantity
 
 PREDICTORS = ("served", "fallback", "profile", "persistence")
 OPTIONAL_FIELDS = ("typical", "lower", "upper", "speed")
 OUTAGE_FLAG = "stale"
+
+Float = TypeVar("Float", np.float32, np.float64)
 
 
 class Layout(Struct, frozen=True):
@@ -32,8 +36,7 @@ class PackedValues(Struct, frozen=True, array_like=True):
     data: bytes
 
     def get_codes(self) -> NDArray[np.uint32]:
-        """Return [row, horizon]."""
-        return np.frombuffer(self.data, self.dtype).reshape(-1, len(HORIZONS_MIN))
+        return np.frombuffer(self.data, self.dtype)
 
 
 class ForecastRecord(Struct, frozen=True, array_like=True):
@@ -48,7 +51,7 @@ class ForecastRecord(Struct, frozen=True, array_like=True):
 class ComparisonRecord(Struct, frozen=True, array_like=True):
     uses_neighbors: bool
     outage_columns: list[int]
-    predictions: PackedValues  # [predictor * detector, horizon]
+    predictions: PackedValues  # [predictor, horizon, detector]
 
 
 def pack_values(values: NDArray[np.float32], quantity: Quantity) -> PackedValues:
@@ -58,8 +61,14 @@ def pack_values(values: NDArray[np.float32], quantity: Quantity) -> PackedValues
     return PackedValues(decimal_count, dtype, codes.astype(dtype).tobytes())
 
 
-def unpack_codes(codes: NDArray[np.uint32], decimal_count: int) -> NDArray[np.float64]:
-    return np.where(codes > 0, (codes - 1.0) / 10**decimal_count, np.nan)
+def unpack_codes(
+    codes: NDArray[np.uint32], decimal_count: int, dtype: type[Float]
+) -> NDArray[Float]:
+    values = codes.astype(dtype)
+    values[codes == 0] = np.nan
+    values -= 1
+    values /= 10**decimal_count
+    return values
 
 
 def build_records(
@@ -87,6 +96,6 @@ def build_records(
         ComparisonRecord(
             bool(forecast.neighbor_steps),
             flagged_columns.get(OUTAGE_FLAG, []),
-            pack_values(np.stack([forecast.values, *baselines]), forecast.target),
+            pack_values(np.stack([forecast.values, *baselines]).swapaxes(1, 2), forecast.target),
         ),
     )

@@ -16,7 +16,7 @@ from splitcast.history.history import History
 from splitcast.history.time_grid import HOUR_S
 from splitcast.region.manifest import HORIZONS_MIN
 
-MAX_BATCH_ROWS = 3000  # origins times detectors; bounds the memory and the time of one NumPy call
+MAX_BATCH_ROWS = 8000  # origins times detectors; bounds the memory and the time of one NumPy call
 # An hour's totals are float64 [condition, total, horizon].
 ALL_FORECASTS, OUTAGE_FORECASTS = range(2)
 SERVED_ERROR, FALLBACK_ERROR, LABEL_COUNT, NEIGHBOR_LABEL_COUNT = range(4)
@@ -27,7 +27,7 @@ RunningErrors = dict[str, list[float | None]]
 
 class ErrorBatch(NamedTuple):
     origins: NDArray[np.int64]
-    errors: NDArray[np.float64]  # [origin, predictor, detector, horizon]; NaN if unknown
+    errors: NDArray[np.float32]  # [origin, predictor, horizon, detector]; NaN if unknown
     is_outage: NDArray[np.bool_]  # [origin, detector]
     uses_neighbors: NDArray[np.bool_]  # [origin]
 
@@ -38,8 +38,8 @@ def compute_running_errors(store: ArchiveStore, history: History, end: int) -> R
     label_counts = np.zeros(len(HORIZONS_MIN))
     for batch in _read_errors(store, RECENT_COMPARISONS, history, 0, end):
         is_scored = np.isfinite(batch.errors.sum(axis=1))
-        totals += np.where(is_scored[:, None], batch.errors, 0).sum(axis=0).sum(axis=1)
-        label_counts += is_scored.sum(axis=0).sum(axis=0)
+        totals += (np.fmax(batch.errors, 0) * is_scored[:, None]).sum(axis=(0, 3))
+        label_counts += np.count_nonzero(is_scored, axis=(0, 2))
     return {
         name: [
             float(total / count) if count else None
@@ -58,12 +58,12 @@ def compute_hourly_totals(
         errors = batch.errors[:, :2]
         is_scored = np.isfinite(errors.sum(axis=1, keepdims=True))
         counts = [is_scored, is_scored & batch.uses_neighbors[:, None, None, None]]
-        terms = np.concatenate([np.where(is_scored, errors, 0), *counts], axis=1)
-        selections = np.stack([np.ones_like(batch.is_outage), batch.is_outage], axis=1)
-        totals = (selections[:, None].astype(np.float64) @ terms).transpose(0, 2, 1, 3)
+        terms = np.concatenate([np.fmax(errors, 0) * is_scored, *counts], axis=1)
+        selections = np.stack([np.ones_like(batch.is_outage), batch.is_outage], axis=2)
+        totals = (terms @ selections[:, None].astype(np.float32)).transpose(0, 3, 1, 2)
         for origin, origin_totals in zip(batch.origins.tolist(), totals, strict=True):
             hour = origin // HOUR_S * HOUR_S
-            hourly_totals[hour] = hourly_totals.get(hour, 0) + origin_totals
+            hourly_totals[hour] = hourly_totals.get(hour, np.zeros(TOTALS_SHAPE)) + origin_totals
     return hourly_totals
 
 
@@ -72,16 +72,17 @@ def _read_errors(
 ) -> Iterator[ErrorBatch]:
     for layout, rows in groupby(store.read_records(table, start, end), lambda row: row[1]):
         columns = layout.find_columns(history.detector_ids)
+        has_same_detectors = layout.detector_ids == history.detector_ids
         batch_size = max(MAX_BATCH_ROWS // max(len(layout.detector_ids), 1), 1)
         while batch := list(islice(rows, batch_size)):
             origins = np.array([origin for origin, _, _ in batch])
             records = [record for _, _, record in batch]
             codes = np.array([record.predictions.get_codes() for record in records])
-            codes = codes.reshape(len(batch), len(PREDICTORS), -1, len(HORIZONS_MIN))
-            codes = codes.take(columns, axis=2) * (columns >= 0)[:, None]
-            labels = history.read_means(origins[:, None] + history.grid.label_ends_s)
-            errors = unpack_codes(codes, records[0].predictions.decimal_count)
-            errors -= labels.transpose(0, 2, 1)[:, None]
+            codes = codes.reshape(len(batch), len(PREDICTORS), len(HORIZONS_MIN), -1)
+            if not has_same_detectors:
+                codes = codes.take(columns, axis=3) * (columns >= 0)
+            errors = unpack_codes(codes, records[0].predictions.decimal_count, np.float32)
+            errors -= history.read_means(origins[:, None] + history.grid.label_ends_s)[:, None]
             is_outage = np.zeros((len(batch), len(layout.detector_ids)), np.bool_)
             for index, record in enumerate(records):
                 if record.outage_columns:

@@ -9,6 +9,7 @@ import sqlite3
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from time import monotonic, sleep
 from typing import Generic, NamedTuple, TypeVar
 
 from msgspec import msgpack
@@ -21,6 +22,8 @@ FORMAT_VERSION = 1
 ARCHIVE_DIRECTORY = "archive"
 DATABASE_FILE = "archive.sqlite"
 MAX_TIME = 2**62
+# A scan pauses, since it would retake the GIL before a waiting request has woken up.
+SCAN_SLICE_S, SCAN_PAUSE_S = 500e-6, 50e-6
 CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 
 Record = TypeVar("Record")
@@ -109,8 +112,12 @@ class ArchiveStore:
     ) -> Iterator[tuple[int, Layout, Record]]:
         """Yield the intact rows with start <= time < end, in time order."""
         query = f"SELECT * FROM {table.name} WHERE time >= ? AND time < ? ORDER BY time"
+        pause_time = monotonic() + SCAN_SLICE_S
         with self._translate_errors():
             for time, layout_id, blob in self._connection.execute(query, (start, end)):
+                if monotonic() >= pause_time:
+                    sleep(SCAN_PAUSE_S)
+                    pause_time = monotonic() + SCAN_SLICE_S
                 try:
                     layout = self._read_layout(layout_id)
                     record = table.decoder.decode(verify_checksum(blob, self._directory))
