@@ -8,7 +8,7 @@ from contextlib import contextmanager
 from playwright.sync_api import expect
 
 from splitcast.cluster.site_process import find_site_processes
-from splitcast.region.site_configuration import read_settings
+from splitcast.region.site_configuration import get_api_url, read_settings
 from tests.support.browser import open_page
 from tests.support.cluster import reserve_ports, run_command, start_command, wait_until
 
@@ -45,6 +45,13 @@ def expect_modes(page, *modes):
 
 def click_action(page, site_id, action):
     page.get_by_role("row", name=site_id).get_by_role("button", name=action).click()
+
+
+def read_archive(page, directory):
+    settings = read_settings(directory)
+    headers = {"Authorization": f"Bearer {settings.read_tokens[0]}"}
+    url = f"{get_api_url(settings)}/v1/archive?start=2020-01-01"
+    return page.request.get(url, headers=headers).json()["entries"]
 
 
 def test_demo_stops_after_its_duration(tmp_path):
@@ -85,10 +92,13 @@ def test_map_and_table_follow_paused_and_killed_sites(tmp_path):
         click_action(page, "s001", "pause")
         expect_modes(page, "partial", "paused", "partial")
         expect(page.get_by_role("button", name="Resume")).to_be_focused()
+        (directory,) = tmp_path.glob("temporary/*/sites/s002")
+        archived = wait_until(lambda: read_archive(page, directory)[:-1])  # the last may change
         click_action(page, "s002", "kill")
         expect_modes(page, "local_only", "paused", "down")
         click_action(page, "s001", "resume")
         expect_modes(page, "joint", "joint", "joint")
+        assert read_archive(page, directory)[: len(archived)] == archived
 
         with page.context.expect_page() as dashboard:
             page.locator("#map .site-label a").first.click()
@@ -98,6 +108,10 @@ def test_map_and_table_follow_paused_and_killed_sites(tmp_path):
         row = wait_until(lambda: SCORED_ROW.search(output_path.read_text()))
         *errors, kilobytes_per_s = map(float, row.groups())
         assert all(0.5 < error < 10 for error in errors) and 0 < kilobytes_per_s < 50
+        gain_command = "site", "gain", directory, "--json"
+        wait_until(
+            lambda: json.loads(run_command(*gain_command).stdout)["periods"]["day"]["served_mae"]
+        )
 
         click_action(page, "s001", "pause")  # a paused site must be stopped too
         expect_modes(page, "partial", "paused", "partial")
