@@ -90,6 +90,13 @@ def test_series_and_actuals_are_five_minute_means(api):
     assert actuals == dict(zip(DETECTOR_IDS, [3.2, 6.4, None], strict=True))
 
 
+def test_series_omits_a_suspect_reading_and_names_its_span(api, site):
+    site.add_readings(ORIGIN - 600, [[flow, 9, 9] for flow in (3, 5, 2, 4, 3, 5, 3, 4095, 4, 2)])
+    series = get_json(api, "/v1/series?detector=a", OPERATOR_TOKEN)
+    assert series["suspect_spans"] == [[ORIGIN - 180, ORIGIN - 120, "spike"]]
+    assert series["actual"][-1] == [ORIGIN, 3.5]
+
+
 def test_detectors_have_the_operators_details(api):
     details = {"b": DetectorDetails("Ring north", 2, 3600.0)}
     write_detector_details(api.backend.configuration.directory, details, DETECTOR_IDS)

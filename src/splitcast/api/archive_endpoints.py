@@ -25,7 +25,6 @@ from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN
 
 MAX_ORIGIN_COUNT = 1600  # a day of minutes with a daylight-saving change, and the longest horizon
 MAX_PAGE_BYTES = 2_000_000
-ROWS_PER_READ = 64  # of all detectors; bounds the time under the history's lock
 INCLUDED_FIELDS = {"typical": ["typical"], "interval": ["lower", "upper"], "speed": ["speed"]}
 DATE_PATTERN = re.compile(r"\d{4}-\d\d-\d\d")
 TIME_FORMAT = "ISO 8601, in the region's time zone unless it has an offset, or Unix seconds"
@@ -170,17 +169,11 @@ def _parse_detector_ids(call: Call, store: ArchiveStore, text: str) -> set[str] 
 
 
 def _read_actuals(history: History, detector_id: str, start: int, end: int) -> Points:
-    interval_s, column = history.grid.interval_s, history.detector_ids.index(detector_id)
-    decimal_count = DECIMAL_COUNTS[history.parameters.target]
+    interval_s = history.grid.interval_s
     times = np.arange(max(start + -start % interval_s, interval_s), end, interval_s)
-    points = []
-    for offset in range(0, len(times), ROWS_PER_READ):
-        batch = times[offset : offset + ROWS_PER_READ]
-        means = history.read_means(batch)[:, column]
-        is_known = np.isfinite(means)
-        values = means[is_known].astype(np.float64).round(decimal_count)
-        points += list(zip(batch[is_known].tolist(), values.tolist(), strict=True))
-    return points
+    values = history.read_actuals(times, detector_id)[:, 0].astype(np.float64)
+    values, is_known = values.round(DECIMAL_COUNTS[history.parameters.target]), np.isfinite(values)
+    return list(zip(times[is_known].tolist(), values[is_known].tolist(), strict=True))
 
 
 ENDPOINTS = [

@@ -72,7 +72,7 @@ def list_detectors(call: Call) -> DetectorList:
 
 def get_actuals(call: Call) -> Actuals:
     history, origin = call.backend.get_history(), call.backend.get_origin()
-    means = history.read_means(origin - history.grid.bin_s * np.arange(ACTUAL_BIN_COUNT))
+    means = history.read_actuals(origin - history.grid.bin_s * np.arange(ACTUAL_BIN_COUNT))
     newest = means[np.isfinite(means).argmax(axis=0), np.arange(means.shape[1])]
     values = newest.astype(np.float64).round(DECIMAL_COUNTS[history.parameters.target]).tolist()
     actuals = dict(zip(history.detector_ids, values, strict=True))  # NaN is encoded as null

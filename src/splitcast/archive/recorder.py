@@ -59,6 +59,11 @@ class ForecastRecorder:
             name: [None] * len(HORIZONS_MIN) for name in PREDICTORS
         }
 
+    @property
+    def has_recorded(self) -> bool:
+        """The first forecast should be recorded at once, since it restores the running errors."""
+        return self._recorded_key is not None
+
     def record_forecast(
         self,
         forecast: Forecast,

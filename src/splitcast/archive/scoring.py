@@ -1,4 +1,4 @@
-"""Absolute errors of archived predictions, against the usable readings that the site has now.
+"""Absolute errors of archived predictions, against the screened readings that the site has now.
 
 Totals are recomputed from the predictions, so late and corrected readings need no bookkeeping.
 """
@@ -82,7 +82,7 @@ def _read_errors(
             if not has_same_detectors:
                 codes = codes.take(columns, axis=3) * (columns >= 0)
             errors = unpack_codes(codes, records[0].predictions.decimal_count, np.float32)
-            errors -= history.read_means(origins[:, None] + history.grid.label_ends_s)[:, None]
+            errors -= history.read_actuals(origins[:, None] + history.grid.label_ends_s)[:, None]
             is_outage = np.zeros((len(batch), len(layout.detector_ids)), np.bool_)
             for index, record in enumerate(records):
                 if record.outage_columns:

@@ -130,9 +130,13 @@ class History:
     def get_labels(self, origins: Integers) -> Floats:
         """Return [len(origins), D, 3]: the value at each horizon, NaN if missing or suspect."""
         end_times = np.asarray(origins, np.int64)[:, None] + self.grid.label_ends_s
+        return self.read_actuals(end_times).swapaxes(1, 2)
+
+    def read_actuals(self, end_times: Integers, detector_id: str | None = None) -> Floats:
+        """Like read_means, but with past closures and events, and optionally of one detector."""
+        column = None if detector_id is None else self._columns[detector_id]
         with self._lock:
-            values = self._readings.read_actual_values(end_times // self.grid.interval_s - 1)
-        return values.swapaxes(1, 2)
+            return self._readings.read_actual_values(end_times // self.grid.interval_s - 1, column)
 
     def get_observed_days(self) -> float:
         """Return the days of usable readings of the detector that has the most."""

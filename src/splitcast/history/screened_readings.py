@@ -126,12 +126,12 @@ class ScreenedReadings:
             causes[earlier[runs, ages][::-1], columns[runs, 0][::-1]] = marks[::-1]
         return causes[: stop - start]
 
-    def read_actual_values(self, last_rows: Integers) -> Floats:
-        """Return [*last_rows.shape, D]: the bin means of the readings that are not suspect."""
+    def read_actual_values(self, last_rows: Integers, column: int | None = None) -> Floats:
+        """Return [*last_rows.shape, D or 1]: the bin means of the readings that are not suspect."""
         rows = np.add.outer(-np.arange(self.grid.rows_per_bin), last_rows)
-        values = self.targets.read_rows(rows)
+        values = self.targets.read_rows(rows, column)
         values[rows <= self.targets.latest_row - self.window_rows] = np.nan
-        values[self.screener.causes.read_rows(rows) >= FIRST_SUSPECT] = np.nan
+        values[self.screener.causes.read_rows(rows, column) >= FIRST_SUSPECT] = np.nan
         return average_present(values)
 
     def get_observed_days(self) -> Floats:

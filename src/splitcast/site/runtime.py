@@ -161,7 +161,7 @@ class SiteRuntime:
     ) -> None:
         parameters = self.engine.parameters
         is_due = parameters.replay or time.time() / parameters.interval_s % 1 >= self._scoring_phase
-        if is_due and (forecast := get_forecast()):
+        if (is_due or not self.recorder.has_recorded) and (forecast := get_forecast()):
             self.recorder.record_forecast(forecast, self.loader.history, predict_fallback)
 
     def get_status(self) -> SiteStatus:

@@ -4,7 +4,7 @@ import { DetectorChart } from "./chart.js";
 import { createRow, getElement, setText, updateChildren } from "./dom.js";
 import { formatNumber, parseTime } from "./format.js";
 import { getPageState, requestJson, setPageState } from "./session.js";
-import { describeFlag } from "./terms.js";
+import { describeFlag, describeSuspectCause } from "./terms.js";
 
 const HOUR_S = 3600;
 const MAX_AGE_MS = 30_000; // of the fetched range; late readings change it without a new origin
@@ -133,7 +133,7 @@ export class DetectorPanel {
     };
     const spans = [
       ...listFlaggedSpans(entries, forecast.interval_s),
-      ...(series?.suspect_spans ?? []).map(([start, end, cause]) => [start, end, `Readings set aside: ${cause.replaceAll("_", " ")}`]),
+      ...(series?.suspect_spans ?? []).map(([start, end, cause]) => [start, end, describeSuspectCause(cause)]),
     ];
     const end = this.#getDay() && this.#view.formatter.getDayEnd(this.#getDay());
     const range = end ? [end - 24 * HOUR_S, end] : [origin - this.#getHourCount() * HOUR_S, origin + HOUR_S + 180];

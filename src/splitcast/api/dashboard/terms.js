@@ -10,6 +10,14 @@ const FLAGS = {
   warming_up: ["Little history", "neutral"],
 };
 
+const SUSPECT_CAUSES = {
+  spike: "a spike",
+  excess: "far above any earlier flow",
+  wrong_scale: "probably in a wrong unit",
+  stuck: "one repeated value",
+  dead: "zero while nearby detectors count traffic",
+};
+
 const NEIGHBOR_STATES = {
   fresh: ["In use", "good"],
   silent: ["Not heard from yet", "warning"],
@@ -20,6 +28,7 @@ const NEIGHBOR_STATES = {
   unreachable: ["Not reachable", "bad"],
   certificate_rejected: ["Certificate not accepted", "bad"],
   manifest_mismatch: ["Has other region settings", "bad"],
+  layout_mismatch: ["Has another detector list", "bad"],
   version_mismatch: ["Runs an incompatible version", "bad"],
   outdated_epoch: ["Runs an outdated replica", "bad"],
   duplicate_identity: ["Runs twice", "bad"],
@@ -29,6 +38,8 @@ const NEIGHBOR_STATES = {
 const describeCode = (terms, code) => terms[code] ?? [code.replaceAll("_", " "), "warning"];
 
 export const describeFlag = (flag) => describeCode(FLAGS, flag);
+
+export const describeSuspectCause = (cause) => `Readings ignored: ${SUSPECT_CAUSES[cause] ?? cause}`;
 
 export const describeNeighbor = ({ connection, state }) =>
   describeCode(NEIGHBOR_STATES, connection === "connected" ? state : connection);
