@@ -3,6 +3,7 @@
 import tomllib
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from importlib.util import find_spec
 from pathlib import Path
 from typing import Any, get_args
 
@@ -58,6 +59,10 @@ def _check_plot_path(_context: object, _option: object, path: Path | None) -> Pa
         raise click.BadParameter(f"{path} must end in one of {', '.join(PLOT_SUFFIXES)}")
     if path and not path.parent.is_dir():
         raise click.BadParameter(f"directory {path.parent} does not exist")
+    if path and not find_spec("matplotlib"):
+        raise click.BadParameter(
+            'it needs matplotlib; run `make install` or `pip install ".[plots]"`'
+        )
     return path
 
 
