@@ -38,8 +38,6 @@ def test_saved_description_sums_parts_across_requests_and_a_crash(tmp_path):
             assert post_count(offset_s, count).json()["accepted"] == 1
         assert export_flow(site) == f"{HEADER}{format_timestamp(start)},a,100\n"
 
-        reply = post_count(0, 500, "source=loops&source_interval=300").json()
-        assert reply["rejected_by_cause"] == {"wrong_interval": 1}
         assert post_count(0, 25).json()["overwritten"] == 1
 
     (tmp_path / "late.csv").write_text(f"Zeit,Ort,Kfz\n{start - 60},b,1\n{start - 30},b,2\n")

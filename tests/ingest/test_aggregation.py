@@ -1,7 +1,7 @@
 import pytest
 
 from splitcast.errors import InputError
-from tests.support.readings import START, create_parameters, get_causes, get_cells, parse_body
+from tests.support.readings import NOW, START, create_parameters, get_causes, get_cells, parse_body
 
 
 def parse_rows(*rows, **query):
@@ -80,3 +80,11 @@ def test_one_misaligned_row_in_a_short_request_affects_no_other_row(rows, expect
 
 def test_two_halves_of_one_interval_are_summed():
     assert get_cells(parse_rows((0, "a,1"), (30, "a,2")).merge_blocks()) == {(0, "a"): 3}
+
+
+def test_declared_coarser_period_is_divided_evenly():
+    parsed = parse_rows((0, "a,300,80"), (NOW - START, "a,5"), source_interval="300")
+    block = parsed.merge_blocks()
+    assert get_cells(block) == {(minute, "a"): 60 for minute in range(5)}
+    assert set(get_cells(block, quantity="speed").values()) == {80}
+    assert get_causes(parsed) == {3: "future"}

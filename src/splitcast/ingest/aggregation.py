@@ -70,7 +70,7 @@ class Duplicates:
 
 
 def build_blocks(
-    samples: Samples, detector_ids: Sequence[str], interval_s: int
+    samples: Samples, detector_ids: Sequence[str], interval_s: int, period_s: int
 ) -> Iterator[tuple[Samples, ReadingBlock, Cells]]:
     """Yield sorted `samples` in matrices of bounded size, none of which splits an interval."""
     is_present = np.bincount(samples["detector"]) > 0
@@ -78,7 +78,7 @@ def build_blocks(
     columns = (np.cumsum(is_present) - 1)[samples["detector"]]
     is_new_row = np.diff(samples["timestamp"], prepend=-1) > 0
     timestamps, rows = samples["timestamp"][is_new_row], np.cumsum(is_new_row) - 1
-    row_limit = max(1, MAX_BLOCK_CELL_COUNT // len(present_ids))
+    row_limit = max(1, MAX_BLOCK_CELL_COUNT // len(present_ids) // max(1, period_s // interval_s))
     first_rows = np.searchsorted(timestamps, timestamps[::row_limit] // interval_s * interval_s)
     for first_row, end_row in pairwise([*dict.fromkeys(first_rows.tolist()), len(timestamps)]):
         span = slice(*np.searchsorted(rows, [first_row, end_row]))
@@ -90,6 +90,17 @@ def build_blocks(
                 )
                 values[quantity][cells] = array
         yield samples[span], ReadingBlock(timestamps[first_row:end_row], present_ids, values), cells
+
+
+def spread_block(block: ReadingBlock, period_s: int, interval_s: int) -> ReadingBlock:
+    """Divide readings that cover `period_s` evenly among their intervals."""
+    offsets = np.arange(0, period_s, interval_s)
+    values = {
+        quantity: array.repeat(len(offsets), axis=0) for quantity, array in block.values.items()
+    }
+    if "flow" in values:
+        values["flow"] /= len(offsets)
+    return ReadingBlock((block.timestamps[:, None] + offsets).ravel(), block.detector_ids, values)
 
 
 def remove_empty_cells(block: ReadingBlock) -> ReadingBlock:

@@ -14,31 +14,38 @@ from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingBlock
 from splitcast.region.table import escape_formula
 
+BATCH_CELL_COUNT = 1 << 17
+
 
 def write_csv(
     blocks: Iterable[ReadingBlock], stream: IO[bytes], quantities: Sequence[Quantity] = QUANTITIES
 ) -> None:
-    """Format each distinct cell once. csv.writer would inspect every character of every row."""
+    """Format each distinct cell once, and assemble the lines as fields padded with NUL bytes."""
     stream.write(f"timestamp,detector_id,{','.join(quantities)}\n".encode())
     for block in blocks:
-        if not (arrays := [block.values[name] for name in quantities if name in block.values]):
+        arrays = {name: block.values[name] for name in quantities if name in block.values}
+        if not arrays or not block.detector_ids:
             continue
-        rows, columns = np.nonzero(~np.isnan(arrays).all(axis=0))
-        cells = [
-            _select_texts(map(format_timestamp, block.timestamps), rows),
-            _select_texts(map(_quote_cell, block.detector_ids), columns),
-        ]
-        for quantity in quantities:
-            values = block.values.get(quantity)
-            cells.append(
-                [""] * len(rows) if values is None else _format_values(values[rows, columns])
-            )
-        stream.write("\n".join([*map(",".join, zip(*cells, strict=True)), ""]).encode())
+        times = _encode_texts(map(format_timestamp, block.timestamps))
+        ids = _encode_texts(f",{_quote_cell(key)}" for key in block.detector_ids)
+        row_count = BATCH_CELL_COUNT // len(ids) + 1
+        for start in range(0, len(times), row_count):
+            batch = {name: array[start : start + row_count] for name, array in arrays.items()}
+            rows, columns = np.nonzero(~np.isnan(list(batch.values())).all(axis=0))
+            fields = [times[start + rows], ids[columns]]
+            for name in quantities:
+                is_stored = name in batch
+                fields.append(
+                    _format_values(batch[name][rows, columns])
+                    if is_stored
+                    else np.full(len(rows), b",")
+                )
+            lines = np.rec.fromarrays([*fields, np.full(len(rows), b"\n")])
+            stream.write(lines.tobytes().translate(None, b"\0"))
 
 
-def _select_texts(texts: Iterable[str], indexes: NDArray[np.intp]) -> list[str]:
-    selected: list[str] = np.array(list(texts), object)[indexes].tolist()
-    return selected
+def _encode_texts(texts: Iterable[str]) -> NDArray[np.bytes_]:
+    return np.array([text.encode() for text in texts], np.bytes_)
 
 
 def _quote_cell(text: str) -> str:
@@ -47,8 +54,8 @@ def _quote_cell(text: str) -> str:
     return buffer.getvalue()
 
 
-def _format_values(values: NDArray[np.float32]) -> list[str]:
-    """Return the shortest text that parses to the same float32, and "" for NaN."""
+def _format_values(values: NDArray[np.float32]) -> NDArray[np.bytes_]:
+    """Return a comma and the shortest text that parses to the same float32, which NaN lacks."""
     distinct, indexes = np.unique(values, return_inverse=True)
     texts = ("" if text == "nan" else text.removesuffix(".0") for text in map(str, distinct))
-    return _select_texts(texts, indexes)
+    return _encode_texts(f",{text}" for text in texts).take(indexes)

@@ -128,7 +128,7 @@ class ReadingsParser:
             expected_detectors=detectors.known_ids,
             findings=findings,
         )
-        duplicates = aggregation.Duplicates(target)
+        duplicates, interval_count = aggregation.Duplicates(target), 0
         for samples in sample_set.iterate_windows():
             row_periods = samples["period_s"]
             is_stated = bool(stated_period_s or row_periods.all())
@@ -136,14 +136,19 @@ class ReadingsParser:
                 row_periods = validation.round_inclusive_periods(row_periods, interval_s)
             samples["period_s"] = np.where(row_periods, row_periods, periods[samples["detector"]])
             samples = validation.align_samples(
-                samples, findings, interval_s, sample_set.is_end_time
+                samples, findings, interval_s, sample_set.is_end_time, description.source_interval
             )
-            if sample_set.is_end_time:
-                samples = validation.reject_times_out_of_range(samples, findings, self._context.now)
+            samples = validation.reject_unfinished(samples, findings, self._context.now, interval_s)
             samples = validation.clean_values(
                 samples, findings, facts, target, description, self._stored_units
             )
             result.accepted_count += len(samples)
+            interval_count += int(np.maximum(samples["period_s"] // interval_s, 1).sum())
+            if interval_count > (self._context.max_cell_count or interval_count):
+                raise InputError(
+                    f"{source} covers more than {self._context.max_cell_count:,} intervals; "
+                    "split it or use `splitcast site import`"
+                )
             if len(samples):
                 samples = duplicates.merge_samples(samples)
                 self._add_blocks(result, samples, is_stated and bool(self._context.max_cell_count))
@@ -157,7 +162,11 @@ class ReadingsParser:
         is_uniform = (periods == periods[0]).all()
         for period_s in (periods[:1] if is_uniform else np.unique(periods)).tolist():
             selected = samples if is_uniform else samples[periods == period_s]
-            for parts, block, cells in aggregation.build_blocks(selected, detector_ids, interval_s):
+            for parts, block, cells in aggregation.build_blocks(
+                selected, detector_ids, interval_s, period_s
+            ):
+                if period_s > interval_s:
+                    block = aggregation.spread_block(block, period_s, interval_s)
                 if period_s < interval_s and returns_parts:
                     result.parts.append(ReadingParts(period_s, block))
                     continue

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
+from splitcast.history.time_grid import HOUR_S
 from splitcast.ingest.samples import Samples
 from splitcast.ingest.source import MAX_PERIOD_S
 
@@ -15,7 +16,6 @@ MIN_COARSE_GAP_COUNT = 5
 # Readings at half the interval have half of their timestamps between interval starts.
 MIN_FINE_SAMPLE_SHARE = 0.4
 TIMESTAMP_BITS = 38
-HOUR_S = 3600
 
 
 class Spacing:

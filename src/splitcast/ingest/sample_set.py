@@ -13,6 +13,7 @@ from zoneinfo import ZoneInfo
 import numpy as np
 from numpy.typing import NDArray
 
+from splitcast.history.time_grid import HOUR_S
 from splitcast.ingest.cells import Column, quote_text
 from splitcast.ingest.daylight_saving import UNDETERMINED, assign_passes
 from splitcast.ingest.detector_index import UNKNOWN_DETECTOR, DetectorIndex
@@ -23,7 +24,6 @@ from splitcast.ingest.spool import Spool
 from splitcast.ingest.timestamps import INVALID_TIME, TimeParser
 from splitcast.ingest.validation import reject_times_out_of_range
 
-HOUR_S = 3600  # every interval divides it, so no interval spans two windows
 WINDOW_SAMPLE_COUNT = 1 << 16
 MAX_CACHED_TIME_COUNT = 600_000  # a file that is sorted by detector repeats a year of minutes
 MAX_UNKNOWN_DETECTOR_COUNT = 100_000
@@ -103,7 +103,10 @@ class SampleSet:
         self._spool_samples(samples)
 
     def iterate_windows(self) -> Iterator[Samples]:
-        """Yield all samples, in ascending spans of whole hours. Repeated ones keep their order."""
+        """Yield all samples, in ascending spans of whole hours, which split no interval.
+
+        Samples with the same timestamp keep their order.
+        """
         self._resolve_repeated_hours()
         if not self._runs:
             return

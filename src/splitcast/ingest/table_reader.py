@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.errors import InputError
+from splitcast.history.time_grid import DAY_S
 from splitcast.ingest.cells import CellBatch, Column, combine_columns, quote_text, tile_column
 from splitcast.ingest.evidence import Evidence
 from splitcast.ingest.layout import Layout
@@ -17,7 +18,7 @@ from splitcast.ingest.sample_set import ReadContext, SampleSet
 from splitcast.ingest.samples import QUANTITIES, Samples, create_samples
 from splitcast.ingest.source import MAX_PERIOD_S, format_option
 from splitcast.ingest.time_columns import NUMBER_PATTERN
-from splitcast.ingest.timestamps import DAY_S, join_date_and_time, parse_period
+from splitcast.ingest.timestamps import join_date_and_time, parse_period
 from splitcast.region.manifest import Quantity
 
 MAX_NUMBER_ERRORS = 10_000

@@ -5,7 +5,8 @@ from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from splitcast.ingest.timestamps import DAY_S, format_clock
+from splitcast.history.time_grid import DAY_S
+from splitcast.ingest.timestamps import format_clock
 
 CLOCK_LABEL_PATTERN = re.compile(r"_?(\d\d?:\d\d[\d:\sapm\u2013-]*)", re.IGNORECASE)
 NUMBERED_LABEL_PATTERN = re.compile(r"(\D{0,12})(\d{1,4})")

@@ -10,11 +10,11 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from splitcast.history.time_grid import DAY_S
 from splitcast.ingest.cells import MAX_QUOTED_LENGTH, TextIndex, quote_text
 from splitcast.ingest.evidence import Evidence
 from splitcast.ingest.source import DateOrder, SourceDescription, format_option
 
-DAY_S = 86_400
 MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 EPOCH = datetime(1970, 1, 1)
 SPREADSHEET_EPOCH_DAY = -25_569  # 1899-12-30

@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.errors import InputError
+from splitcast.history.time_grid import HOUR_S
 from splitcast.ingest.labels import get_flow_denominator
 from splitcast.ingest.samples import Findings, InputFacts, Samples, has_value
 from splitcast.ingest.source import SourceDescription, format_option
@@ -38,6 +39,20 @@ def reject_times_out_of_range(
     )
 
 
+def reject_unfinished(samples: Samples, findings: Findings, now: float, interval_s: int) -> Samples:
+    """Reject the samples whose last interval has not begun."""
+    last_starts = samples["timestamp"] + np.maximum(samples["period_s"] - interval_s, 0)
+    return findings.reject_samples(
+        samples,
+        last_starts > now,
+        "future",
+        lambda index: (
+            f"the {samples['period_s'][index]} s from {_describe_time(samples, index)} reach into "
+            f"the future; it is {format_timestamp(now)}"
+        ),
+    )
+
+
 def round_inclusive_periods(periods: NDArray[np.int32], interval_s: int) -> NDArray[np.int32]:
     """A range that ends with its last second or minute, such as 08:00-08:14, includes it."""
     is_undivided = interval_s % np.maximum(periods, 1) != 0
@@ -48,17 +63,28 @@ def round_inclusive_periods(periods: NDArray[np.int32], interval_s: int) -> NDAr
 
 
 def align_samples(
-    samples: Samples, findings: Findings, interval_s: int, is_end_time: bool
+    samples: Samples,
+    findings: Findings,
+    interval_s: int,
+    is_end_time: bool,
+    declared_period_s: int | None,
 ) -> Samples:
-    """Return the samples that fit into an interval, with their start as timestamp."""
+    """Return the samples that fit the intervals, with their start as timestamp.
+
+    Only the operator's `declared_period_s` may be coarser, since dividing it estimates values.
+    """
     hint = f"if the period is another, set {format_option('source_interval')}"
+    is_usable = interval_s % samples["period_s"] == 0
+    if declared_period_s and declared_period_s % interval_s == HOUR_S % declared_period_s == 0:
+        is_usable |= samples["period_s"] == declared_period_s
     samples = findings.reject_samples(
         samples,
-        interval_s % samples["period_s"] != 0,
+        ~is_usable,
         "wrong_interval",
         lambda index: (
             f"readings that cover {samples['period_s'][index]} s cannot be summed to the region's "
-            f"interval of {interval_s} s; {hint}"
+            f"interval of {interval_s} s; {hint}. That option also divides a multiple of the "
+            "interval, up to an hour, evenly"
         ),
     )
     periods = samples["period_s"]

@@ -9,12 +9,13 @@ from xml.etree.ElementTree import Element
 import numpy as np
 
 from splitcast.errors import InputError
+from splitcast.history.time_grid import DAY_S
 from splitcast.ingest.cells import encode_column, quote_text
 from splitcast.ingest.datex_site_table import SiteTable
 from splitcast.ingest.sample_set import ReadContext, SampleSet
 from splitcast.ingest.samples import QUANTITIES, InputFacts, create_samples
 from splitcast.ingest.source import MAX_PERIOD_S, format_option
-from splitcast.ingest.timestamps import DAY_S, TimeParser
+from splitcast.ingest.timestamps import TimeParser
 from splitcast.ingest.xml_elements import iterate_records, join_text, parse_float
 
 BATCH_RECORD_COUNT = 5000

@@ -103,6 +103,8 @@ class Site:
 
     def _get_local_status(self) -> SiteStatus:
         status = self._runtime.get_status()
+        status.manifest_revision = self.configuration.manifest.revision
+        status.manifest_digest = self.configuration.manifest_digest
         self._monitor.extend_status(status)
         self._screening.extend_status(status)
         status.add_problems(problem for source in self.problem_sources for problem in source())
