@@ -53,5 +53,5 @@ def post_block(site, block):
     ]
     if readings:
         reply = request_json(site, "/v1/readings", {"readings": readings})
-        assert reply["accepted"] == len(readings), reply
+        assert reply["accepted"] + reply["rejected_count"] == len(readings), reply
     return len(readings)

@@ -1,3 +1,4 @@
+import threading
 from itertools import pairwise
 
 import numpy as np
@@ -5,6 +6,7 @@ import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
 from splitcast.history.baselines import predict_persistence, predict_profile
+from splitcast.history.screening.screener import Screener
 from tests.history.support import DAY_S, HOUR_S, NOON, Road
 
 
@@ -85,6 +87,19 @@ def test_correction_removes_the_mask():
     clean.feed(HOUR_S)
     assert road.get_flags() == {}
     assert_array_equal(road.read_all_means(), clean.read_all_means())
+
+
+def test_readers_do_not_wait_for_screening(monkeypatch):
+    road, barrier = Road(), threading.Barrier(2, timeout=30)
+    expected = road.read_all_means()
+    monkeypatch.setattr(Screener, "screen_from", lambda *_: (barrier.wait(), barrier.wait()))
+    writer = threading.Thread(target=road.feed, args=(60,), kwargs={"value": 999})
+    writer.start()
+    barrier.wait()
+    assert_array_equal(road.read_all_means(), expected)
+    assert road.history.get_detector_flags(NOON + 60) == {}
+    barrier.wait()
+    writer.join()
 
 
 def test_steady_feed_is_flagged_but_usable():

@@ -42,8 +42,9 @@ class FeedHealth:
         self._stop_row = origin // interval_s
         hour_rows = max(2, HOUR_S // interval_s)
         rows = self._stop_row - 1 - np.arange(hour_rows)
+        screened_stop_row = screener.stop_row
         values, causes = readings.targets.read_rows(rows), screener.causes.read_rows(rows)
-        is_present = values >= 0
+        is_present = (values >= 0) & (rows < screened_stop_row)[:, None]
         # A lone spike is counted, but does not change what is known about its detector.
         is_known = is_present & (causes != Cause.SPIKE)
         is_excess = causes == Cause.EXCESS

@@ -20,7 +20,10 @@ from splitcast.region.readings import ReadingBlock
 
 
 class History:
-    """The last history_days of readings. Any thread may write or read."""
+    """The last history_days of readings. Any thread may write or read.
+
+    Readers never wait for screening. Until version changes, they may see a part of a write.
+    """
 
     def __init__(
         self, parameters: RegionParameters, detector_ids: Sequence[str], links: Iterable[Link] = ()
@@ -34,8 +37,8 @@ class History:
         self._columns = {detector_id: index for index, detector_id in enumerate(detector_ids)}
         nearby = find_nearby_detectors(detector_ids, links)
         self._readings = ScreenedReadings(parameters, self.grid, nearby)
-        self._health: FeedHealth | None = None
-        self._lock = threading.RLock()
+        self._health: tuple[object, FeedHealth] | None = None
+        self._write_lock = threading.RLock()
         self._legacy = LegacyHistory(parameters, detector_ids)
 
     def read_live_window(self, origin: int) -> LiveWindow:
@@ -60,7 +63,7 @@ class History:
                 )
                 for start, stop in pairwise([*day_starts, len(rows)]):
                     day_values = {quantity: item[start:stop] for quantity, item in values.items()}
-                    with self._lock:
+                    with self._write_lock:
                         is_newer = rows[start] > self._readings.targets.latest_row
                         is_changed |= self._readings.write_rows(rows[start:stop], day_values)
                         if is_newer:
@@ -73,7 +76,7 @@ class History:
     def set_annotations(self, annotations: Sequence[Annotation]) -> None:
         """Replace the operator's annotations, and screen the affected readings again."""
         periods = resolve_annotations(annotations, self._columns, self.grid.interval_s)
-        with self._lock:
+        with self._write_lock:
             if periods != self._readings.screener.periods:
                 self._readings.set_periods(periods)
                 self._publish_changes()
@@ -81,13 +84,13 @@ class History:
     def set_links(self, links: Iterable[Link]) -> None:
         """Replace the road graph, and screen the window again if this site's part differs."""
         nearby = find_nearby_detectors(self.detector_ids, links)
-        with self._lock:
+        with self._write_lock:
             self._readings.set_nearby(nearby)
             self._publish_changes()
 
     def replace_state(self, other: "History") -> None:
         """Take over the readings of other. The annotations and links stay."""
-        with self._lock:
+        with self._write_lock:
             other._readings.set_periods(self._readings.screener.periods)
             other._readings.set_nearby(self._readings.screener.nearby)
             self._readings, self._legacy = other._readings, other._legacy
@@ -95,8 +98,7 @@ class History:
 
     def export_memory(self) -> bytes | None:
         """Return what screening has learned from expired readings, or None if it has nothing."""
-        with self._lock:
-            return self._readings.screener.export_memory()
+        return self._readings.screener.export_memory()
 
     def restore_memory(self, memory: bytes) -> None:
         """Start from an export_memory of the same detectors. Call it before adding readings."""
@@ -115,8 +117,7 @@ class History:
         ring = self._readings.means.get(quantity or self.parameters.target)
         if ring is None:
             return np.full((*end_times.shape, len(self.detector_ids)), np.nan, np.float32)
-        with self._lock:
-            means = ring.read_rows(end_times // self.grid.interval_s - 1)
+        means = ring.read_rows(end_times // self.grid.interval_s - 1)
         return means.astype(np.float32, copy=False)
 
     def read_hour_means(self, end_times: Integers) -> Floats:
@@ -124,8 +125,7 @@ class History:
 
         Times are rounded down to a multiple of bin_s. NaN if under half of the bins are usable.
         """
-        with self._lock:
-            return self._readings.hour_means.read_rows(end_times // self.grid.bin_s - 1)
+        return self._readings.hour_means.read_rows(end_times // self.grid.bin_s - 1)
 
     def get_labels(self, origins: Integers) -> Floats:
         """Return [len(origins), D, 3]: the value at each horizon, NaN if missing or suspect."""
@@ -135,18 +135,15 @@ class History:
     def read_actuals(self, end_times: Integers, detector_id: str | None = None) -> Floats:
         """Like read_means, but with past closures and events, and optionally of one detector."""
         column = None if detector_id is None else self._columns[detector_id]
-        with self._lock:
-            return self._readings.read_actual_values(end_times // self.grid.interval_s - 1, column)
+        return self._readings.read_actual_values(end_times // self.grid.interval_s - 1, column)
 
     def get_observed_days(self) -> float:
         """Return the days of usable readings of the detector that has the most."""
-        with self._lock:
-            return float(self._readings.get_observed_days().max())
+        return float(self._readings.get_observed_days().max())
 
     def get_mean_values(self) -> Floats:
         """Return [D]: the mean usable reading of the window, NaN if there is none."""
-        with self._lock:
-            return self._readings.get_mean_values()
+        return self._readings.get_mean_values()
 
     def adjust_forecasts(self, origin: int, values: Floats) -> Floats:
         """Return the forecasts [D, 3] of the target to serve at origin, given the model's values.
@@ -174,26 +171,23 @@ class History:
 
     def get_screening_report(self, origin: int) -> ScreeningReport:
         """Return what screening found in the day before origin."""
-        with self._lock:
-            return self._get_health(origin).report
+        return self._get_health(origin).report
 
     def get_suspect_spans(self, detector_id: str, start: int, end: int) -> list[Span]:
         """Return the spans of suspect readings between the Unix times start and end."""
-        with self._lock:
-            return find_suspect_spans(self._readings, self._columns[detector_id], start, end)
+        return find_suspect_spans(self._readings, self._columns[detector_id], start, end)
 
     def _get_health(self, origin: int) -> FeedHealth:
-        with self._lock:
-            if self._health is None or self._health.origin != origin:
-                self._health = FeedHealth(self._readings, origin)
-            return self._health
+        key, entry = (self.version, origin), self._health  # another thread may replace it
+        if entry is None or entry[0] != key:
+            entry = self._health = key, FeedHealth(self._readings, origin)
+        return entry[1]
 
     def _publish_changes(self) -> None:
-        with self._lock:
+        with self._write_lock:
             self._readings.update_means()
             latest_row = self._readings.targets.latest_row
             self.latest_timestamp = latest_row * self.grid.interval_s if latest_row >= 0 else None
-            self._health = None
             self._legacy.version += 1
             self.version += 1
 

@@ -17,7 +17,7 @@ IS_RUN_CAUSE = np.array([cause in (Cause.STUCK, Cause.DEAD, Cause.CLOSED) for ca
 
 
 class ScreenedReadings:
-    """Call write_rows, then update_means. Not thread-safe."""
+    """Call write_rows, then update_means. Other threads may read meanwhile."""
 
     def __init__(self, parameters: RegionParameters, grid: TimeGrid, nearby: Integers) -> None:
         self.grid, self._target, self._width = grid, parameters.target, len(nearby)
@@ -136,12 +136,12 @@ class ScreenedReadings:
 
     def get_observed_days(self) -> Floats:
         """Return [D]: the days of usable readings in the window."""
-        counts = self.screener.state.usable_counts - self.screener.get_first_state().usable_counts
+        counts = self.screener.state.usable_counts - self.screener.first_state.usable_counts
         return np.minimum(counts / self._rows_per_day, self.window_days)
 
     def get_mean_values(self) -> Floats:
         """Return [D]: the mean usable reading in the window, NaN if there is none."""
-        first, last = self.screener.get_first_state(), self.screener.state
+        first, last = self.screener.first_state, self.screener.state
         counts = last.usable_counts - first.usable_counts
         totals = last.usable_totals - first.usable_totals
         means: Floats = totals / np.where(counts > 0, counts, np.nan)

@@ -48,7 +48,7 @@ class ScreeningState:
 
 
 class Screener:
-    """Writes `causes` for the target in `readings`. Not thread-safe."""
+    """Writes `causes` for the target in `readings`. Other threads may read its attributes."""
 
     def __init__(
         self,
@@ -75,6 +75,8 @@ class Screener:
             usable_counts=np.zeros(width, np.int64),
             usable_totals=np.zeros(width),
         )
+        self.first_state = self._empty_state  # at the start of the window's first day
+        self.stop_row = 0  # of state
         self._initial_state = self._empty_state
         self._checkpoints: dict[int, ScreeningState] = {}  # row -> the state before it; ascending
         self._summaries: dict[int, Floats] = {}  # day -> Statistics
@@ -105,7 +107,7 @@ class Screener:
         boundaries.update(range(start, stop, max(CHECKPOINT_ROWS, BLOCK_SIZE // self._width)))
         for end in sorted(row for row in boundaries if start < row <= stop):
             state = self._begin_rows(start, state, confirmations)
-            self.state = state = self._screen_rows(start, end, state)
+            state = self._screen_rows(start, end, state)
             if end % day_rows == 0 or end >= recent_row:
                 self._checkpoints[end] = state
             if end % day_rows == 0 and state.reference is not None:
@@ -114,10 +116,8 @@ class Screener:
                 summary = summarize_day(values, causes, state.reference.ceiling)
                 self._summaries[end // day_rows - 1] = summary
             start = end
-
-    def get_first_state(self) -> ScreeningState:
-        """Return the state at the start of the window's first day."""
-        return next(iter(self._checkpoints.values()), self._empty_state)
+        self.first_state, self.state = next(iter(self._checkpoints.values())), state
+        self.stop_row = stop
 
     def discard_checkpoints(self) -> None:
         """Forget what expired readings taught. The next screen_from must cover every row."""
@@ -125,7 +125,7 @@ class Screener:
 
     def export_memory(self) -> bytes | None:
         """Return the reference and the scale state with which the window begins."""
-        state = self.get_first_state()
+        state = self.first_state
         if state.reference is None or np.isnan(state.reference.typical).all():
             return None
         arrays = {
