@@ -101,7 +101,8 @@ def main(
     else:
         results = run_backtests(manifest, dataset, dirty, schedule, cores, dirty_only)
     has_failed = False
-    for group in (checks.check_masks(manifest, recorded, dirty), results):
+    levels = checks.check_lasting_levels(manifest, dataset, rows.start)
+    for group in (checks.check_masks(manifest, recorded, dirty), levels, results):
         for description, has_passed in group:
             print(
                 "    " if has_passed is None else "PASS" if has_passed else "FAIL",

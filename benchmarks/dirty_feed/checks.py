@@ -1,15 +1,19 @@
 """Compares what was served with the truth. Each check yields (description, passed or None)."""
 
+from dataclasses import replace
+
 import numpy as np
 from msgspec import structs
 
 from splitcast.history.history import History
-from splitcast.history.time_grid import DAY_S
+from splitcast.history.time_grid import DAY_S, HOUR_S
 
 RESPONSE_TIME_S = 900
 MAX_CLOSED_RATIO, MIN_REOPENED_RATIO = 0.25, 0.75
 MAX_FLAG_INTERVALS = 3
 MAX_MASKED_FRACTION = 0.001
+PLAUSIBLE_FACTORS = (0.4, 1.5, 2)
+LEVEL_TOLERANCE = 0.01  # of the readings at a changed level
 
 
 def find_masked_readings(manifest, dataset):
@@ -39,6 +43,24 @@ def check_masks(manifest, clean, dirty):
     shares = [f"{name} {is_masked[mask].mean():.1%}" for name, mask in dirty.faults.items()]
     is_right = np.isfinite(dirty.drop_faults().sent.target_values)
     yield f"dirty feed, masked: {', '.join(shares)}, others {is_masked[is_right].mean():.2%}", None
+
+
+def check_lasting_levels(manifest, dataset, first_row):
+    """Multiply all detectors, or every tenth, from noon after first_row on. Skip the first day."""
+    interval_s = dataset.parameters.interval_s
+    start = first_row + DAY_S // 2 // interval_s
+    later = slice(start + DAY_S // interval_s, None)
+    for name, columns in (("all", slice(None)), ("every tenth", slice(None, None, 10))):
+        fractions = {}
+        for factor in (*PLAUSIBLE_FACTORS, HOUR_S // interval_s):
+            flows = dataset.target_values.copy()
+            flows[start:, columns] *= factor
+            is_masked = find_masked_readings(manifest, replace(dataset, values={"flow": flows}))
+            fractions[factor] = is_masked[later, columns].sum() / (flows[later, columns] > 0).sum()
+        *plausible, wrong = fractions.values()
+        shares = ", ".join(f"x{factor} {fraction:.1%}" for factor, fraction in fractions.items())
+        has_passed = max(plausible) < LEVEL_TOLERANCE and wrong > 1 - LEVEL_TOLERANCE
+        yield f"lasting level of {name} detectors, masked after a day: {shares}", has_passed
 
 
 def compare_errors(description, manifest, truth, runs, first_row, limit):
