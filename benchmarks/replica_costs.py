@@ -137,7 +137,7 @@ def main() -> None:
     cpus = list(os.sched_getaffinity(0))
     with tempfile.TemporaryDirectory() as name:
         region, log_path = Path(name) / "region", Path(name) / "log"
-        options = ["--sites", 9, "--replicas", 3, "--replicated-sites", SITE_ID, "--https"]
+        options = ["--sites", 9, "--site-replicas", SITE_ID, 3, "--https"]
         create_region(region, [*options, "--base-port", arguments.base_port], cpus, log_path)
         with run_splitcast(["cluster", "up", region], cpus, log_path):
             sort_by_role(region)

@@ -76,7 +76,7 @@ def test_site_survives_the_loss_of_its_trainer_and_of_a_disk(tmp_path, timestamp
 
 
 def test_minority_answers_503_and_settings_replicate(tmp_path, timestamp):
-    region = create_two_site_region(tmp_path, "--replicas", 3, "--replicated-sites", "a")
+    region = create_two_site_region(tmp_path, "--site-replicas", "a", 3)
     with run_cluster(region) as cluster:
         trainer, followers = wait_for_roles(list_replicas(cluster, "a"))
         with observe_steps([trainer, *followers]):
@@ -140,7 +140,7 @@ def test_running_site_gains_and_loses_replicas(tmp_path, timestamp):
 
 
 def test_lost_majority_needs_the_recovery_command(tmp_path, timestamp):
-    region = create_two_site_region(tmp_path, "--replicas", 3, "--replicated-sites", "a")
+    region = create_two_site_region(tmp_path, "--site-replicas", "a", 3)
     with run_cluster(region, "--no-restart") as cluster, ExitStack() as stack:
         trainer, followers = wait_for_roles(list_replicas(cluster, "a"))
         survivor = followers[0]

@@ -44,6 +44,7 @@ from splitcast.region.readings import ReadingBlock
 from splitcast.region.topology import build_manifest, read_topology
 from splitcast.simulation.topology import generate_topology
 
+REPLICA_COUNT = click.IntRange(1, 32)
 PARAMETER_OPTIONS = (
     click.Option(["--seed"], default=0, help="Seed of weights, batches and synthetic data."),
     click.Option(
@@ -105,8 +106,14 @@ PARAMETER_OPTIONS = (
     show_default=True,
     help="First port; each site takes two, and each further replica three or four.",
 )
-@click.option("--replicas", type=click.IntRange(1, 32), default=1, help="Replicas per site.")
-@click.option("--replicated-sites", metavar="A,B", help="Give --replicas only to these sites.")
+@click.option("--replicas", type=REPLICA_COUNT, default=1, help="Replicas per site.")
+@click.option(
+    "--site-replicas",
+    type=(str, REPLICA_COUNT),
+    multiple=True,
+    metavar="SITE_ID N",
+    help="Replicas of one site, instead of --replicas. Repeatable.",
+)
 @add_source_options(["time_zone"], hidden=True)
 def create_region(directory: Path, **options: Any) -> None:
     """Create a region with all of its site directories."""
@@ -120,8 +127,7 @@ def create_region(directory: Path, **options: Any) -> None:
         fallback=options["fallback"],
         peer_budget_bytes_per_s=options["peer_budget"],
         replica_count=options["replicas"],
-        replicated_sites=options["replicated_sites"]
-        and tuple(options["replicated_sites"].split(",")),
+        site_replica_counts=dict(options["site_replicas"]),
     )
     fields = {option.name: options[option.name] for option in PARAMETER_OPTIONS if option.name}
     fields["synthetic"] = not (options["topology"] or options["readings"])

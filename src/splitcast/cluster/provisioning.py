@@ -1,9 +1,9 @@
 """Creation of a whole region by one party: the manifest and every site directory."""
 
 import shutil
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -42,7 +42,7 @@ class Deployment:
     fallback: str = "partial"
     peer_budget_bytes_per_s: int = DEFAULT_PEER_BUDGET
     replica_count: int = 1
-    replicated_sites: tuple[str, ...] | None = None  # None selects all
+    site_replica_counts: Mapping[str, int] = field(default_factory=dict)  # exceptions, by site_id
 
 
 class _ReplicaPlan(NamedTuple):
@@ -117,19 +117,18 @@ def _write_replicas(directory: Path, site_id: str, plans: list[_ReplicaPlan]) ->
 
 def _plan_replicas(manifest: Manifest, deployment: Deployment) -> dict[str, list[_ReplicaPlan]]:
     """Spread a site's replicas evenly over the hosts. Their ports follow those of all sites."""
-    replica_count, hosts = deployment.replica_count, deployment.hosts
-    site_ids = set(deployment.replicated_sites or manifest.sites)
-    if unknown_ids := site_ids - manifest.sites.keys():
+    hosts, counts = deployment.hosts, deployment.site_replica_counts
+    if unknown_ids := counts.keys() - manifest.sites.keys():
         raise InputError(f"the region has no site {min(unknown_ids)!r:.100} to replicate")
-    if replica_count == 1:
-        return {}
-    # A fourth voter would tolerate no more failures than three do.
-    voter_count = 3 if replica_count == 4 else min(replica_count, MAX_VOTER_COUNT)
-    host_stride = max(len(hosts) // replica_count, 1)
     port = deployment.base_port + 2 * len(manifest.sites)
     plans: dict[str, list[_ReplicaPlan]] = {}
     for site_index, site_id in enumerate(manifest.sites):
-        for index in range(replica_count if site_id in site_ids else 0):
+        if (replica_count := counts.get(site_id, deployment.replica_count)) == 1:
+            continue
+        # A fourth voter would tolerate no more failures than three do.
+        voter_count = 3 if replica_count == 4 else min(replica_count, MAX_VOTER_COUNT)
+        host_stride = max(len(hosts) // replica_count, 1)
+        for index in range(replica_count):
             host = hosts[(site_index + index * host_stride) % len(hosts)]
             peer_port = port if index else deployment.base_port + 2 * site_index
             port += 3 if index else 1

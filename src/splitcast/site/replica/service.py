@@ -167,13 +167,13 @@ class ReplicaService:
     def _advance_node(self, now: float) -> None:
         node = self.node
         node.advance(now)
+        self._update_leases(now)  # before a message says that a lease is returned
         for recipient, message in node.outbox:
             self.links.send_message(recipient, node.log.group.members.get(recipient), message)
         node.outbox.clear()
         if write := node.take_write(now):
             self.storage.submit_job(partial(self._stores.write_log, write), self._confirm_write)
         self._apply_entries(now)
-        self._update_leases(now)
         if node.follower and node.follower.needs_snapshot and not self._is_fetching:
             self._is_fetching = True
             self.links.start_task(self._fetch_snapshot(node.follower))
