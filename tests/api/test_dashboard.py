@@ -122,6 +122,13 @@ def test_failures_are_shown_in_the_operators_terms_on_a_phone(api):
         status.neighbors["s3"].connection = "unreachable"
         status.neighbors["s3"].connection_error = "[Errno 104] Connection reset by peer"
         expect(page.locator("#feed")).to_have_text("No readings since 08:28")
+        status.problem_details = [
+            Problem("x", "warning", "no readings since 2024-01-08T07:28:00Z", "")
+        ]
+        api.backend.forecast = build_forecast(detector_flags={"stale": list(DETECTOR_IDS)})
+        expect(page.locator("#problems")).to_have_text("No readings since Mon 8 Jan, 08:28")
+        expect(page.locator("#counts")).to_contain_text("all flagged: no recent readings")
+        expect(page.locator("#detectors .badge")).to_have_count(0)
         expect(page.locator("#neighbors td")).to_have_text(["In use", "Not reachable"])
         assert "Errno" not in page.inner_text("body")
         assert page.evaluate("document.documentElement.scrollWidth") == 360

@@ -20,7 +20,7 @@ from splitcast.simulation.traffic import Incident
 
 CYCLE_S = 240 * 60
 # [start, end) in minutes of each cycle, which are seconds in real time.
-INCIDENT_MINUTES, OUTAGE_MINUTES, OUTAGE_INCIDENT_MINUTES = (20, 65), (75, 165), (95, 155)
+INCIDENT_MINUTES, OUTAGE_MINUTES, OUTAGE_INCIDENT_MINUTES = (20, 60), (85, 175), (105, 165)
 CAPACITY_LOSS = 0.7
 HEADINGS = ("eastbound", "northbound", "westbound", "southbound")
 ORIGIN_KM = 10  # the position of a boundary on its road

@@ -31,21 +31,31 @@ export class DetectorChart {
       ticks: { show: false },
       font: "12px system-ui, sans-serif",
     };
-    const band = (name) => ({ series: INTERVALS[name].map((key) => NAMES.indexOf(key) + 1).reverse(), fill: () => getCssColor("band") });
+    const band = (name) => ({
+      series: INTERVALS[name].map((key) => NAMES.indexOf(key) + 1).reverse(),
+      fill: () => getCssColor("band"),
+    });
     const options = {
       ...this.#getSize(),
       padding: [18, 18, 0, 0],
       tzDate: (time) => uPlot.tzDate(new Date(1000 * time), site.time_zone),
       legend: { show: false },
       cursor: { y: false, drag: { x: false }, points: { show: false } },
-      scales: { x: { range: () => this.#range }, y: { range: (_, __, maximum) => [0, 1.08 * maximum || 1] } },
+      scales: {
+        x: { range: () => this.#range },
+        y: { range: (_, __, maximum) => [0, 1.08 * maximum || 1] },
+      },
       axes: [
         { ...axis, size: 28, space: 64, values: (_, times) => times.map(formatter.formatClock) },
         { ...axis, size: 52, space: 36 },
       ],
       series: [
         {},
-        ...Object.values(LINES).map(([, color, line]) => ({ stroke: () => getCssColor(color), points: { show: false }, ...line })),
+        ...Object.values(LINES).map(([, color, line]) => ({
+          stroke: () => getCssColor(color),
+          points: { show: false },
+          ...line,
+        })),
       ],
       bands: [band("past"), band("current")],
       hooks: { drawClear: [() => this.#drawBackground()], setCursor: [() => this.#showTooltip()] },
@@ -61,10 +71,18 @@ export class DetectorChart {
     [this.#spans, this.#range, this.#origin] = [spans, range, origin];
     const tables = NAMES.map((name) => {
       const points = lines[name].filter(([time]) => time >= range[0] && time <= range[1]);
-      return [points.map(([time]) => time), points.map(([, value]) => this.formatter.convertValue(value))];
+      return [
+        points.map(([time]) => time),
+        points.map(([, value]) => this.formatter.convertValue(value)),
+      ];
     });
     // uPlot.join would extend a line's gaps over the times of the other lines.
-    this.plot.setData(uPlot.join(tables, tables.map(() => [1, 1])));
+    this.plot.setData(
+      uPlot.join(
+        tables,
+        tables.map(() => [1, 1]),
+      ),
+    );
   }
 
   remove() {
@@ -79,7 +97,8 @@ export class DetectorChart {
   #drawBackground() {
     if (!this.plot) return;
     const { ctx: context, bbox } = this.plot;
-    const getX = (time) => Math.min(Math.max(this.plot.valToPos(time, "x", true), bbox.left), bbox.left + bbox.width);
+    const getX = (time) =>
+      Math.min(Math.max(this.plot.valToPos(time, "x", true), bbox.left), bbox.left + bbox.width);
     const fillSpan = (start, end, color) => {
       context.fillStyle = getCssColor(color);
       context.fillRect(getX(start), bbox.top, getX(end) - getX(start), bbox.height);
@@ -88,7 +107,11 @@ export class DetectorChart {
     for (const [start, end] of this.#spans) fillSpan(start, end, "suspect");
     if (this.#origin < this.#range[1] && this.#origin > this.#range[0]) {
       fillSpan(this.#origin, this.#range[1], "future");
-      Object.assign(context, { fillStyle: getCssColor("muted"), textAlign: "center", textBaseline: "bottom" });
+      Object.assign(context, {
+        fillStyle: getCssColor("muted"),
+        textAlign: "center",
+        textBaseline: "bottom",
+      });
       context.font = `${12 * uPlot.pxRatio}px system-ui, sans-serif`;
       context.fillText("now", getX(this.#origin), bbox.top - 2 * uPlot.pxRatio);
     }
@@ -102,13 +125,17 @@ export class DetectorChart {
     if (this.#tooltip.hidden) return;
     const getValue = (name) => data[NAMES.indexOf(name) + 1][cursor.idx];
     const formatLine = (name) => this.formatter.formatConverted(getValue(name));
-    const rows = ["actual", "past", "current", "typical"].filter((name) => Number.isFinite(getValue(name))).flatMap((name) => [
-      createRow(LINES[name][0], formatLine(name)),
-      ...(Number.isFinite(getValue(INTERVALS[name]?.[0] ?? name)) && INTERVALS[name]
-        ? [createRow("80% interval", INTERVALS[name].map(formatLine).join("–"))]
-        : []),
-    ]);
-    const notes = new Set(this.#spans.filter(([start, end]) => start <= time && time <= end).map(([, , text]) => text));
+    const rows = ["actual", "past", "current", "typical"]
+      .filter((name) => Number.isFinite(getValue(name)))
+      .flatMap((name) => [
+        createRow(LINES[name][0], formatLine(name)),
+        ...(Number.isFinite(getValue(INTERVALS[name]?.[0] ?? name)) && INTERVALS[name]
+          ? [createRow("80% interval", INTERVALS[name].map(formatLine).join("–"))]
+          : []),
+      ]);
+    const notes = new Set(
+      this.#spans.filter(([start, end]) => start <= time && time <= end).map(([, , text]) => text),
+    );
     this.#tooltip.replaceChildren(
       createElement("strong", {}, this.formatter.formatDayAndClock(time)),
       createElement("table", {}, ...rows),

@@ -10,7 +10,8 @@ const HOUR_S = 3600;
 const MAX_AGE_MS = 30_000; // of the fetched range; late readings change it without a new origin
 const SUSPECT_FLAGS = ["stale", "stuck", "implausible"];
 
-const addDays = (isoDate, dayCount) => new Date(Date.parse(isoDate) + dayCount * 24e3 * HOUR_S).toISOString().slice(0, 10);
+const addDays = (isoDate, dayCount) =>
+  new Date(Date.parse(isoDate) + dayCount * 24e3 * HOUR_S).toISOString().slice(0, 10);
 
 // Adds a null value wherever consecutive points are more than maxStepS apart.
 const markGaps = (points, maxStepS) =>
@@ -22,7 +23,9 @@ function listFlaggedSpans(entries, intervalS) {
   const spans = [];
   for (const flag of SUSPECT_FLAGS) {
     let span = null;
-    for (const end of entries.filter((entry) => entry.detector_flags[flag]).map((entry) => parseTime(entry.origin))) {
+    for (const end of entries
+      .filter((entry) => entry.detector_flags[flag])
+      .map((entry) => parseTime(entry.origin))) {
       if (span?.[1] >= end - 2 * intervalS) span[1] = end;
       else spans.push((span = [end - intervalS, end, describeFlag(flag)[0]]));
     }
@@ -59,13 +62,18 @@ export class DetectorPanel {
       this.chart = new DetectorChart(site, formatter);
     }
     const { name, lanes, capacity } = detectors.get(id) ?? {};
-    const facts = [name && id, lanes && `${lanes} lane${lanes > 1 ? "s" : ""}`, capacity && `capacity ${formatNumber(capacity)} veh/h`];
+    const facts = [
+      name && id,
+      lanes && `${lanes} lane${lanes > 1 ? "s" : ""}`,
+      capacity && `capacity ${formatNumber(capacity)} veh/h`,
+    ];
     setText("detector-name", name || id);
     setText("detector-facts", [...facts.filter(Boolean), `in ${formatter.unit}`].join(" · "));
     setText("past-key", `forecast made ${forecast.horizons_min[view.horizonIndex]} min before`);
     this.#dayInput.hidden = this.#rangeSelect.value !== "day";
     this.#dayInput.max = formatter.formatIsoDate(view.origin);
-    if (document.activeElement !== this.#dayInput) this.#dayInput.value ||= addDays(this.#dayInput.max, -1);
+    if (document.activeElement !== this.#dayInput)
+      this.#dayInput.value ||= addDays(this.#dayInput.max, -1);
     this.#renderTable();
     this.#drawChart();
     this.#fetchRange();
@@ -91,18 +99,28 @@ export class DetectorPanel {
     if (isCurrent || this.#requestKey === selection || origin <= 0) return;
     this.#requestKey = selection;
     // The extra hour holds the origins of the first forecasts in the range.
-    const range = day ? `start=${addDays(day, -1)}T23:00&end=${addDays(day, 1)}T00:00` : `start=${origin - (this.#getHourCount() + 1) * HOUR_S}`;
+    const range = day
+      ? `start=${addDays(day, -1)}T23:00&end=${addDays(day, 1)}T00:00`
+      : `start=${origin - (this.#getHourCount() + 1) * HOUR_S}`;
     try {
       const [page, series] = await Promise.all([
-        requestJson(`v1/archive?detectors=${encodeURIComponent(id)}&include=typical,interval&${range}`),
+        requestJson(
+          `v1/archive?detectors=${encodeURIComponent(id)}&include=typical,interval&${range}`,
+        ),
         isOperator ? requestJson(`v1/series?detector=${encodeURIComponent(id)}&${range}`) : null,
       ]);
       if (selection !== this.#getSelection()) return;
       this.#fetched = { selection, key, timeMs: Date.now(), entries: page.entries, series };
       this.#drawChart();
-      const oldest = page.oldest_origin && this.#view.formatter.formatDayAndClock(parseTime(page.oldest_origin));
+      const oldest =
+        page.oldest_origin && this.#view.formatter.formatDayAndClock(parseTime(page.oldest_origin));
       const isEmpty = day && !page.entries.length;
-      setText("chart-note", isEmpty ? `No forecasts are archived for this day.${oldest ? ` The archive begins ${oldest}.` : ""}` : "");
+      setText(
+        "chart-note",
+        isEmpty
+          ? `No forecasts are archived for this day.${oldest ? ` The archive begins ${oldest}.` : ""}`
+          : "",
+      );
     } catch (error) {
       setText("chart-note", `Earlier values could not be loaded. ${error.message}`);
     } finally {
@@ -112,14 +130,25 @@ export class DetectorPanel {
 
   #drawChart() {
     const { selectedId: id, origin, forecast, horizonIndex } = this.#view;
-    const { entries = [], series = null } = this.#fetched?.selection === this.#getSelection() ? this.#fetched : {};
+    const { entries = [], series = null } =
+      this.#fetched?.selection === this.#getSelection() ? this.#fetched : {};
     const maxStepS = 3 * forecast.interval_s;
     const listPast = (field, index) =>
-      entries.map((entry) => [parseTime(entry.origin) + 60 * forecast.horizons_min[index], entry[field]?.[id]?.[index] ?? null]);
+      entries.map((entry) => [
+        parseTime(entry.origin) + 60 * forecast.horizons_min[index],
+        entry[field]?.[id]?.[index] ?? null,
+      ]);
     // Earlier forecasts end at the origin: beyond it, only the current forecast is valid.
-    const buildPastLine = (field) => markGaps(listPast(field, horizonIndex).filter(([time]) => time <= origin), maxStepS);
+    const buildPastLine = (field) =>
+      markGaps(
+        listPast(field, horizonIndex).filter(([time]) => time <= origin),
+        maxStepS,
+      );
     const buildCurrentLine = (field) =>
-      forecast.horizons_min.map((horizon, index) => [origin + 60 * horizon, forecast[field]?.[id]?.[index] ?? null]);
+      forecast.horizons_min.map((horizon, index) => [
+        origin + 60 * horizon,
+        forecast[field]?.[id]?.[index] ?? null,
+      ]);
     const pastTypical = listPast("typical", 0).filter(([time]) => time <= origin);
     const lines = {
       actual: markGaps(series?.actual ?? [], maxStepS),
@@ -133,10 +162,16 @@ export class DetectorPanel {
     };
     const spans = [
       ...listFlaggedSpans(entries, forecast.interval_s),
-      ...(series?.suspect_spans ?? []).map(([start, end, cause]) => [start, end, describeSuspectCause(cause)]),
+      ...(series?.suspect_spans ?? []).map(([start, end, cause]) => [
+        start,
+        end,
+        describeSuspectCause(cause),
+      ]),
     ];
     const end = this.#getDay() && this.#view.formatter.getDayEnd(this.#getDay());
-    const range = end ? [end - 24 * HOUR_S, end] : [origin - this.#getHourCount() * HOUR_S, origin + HOUR_S + 180];
+    const range = end
+      ? [end - 24 * HOUR_S, end]
+      : [origin - this.#getHourCount() * HOUR_S, origin + HOUR_S + 180];
     getElement("chart").classList.toggle("empty", origin <= 0);
     this.chart.draw(lines, spans, range, origin);
   }
@@ -148,7 +183,9 @@ export class DetectorPanel {
       return createRow(
         `${origin > 0 ? formatter.formatClock(origin + 60 * horizon) : ""} (+${horizon} min)`,
         formatField("forecasts"),
-        Number.isFinite(forecast.lower?.[id]?.[index]) ? `${formatField("lower")}–${formatField("upper")}` : "–",
+        Number.isFinite(forecast.lower?.[id]?.[index])
+          ? `${formatField("lower")}–${formatField("upper")}`
+          : "–",
         formatField("typical"),
       );
     });

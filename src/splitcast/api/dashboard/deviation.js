@@ -23,12 +23,23 @@ export function computeDeviations(forecast, horizonIndex) {
   for (const id of ids) {
     const fields = ["forecasts", "typical", "lower", "upper", "speed"];
     const [value, typical, lower, upper, speed] = fields.map((field) => getValue(field, id));
-    const ratio = value === null || typical === null ? null : (value - typical) / Math.max(typical, floor);
+    const ratio =
+      value === null || typical === null ? null : (value - typical) / Math.max(typical, floor);
     const isCertain = lower === null || typical < lower || typical > upper;
     let level = ratio === null ? "unknown" : "normal";
     if (Math.abs(ratio) >= UNUSUAL_RATIO && isCertain) level = ratio < 0 ? "below" : "above";
     const isRelative = typical >= floor;
-    deviations.set(id, { value, typical, lower, upper, speed, ratio, isRelative, level, flags: [] });
+    deviations.set(id, {
+      value,
+      typical,
+      lower,
+      upper,
+      speed,
+      ratio,
+      isRelative,
+      level,
+      flags: [],
+    });
   }
   for (const [flag, flaggedIds] of Object.entries(forecast.detector_flags ?? {})) {
     for (const id of flaggedIds) deviations.get(id).flags.push(flag);

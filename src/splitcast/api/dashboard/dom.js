@@ -22,7 +22,8 @@ export const createRow = (header, ...cells) =>
   );
 
 // `tone` is good, warning, bad or neutral.
-export const createBadge = ([text, tone]) => createElement("span", { class: `badge ${tone}` }, text);
+export const createBadge = ([text, tone]) =>
+  createElement("span", { class: `badge ${tone}` }, text);
 
 // Leaves equal content alone, which keeps text selections and does not repeat an announcement.
 export function updateChildren(element, ...children) {

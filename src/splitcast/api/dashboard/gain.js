@@ -11,15 +11,20 @@ export function renderGainReport(report, formatter) {
       formatNumber(period.hour_count),
       formatter.formatValue(period.served_mae, 1),
       formatter.formatValue(period.fallback_mae, 1),
-      createElement("strong", { class: { better: "good", worse: "bad" }[period.result] ?? "" }, formatPercent(period.gain_percent, 1)),
-      period.interval_percent?.map((bound) => formatPercent(bound, 1)).join(" to ") ?? "–",
+      createElement(
+        "strong",
+        { class: { better: "good", worse: "bad" }[period.result] ?? "" },
+        formatPercent(period.gain_percent, 2),
+      ),
+      period.interval_percent?.map((bound) => formatPercent(bound, 2)).join(" to ") ?? "–",
     ),
   );
   setText("gain-summary", report.summary);
   setText("gain-unit", `Mean absolute error in ${formatter.unit}`);
   setText("gain-method", report.method);
   updateChildren(getElement("gain-periods"), ...rows);
-  getElement("gain-download").dataset.fileName = `splitcast-gain-${report.site_id}-${report.end.slice(0, 10)}.md`;
+  getElement("gain-download").dataset.fileName =
+    `splitcast-gain-${report.site_id}-${report.end.slice(0, 10)}.md`;
 }
 
 getElement("gain-download").addEventListener("click", async ({ target }) => {

@@ -1,7 +1,14 @@
 // The region map of `splitcast demo`. Controls are created once, so they keep the focus.
 
 import { computeDeviations } from "./deviation.js";
-import { createBadge, createElement, createRow, getElement, setText, updateChildren } from "./dom.js";
+import {
+  createBadge,
+  createElement,
+  createRow,
+  getElement,
+  setText,
+  updateChildren,
+} from "./dom.js";
 import { createFormatter, formatNumber, parseTime } from "./format.js";
 import { RoadMap } from "./road_map.js";
 import { requestJson, startPolling } from "./session.js";
@@ -19,7 +26,8 @@ const PROCESS_STATES = {
 let region = null; // the body of /roads, with the page's elements
 let formatter = null;
 
-const getDetectorUrl = (siteId, detectorId) => `${region.sites[siteId].dashboard_url}&detector=${detectorId}`;
+const getDetectorUrl = (siteId, detectorId) =>
+  `${region.sites[siteId].dashboard_url}&detector=${detectorId}`;
 
 function createActionButton(siteId, attributes, getAction) {
   const button = createElement("button", attributes);
@@ -41,10 +49,18 @@ function addSite(siteId, site) {
   const center = region.coordinates[site.detectors[0]]; // where the site's roads meet
   const icon = L.divIcon({ html: label, className: "site-label", iconSize: LABEL_SIZE_PX });
   L.marker(center, { icon, keyboard: false }).addTo(region.roadMap.map);
-  const pauseButton = createActionButton(siteId, {}, () => (state === "paused" ? "resume" : "pause"));
+  const pauseButton = createActionButton(siteId, {}, () =>
+    state === "paused" ? "resume" : "pause",
+  );
   const killButton = createActionButton(siteId, { class: "bad" }, () => "kill");
   killButton.textContent = "Kill";
-  const row = createRow(createElement("a", link, siteId), "", "", "", createElement("div", { class: "actions" }, pauseButton, killButton));
+  const row = createRow(
+    createElement("a", link, siteId),
+    "",
+    "",
+    "",
+    createElement("div", { class: "actions" }, pauseButton, killButton),
+  );
   const [, stateCell, stepCell, errorCell] = row.cells;
   stepCell.className = errorCell.className = "optional";
   getElement("sites").append(row);
@@ -58,9 +74,12 @@ function addSite(siteId, site) {
     updateChildren(stepCell, formatNumber(summary.step));
     updateChildren(errorCell, formatter.formatValue(summary.errors.served?.[0]));
     updateChildren(pauseButton, state === "paused" ? "Resume" : "Pause");
-    for (const button of [pauseButton, killButton]) button.setAttribute("aria-disabled", state === "down");
+    for (const button of [pauseButton, killButton])
+      button.setAttribute("aria-disabled", state === "down");
     const unknown = site.detectors.map((id) => [id, { level: "unknown", flags: [] }]);
-    region.roadMap.showDeviations(summary.forecast.forecasts ? computeDeviations(summary.forecast, 0) : unknown);
+    region.roadMap.showDeviations(
+      summary.forecast.forecasts ? computeDeviations(summary.forecast, 0) : unknown,
+    );
   };
 }
 
@@ -69,26 +88,57 @@ async function buildRegion() {
   formatter = createFormatter(region.parameters);
   document.body.classList.add("signed-in");
   const sites = Object.entries(region.sites);
-  const owners = new Map(sites.flatMap(([siteId, site]) => site.detectors.map((id) => [id, siteId])));
-  region.roadMap = new RoadMap(getElement("map"), new Map(Object.entries(region.coordinates)), region.links, {
-    describeDetector: (id) => `${region.names[id] ?? id} (${owners.get(id)})`,
-    selectDetector: (id) => open(getDetectorUrl(owners.get(id), id), "_blank", "noopener"),
-    radius: sites.length > 25 ? 1.5 : 3,
-  });
+  const owners = new Map(
+    sites.flatMap(([siteId, site]) => site.detectors.map((id) => [id, siteId])),
+  );
+  region.roadMap = new RoadMap(
+    getElement("map"),
+    new Map(Object.entries(region.coordinates)),
+    region.links,
+    {
+      describeDetector: (id) => `${region.names[id] ?? id} (${owners.get(id)})`,
+      selectDetector: (id) => open(getDetectorUrl(owners.get(id), id), "_blank", "noopener"),
+      radius: sites.length > 25 ? 1.5 : 3,
+    },
+  );
   region.updaters = new Map(sites.map(([siteId, site]) => [siteId, addSite(siteId, site)]));
   region.eventItems = [];
+  // Labels that would overlap appear on zooming in. The first two sites are adjacent.
+  const { map } = region.roadMap;
+  const updateLabels = () => {
+    const [first, second] = sites
+      .slice(0, 2)
+      .map(([, site]) => map.project(region.coordinates[site.detectors[0]]));
+    getElement("map").classList.toggle("dense", second?.distanceTo(first) < LABEL_SIZE_PX[0]);
+  };
+  map.on("zoomend", updateLabels);
+  updateLabels();
 }
 
 function renderEvents(reports) {
   reports.forEach(({ event, is_active: isActive, observation }, index) => {
     if (!region.eventItems[index]) {
-      const link = createElement("a", { href: getDetectorUrl(event.site_id, event.detector_id), target: "_blank" }, `Watch ${event.site_id}`);
-      region.eventItems[index] = createElement("li", {}, createElement("strong", {}), ` ${event.description} `, link, createElement("p", {}));
+      const link = createElement(
+        "a",
+        { href: getDetectorUrl(event.site_id, event.detector_id), target: "_blank" },
+        `Watch ${event.site_id}`,
+      );
+      region.eventItems[index] = createElement(
+        "li",
+        {},
+        createElement("strong", {}),
+        ` ${event.description} `,
+        link,
+        createElement("p", {}),
+      );
       getElement("events").append(region.eventItems[index]);
     }
     const [title, , observationText] = region.eventItems[index].children;
     title.className = isActive ? "bad" : "";
-    updateChildren(title, `${isActive ? "Now, " : ""}${formatter.formatClock(event.start)}–${formatter.formatClock(event.end)}`);
+    updateChildren(
+      title,
+      `${isActive ? "Now, " : ""}${formatter.formatClock(event.start)}–${formatter.formatClock(event.end)}`,
+    );
     updateChildren(observationText, observation);
   });
   region.roadMap.showSelection(reports.find((report) => report.is_active)?.event.detector_id);
@@ -99,8 +149,14 @@ async function refreshPage() {
   const { sites, events } = await requestJson("sites");
   for (const [siteId, updateSite] of region.updaters) updateSite(sites[siteId]);
   renderEvents(events);
-  const origin = Object.values(sites).map(({ forecast }) => forecast.origin ?? "").sort().at(-1);
-  setText("origin", origin && `${formatter.formatFullTime(parseTime(origin))}, running at 60 times real time`);
+  const origin = Object.values(sites)
+    .map(({ forecast }) => forecast.origin ?? "")
+    .sort()
+    .at(-1);
+  setText(
+    "origin",
+    origin && `${formatter.formatFullTime(parseTime(origin))}, running at 60 times real time`,
+  );
 }
 
 startPolling(refreshPage, POLL_PERIOD_MS, (time) => formatter.formatFullTime(time));

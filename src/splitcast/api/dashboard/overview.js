@@ -18,7 +18,10 @@ function describeCounts(deviations, clockText) {
   const [belowCount, aboveCount, unknownCount] = ["below", "above", "unknown"].map(
     (level) => all.filter((deviation) => deviation.level === level).length,
   );
-  const parts = [belowCount && `${belowCount} well below typical`, aboveCount && `${aboveCount} well above typical`];
+  const parts = [
+    belowCount && `${belowCount} well below typical`,
+    aboveCount && `${aboveCount} well above typical`,
+  ];
   if (unknownCount === all.length) return `No typical values for ${clockText} yet`;
   const finding = parts.filter(Boolean).join(", ") || "nothing unusual";
   return `At ${clockText}: ${finding}`;
@@ -29,6 +32,7 @@ export class Overview {
   #filter = getElement("filter");
   #rows = new Map(); // the rows on the page, by detector id
   #rowLimit = PAGE_SIZE;
+  #sharedFlags = [];
   #view = null;
   rankedIds = [];
 
@@ -38,7 +42,9 @@ export class Overview {
     });
     this.#body.addEventListener("keydown", (event) => {
       const row = event.target.closest("tr");
-      const nextRow = { ArrowDown: row.nextElementSibling, ArrowUp: row.previousElementSibling }[event.key];
+      const nextRow = { ArrowDown: row.nextElementSibling, ArrowUp: row.previousElementSibling }[
+        event.key
+      ];
       if (!nextRow) return;
       event.preventDefault();
       nextRow.querySelector("button").focus();
@@ -61,12 +67,30 @@ export class Overview {
     const { deviations, detectors, actuals, formatter, targetTime, selectedId } = view;
     const all = [...deviations.values()];
     const flaggedCount = all.filter(({ flags }) => flags.length).length;
-    setText("headline", describeCounts(deviations, view.origin > 0 && formatter.formatClock(targetTime)));
-    setText("counts", `${formatNumber(all.length)} detectors, ${formatNumber(flaggedCount)} flagged. Values in ${formatter.unit}.`);
+    setText(
+      "headline",
+      describeCounts(deviations, view.origin > 0 && formatter.formatClock(targetTime)),
+    );
+    // A flag that every detector has is stated once.
+    this.#sharedFlags =
+      all.length > 1
+        ? all[0].flags.filter((flag) => all.every(({ flags }) => flags.includes(flag)))
+        : [];
+    const sharedTexts = this.#sharedFlags.map((flag) => describeFlag(flag)[0].toLowerCase());
+    const flagText = sharedTexts.length
+      ? `all flagged: ${sharedTexts.join(", ")}`
+      : `${formatNumber(flaggedCount)} flagged`;
+    setText(
+      "counts",
+      `${formatNumber(all.length)} detectors, ${flagText}. Values in ${formatter.unit}.`,
+    );
     const table = this.#body.parentElement;
     table.classList.toggle("without-now", !actuals);
-    table.classList.toggle("without-speed", all.every(({ speed }) => speed === null));
-    table.classList.toggle("without-load", !all.some((_, index) => this.#getLoad(this.rankedIds[index])));
+    table.classList.toggle(
+      "without-speed",
+      all.every(({ speed }) => speed === null),
+    );
+    table.classList.toggle("without-load", !this.rankedIds.some((id) => this.#getLoad(id)));
 
     const search = this.#filter.value.trim().toLowerCase();
     const matches = this.rankedIds.filter((id) => {
@@ -85,7 +109,10 @@ export class Overview {
       row.querySelector("button").tabIndex = id === tabStopId ? 0 : -1;
     }
     const rows = [...this.#rows.values()];
-    if (rows.length !== this.#body.rows.length || rows.some((row, index) => row !== this.#body.rows[index])) {
+    if (
+      rows.length !== this.#body.rows.length ||
+      rows.some((row, index) => row !== this.#body.rows[index])
+    ) {
       const { scrollTop } = table.parentElement;
       this.#body.replaceChildren(...rows);
       table.parentElement.scrollTop = scrollTop;
@@ -102,9 +129,19 @@ export class Overview {
   }
 
   #createRow(id) {
-    const header = createElement("th", { scope: "row" }, createElement("button", {}), createElement("div", {}));
+    const header = createElement(
+      "th",
+      { scope: "row" },
+      createElement("button", {}),
+      createElement("div", {}),
+    );
     const classes = ["now", "value", "typical", "deviation", "speed", "load"];
-    return createElement("tr", { "data-id": id }, header, ...classes.map((name) => createElement("td", { class: name })));
+    return createElement(
+      "tr",
+      { "data-id": id },
+      header,
+      ...classes.map((name) => createElement("td", { class: name })),
+    );
   }
 
   #updateRow(row, id) {
@@ -116,11 +153,15 @@ export class Overview {
     row.dataset.level = deviation.level;
     button.setAttribute("aria-pressed", id === selectedId);
     updateChildren(button, name || id);
-    const badges = deviation.flags.map((flag) => createBadge(describeFlag(flag)));
+    const badges = deviation.flags
+      .filter((flag) => !this.#sharedFlags.includes(flag))
+      .map((flag) => createBadge(describeFlag(flag)));
     updateChildren(notes, ...(name ? [createElement("small", {}, id)] : []), ...badges);
     const arrow = isUnusual(deviation) ? { below: "▼ ", above: "▲ " }[deviation.level] : "";
     const texts = [
-      ...[actuals?.[id], deviation.value, deviation.typical].map((value) => formatter.formatValue(value)),
+      ...[actuals?.[id], deviation.value, deviation.typical].map((value) =>
+        formatter.formatValue(value),
+      ),
       arrow + formatDeviation(deviation, formatter),
       formatNumber(deviation.speed),
       this.#getLoad(id) ?? "–",

@@ -10,11 +10,14 @@ export class RoadMap {
 
   // `positions` maps detector ids to [latitude, longitude]; `links` are [from id, to id].
   constructor(element, positions, links, { describeDetector, selectDetector, radius }) {
-    this.map = L.map(element, { attributionControl: false, zoomSnap: 0, maxZoom: 19, scrollWheelZoom: false });
+    // One finger and the wheel scroll the page; two fingers, or the wheel after a click, move the map.
+    const gestures = { dragging: !L.Browser.mobile, scrollWheelZoom: false };
+    this.map = L.map(element, { attributionControl: false, zoomSnap: 0, maxZoom: 19, ...gestures });
     this.map.on("focus", () => this.map.scrollWheelZoom.enable());
     this.map.on("blur", () => this.map.scrollWheelZoom.disable());
     const bounds = L.latLngBounds([...positions.values()]);
-    const fitBounds = () => this.map.invalidateSize().fitBounds(bounds, { padding: [24, 24], animate: false });
+    const fitBounds = () =>
+      this.map.invalidateSize().fitBounds(bounds, { padding: [24, 24], animate: false });
     fitBounds();
     L.control.scale({ imperial: false }).addTo(this.map);
     this.map.createPane("detectors");
@@ -25,16 +28,26 @@ export class RoadMap {
       this.#layers.set(id, [marker.addTo(this.map)]);
     }
     for (const link of links.filter((ids) => ids.every((id) => positions.has(id)))) {
-      const line = L.polyline(link.map((id) => positions.get(id)), { className: "road", interactive: false });
+      const line = L.polyline(
+        link.map((id) => positions.get(id)),
+        { className: "road", interactive: false },
+      );
       this.#layers.get(link[1]).push(line.addTo(this.map));
       // Opposite carriageways would cover each other, so each moves to its right by a few pixels.
       const [start, end] = line.getLatLngs().map((position) => this.map.project(position, 20));
-      const direction = end.subtract(start).multiplyBy((radius + 0.5) / (end.distanceTo(start) || 1));
+      const direction = end
+        .subtract(start)
+        .multiplyBy((radius + 0.5) / (end.distanceTo(start) || 1));
       const translate = `${-direction.y}px ${direction.x}px`;
       line.getElement().style.translate = translate;
       for (const id of link) this.#layers.get(id)[0].getElement().style.translate ||= translate;
     }
-    const ring = { radius: radius + 6, className: "selection", interactive: false, pane: "detectors" };
+    const ring = {
+      radius: radius + 6,
+      className: "selection",
+      interactive: false,
+      pane: "detectors",
+    };
     this.#selection = L.circleMarker(bounds.getCenter(), ring);
     this.radius = radius;
     this.resizeObserver = new ResizeObserver(fitBounds);
@@ -44,7 +57,9 @@ export class RoadMap {
   showDeviations(deviations) {
     for (const [id, deviation] of deviations) {
       const layers = this.#layers.get(id);
-      const hasFault = deviation.flags.some((flag) => !["warming_up", "planned", "closed"].includes(flag));
+      const hasFault = deviation.flags.some(
+        (flag) => !["warming_up", "planned", "closed"].includes(flag),
+      );
       if (!layers || this.#levels.get(id) === deviation.level + hasFault) continue;
       this.#levels.set(id, deviation.level + hasFault);
       layers[0].setRadius(this.radius + (isUnusual(deviation) ? 2.5 : 0));

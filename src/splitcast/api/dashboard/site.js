@@ -8,7 +8,13 @@ import { renderGainReport } from "./gain.js";
 import { renderHealth } from "./health.js";
 import { formatDeviation, Overview } from "./overview.js";
 import { RoadMap } from "./road_map.js";
-import { getPageState, PermissionError, requestJson, setPageState, startPolling } from "./session.js";
+import {
+  getPageState,
+  PermissionError,
+  requestJson,
+  setPageState,
+  startPolling,
+} from "./session.js";
 
 const POLL_PERIOD_MS = 1500;
 const SLOW_POLL_PERIOD_MS = 15_000; // of the detector list and the gain report
@@ -40,7 +46,9 @@ function replaceSite(site) {
   document.title = `${site.site_id} · splitcast`;
   setText("site-id", site.site_id);
   const located = site.detectors.filter(({ latitude }) => latitude !== null);
-  const positions = new Map(located.map((detector) => [detector.detector_id, [detector.latitude, detector.longitude]]));
+  const positions = new Map(
+    located.map((detector) => [detector.detector_id, [detector.latitude, detector.longitude]]),
+  );
   getElement("map-section").hidden = !positions.size;
   roadMap?.remove();
   const options = { describeDetector, selectDetector, radius: positions.size > 300 ? 3 : 5 };
@@ -55,11 +63,18 @@ function renderForecast() {
   view.origin = parseTime(forecast.origin);
   view.targetTime = view.origin + 60 * forecast.horizons_min[view.horizonIndex];
   view.deviations = computeDeviations(forecast, view.horizonIndex);
-  const key = JSON.stringify([forecast.origin, forecast.latest_reading, view.horizonIndex, [...view.deviations].map(([id, { level }]) => id + level)]);
+  const key = JSON.stringify([
+    forecast.origin,
+    forecast.latest_reading,
+    view.horizonIndex,
+    [...view.deviations].map(([id, { level }]) => id + level),
+  ]);
   if (key !== rankingKey) overview.rankDetectors(view.deviations);
   rankingKey = key;
   // Until the user selects a detector, the chart shows the one that ranks first.
-  view.selectedId = view.deviations.has(getPageState("detector")) ? getPageState("detector") : overview.rankedIds[0];
+  view.selectedId = view.deviations.has(getPageState("detector"))
+    ? getPageState("detector")
+    : overview.rankedIds[0];
   setText("origin", view.origin > 0 ? formatter.formatFullTime(view.origin) : "");
   overview.render(view);
   roadMap?.showDeviations(view.deviations);

@@ -39,7 +39,8 @@ const describeCode = (terms, code) => terms[code] ?? [code.replaceAll("_", " "),
 
 export const describeFlag = (flag) => describeCode(FLAGS, flag);
 
-export const describeSuspectCause = (cause) => `Readings ignored: ${SUSPECT_CAUSES[cause] ?? cause}`;
+export const describeSuspectCause = (cause) =>
+  `Readings ignored: ${SUSPECT_CAUSES[cause] ?? cause}`;
 
 export const describeNeighbor = ({ connection, state }) =>
   describeCode(NEIGHBOR_STATES, connection === "connected" ? state : connection);
