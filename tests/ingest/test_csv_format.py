@@ -110,6 +110,11 @@ def test_unusable_table_names_the_cause(body, message):
         parse_body(body)
 
 
+def test_overlong_line_is_refused():
+    with pytest.raises(InputError, match="a line of more than 262,144 characters"):
+        parse_body(LONG + "1," * 1_000_000)
+
+
 def test_request_with_too_many_cells_is_refused_before_padding():
     with pytest.raises(InputError, match="more than 1,000,000 cells"):
         parse_body("time,a" + ",x" * 2000 + "\n1" * 100_000)

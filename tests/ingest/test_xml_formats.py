@@ -113,9 +113,10 @@ def test_sumo_counts_are_summed_per_minute(tmp_path):
         ("<detector>", "not valid XML"),
         ('<!DOCTYPE a [<!ENTITY b "c">]><a>&b;</a>', "not valid XML"),
         ("<html/>", "no DATEX II"),
+        (f"<a b='{'c' * 400_000}'/>", "longer than 262,144 bytes"),
         ("<a>" * 2_000_000, "deeper than 64 levels"),
     ],
-    ids=range(7),
+    ids=range(8),
 )
 def test_unusable_xml_names_the_cause(body, message):
     with pytest.raises(InputError, match=message):

@@ -23,6 +23,7 @@ from splitcast.region.table import Table
 REQUEST_BLOCK_LENGTH = 1 << 16  # characters; short, since splitting holds the GIL
 FILE_BLOCK_LENGTH = 1 << 21
 MAX_BLOCK_CELL_COUNT = 1 << 21  # short rows under a wide header are padded
+MAX_LINE_LENGTH = 1 << 18
 MAX_CELL_LINE_COUNT = 10_000
 
 
@@ -46,9 +47,9 @@ def _split_blocks(
 ) -> Iterator[CellBatch]:
     max_cell_count, line_number = context.max_cell_count, table.header_line_number
     block_length = REQUEST_BLOCK_LENGTH if max_cell_count else FILE_BLOCK_LENGTH
-    while block := text.read(block_length) + text.readline():
+    while block := text.read(block_length) + _read_line(text, table.source):
         if '"' in block and block.count('"') % 2:
-            block = _close_quote(block, text, table.delimiter)
+            block = _close_quote(block, text, table)
         if not line_number:
             block = block.removeprefix("\ufeff")
         line_count = _count_lines(block)
@@ -75,21 +76,27 @@ def _split_blocks(
         line_number += line_count
 
 
+def _read_line(text: IO[str], source: str) -> str:
+    if len(line := text.readline(MAX_LINE_LENGTH)) == MAX_LINE_LENGTH:
+        raise InputError(f"{source} has a line of more than {MAX_LINE_LENGTH:,} characters")
+    return line
+
+
 def _count_lines(block: str) -> int:
     count = block.count("\n") + (block[-1:] not in "\r\n")
     return count + block.count("\r") - block.count("\r\n") if "\r" in block else count
 
 
-def _close_quote(block: str, text: IO[str], delimiter: str) -> str:
+def _close_quote(block: str, text: IO[str], table: Table) -> str:
     """Add the rest of a quoted cell. A quote that is never closed becomes a part of its cell."""
     lines = io.StringIO(block, newline="").readlines()
     for _ in range(MAX_CELL_LINE_COUNT):
-        lines.append(text.readline())
+        lines.append(_read_line(text, table.source))
         if lines[-1].count('"') % 2:
             return "".join(lines)
     index = max(index for index, line in enumerate(lines) if line.count('"') % 2)
     prefix, _, cell = lines[index].rstrip().rpartition('"')
-    if prefix.rstrip(" ")[-1:] in ("", delimiter):
+    if prefix.rstrip(" ")[-1:] in ("", table.delimiter):
         lines[index] = f'{prefix}"""{cell}"\n'
     return "".join(lines)
 

@@ -17,6 +17,7 @@ from splitcast.region.table import DELIMITERS, Table, iterate_header_candidates
 
 MAX_HEAD_LINE_COUNT = 200
 MAX_HEAD_LENGTH = 1 << 18  # characters; also the limit of the header line
+MAX_TITLE_LINE_LENGTH = 300
 TIME_PATTERN = re.compile(r"\d:\d\d|\d{10}")
 
 
@@ -35,10 +36,11 @@ def read_csv(stream: IO[bytes], source: str, context: ReadContext) -> SampleSet:
 def read_text(text: IO[str], source: str, context: ReadContext) -> SampleSet:
     head = _read_head(text, source, bool(context.description.no_header))
     table = _find_header(head, source, context)
-    title = head[: len(head) - len(table.body)].splitlines()[:-1]
+    title_lines = head[: len(head) - len(table.body)].splitlines()[:-1]
+    title = "\n".join(line[:MAX_TITLE_LINE_LENGTH] for line in title_lines)
     rows = list(islice(table.iterate_rows(), MAX_HEAD_LINE_COUNT))
     header = Header(table.header, source, context.description)
-    layout = find_layout(header, [cells for _, cells in rows], "\n".join(title), context)
+    layout = find_layout(header, [cells for _, cells in rows], title, context)
     skipped_line_count = rows[0][0] if layout.has_unit_row else table.header_line_number
 
     def open_text() -> IO[str]:

@@ -197,7 +197,10 @@ class TimeParser:
                     raise ValueError("the UTC offset is over 14 hours")
             return _Clock(_count_seconds(*match.group(1, 2, 3, 4)), offset_s)
         if NUMBER_PATTERN.fullmatch(text.removesuffix(" (number)")):
-            raise ValueError(f"the time of day is a bare number; set {format_option('time_unit')}")
+            raise ValueError(
+                f"the time of day is a bare number; set {format_option('time_unit')} to seconds, "
+                "minutes, hours, days or hhmm"
+            )
         return None
 
     def _is_range(self, match: re.Match[str]) -> bool:

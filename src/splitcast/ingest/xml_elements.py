@@ -11,7 +11,22 @@ from splitcast.ingest.cells import quote_text
 
 MAX_DEPTH = 64
 MAX_RECORD_ELEMENT_COUNT = 20_000
+MAX_TAG_SIZE = 1 << 18
 CELLS_PER_ELEMENT = 3
+
+
+class _TagSizeLimit:
+    """The parser builds all attributes of a tag before it reports the tag."""
+
+    def __init__(self, stream: IO[bytes]) -> None:
+        self.unparsed_size = 0  # bytes read since the last tag
+        self._stream = stream
+
+    def read(self, size: int = -1) -> bytes:
+        if self.unparsed_size > MAX_TAG_SIZE:
+            raise ValueError(f"a tag or a text is longer than {MAX_TAG_SIZE:,} bytes")
+        self.unparsed_size += len(content := self._stream.read(size))
+        return content
 
 
 def iterate_records(
@@ -21,8 +36,10 @@ def iterate_records(
     ancestors: list[Element] = []
     record: Element | None = None
     record_start = element_count = 0
+    reader = _TagSizeLimit(stream)
     try:
-        for event, element in iterparse(stream, events=("start", "end")):
+        for event, element in iterparse(reader, events=("start", "end")):
+            reader.unparsed_size = 0
             if event == "end":
                 ancestors.pop()
                 if record is not None and element is record:
