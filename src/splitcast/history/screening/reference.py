@@ -51,36 +51,38 @@ class Statistics(NamedTuple):
 class Reference:
     """Each is [hour, D] unless noted, and NaN where no earlier day has readings."""
 
-    typical: Floats  # median of the days of the same type
+    typical: Floats  # median of the days of the same type; for other targets than flow, high
     low: Floats
     high: Floats
     noise: Floats
     repeat_rate: Floats
     zero_rate: Floats
     peak: Floats  # [D] the highest hourly mean ever reached on two days; NaN until mature
-    ceiling: Floats  # [D]
+    ceiling: Floats  # [D] for one reading
+    hourly_ceiling: Floats  # [D] for the mean of an hour
     # [D] The lowest reading, if the detector rests at it on several days. A station that adds a
     # constant for a failed lane reports it whenever the other lanes are empty, for any duration.
     floor: Floats
     was_excessive: Booleans  # [D] on one of the last three days
 
 
-def summarize_day(values: Floats, causes: Causes, ceiling: Floats) -> Floats:
+def summarize_day(values: Floats, causes: Causes, reference: Reference) -> Floats:
     """Return the Statistics [6, hour, D] of a whole day's values and causes [row, D]."""
     rows_per_hour = len(values) // HOURS
-    is_learned = (causes < FIRST_SUSPECT) & (causes != Cause.PLANNED)
-    excess_counts = (values > ceiling).sum(axis=0, dtype=np.int32)
-    is_excessive = excess_counts > MAX_EXCESS_HOURS * rows_per_hour
-    is_learned &= ~is_excessive
-    usable = np.where(is_learned, values, np.float32(np.nan))
-    roots = np.sqrt(usable)
-    changes = np.square(roots - np.roll(roots, 1, axis=0))
     ones = np.ones(rows_per_hour, np.float32)
 
     def sum_hours(terms: Floats | Booleans) -> Floats:
         totals: Floats = ones @ terms.astype(np.float32, copy=False).reshape(HOURS, len(ones), -1)
         return totals
 
+    present_counts = sum_hours(values >= 0)
+    hour_totals = sum_hours(np.fmin(np.fmax(values, 0), 1.5 * reference.ceiling))  # bounds spikes
+    excess_hours = (hour_totals > present_counts * reference.hourly_ceiling).sum(axis=0)
+    is_excessive = excess_hours > MAX_EXCESS_HOURS
+    is_learned = (causes < FIRST_SUSPECT) & (causes != Cause.PLANNED) & ~is_excessive
+    usable = np.where(is_learned, values, np.float32(np.nan))
+    roots = np.sqrt(usable)
+    changes = np.square(roots - np.roll(roots, 1, axis=0))
     counts, pair_counts = sum_hours(usable >= 0), sum_hours(changes >= 0)
     lowest = np.fmin.reduce(usable)
     has_floor = sum_hours((changes == 0) & (usable == lowest)) > 0
@@ -90,7 +92,7 @@ def summarize_day(values: Floats, causes: Causes, ceiling: Floats) -> Floats:
             noise=np.sqrt(sum_hours(np.fmax(changes, 0)) / pair_counts),
             repeat_rate=sum_hours((changes == 0) & (usable > 0))
             / sum_hours((changes >= 0) & (usable > 0)),
-            zero_rate=np.where(counts > 0, sum_hours(values == 0) / sum_hours(values >= 0), np.nan),
+            zero_rate=np.where(counts > 0, sum_hours(values == 0) / present_counts, np.nan),
             floor=np.where(has_floor, lowest, np.nan),
             is_excessive=np.tile(is_excessive.astype(np.float32), (HOURS, 1)),
         )
@@ -122,6 +124,8 @@ def build_reference(
 
     daily_peaks = np.sort(np.fmax(np.fmax.reduce(days.mean, axis=1), 0), axis=0)
     is_mature = (daily_peaks > 0).sum(axis=0) >= MATURE_DAYS
+    if not tolerances.is_count:
+        typical = high.copy()  # a jam that is typical of an hour may be absent
     hourly = {
         "typical": replace_nan(typical, median),
         "low": _combine_adjacent_hours(np.fmin, low),
@@ -143,19 +147,29 @@ def build_reference(
     level = tolerances.level_factor * replace_nan(peak.copy(), early_peak)
     (usual_noise,) = compute_quantiles(hourly["noise"], (0.5,))
     ceiling = np.square(np.sqrt(level) + 3 * usual_noise)
+    hourly_ceiling = np.square(np.sqrt(level) + 3 * usual_noise / rows_per_hour**0.5)
     floors = np.fmin.reduce(days.floor, axis=1)
     frequencies = (floors == floors[:, None]).sum(axis=0, dtype=np.uint8)
     floor = floors[frequencies.argmax(axis=0), np.arange(len(peak))]
     floor[frequencies.max(axis=0) < 2] = np.nan
     was_excessive = (days.is_excessive[-4:, 0] > 0).sum(axis=0) > 0
-    return Reference(**hourly, peak=peak, ceiling=ceiling, floor=floor, was_excessive=was_excessive)
+    return Reference(
+        **hourly,
+        peak=peak,
+        ceiling=ceiling,
+        hourly_ceiling=hourly_ceiling,
+        floor=floor,
+        was_excessive=was_excessive,
+    )
 
 
 def interpolate_typical(reference: Reference, hours: Floats) -> Floats:
     """Return [len(hours), D]: the typical value at fractional hours of the day."""
-    earlier = np.floor(hours - 0.5).astype(np.int64)
+    # Not across midnight: the other end of this day may be of another day type than its neighbor.
+    positions = np.clip(hours - 0.5, 0, HOURS - 1)
+    earlier = positions.astype(np.int64)
     before, after = reference.typical[earlier], reference.typical[(earlier + 1) % HOURS]
-    values: Floats = before + (hours - 0.5 - earlier).astype(np.float32)[:, None] * (after - before)
+    values: Floats = before + (positions - earlier).astype(np.float32)[:, None] * (after - before)
     if np.isnan(reference.typical).any():
         replace_nan(values, reference.typical[hours.astype(np.int64)])
     return values

@@ -19,6 +19,7 @@ MIN_RATIO = 1e-3
 DROP_QUANTILE = 0.8  # a drop must include this fraction of the detectors
 MIN_BASELINE = -0.6  # times the step; a rise from a lower level may be a return to normal
 MAX_GAP_S = 3600
+BRIEF_EPISODE_S = 12 * 3600
 
 
 class ScaleState(NamedTuple):
@@ -80,7 +81,8 @@ def find_wrong_scale(
     for sample in map(_Sample, *(column[indices].tolist() for column in columns)):
         was_wrong = state.episode_length > 0
         if was_wrong:
-            state = _continue_episode(state, sample, up, down)
+            is_brief = state.episode_length * interval_s < BRIEF_EPISODE_S
+            state = _continue_episode(state, sample, is_brief, up, down)
         else:
             has_gap = (sample.row - state.row) * interval_s > MAX_GAP_S
             state = _start_episode(state, sample, has_gap, up, down)
@@ -111,19 +113,26 @@ def _start_episode(
     return normal
 
 
-def _continue_episode(state: ScaleState, sample: _Sample, up: float, down: float) -> ScaleState:
-    """An episode ends with a step back, at a normal level, or if its mean no longer proves it."""
+def _continue_episode(
+    state: ScaleState, sample: _Sample, is_brief: bool, up: float, down: float
+) -> ScaleState:
+    """An episode ends with a step back, or if its mean no longer proves it.
+
+    A brief one also ends at a normal level. A long one does not, as that may be a quiet holiday;
+    instead its baseline becomes the typical level.
+    """
     normal = ScaleState(sample.row, sample.level, sample.has_reference)
     sign, step = (1, up) if state.get_offset() > 0 else (-1, down)
     offset = sign * (sample.level - state.baseline) / step
-    has_stepped_back = sign * (state.level - sample.level) > step / 2 and offset < 3 / 4
+    min_step = step / 2 if is_brief else min(0.6 * abs(state.get_offset()), step)
+    has_stepped_back = sign * (state.level - sample.level) > min_step and offset < 3 / 4
     is_unproven = (
         abs(state.get_offset()) < 0.85 * step or sample.has_reference != state.has_reference
     )
-    if has_stepped_back or offset < 1 / 3 or is_unproven:
+    if has_stepped_back or (is_brief and offset < 1 / 3) or is_unproven:
         return normal
     return normal._replace(
-        baseline=state.baseline,
+        baseline=0.0 if sample.has_reference and not is_brief else state.baseline,
         episode_length=state.episode_length + 1,
         episode_total=state.episode_total + sample.level,
     )

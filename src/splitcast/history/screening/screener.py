@@ -1,12 +1,13 @@
 """Applies the rules to a window of readings, and again from a checkpoint when a reading changes."""
 
+import math
 from collections.abc import Mapping
 from dataclasses import asdict, dataclass, replace
 
 import msgspec
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers, fill_forward
+from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles, fill_forward
 from splitcast.history.periods import Period, mark_periods
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
@@ -113,7 +114,7 @@ class Screener:
             if end % day_rows == 0 and state.reference is not None:
                 rows = np.arange(end - day_rows, end)
                 values, causes = self._targets.read_rows(rows), self.causes.read_rows(rows)
-                summary = summarize_day(values, causes, state.reference.ceiling)
+                summary = summarize_day(values, causes, state.reference)
                 self._summaries[end // day_rows - 1] = summary
             start = end
         self.first_state, self.state = next(iter(self._checkpoints.values())), state
@@ -180,7 +181,17 @@ class Screener:
             self._tolerances,
             self._rows_per_day // HOURS,
         )
-        return replace(state, reference=reference)
+        scale = state.scale
+        if state.reference is not None:
+            # A change of the reference is no step of the readings.
+            hour = row % self._rows_per_day * HOURS // self._rows_per_day
+            with np.errstate(invalid="ignore", divide="ignore"):
+                (ratio,) = compute_quantiles(
+                    (state.reference.typical[hour - 1] / reference.typical[hour])[:, None], (0.5,)
+                )
+            if 0 < ratio[0] < np.inf:
+                scale = scale._replace(level=scale.level + math.log(ratio[0]))
+        return replace(state, reference=reference, scale=scale)
 
     def _screen_rows(self, start: int, stop: int, state: ScreeningState) -> ScreeningState:
         assert state.reference is not None
@@ -201,10 +212,8 @@ class Screener:
         is_stuck, repeat_evidence = rules.sum_repeat_evidence(
             values, filled[:-1], hours, jumps, state.repeat_evidence
         )
-        # A jam that is usual at this hour may be absent, so speeds are compared with free flow.
-        usual = typical if self._tolerances.is_count else state.reference.high[hours]
         directions, scale = find_wrong_scale(
-            values, usual, start, self._grid.interval_s, self._tolerances, state.scale
+            values, typical, start, self._grid.interval_s, self._tolerances, state.scale
         )
         causes: Causes = np.zeros(values.shape, np.uint8)
         causes[is_spike] = Cause.SPIKE
