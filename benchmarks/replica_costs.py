@@ -15,7 +15,6 @@ from contextlib import suppress
 from pathlib import Path
 
 import psutil
-from msgspec.structs import asdict, replace
 
 from benchmarks.reference_load.deployment import create_region, run_splitcast
 from splitcast.cluster.api_client import request_json
@@ -29,7 +28,7 @@ TIMEOUT_S = 60.0
 
 def list_replicas(region: Path) -> list[ClusterSite]:
     (site,) = (site for site in read_inventory(region) if site.site_id == SITE_ID)
-    return [replace(site, **asdict(replica)) for replica in site.replicas]
+    return site.list_replicas()
 
 
 def wait_until(predicate: Callable[[], object]) -> float:

@@ -41,7 +41,7 @@ election must be unanimous, and any replica with data refuses it.
 
 ## What the simulator found
 
-A schedule takes 60 ms. The first 400 passed. The first 10,000 had 25 failures, none of safety:
+A schedule takes 60 ms. The first 400 passed. The first 10,000 had 25 failures. The 12 that were examined had three causes, whose fixes cleared all:
 
 | Finding | Fix |
 |---|---|
@@ -49,7 +49,7 @@ A schedule takes 60 ms. The first 400 passed. The first 10,000 had 25 failures, 
 | Four voters split their votes for ever: each vote is a promise for 0.8 s, and two candidates kept renewing theirs. | After a split vote the backoff doubles. |
 | "Serves before admission", while a snapshot was being written | The checker's error |
 
-After these, 10,000 schedules pass: 25.9 million events, 246,000 steps, 101,000 faults, 12,700 lost or old disks and
+After these, 10,000 schedules pass: 25.9 million events, 246,000 steps, 100,000 faults, 12,700 lost or old disks and
 11,000 group changes. In the 2,000 with one fault in a healthy site, 60% of them at a chosen event of a switch, the
 serving gap had a median of 0, a 90th percentile of 0.23 s and a maximum of 0.90 s.
 

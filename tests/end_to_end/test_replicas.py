@@ -62,6 +62,8 @@ def test_site_survives_the_loss_of_its_trainer_and_of_a_disk(tmp_path, timestamp
             shutil.rmtree(Path(trainer.directory) / "state")
             successor, _ = wait_for_roles(followers)
             wait_for_roles(neighbor_followers)
+            health = run_command("region", "health", region / "region.toml", "--json", check=False)
+            assert [site["mode"] for site in json.loads(health.stdout)["sites"]] == ["joint"] * 2
             new_status = get_json(successor, "/v1/status")
             assert new_status["model_id"] == status["model_id"]
             assert new_status["update_count"] > status["update_count"]

@@ -5,15 +5,11 @@ import threading
 import time
 from contextlib import contextmanager
 
-from msgspec.structs import asdict, replace
-
 from tests.support.cluster import get_json, run_command, send_request, wait_until
 
 
 def list_replicas(cluster, site_id):
-    """Return each replica as a site of its own, which the HTTP helpers accept."""
-    site = cluster.sites[site_id]
-    return [replace(site, **asdict(replica)) for replica in site.replicas]
+    return cluster.sites[site_id].list_replicas()
 
 
 def get_role(replica):

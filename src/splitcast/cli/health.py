@@ -40,8 +40,9 @@ def print_health(path: Path, sites_path: Path | None, timeout_s: float, as_json:
         endpoints = read_endpoints(sites_path)
     elif (path.parent / "cluster.json").exists():
         endpoints = [
-            StatusEndpoint(site.site_id, site.url, site.read_token, site.ca_file)
+            StatusEndpoint(site.site_id, replica.url, site.read_token, replica.ca_file)
             for site in read_inventory(path.parent)
+            for replica in site.list_replicas()
         ]
     else:
         raise click.UsageError(f"there is no cluster.json next to {path}; pass --sites")

@@ -1,5 +1,6 @@
 """Sends readings to running sites through the public API, one thread per site."""
 
+import itertools
 import logging
 import threading
 import time
@@ -78,7 +79,8 @@ class Feeder:
         return thread
 
     def _feed_site(self, site: ClusterSite, source: ReadingSource, sent_until: int | None) -> None:
-        is_failing = False
+        is_failing, replicas = False, itertools.cycle(site.list_replicas())
+        site = next(replicas)
         while not self.stop_requested.is_set() and (sent_until or 0) + self.interval_s <= self.end:
             due = (
                 int(min(self.clock.get_data_time(), self.end)) // self.interval_s * self.interval_s
@@ -93,7 +95,7 @@ class Feeder:
             except OSError as error:
                 if not is_failing:
                     logger.warning("site %s: %s; retrying", site.site_id, error)
-                is_failing = True
+                is_failing, site = True, next(replicas)
                 self.stop_requested.wait(RETRY_DELAY_S)
             else:
                 is_failing = False

@@ -76,11 +76,14 @@ def check_region(
     if unknown_ids := sorted({item.site_id for item in endpoints} - manifest.sites.keys()):
         raise InputError(f"the manifest does not list the sites {unknown_ids}")
     with ThreadPoolExecutor(MAX_THREAD_COUNT) as executor:
-        futures = {
-            item.site_id: executor.submit(_fetch_status, item, timeout_s) for item in endpoints
-        }
+        futures = [executor.submit(_fetch_status, item, timeout_s) for item in endpoints]
         excerpts = extract_site_manifests(manifest)
-    results = {site_id: future.result() for site_id, future in futures.items()}
+    results: dict[str, _Status | str] = {}
+    for endpoint, future in zip(endpoints, futures, strict=True):  # a site may have several
+        known = results.get(endpoint.site_id)
+        if not (isinstance(known, _Status) and known.serving):
+            result = future.result()
+            results[endpoint.site_id] = known if known and isinstance(result, str) else result
     statuses = {site_id: item for site_id, item in results.items() if isinstance(item, _Status)}
     sites = []
     for site_id, entry in manifest.sites.items():

@@ -49,6 +49,10 @@ class ClusterSite(msgspec.Struct, frozen=True, kw_only=True):
     ca_file: str | None = None  # the certificate to trust if url is https
     replicas: tuple[ClusterReplica, ...] = ()  # the fields above describe the first
 
+    def list_replicas(self) -> list["ClusterSite"]:
+        """Return the site once per replica, with that replica's url, process and directory."""
+        return [replace(self, **msgspec.structs.asdict(each)) for each in self.replicas] or [self]
+
     def create_tls_context(self) -> ssl.SSLContext | None:
         return ssl.create_default_context(cafile=self.ca_file) if self.ca_file else None
 
