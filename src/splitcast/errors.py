@@ -1,5 +1,7 @@
 """Errors whose message is written for the operator."""
 
+from pathlib import Path
+
 
 class SplitcastError(Exception):
     """Base class. The command line prints the message without a traceback."""
@@ -21,6 +23,11 @@ class CorruptStoreError(StorageError):
 
 class StoreRemovedError(SplitcastError):
     """An open store was deleted or replaced. Unlike after a StorageError, no retry can succeed."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(
+            f"store {directory} was deleted or replaced while in use; restart the site"
+        )
 
 
 class NoMajorityError(StorageError):

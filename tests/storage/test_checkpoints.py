@@ -1,12 +1,17 @@
+import os
+import random
+import shutil
 from contextlib import closing
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from splitcast.engine.checkpoint import Provenance, SavedState
-from splitcast.errors import CorruptStoreError
+from splitcast.engine.checkpoint import Provenance, SavedState, pack_arrays
+from splitcast.errors import CorruptStoreError, StorageError, StoreRemovedError
 from splitcast.storage import checkpoints
 from splitcast.storage.checkpoints import CheckpointStore, initialize_checkpoints
+from splitcast.storage.step_log import LOG_FILE, LOG_MARKER_FILE, SLOT_SIZE
 from tests.support.corruption import build_step
 
 
@@ -26,14 +31,13 @@ def test_provenance_follows_the_life_cycle(tmp_path):
 
 def test_audit_log_keeps_the_newest_records(tmp_path, monkeypatch):
     monkeypatch.setattr(checkpoints, "AUDIT_RECORD_LIMIT", 5)
-    monkeypatch.setattr(checkpoints, "AUDIT_DELETION_BATCH_SIZE", 3)
-    with closing(CheckpointStore(tmp_path)) as store:
+    with closing(CheckpointStore(tmp_path, max_logged_steps=2)) as store:
         for step in range(1, 21):
             store.save(build_step(step))
         expected = [build_step(step).audit_record for step in range(16, 21)]
         assert store.read_audit_records() == expected
         with store.environment.begin_read() as transaction:
-            assert sum(key.startswith(b"audit:") for key, _ in transaction.cursor()) == 7
+            assert sum(key.startswith(b"audit:") for key, _ in transaction.cursor()) == 5
 
 
 def test_flipped_bit_is_reported_and_the_file_is_kept(tmp_path):
@@ -46,3 +50,102 @@ def test_flipped_bit_is_reported_and_the_file_is_kept(tmp_path):
     with closing(CheckpointStore(tmp_path)) as store, pytest.raises(CorruptStoreError):
         store.load()
     assert data_path.read_bytes() == data
+
+
+def save_steps(state_directory, steps):
+    with closing(CheckpointStore(state_directory)) as store:
+        for step in steps:
+            store.save(build_step(step))
+
+
+def read_saved_steps(state_directory):
+    """Return the saved step, after checking that it is whole and that no audit record is lost."""
+    with closing(CheckpointStore(state_directory)) as store:
+        checkpoint, records = store.load().checkpoint, store.read_audit_records()
+    step = checkpoint.update_count
+    assert checkpoint == build_step(step).checkpoint
+    assert records == [build_step(number).audit_record for number in range(1, step + 1)]
+    return step
+
+
+def test_every_step_is_resumed_from_the_log_or_the_database(tmp_path):
+    with closing(CheckpointStore(tmp_path / "site")) as store:
+        for step in range(1, 41):
+            store.save(build_step(step))
+            copy = shutil.copytree(tmp_path / "site", tmp_path / f"copy{step}")
+            assert read_saved_steps(copy) == step
+            save_steps(copy, [step + 1, step + 2])
+            assert read_saved_steps(copy) == step + 2
+        assert store.environment.get_commit_id() == 2
+        store.copy_snapshot(tmp_path / "backup")
+    (tmp_path / "backup/checkpoints" / LOG_FILE).unlink()
+    assert read_saved_steps(tmp_path / "backup") == 40
+
+
+def test_power_loss_during_a_log_write_keeps_the_previous_step(tmp_path):
+    log_path, marker_path = (
+        tmp_path / "checkpoints" / name for name in (LOG_FILE, LOG_MARKER_FILE)
+    )
+    with closing(CheckpointStore(tmp_path)) as store:
+        for step in range(1, 5):
+            store.save(build_step(step))
+        previous, previous_marker = log_path.read_bytes(), marker_path.read_bytes()
+        store.save(build_step(5))
+    current, generator = log_path.read_bytes(), random.Random(0)
+    for written_share in (0, 0.1, 0.5, 0.9, 0.98, 1) * 3:
+        content = b"".join(
+            (current if generator.random() < written_share else previous)[start : start + 512]
+            for start in range(0, len(current), 512)
+        )
+        log_path.write_bytes(content)
+        marker_path.write_bytes(generator.choice((previous_marker, b"", bytes(17))))
+        assert read_saved_steps(tmp_path) == (5 if content == current else 4)
+
+
+@pytest.mark.parametrize("damage", ["bit", "truncation", "deletion", "old copy"])
+def test_damaged_log_is_reported_until_its_marker_is_deleted(tmp_path, damage):
+    log_path = tmp_path / "checkpoints" / LOG_FILE
+    with closing(CheckpointStore(tmp_path)) as store:
+        for step in range(1, 5):
+            previous = log_path.read_bytes() if step > 2 else b""
+            store.save(build_step(step))
+    content = bytearray(log_path.read_bytes())
+    content[SLOT_SIZE + 5000] ^= 1
+    log_path.write_bytes({"bit": content, "old copy": previous}.get(damage, content[:SLOT_SIZE]))
+    if damage == "deletion":
+        log_path.unlink()
+    with pytest.raises(CorruptStoreError, match=f"of 3 confirmed steps.*{LOG_MARKER_FILE}"):
+        read_saved_steps(tmp_path)
+    log_path.with_name(LOG_MARKER_FILE).unlink()
+    assert read_saved_steps(tmp_path) == (1 if damage == "deletion" else 3)
+
+
+@pytest.mark.parametrize("name", [LOG_FILE, "data.mdb"])
+def test_step_is_not_confirmed_after_a_file_is_deleted(tmp_path, name):
+    with closing(CheckpointStore(tmp_path)) as store:
+        store.save(build_step(1))
+        store.save(build_step(2))
+        (store.directory / name).unlink()
+        with pytest.raises(StoreRemovedError):
+            store.save(build_step(3))
+
+
+def test_failed_log_write_and_large_state_go_to_the_database(tmp_path, monkeypatch):
+    with closing(CheckpointStore(tmp_path)) as store:
+        for step in (1, 2, 3):
+            store.save(build_step(step))
+        with monkeypatch.context() as patch, pytest.raises(StorageError, match="incomplete"):
+            patch.setattr(os, "pwrite", lambda *arguments: 0)
+            store.save(build_step(4))
+        store.save(build_step(4))
+        assert store.environment.get_commit_id() == 2
+        arrays = pack_arrays({"weights": np.zeros(SLOT_SIZE - 100, np.uint8)})
+        store.save(
+            replace(build_step(5), checkpoint=replace(build_step(5).checkpoint, model_state=arrays))
+        )
+        assert (store.environment.get_commit_id(), store.load().checkpoint.model_state) == (
+            3,
+            arrays,
+        )
+        store.save(build_step(6))
+    assert read_saved_steps(tmp_path) == 6

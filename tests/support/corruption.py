@@ -50,7 +50,7 @@ class StoreSample:
 
     def open_store(self):
         if self.name == "checkpoints":
-            return CheckpointStore(self.directory.parent)
+            return CheckpointStore(self.directory.parent, max_logged_steps=0)  # each step in LMDB
         return ReadingStore(self.directory.parent, 60)
 
     def write_commit(self, store, number):

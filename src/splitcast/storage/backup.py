@@ -92,7 +92,7 @@ def create_backup(site_directory: Path, destination: Path) -> tuple[Path, Backup
             if MEMBER_PATTERN.fullmatch(name) and name not in REPLICA_FILES:
                 shutil.copy(path, snapshot / name)
         with closing(CheckpointStore(configuration.state_directory)) as checkpoints:
-            checkpoints.environment.copy_snapshot(snapshot / STATE_DIRECTORY / "checkpoints")
+            checkpoints.copy_snapshot(snapshot / STATE_DIRECTORY)
         with closing(_open_readings(configuration)) as readings:
             readings.environment.copy_snapshot(snapshot / STATE_DIRECTORY / "readings")
         try:

@@ -1,13 +1,18 @@
 """The last saved step and a bounded audit log, written in one durable transaction (P1).
 
-Each model array has its own key, so that a step rewrites only the arrays that it changed.
+Each model array has its own key, so that a step rewrites only the arrays that it changed. Most
+steps write their records to the step log, which takes precedence over LMDB. They move to LMDB when
+they no longer fit there, and at the first save of a process or after a failure.
 """
 
+import secrets
+import shutil
 import time
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from collections.abc import Iterable
+from contextlib import closing, suppress
+from itertools import chain
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import lmdb
 import msgspec
@@ -15,7 +20,6 @@ from msgspec.structs import replace
 
 from splitcast.engine.checkpoint import (
     AuditRecord,
-    Checkpoint,
     PackedArray,
     PendingStep,
     Provenance,
@@ -24,14 +28,16 @@ from splitcast.engine.checkpoint import (
 from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.storage.checksums import add_checksum, compute_checksum, verify_checksum
 from splitcast.storage.environment import Environment
+from splitcast.storage.step_log import BASE_SIZE, StepLog
 
 CHECKPOINT_FORMAT_VERSION = 1
 AUDIT_RECORD_LIMIT = 3600
-AUDIT_DELETION_BATCH_SIZE = 64  # deleting a record in every step would rewrite more pages
+MAX_LOGGED_STEPS = 31
 MAP_SIZE = 1 << 30
 STATE_KEY = b"state"
 AUDIT_PREFIX = b"audit:"
 ARRAY_PREFIX = b"model:"
+BASE_KEY = b"base"  # a random id of the LMDB commit
 READINGS_KEY = b"readings"
 
 Record = TypeVar("Record")
@@ -44,41 +50,50 @@ class ReadingsMark(msgspec.Struct, frozen=True):
     restore_time: float = 0.0  # when a restore last replaced the checkpoints and kept the readings
 
 
+class _Saved(NamedTuple):
+    arrays: dict[str, PackedArray]
+    checksums: dict[str, PackedArray]  # each array with its checksum in place of its data
+    base: bytes
+    number: int  # of steps in the log
+    logged_records: dict[bytes, bytes]
+
+
 class CheckpointStore:
-    def __init__(self, state_directory: Path) -> None:
+    def __init__(self, state_directory: Path, max_logged_steps: int = MAX_LOGGED_STEPS) -> None:
         self.directory = state_directory / "checkpoints"
         self.environment = Environment(self.directory, MAP_SIZE)
-        self._saved_arrays: dict[str, PackedArray] = {}
-        self._commit_clock: tuple[float, float | None] = 0.0, None  # total, start of the current
         self.readings_mark: ReadingsMark | None = None  # the next commit saves it
-        self._saved_readings_mark: ReadingsMark | None = None
+        self._log = StepLog(self.directory)
+        self._max_logged_steps = max_logged_steps
+        self._saved: _Saved | None = None  # None unless this object's last commit succeeded
+        self._commit_clock: tuple[float, float | None] = 0.0, None  # total, start of the current
 
     def load(self) -> SavedState:
         with self.environment.begin_read() as transaction:
-            value = transaction.get(STATE_KEY)
-            if value is not None:
-                return self._read_arrays(transaction, self._decode_value(value, SavedState))
-            if transaction.id() > 0:
-                raise CorruptStoreError(f"store {self.directory} is corrupt: no saved state")
-        return SavedState(Provenance.LOST)
+            logged = self._read_log(transaction)
+            if (value := logged.get(STATE_KEY) or transaction.get(STATE_KEY)) is None:
+                if transaction.id() > 0:
+                    raise CorruptStoreError(f"store {self.directory} is corrupt: no saved state")
+                return SavedState(Provenance.LOST)
+            state = self._decode_value(value, SavedState)
+            if state.checkpoint is None:
+                return state
+            arrays = {}
+            for name, array in state.checkpoint.model_state.items():
+                key = ARRAY_PREFIX + name.encode()
+                data = logged[key] if key in logged else transaction.get(key) or b""
+                verify_checksum(array.data + data, self.directory)
+                arrays[name] = replace(array, data=data)
+        return replace(state, checkpoint=replace(state.checkpoint, model_state=arrays))
 
     def load_readings_mark(self) -> ReadingsMark:
         with self.environment.begin_read() as transaction:
-            value = transaction.get(READINGS_KEY)
+            value = self._read_log(transaction).get(READINGS_KEY) or transaction.get(READINGS_KEY)
         return self._decode_value(value, ReadingsMark) if value else ReadingsMark()
 
     def save(self, pending: PendingStep, earlier_audit_records: Iterable[AuditRecord] = ()) -> None:
-        arrays = pending.checkpoint.model_state
-        # A failed commit may or may not have been stored, so the next one writes every array.
-        saved_arrays, self._saved_arrays = self._saved_arrays, {}
-        with self._begin_commit() as transaction:
-            transaction.put(STATE_KEY, _encode_state(Provenance.SAVED, pending.checkpoint))
-            for name, array in arrays.items():
-                if array != saved_arrays.get(name):
-                    transaction.put(ARRAY_PREFIX + name.encode(), array.data)
-            for record in (*earlier_audit_records, pending.audit_record):
-                _append_audit_record(transaction, record)
-        self._saved_arrays = arrays
+        audit_records = (*earlier_audit_records, pending.audit_record)
+        self._commit_state(SavedState(Provenance.SAVED, pending.checkpoint), audit_records)
 
     def get_commit_time_s(self) -> float:
         """Return the wall time spent in commits, the running one included. Thread-safe."""
@@ -86,9 +101,7 @@ class CheckpointStore:
         return total_s if start is None else total_s + time.monotonic() - start
 
     def set_provenance(self, provenance: Provenance) -> None:
-        state = _encode_state(provenance, self.load().checkpoint)
-        with self._begin_commit() as transaction:
-            transaction.put(STATE_KEY, state)
+        self._commit_state(SavedState(provenance, self.load().checkpoint), ())
 
     def mark_restored(self) -> None:
         self.set_provenance(Provenance.RESTORED)
@@ -96,10 +109,22 @@ class CheckpointStore:
     def read_audit_records(self) -> list[AuditRecord]:
         """Return the records of the last AUDIT_RECORD_LIMIT saved steps, oldest first."""
         with self.environment.begin_read() as transaction:
-            values = [
-                value for key, value in transaction.cursor() if bytes(key).startswith(AUDIT_PREFIX)
-            ]
-        return [self._decode_value(value, AuditRecord) for value in values[-AUDIT_RECORD_LIMIT:]]
+            records = chain(transaction.cursor(), self._read_log(transaction).items())
+            values = {
+                bytes(key): value for key, value in records if bytes(key).startswith(AUDIT_PREFIX)
+            }
+        keys = sorted(values)[-AUDIT_RECORD_LIMIT:]
+        return [self._decode_value(values[key], AuditRecord) for key in keys]
+
+    def copy_snapshot(self, state_directory: Path) -> None:
+        """Write a consistent copy that needs no step log, without blocking a running site."""
+        self.load()  # reports a damaged log
+        self.environment.copy_snapshot(state_directory / self.directory.name)
+        with closing(CheckpointStore(state_directory)) as copy:
+            with suppress(FileNotFoundError):
+                shutil.copy(self._log.path, copy._log.path)  # ignored if its base is newer
+            if (state := copy.load()).checkpoint:
+                copy._commit_state(state, ())
 
     def verify_content(self) -> int:
         """Check every page and record. Return the saved step."""
@@ -109,30 +134,56 @@ class CheckpointStore:
         return checkpoint.step if checkpoint else 0
 
     def close(self) -> None:
+        self._log.close()
         self.environment.close()
 
-    @contextmanager
-    def _begin_commit(self) -> Iterator[lmdb.Transaction]:
-        mark = self.readings_mark
+    def _commit_state(self, state: SavedState, audit_records: Iterable[AuditRecord]) -> None:
+        # A failed commit may or may not have been stored, so the next one writes every array.
+        saved, self._saved = self._saved, None
+        records = dict(saved.logged_records) if saved else {}
+        arrays = state.checkpoint.model_state if state.checkpoint else {}
+        checksums = {}
+        for name, array in arrays.items():
+            if saved and array == saved.arrays.get(name):
+                checksums[name] = saved.checksums[name]
+            else:
+                checksums[name] = replace(array, data=compute_checksum(array.data))
+                records[ARRAY_PREFIX + name.encode()] = array.data
+        if state.checkpoint:
+            state = replace(state, checkpoint=replace(state.checkpoint, model_state=checksums))
+        records[STATE_KEY] = _encode_value(state)
+        for record in audit_records:
+            records[_get_audit_key(record.update_count)] = _encode_value(record)
+        if mark := self.readings_mark:
+            records[READINGS_KEY] = _encode_value(mark)
+
         self._commit_clock = self._commit_clock[0], time.monotonic()
         try:
-            with self.environment.begin_write() as transaction:
-                yield transaction
-                if mark and mark != self._saved_readings_mark:
-                    transaction.put(READINGS_KEY, _encode_value(mark))
-            self._saved_readings_mark = mark
+            if saved and saved.number < self._max_logged_steps and self._log.can_write(records):
+                base, number = saved.base, saved.number + 1
+                self._log.write_entry(base, number, records)
+                self.environment.check_data_path()
+            else:
+                base, number, records = self._write_database(records, saved is None), 0, {}
         finally:
             self._commit_clock = self.get_commit_time_s(), None
+        self._saved = _Saved(arrays, checksums, base, number, records)
 
-    def _read_arrays(self, transaction: lmdb.Transaction, state: SavedState) -> SavedState:
-        if state.checkpoint is None:
-            return state
-        arrays = {}
-        for name, array in state.checkpoint.model_state.items():
-            data = transaction.get(ARRAY_PREFIX + name.encode()) or b""
-            verify_checksum(array.data + data, self.directory)
-            arrays[name] = replace(array, data=data)
-        return replace(state, checkpoint=replace(state.checkpoint, model_state=arrays))
+    def _write_database(self, records: dict[bytes, bytes], is_log_unknown: bool) -> bytes:
+        """Return the new base, which no entry of the log has."""
+        base = secrets.token_bytes(BASE_SIZE)
+        with self.environment.begin_write() as transaction:
+            logged = self._read_log(transaction) if is_log_unknown else {}
+            for key, value in (logged | records | {BASE_KEY: add_checksum(base)}).items():
+                transaction.put(key, value)
+            if audit_keys := [key for key in records if key.startswith(AUDIT_PREFIX)]:
+                _delete_old_audit_records(transaction, int.from_bytes(max(audit_keys)[-8:], "big"))
+        return base
+
+    def _read_log(self, transaction: lmdb.Transaction) -> dict[bytes, bytes]:
+        if (value := transaction.get(BASE_KEY)) is None:
+            return {}
+        return self._log.read_records(bytes(verify_checksum(value, self.directory)))
 
     def _decode_value(self, value: bytes | memoryview, record_type: type[Record]) -> Record:
         payload = verify_checksum(value, self.directory)
@@ -154,25 +205,11 @@ def initialize_checkpoints(state_directory: Path) -> None:
         store.close()
 
 
-def _append_audit_record(transaction: lmdb.Transaction, record: AuditRecord) -> None:
-    update_count = record.update_count
-    transaction.put(_get_audit_key(update_count), _encode_value(record))
-    if update_count > AUDIT_RECORD_LIMIT and update_count % AUDIT_DELETION_BATCH_SIZE == 0:
-        last_key = _get_audit_key(update_count - AUDIT_RECORD_LIMIT)
-        cursor = transaction.cursor()
-        while cursor.set_range(AUDIT_PREFIX) and bytes(cursor.key()) <= last_key:
-            cursor.delete()
-
-
-def _encode_state(provenance: Provenance, checkpoint: Checkpoint | None) -> bytes:
-    """Encode the state with each array's checksum in place of its data."""
-    if checkpoint:
-        checksums = {
-            name: replace(array, data=compute_checksum(array.data))
-            for name, array in checkpoint.model_state.items()
-        }
-        checkpoint = replace(checkpoint, model_state=checksums)
-    return _encode_value(SavedState(provenance, checkpoint))
+def _delete_old_audit_records(transaction: lmdb.Transaction, update_count: int) -> None:
+    last_key = _get_audit_key(max(update_count - AUDIT_RECORD_LIMIT, 0))
+    cursor = transaction.cursor()
+    while cursor.set_range(AUDIT_PREFIX) and bytes(cursor.key()) <= last_key:
+        cursor.delete()
 
 
 def _encode_value(record: msgspec.Struct) -> bytes:

@@ -19,8 +19,8 @@ LAYOUT = struct.Struct("<BQ")  # format version, commit id
 
 
 class CommitMarker:
-    def __init__(self, directory: Path) -> None:
-        self.path = directory / MARKER_FILE
+    def __init__(self, directory: Path, name: str = MARKER_FILE) -> None:
+        self.path = directory / name
         self._descriptor: int | None = None
 
     def read_id(self) -> int:

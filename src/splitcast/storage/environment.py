@@ -78,7 +78,7 @@ class Environment:
     def get_commit_id(self) -> int:
         """Return the id of the newest commit of any process. It may not be durable yet."""
         with self._read_lock, _translate_errors(self._directory):
-            self._check_data_path()
+            self.check_data_path()
             return self._get_handle().info()["last_txnid"]
 
     def begin_read(self) -> AbstractContextManager[lmdb.Transaction]:
@@ -95,7 +95,7 @@ class Environment:
             handle.reader_check()  # the snapshot of a killed reader would prevent page reuse
             with handle.begin(write=True) as transaction:
                 yield transaction
-            self._check_data_path()
+            self.check_data_path()
             with handle.begin(write=True) as transaction:  # no process is committing meanwhile
                 self._marker.write_id(transaction.id() - 1)
 
@@ -126,7 +126,7 @@ class Environment:
             self._handle.close()
             self._marker.close()
             self._needs_reopen = True
-            # Another process keeps the old files, and learns of it from `_check_data_path`.
+            # Another process keeps the old files, and learns of it from `check_data_path`.
             for path in (self._marker.path, self._directory / LOCK_FILE):
                 path.unlink(missing_ok=True)
             sync_directory(self._directory)
@@ -190,14 +190,12 @@ class Environment:
             self._needs_reopen = False
         return self._handle
 
-    def _check_data_path(self) -> None:
+    def check_data_path(self) -> None:
         """A commit to an unlinked file succeeds, and is lost when the process ends."""
         with suppress(FileNotFoundError):
             if os.path.samestat(os.stat(self._data_name), self._data_stat):
                 return
-        raise StoreRemovedError(
-            f"store {self._directory} was deleted or replaced while in use; restart the site"
-        )
+        raise StoreRemovedError(self._directory)
 
     def _close_if_unusable(self) -> None:
         """After a failed write of a meta page, LMDB refuses all transactions on that handle."""
