@@ -35,8 +35,12 @@ from msgpack as a float.
 Letting the backup win cell by cell leaves the wrong import's extra rows. Taking only the backup loses
 readings that were acknowledged since, which is wrong when only the checkpoint was corrupt. So a restore
 undoes later deletions and imports that overwrote something, then imports the values that still differ.
-Both steps are operations, which gives `--readings-only` on running and replicated sites. The price:
-a correction posted after the backup is reverted too. It is printed, and can be undone.
+Both steps are operations, which gives `--readings-only` on running and replicated sites.
+
+The first version also let the backup win over later posts. The fault harness's `restore` scenario then
+lost 5 of 913 acknowledged readings, all of them corrections, which breaks P9 for an operator who restores
+only because of a corrupt checkpoint. Now the import omits what the layers show as posted, and the restore
+names those changes, so that a misdated feed is one `site undo` away.
 
 ## The running site
 Screening is causal and profiles are robust statistics, so removing readings in place would need a

@@ -1,4 +1,5 @@
 import shutil
+import time
 import zipfile
 from contextlib import closing
 
@@ -10,10 +11,10 @@ from splitcast.engine.checkpoint import Provenance
 from splitcast.errors import CorruptStoreError, InputError, StorageError
 from splitcast.region.site_configuration import read_settings, write_settings
 from splitcast.storage.backup import create_backup, open_backup, restore_backup
+from splitcast.storage.changes import ChangePlanner, run_operations
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
-from tests.support.cluster import run_command
 from tests.support.readings import create_block, create_sites, get_cells
 
 
@@ -66,15 +67,12 @@ def test_restore_after_losing_the_whole_directory(site, backup_path):
     assert backup_path.stat().st_mode & 0o777 == 0o600
 
 
-def test_restore_gives_the_saved_values_and_keeps_newer_readings_and_configuration(
-    site, backup_path
-):
+def test_restore_keeps_newer_readings_and_configuration(site, backup_path):
     write_flow(site, [1, 100], 7)
     write_settings(site, replace(read_settings(site), blocked_neighbors=("south",)))
     result = restore_backup(backup_path, site)
-    assert read_flows(site / "state") == {0: 5, 1: 5, 100: 7}
-    run_command("site", "undo", site, result.readings.result.change_id)
     assert read_flows(site / "state") == {0: 5, 1: 7, 100: 7}
+    assert [change.overwritten for change in result.readings.kept_changes] == [1]
     assert read_settings(site).blocked_neighbors == ("south",)
 
 
@@ -91,6 +89,23 @@ def test_restore_salvages_the_intact_chunks_of_a_corrupt_store(site, backup_path
     corrupt_flow(site, 123.456)
     assert restore_backup(backup_path, site).merge_problem == "1 chunks are corrupt"
     assert read_flows(site / "state") == {0: 5, 1: 5, 100: 7}
+
+
+def test_restore_keeps_a_correction_in_an_intact_chunk_of_a_corrupt_store(site, backup_path):
+    write_flow(site, [1], 7)
+    write_flow(site, [100], 123.456)
+    corrupt_flow(site, 123.456)
+    restore_backup(backup_path, site)
+    assert read_flows(site / "state") == {0: 5, 1: 7}
+
+
+def test_backup_wins_over_an_overwrite_that_is_no_longer_listed(site, backup_path):
+    write_flow(site, [1, 2], 7)
+    with closing(ReadingStore(site / "state", 60)) as store:
+        operations = ChangePlanner(store, 1).plan_retention(0, time.time() + 100 * 86_400)
+        run_operations(store.apply_operation, operations)
+    assert restore_backup(backup_path, site).readings.result.overwritten == 1
+    assert read_flows(site / "state") == {0: 5, 1: 5, 2: 7}
 
 
 def test_restore_keeps_an_unreadable_store(site, backup_path):

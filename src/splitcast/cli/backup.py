@@ -38,8 +38,8 @@ def back_up_site(directory: Path, destination: Path) -> None:
 def restore_site(directory: Path, backup: Path, dry_run: bool, readings_only: bool) -> None:
     """Verify a backup and restore it into a stopped site or a new directory.
 
-    The backup's readings win. Later readings and existing configuration are kept, except that
-    deletions and imports that overwrote readings are undone.
+    Later deletions, and imports that overwrote readings, are undone. Other later readings and the
+    existing configuration are kept.
     """
     if dry_run:
         with open_backup(backup) as (index, _):
@@ -76,6 +76,11 @@ def _print_restored_readings(readings: RestoredReadings) -> None:
         click.echo(
             f"{'Redid' if change.is_undone else 'Undid'} {change.kind} {change.change_id} "
             f"({describe_counts(change)})."
+        )
+    for change in readings.kept_changes:
+        click.echo(
+            f"Kept later posts ({describe_counts(change)}). Unless they are corrections, "
+            f"pass {change.change_id} to `splitcast site undo`."
         )
     if change_id := readings.result.change_id:
         click.echo(f"From the backup, as change {change_id}: {describe_counts(readings.result)}.")

@@ -71,7 +71,7 @@ def merge_chunks(chunks: Sequence[Chunk]) -> Chunk:
 
 
 def merge_blocks(blocks: Sequence[ReadingBlock]) -> ReadingBlock:
-    timestamps, detector_ids = _unite_axes(blocks)
+    timestamps, detector_ids = unite_axes(blocks)
     values: dict[Quantity, NDArray[np.float32]] = {}
     for block in blocks:
         for quantity, array in expand_block(block, timestamps, detector_ids).values.items():
@@ -164,7 +164,7 @@ def count_differences(old: Chunk | None, new: Chunk | None) -> OperationResult:
     if len(blocks) < 2:
         count = sum(int(np.count_nonzero(find_readings(block))) for block in blocks)
         return OperationResult(deleted=count) if old else OperationResult(added=count)
-    axes = _unite_axes(blocks)
+    axes = unite_axes(blocks)
     before, after = (expand_block(block, *axes) for block in blocks)
     had_reading, has_reading = find_readings(before), find_readings(after)
     is_changed, is_extended = np.zeros_like(had_reading), np.zeros_like(had_reading)
@@ -179,7 +179,7 @@ def count_differences(old: Chunk | None, new: Chunk | None) -> OperationResult:
     )
 
 
-def _unite_axes(blocks: Sequence[ReadingBlock]) -> tuple[NDArray[np.int64], tuple[str, ...]]:
+def unite_axes(blocks: Sequence[ReadingBlock]) -> tuple[NDArray[np.int64], tuple[str, ...]]:
     timestamps = np.concatenate([block.timestamps for block in blocks])
     timestamps, _ = np.unique(timestamps, return_index=True)  # this form does not import numpy.ma
     detector_ids = blocks[0].detector_ids
