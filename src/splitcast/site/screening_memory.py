@@ -17,7 +17,7 @@ from splitcast.region.files import PRIVATE_MODE, replace_file
 from splitcast.storage.readings import ReadingStore
 
 MEMORY_FILE = "screening.msgpack"
-MEMORY_VERSION = 2
+MEMORY_VERSION = 1
 
 logger = logging.getLogger(__name__)
 

@@ -58,15 +58,14 @@ class Reference:
     repeat_rate: Floats
     zero_rate: Floats
     peak: Floats  # [D] the highest hourly mean ever reached on two days; NaN until mature
-    ceiling: Floats  # [D] for one reading
-    hourly_ceiling: Floats  # [D] for the mean of an hour
+    ceiling: Floats  # [D]
     # [D] The lowest reading, if the detector rests at it on several days. A station that adds a
     # constant for a failed lane reports it whenever the other lanes are empty, for any duration.
     floor: Floats
     was_excessive: Booleans  # [D] on one of the last three days
 
 
-def summarize_day(values: Floats, causes: Causes, reference: Reference) -> Floats:
+def summarize_day(values: Floats, causes: Causes, ceiling: Floats) -> Floats:
     """Return the Statistics [6, hour, D] of a whole day's values and causes [row, D]."""
     rows_per_hour = len(values) // HOURS
     ones = np.ones(rows_per_hour, np.float32)
@@ -75,10 +74,7 @@ def summarize_day(values: Floats, causes: Causes, reference: Reference) -> Float
         totals: Floats = ones @ terms.astype(np.float32, copy=False).reshape(HOURS, len(ones), -1)
         return totals
 
-    present_counts = sum_hours(values >= 0)
-    hour_totals = sum_hours(np.fmin(np.fmax(values, 0), 1.5 * reference.ceiling))  # bounds spikes
-    excess_hours = (hour_totals > present_counts * reference.hourly_ceiling).sum(axis=0)
-    is_excessive = excess_hours > MAX_EXCESS_HOURS
+    is_excessive = sum_hours(values > ceiling).sum(axis=0) > MAX_EXCESS_HOURS * rows_per_hour
     is_learned = (causes < FIRST_SUSPECT) & (causes != Cause.PLANNED) & ~is_excessive
     usable = np.where(is_learned, values, np.float32(np.nan))
     roots = np.sqrt(usable)
@@ -92,7 +88,7 @@ def summarize_day(values: Floats, causes: Causes, reference: Reference) -> Float
             noise=np.sqrt(sum_hours(np.fmax(changes, 0)) / pair_counts),
             repeat_rate=sum_hours((changes == 0) & (usable > 0))
             / sum_hours((changes >= 0) & (usable > 0)),
-            zero_rate=np.where(counts > 0, sum_hours(values == 0) / present_counts, np.nan),
+            zero_rate=np.where(counts > 0, sum_hours(values == 0) / sum_hours(values >= 0), np.nan),
             floor=np.where(has_floor, lowest, np.nan),
             is_excessive=np.tile(is_excessive.astype(np.float32), (HOURS, 1)),
         )
@@ -147,7 +143,6 @@ def build_reference(
     level = tolerances.level_factor * replace_nan(peak.copy(), early_peak)
     (usual_noise,) = compute_quantiles(hourly["noise"], (0.5,))
     ceiling = np.square(np.sqrt(level) + 3 * usual_noise)
-    hourly_ceiling = np.square(np.sqrt(level) + 3 * usual_noise / rows_per_hour**0.5)
     floors = np.fmin.reduce(days.floor, axis=1)
     frequencies = (floors == floors[:, None]).sum(axis=0, dtype=np.uint8)
     floor = floors[frequencies.argmax(axis=0), np.arange(len(peak))]
@@ -157,7 +152,6 @@ def build_reference(
         **hourly,
         peak=peak,
         ceiling=ceiling,
-        hourly_ceiling=hourly_ceiling,
         floor=floor,
         was_excessive=was_excessive,
     )

@@ -114,7 +114,7 @@ class Screener:
             if end % day_rows == 0 and state.reference is not None:
                 rows = np.arange(end - day_rows, end)
                 values, causes = self._targets.read_rows(rows), self.causes.read_rows(rows)
-                summary = summarize_day(values, causes, state.reference)
+                summary = summarize_day(values, causes, state.reference.ceiling)
                 self._summaries[end // day_rows - 1] = summary
             start = end
         self.first_state, self.state = next(iter(self._checkpoints.values())), state
