@@ -9,7 +9,7 @@ const PAGE_SIZE = 100;
 
 export function formatDeviation({ ratio, isRelative, value, typical }, formatter) {
   if (ratio === null || isRelative) return formatPercent(ratio === null ? null : 100 * ratio);
-  return `${value > typical ? "+" : ""}${formatter.formatValue(value - typical)}`;
+  return `${value > typical ? "+" : ""}${formatter.formatValue(value - typical)} ${formatter.unit}`;
 }
 
 function describeCounts(deviations, clockText) {

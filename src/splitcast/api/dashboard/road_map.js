@@ -66,7 +66,7 @@ export class RoadMap {
       layers[0].getElement().classList.toggle("flagged", hasFault);
       for (const layer of layers) {
         layer.getElement().dataset.level = deviation.level;
-        if (isUnusual(deviation)) layer.bringToFront();
+        if (isUnusual(deviation) || hasFault) layer.bringToFront();
       }
     }
   }

@@ -93,21 +93,29 @@ async function requestOperatorJson(path) {
   }
 }
 
+function showGainError(error) {
+  setText("gain-summary", `The report could not be updated. ${error.message}`);
+}
+
 async function refreshSlowParts() {
   const site = await requestJson("v1/detectors");
   document.body.classList.add("signed-in");
   if (JSON.stringify(site) !== JSON.stringify(view.site)) replaceSite(site);
   slowPollTimeMs = Date.now();
-  // Not awaited: it reads the disk, whose failure must not hide the current forecasts.
   requestOperatorJson("v1/gain").then(
     (report) => report && renderGainReport(report, view.formatter),
-    (error) => setText("gain-summary", `The report could not be updated. ${error.message}`),
+    showGainError,
   );
 }
 
 async function refreshPage() {
   const status = await requestJson("v1/status");
-  if (Date.now() - slowPollTimeMs >= SLOW_POLL_PERIOD_MS) await refreshSlowParts();
+  if (!view.site) await refreshSlowParts();
+  if (Date.now() - slowPollTimeMs >= SLOW_POLL_PERIOD_MS) {
+    slowPollTimeMs = Date.now();
+    // These requests read the disk, whose failure must not hide the current forecasts.
+    refreshSlowParts().catch(showGainError);
+  }
   renderHealth(status, view.site, view.formatter);
   if (!status.serving) throw new Error("The site is restarting and has no forecasts yet.");
   const [forecast, latest] = await Promise.all([
