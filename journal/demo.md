@@ -36,9 +36,14 @@ so that a paused site delays no other row.
 
 ## Pages
 
-The pages are plain ES modules and SVG. A chart library would have to be vendored, since no outside
-asset is allowed, and there is one chart. The map has its own token: a loopback port is open to other
+The first pages were plain ES modules and SVG; dashboard.md describes their replacement. The map has its own token: a loopback port is open to other
 local users and to web pages, and the map can signal processes.
 
 The first screenshot showed a flat "actual" line, which looked like a chart bug. The detector was in
 one of the generator's stuck hours: stuck readings count as labels in the running error.
+
+## Installation
+
+`make demo` installed the whole lock file: 564 MB, of which Playwright, mypy and matplotlib were most. It now
+installs the project with the lock file as a constraint, so there is still one lock file: 174 MB in 20 s.
+NumPy is 73 MB of that.

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from splitcast.archive import scoring
 from splitcast.archive.store import HOURLY_TOTALS, ArchiveStore
 from splitcast.history.time_grid import DAY_S, HOUR_S
-from splitcast.region.manifest import HORIZONS_MIN
+from splitcast.region.manifest import HORIZONS_MIN, UNSPECIFIED_UNIT
 from splitcast.region.site_configuration import SiteConfiguration
 
 BLOCK_COUNT = 6
@@ -76,9 +76,9 @@ class GainReport(Struct, kw_only=True):
 def build_gain_report(
     store: ArchiveStore, configuration: SiteConfiguration, end: int
 ) -> GainReport:
-    """The periods end with the newest archived hour that starts before `end`."""
+    """The periods end at `end`, or with the newest archived hour if that is earlier."""
     if (newest := store.find_time(HOURLY_TOTALS, end)) is not None:
-        end = newest + HOUR_S
+        end = min(end, newest + HOUR_S)
     start = end - max(day_count for day_count, _, _ in PERIODS.values()) * DAY_S
     rows = list(store.read_records(HOURLY_TOTALS, start, end))
     hours = np.array([hour for hour, _, _ in rows])
@@ -168,6 +168,7 @@ def format_gain_report(report: GainReport) -> str:
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     rows.insert(1, ["-" * width for width in widths])
     unit = report.unit.replace("/interval", f" per {report.interval_s} s")
+    unit = "the unit of the readings" if unit == UNSPECIFIED_UNIT else unit
     paragraphs = [
         f"# What site {report.site_id} gains from its neighbors",
         textwrap.fill(report.summary, 100),

@@ -24,7 +24,7 @@ export function createFormatter(site) {
     "vehicles/interval": ["veh/h", 3600 / site.interval_s, 0],
     fraction: ["% occupancy", 100, 2],
     percent: ["% occupancy", 1, 2],
-    unspecified: [site.target, 1, site.target === "speed" ? 1 : 4],
+    unspecified: [`${site.target} units`, 1, site.target === "speed" ? 1 : 4],
   }[site.unit] ?? [site.unit, 1, 1];
   const createTimeFormatter = (options, locale = "en-GB") => {
     const format = new Intl.DateTimeFormat(locale, { ...options, timeZone: site.time_zone });

@@ -88,7 +88,7 @@ export class Overview {
     table.classList.toggle("without-now", !actuals);
     table.classList.toggle(
       "without-speed",
-      all.every(({ speed }) => speed === null),
+      view.site.target === "speed" || all.every(({ speed }) => speed === null),
     );
     table.classList.toggle("without-load", !this.rankedIds.some((id) => this.#getLoad(id)));
 
