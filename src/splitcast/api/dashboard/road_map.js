@@ -17,7 +17,7 @@ export class RoadMap {
     this.map.on("blur", () => this.map.scrollWheelZoom.disable());
     const bounds = L.latLngBounds([...positions.values()]);
     const fitBounds = () =>
-      this.map.invalidateSize().fitBounds(bounds, { padding: [24, 24], animate: false });
+      this.map.invalidateSize().fitBounds(bounds, { padding: [32, 24], animate: false });
     fitBounds();
     L.control.scale({ imperial: false }).addTo(this.map);
     this.map.createPane("detectors");
