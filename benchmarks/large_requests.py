@@ -10,6 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
 from pathlib import Path
 
+import psutil
+
 from tests.support.cluster import create_region, run_cluster, send_request, wait_until
 
 LIVE_PERIOD_S = 0.1
@@ -37,13 +39,13 @@ def time_request(*arguments):
     return send_request(*arguments), time.perf_counter() - start_time
 
 
-def read_memory_mib(pid, field):
-    return int(Path(f"/proc/{pid}/status").read_text().split(f"{field}:")[1].split()[0]) // 1024
+def read_peak_mib(pid):
+    return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) // 1024
 
 
 def measure_request(site, detector_id, content_type, body, request_count):
     Path(f"/proc/{site.pid}/clear_refs").write_text("5")  # resets the peak
-    before_mib, live, forecasts = read_memory_mib(site.pid, "VmRSS"), [], []
+    memory, live, forecasts = psutil.Process(site.pid).memory_full_info(), [], []
     with ThreadPoolExecutor(request_count) as executor:
         arguments = (site, "/v1/readings", body, content_type)
         futures = [executor.submit(time_request, *arguments) for _ in range(request_count)]
@@ -55,7 +57,8 @@ def measure_request(site, detector_id, content_type, body, request_count):
     results = [future.result() for future in futures]
     return (
         f"{[response.status for response, _ in results]} in {max(s for _, s in results):.2f} s, "
-        f"RSS {before_mib} -> peak {read_memory_mib(site.pid, 'VmHWM')} MiB, "
+        f"private memory {memory.uss >> 20} -> peak "
+f"{read_peak_mib(site.pid) - (memory.rss - memory.uss >> 20)} MiB, "
         f"live feed {sorted({response.status for response, _ in live})} within "
         f"{max(s for _, s in live):.2f} s, forecasts within {max(s for _, s in forecasts):.2f} s"
         f"\n  {results[0][0].body[:110].decode()}"
