@@ -58,7 +58,7 @@ def measure_request(site, detector_id, content_type, body, request_count):
     return (
         f"{[response.status for response, _ in results]} in {max(s for _, s in results):.2f} s, "
         f"private memory {memory.uss >> 20} -> peak "
-f"{read_peak_mib(site.pid) - (memory.rss - memory.uss >> 20)} MiB, "
+        f"{read_peak_mib(site.pid) - (memory.rss - memory.uss >> 20)} MiB, "
         f"live feed {sorted({response.status for response, _ in live})} within "
         f"{max(s for _, s in live):.2f} s, forecasts within {max(s for _, s in forecasts):.2f} s"
         f"\n  {results[0][0].body[:110].decode()}"

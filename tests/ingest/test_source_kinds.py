@@ -191,7 +191,8 @@ def test_result_is_independent_of_blocks_windows_and_row_order(tmp_path, monkeyp
     (tmp_path / "parts.csv").write_text(
         "\r\n".join(["time;id;flow", *lines, "14/03/2024 08:00;a;0,5"])
     )
-    monkeypatch.setattr(csv_cells, "FILE_BLOCK_LENGTH", 2000)
+    monkeypatch.setattr(csv_cells, "BLOCK_LENGTH", 500)
+    monkeypatch.setattr(csv_cells, "ARROW_BLOCK_LENGTH", 2000)
     monkeypatch.setattr(csv_cells, "find_spec", lambda _: has_arrow)
     monkeypatch.setattr(sample_set, "WINDOW_SAMPLE_COUNT", 50)
     [parsed] = parse_paths([tmp_path / "parts.csv"], QUARTER_HOURS)

@@ -7,21 +7,21 @@ import csv
 import io
 from collections.abc import Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from dataclasses import replace
 from importlib.util import find_spec
-from itertools import chain, islice
+from itertools import islice
 from typing import IO
 
 import numpy as np
+from numpy.typing import NDArray
 
 from splitcast.errors import InputError
 from splitcast.ingest.cells import CellBatch, Column, encode_column
 from splitcast.ingest.sample_set import ReadContext
 from splitcast.region.table import Table
 
-REQUEST_BLOCK_LENGTH = 1 << 16  # characters; short, since splitting holds the GIL
-FILE_BLOCK_LENGTH = 1 << 21
+BLOCK_LENGTH = 1 << 16  # characters; short, since splitting holds the GIL
+ARROW_BLOCK_LENGTH = 1 << 21
 MAX_BLOCK_CELL_COUNT = 1 << 21  # short rows under a wide header are padded
 MAX_LINE_LENGTH = 1 << 18
 MAX_CELL_LINE_COUNT = 10_000
@@ -31,8 +31,9 @@ def iterate_batches(
     text: IO[str], table: Table, indexes: list[int], context: ReadContext
 ) -> Generator[CellBatch, None, None]:
     """Yield the columns `indexes` of the rows that follow line `table.header_line_number`."""
-    batches = _split_blocks(text, table, indexes, context)
-    if context.max_cell_count:
+    uses_arrow = not context.max_cell_count and bool(find_spec("pyarrow"))
+    batches = _split_blocks(text, table, indexes, context, uses_arrow)
+    if not uses_arrow:
         yield from batches
         return
     with ThreadPoolExecutor(1) as executor:  # Arrow splits the next block without the GIL
@@ -43,10 +44,10 @@ def iterate_batches(
 
 
 def _split_blocks(
-    text: IO[str], table: Table, indexes: list[int], context: ReadContext
+    text: IO[str], table: Table, indexes: list[int], context: ReadContext, uses_arrow: bool
 ) -> Iterator[CellBatch]:
     max_cell_count, line_number = context.max_cell_count, table.header_line_number
-    block_length = REQUEST_BLOCK_LENGTH if max_cell_count else FILE_BLOCK_LENGTH
+    block_length = ARROW_BLOCK_LENGTH if uses_arrow else BLOCK_LENGTH
     while block := text.read(block_length) + _read_line(text, table.source):
         if '"' in block and block.count('"') % 2:
             block = _close_quote(block, text, table)
@@ -60,20 +61,26 @@ def _split_blocks(
             )
         table = replace(table, header_line_number=line_number, body=block)
         columns = None
-        if len(block) >= FILE_BLOCK_LENGTH and not max_cell_count and find_spec("pyarrow"):
+        if uses_arrow and len(block) > BLOCK_LENGTH:
             columns = _split_with_arrow(table, indexes)
         columns = columns or _split_regular_rows(table, indexes)
-        first = columns[indexes[0]] if columns else None
-        if (
-            columns
-            and first
-            and len(first.codes) == line_count
-            and {"", table.header[indexes[0]]}.isdisjoint(first.texts)
-        ):
-            yield CellBatch(np.arange(1, line_count + 1, dtype=np.int32) + line_number, columns)
+        rows = _number_rows(table, line_count, columns[indexes[0]], indexes[0]) if columns else None
+        if columns and rows is not None:
+            yield CellBatch(rows, columns)
         else:
             yield from _split_any_rows(table, indexes, bool(context.description.no_header))
         line_number += line_count
+
+
+def _number_rows(
+    table: Table, line_count: int, column: Column, index: int
+) -> NDArray[np.int32] | None:
+    """Return the line number of each cell, or None if a row spans lines or may be no reading."""
+    numbers = np.arange(1, line_count + 1, dtype=np.int32) + np.int32(table.header_line_number)
+    if len(column.codes) < line_count:
+        numbers = numbers[[line[0] not in "\r\n" for line in io.StringIO(table.body, newline="")]]
+    is_regular = {"", table.header[index]}.isdisjoint(column.texts)
+    return numbers if is_regular and len(numbers) == len(column.codes) > 0 else None
 
 
 def _read_line(text: IO[str], source: str) -> str:
@@ -131,18 +138,23 @@ def _split_with_arrow(table: Table, indexes: list[int]) -> dict[int, Column] | N
 
 
 def _split_regular_rows(table: Table, indexes: list[int]) -> dict[int, Column] | None:
-    """Rows with exactly the header's cell count need no Python code per row."""
+    """Return None unless every row has the header's cell count, apart from empty trailing cells."""
     column_count, lines = len(table.header), io.StringIO(table.body, newline="")
-    with suppress(csv.Error):  # iterate_rows reports it with the line number
-        rows = list(csv.reader(lines, delimiter=table.delimiter, skipinitialspace=True))
-        if set(map(len, rows)) == {column_count}:
-            cells = list(chain.from_iterable(rows))
-            columns = {index: encode_column(cells[index::column_count]) for index in indexes}
-            return {
-                index: Column(list(map(str.strip, texts)), codes)
-                for index, (texts, codes) in columns.items()
-            }
-    return None
+    cells: list[str] = []  # a list per row would keep the garbage collector busy
+    try:
+        for row in csv.reader(lines, delimiter=table.delimiter, skipinitialspace=True):
+            if len(row) != column_count and row:
+                if len(row) < column_count or any(row[column_count:]):
+                    return None
+                del row[column_count:]
+            cells += row
+    except csv.Error:  # iterate_rows reports it with the line number
+        return None
+    columns = {index: encode_column(cells[index::column_count]) for index in indexes}
+    return {
+        index: Column(list(map(str.strip, texts)), codes)
+        for index, (texts, codes) in columns.items()
+    }
 
 
 def _split_any_rows(
