@@ -4,7 +4,6 @@ import asyncio
 from functools import partial
 from http import HTTPStatus
 from importlib import import_module
-from time import monotonic
 
 import msgspec
 
@@ -45,7 +44,6 @@ class Router:
     def __init__(self, backend: SiteBackend, counters: ApiCounters, job_timeout_s: float) -> None:
         self.counters = counters
         self._backend = backend
-        self._deferral_end_time = 0.0
         self._ingest_worker = BackgroundWorker("ingest", job_timeout_s)
         self._bulk_worker = BackgroundWorker("bulk ingest", BULK_TIMEOUT_FACTOR * job_timeout_s)
         self._query_worker = BackgroundWorker("query", job_timeout_s)
@@ -104,7 +102,7 @@ class Router:
                 worker, job = self._bulk_worker, partial(_run_handler, endpoint, call)
             else:
                 worker = self._ingest_worker
-                job = partial(self._run_ingest_handler, endpoint, call, monotonic())
+                job = partial(self._run_ingest_handler, endpoint, call)
             return worker.submit_job(job, request.get_memory_bytes())
         except Exception as error:
             return encode_error_response(error)
@@ -137,11 +135,8 @@ class Router:
     def _verify_token(self, permission: Permission, request: Request) -> Grant:
         return self._verifier.verify_header(request.headers.get(b"authorization", b""), permission)
 
-    def _run_ingest_handler(self, endpoint: Endpoint, call: Call, arrival_time: float) -> bytes:
-        # Queued requests share one deferral, since the sum of theirs can exceed the job timeout.
-        if arrival_time >= self._deferral_end_time:
-            self._backend.defer_ingest()
-            self._deferral_end_time = monotonic()
+    def _run_ingest_handler(self, endpoint: Endpoint, call: Call) -> bytes:
+        self._backend.defer_ingest()
         return _run_handler(endpoint, call)
 
     def _build_file_endpoints(self) -> list[Endpoint]:

@@ -18,6 +18,7 @@ from splitcast.storage.readings import ReadingStore
 
 MIN_FREE_BYTES = 500_000_000
 SPACE_CHECK_INTERVAL_S = 15
+MAX_SHED_SHARE = 0.05  # the service level
 MIN_UPDATE_SHARE = 0.75  # of the steps; a loaded but healthy host reaches 0.95
 MIN_WINDOW_S = 20
 MAX_SAMPLE_COUNT = 60  # one per second
@@ -26,6 +27,7 @@ MAX_SAMPLE_COUNT = 60  # one per second
 class _Sample(NamedTuple):
     monotonic: float
     update_count: int
+    shed_count: int
     commit_time_s: float
 
 
@@ -75,13 +77,24 @@ class SiteMonitor:
         )
 
     def _take_sample(self) -> _Sample:
-        update_count = self._runtime.engine.checkpoint.update_count
-        return _Sample(time.monotonic(), update_count, self._checkpoints.get_commit_time_s())
+        engine = self._runtime.engine
+        counts = engine.checkpoint.update_count, engine.drop_counts["step_shed"]
+        return _Sample(time.monotonic(), *counts, self._checkpoints.get_commit_time_s())
 
     def _list_training_problems(self) -> Iterator[Problem]:
         engine, now = self._runtime.engine, self._take_sample()
         oldest = self._samples[0] if self._samples else now
         duration_s = now.monotonic - oldest.monotonic
+        if shed_count := now.shed_count - oldest.shed_count:
+            slot_count = shed_count + now.update_count - oldest.update_count
+            yield Problem(
+                "training_shed",
+                "warning" if shed_count > MAX_SHED_SHARE * slot_count else "info",
+                f"the CPUs are overloaded: {shed_count} of the last {slot_count} steps were shed "
+                "to keep serving",
+                "add cores, or move sites or other programs to another machine",
+            )
+            return
         if duration_s < MIN_WINDOW_S or engine.commit_error:
             return
         rate = (now.update_count - oldest.update_count) / duration_s

@@ -1,56 +1,64 @@
-"""Defers background work while every CPU is busy. journal/pacing.md has the measurements.
+"""The overload rule: background work starts only when the wait for a CPU is short.
 
 The kernel shares a CPU equally among its runnable threads, so a backlog of colocated sites' steps
 and readings starves the serving threads. Here the backlog sleeps instead. The sites do not
-coordinate: a thread that wakes on time has found an idle CPU, and any other backs off at random.
-Every wait is bounded, and no work is dropped.
+coordinate: each measures how late it wakes up, and backs off at random if that exceeds a limit.
+The limit grows with the time that the work has been due. At its deadline a step is shed, and
+posted readings are stored anyway. journal/pacing.md has the measurements.
 """
 
+import math
 import random
-from time import monotonic, sleep
+from time import sleep
 
-MAX_WAKE_LATENCY_S = 0.0005
-PROBE_DURATION_S = 0.001
+from splitcast.transport.system_clock import read_monotonic
+
+IDLE_LATENCY_S = 0.0005  # of a wake-up on an idle CPU
+MAX_LATENCY_S = 0.01  # the limit at the first deadline
+PROBE_COUNT = 6  # on average, until the deadline
+MIN_PROBE_S = 0.001
 POLL_TIMER_ERROR_S = 0.0015  # epoll rounds its timeout up to 1 ms, and adds 0.1% of slack
-# Fractions of the step period. With this delay a step's messages still arrive before they are due.
-MAX_STEP_DELAY = 0.5
-MEAN_STEP_BACKOFF = 0.06
-# Feeds post to all sites at the start of an interval. Readings are deferred only in this window,
-# which bounds the total delay of a feed that posts to one site after another.
-INGEST_WINDOW_S = 6.0
-MAX_INGEST_DELAY_S = 3.5
-MEAN_INGEST_BACKOFF_S = 0.3
-INGEST_PROBE_COUNT = 4  # more than a step needs, so that steps run first
+MAX_STEP_DELAY = 0.5  # of a slot; the step's messages then still arrive before they are due
+# From the start of an interval, when feeds post to all sites. Counting from there bounds the total
+# delay of a feed that posts to one site after another.
+INGEST_DEADLINE_RANGE_S = (1.0, 4.0)
 
 
-def defer_step(step_period_s: float, overdue_s: float) -> None:
-    """`overdue_s` is the time since the step was due, which serves as the first probe."""
-    if overdue_s > POLL_TIMER_ERROR_S + MAX_WAKE_LATENCY_S:
-        timeout_s = MAX_STEP_DELAY * step_period_s - overdue_s
-        _back_off(timeout_s, MEAN_STEP_BACKOFF * step_period_s, probe_count=0)
+def wait_for_cpu(age_s: float, timeout_s: float, scale_s: float, latency_s: float) -> bool:
+    """Return True once a wake-up is timely, or False after `timeout_s` and one more probe.
 
-
-def defer_ingest(interval_age_s: float) -> None:
-    """`interval_age_s` is the time since the start of the current reading interval."""
-    timeout_s = random.uniform(0.5, 1) * min(MAX_INGEST_DELAY_S, INGEST_WINDOW_S - interval_age_s)
-    if timeout_s > 0 and not _wake_on_time([PROBE_DURATION_S] * INGEST_PROBE_COUNT):
-        _back_off(timeout_s, MEAN_INGEST_BACKOFF_S, INGEST_PROBE_COUNT - 1)
-
-
-def _back_off(timeout_s: float, mean_backoff_s: float, probe_count: int) -> None:
-    """Sleep until a backoff and `probe_count` probes after it end on time, or for `timeout_s`."""
-    deadline = monotonic() + timeout_s
-    while (remaining_s := deadline - monotonic()) > 0:
-        backoff_s = min(random.uniform(0, 2 * mean_backoff_s), remaining_s)
-        if _wake_on_time([backoff_s] + [PROBE_DURATION_S] * probe_count):
-            return
-
-
-def _wake_on_time(durations_s: list[float]) -> bool:
-    """Sleep for each of `durations_s`, but return False as soon as a sleep ends late."""
-    for duration_s in durations_s:
-        wake_time = monotonic() + duration_s
-        sleep(duration_s)
-        if monotonic() - wake_time > MAX_WAKE_LATENCY_S:
+    The work has been due for `age_s`, and the limit grows by MAX_LATENCY_S in each `scale_s`.
+    `latency_s` is that of the caller's own wake-up.
+    """
+    start = now = read_monotonic()
+    while latency_s > IDLE_LATENCY_S + MAX_LATENCY_S * (age_s + now - start) / scale_s:
+        remaining_s = start + timeout_s - now
+        if remaining_s <= 0 and now > start:
             return False
+        backoff_s = random.uniform(0, 2 * scale_s / PROBE_COUNT) if latency_s < math.inf else 0.0
+        sleep(backoff_s := max(min(backoff_s, remaining_s), MIN_PROBE_S))
+        wake_time, now = now + backoff_s, read_monotonic()
+        latency_s = now - wake_time
     return True
+
+
+class StepPacer:
+    def __init__(self) -> None:
+        self._shed_count = 0  # consecutive
+
+    def admit_step(self, step_period_s: float, overdue_s: float) -> bool:
+        """Return False if the step, which has been due for `overdue_s`, must be shed."""
+        delay_s = MAX_STEP_DELAY * step_period_s
+        age_s = self._shed_count * step_period_s + overdue_s
+        latency_s = overdue_s - POLL_TIMER_ERROR_S
+        is_admitted = wait_for_cpu(age_s, delay_s - overdue_s, delay_s, latency_s)
+        self._shed_count = 0 if is_admitted else self._shed_count + 1
+        return is_admitted
+
+
+def defer_ingest(interval_age_s: float, phase: float) -> None:
+    """`phase`, from 0 to 1, spreads the deadlines of colocated sites."""
+    earliest_s, latest_s = INGEST_DEADLINE_RANGE_S
+    deadline_s = earliest_s + phase * (latest_s - earliest_s)
+    if interval_age_s < deadline_s:
+        wait_for_cpu(interval_age_s, deadline_s - interval_age_s, latest_s, math.inf)

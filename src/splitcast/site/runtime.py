@@ -135,6 +135,11 @@ class SiteRuntime:
     def get_forecast(self) -> Forecast | None:
         return self.engine.serving_publisher.get_forecast(read_monotonic(), time.time())
 
+    def shed_step(self) -> None:
+        assert self.network is not None
+        self.network.receive_frames()
+        self.engine.shed_step(read_instant())
+
     def run_step(self) -> None:
         engine, network = self.engine, self.network
         assert network is not None

@@ -18,6 +18,7 @@ from splitcast.engine.status import SiteStatus
 from splitcast.errors import InputError, SplitcastError, StoreRemovedError
 from splitcast.history.history import History
 from splitcast.problems import Problem, ProblemSource
+from splitcast.protocol.clock import compute_phase
 from splitcast.region.replica_settings import ReplicaSettings, read_replica_settings
 from splitcast.region.site_configuration import (
     SiteConfiguration,
@@ -126,7 +127,9 @@ class Site:
     def defer_ingest(self) -> None:
         parameters = self.configuration.manifest.parameters
         if not parameters.replay:
-            pacing.defer_ingest(time.time() % parameters.interval_s)
+            pacing.defer_ingest(
+                time.time() % parameters.interval_s, compute_phase(self.configuration.site_id)
+            )
 
     def preview_operation(self, operation: Operation) -> OperationResult:
         return self._readings.preview_operation(operation)
@@ -144,6 +147,7 @@ class Site:
 
     def run_trainer(self, on_reconfigured: Callable[[], object]) -> None:
         """Run steps until `is_stopping` is set."""
+        pacer = pacing.StepPacer()
         while not self.is_stopping:
             deadline = (
                 self.replica.wait_for_training(self.configuration) if self.replica else math.inf
@@ -155,8 +159,12 @@ class Site:
             self._runtime.network.poll_connections(min(step_time, deadline))
             if (overdue_s := read_monotonic() - step_time) < 0:
                 continue
-            if self._runtime.engine.publisher.snapshot:  # a starting site serves no forecast yet
-                pacing.defer_step(self._runtime.engine.parameters.step_period_s, overdue_s)
+            # A starting site serves no forecast until it has saved a step.
+            if self._runtime.engine.publisher.snapshot and not pacer.admit_step(
+                self._runtime.engine.parameters.step_period_s, overdue_s
+            ):
+                self._runtime.shed_step()
+                continue
             self._follow_configuration(on_reconfigured)
             if self.replica is None or self.replica.is_trainer:
                 with suppress(TrainingEndedError):
