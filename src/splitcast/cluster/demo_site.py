@@ -69,8 +69,8 @@ class DemoSite(threading.Thread):
                 self._gain_time = time.monotonic()
         except ConnectionRefusedError:
             return SiteSummary("starting")
-        except (OSError, psutil.NoSuchProcess):
-            return SiteSummary("unreachable")
+        except (OSError, psutil.NoSuchProcess) as error:
+            return SiteSummary("unreachable", str(error))
         return SiteSummary(
             forecast["mode"],
             problem="; ".join(status["problems"]) or None,
