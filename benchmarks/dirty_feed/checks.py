@@ -56,7 +56,7 @@ def check_lasting_levels(manifest, dataset, first_row):
             flows = dataset.target_values.copy()
             flows[start:, columns] *= factor
             is_masked = find_masked_readings(manifest, replace(dataset, values={"flow": flows}))
-            fractions[factor] = is_masked[later, columns].sum() / (flows[later, columns] > 0).sum()
+            fractions[factor] = is_masked[later, columns].sum() / (flows[later, columns] >= 0).sum()
         *plausible, wrong = fractions.values()
         shares = ", ".join(f"x{factor} {fraction:.1%}" for factor, fraction in fractions.items())
         has_passed = max(plausible) < LEVEL_TOLERANCE and wrong > 1 - LEVEL_TOLERANCE
