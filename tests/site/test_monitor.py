@@ -80,6 +80,31 @@ def test_slow_training_names_its_cause(tmp_path, monkeypatch, update_rate, disk_
     assert [item.code for item in status.problem_details if "slow" in item.code] == expected
 
 
+@pytest.mark.parametrize(("shed_count", "expected"), [(0, []), (2, ["info"]), (50, ["warning"])])
+def test_shed_steps_are_named_for_a_minute(tmp_path, shed_count, expected):
+    with ExitStack() as stack:
+        runtime = open_runtime(stack, create_configurations(tmp_path)[0])
+        engine, monitor = (
+            runtime.engine,
+            SiteMonitor(runtime, runtime._checkpoints, runtime._readings),
+        )
+        engine.recovery.is_complete = True
+
+        def list_severities():
+            monitor.extend_status(status := runtime.get_status())
+            return [
+                item.severity for item in status.problem_details if item.code == "training_shed"
+            ]
+
+        monitor.observe_site()
+        engine.drop_counts["step_shed"] = shed_count
+        engine.checkpoint = replace(engine.checkpoint, update_count=100 - shed_count)
+        assert list_severities() == expected
+        for _ in range(60):
+            monitor.observe_site()
+        assert list_severities() == []
+
+
 def test_history_after_an_undo_equals_one_that_never_saw_the_import(store):
     flows = np.random.default_rng(0).poisson(30, (4000, 2))
     store.write_block(create_block(range(4000), "ab", flow=flows), imported=True)
