@@ -11,7 +11,8 @@ import numpy as np
 
 from splitcast.evaluation.backtest import generate_forecasts, load_inputs
 from splitcast.evaluation.cases import Backtest, split_case
-from splitcast.evaluation.schedule import build_schedule
+from splitcast.evaluation.schedule import Schedule, build_schedule
+from splitcast.history.time_grid import DAY_S
 
 TARGETS = {
     "PEMS04": "flow",
@@ -24,11 +25,13 @@ TARGETS = {
 PLAN = [
     ("mature", "interleaved", 0, ["joint", "local", "trees", "shared_trees", "profile"]),
     *[(case, "interleaved", 0, ["joint", "local"]) for case in ("new", "week", "small")],
+    ("upgraded", "interleaved", 0, ["joint"]),
     ("mature", "interleaved", 0, ["no_gradient"]),
     ("mature", "contiguous", 0, ["joint", "local", "trees", "shared_trees", "profile"]),
     *[("mature", "interleaved", seed, ["joint", "local"]) for seed in (1, 2)],
     *[(case, "interleaved", 0, ["trees"]) for case in ("new", "week", "small")],
 ]
+UPGRADED_S = 2 * DAY_S  # scored after an upgrade at the start of the span
 COMPANIONS = {"joint": ["fallback"], "profile": ["persistence"]}  # free with the variant's run
 
 
@@ -81,8 +84,14 @@ def load_backtests(data_directory, results_directory, run):
         TARGETS[run.name],
         run.seed,
     )
-    backtest = Backtest(manifest, dataset, build_schedule(dataset.row_count, run.span))
-    return split_case(backtest, run.case)
+    schedule = build_schedule(dataset.row_count, run.span)
+    if run.case != "upgraded":
+        return split_case(Backtest(manifest, dataset, schedule), run.case)
+    # An upgrade from release 0.3.0 keeps the readings and restarts from the pretrained weights.
+    start = schedule.scored_rows.start
+    rows = range(start, start + UPGRADED_S // manifest.parameters.interval_s)
+    dataset = dataset.select_rows(0, rows.stop)
+    return [Backtest(manifest, dataset, Schedule(start, rows, initial_updates=1))]
 
 
 def execute_run(data_directory, results_directory, run, core_count):

@@ -31,13 +31,18 @@ COMPARISONS = [  # (variant, control, slice)
 def score_runs(data_directory, results_directory, name, span, case, layout):
     """Return {variant: {seed: {key: totals}}} on the labels that copy no earlier week."""
     paths = defaultdict(list)
-    for path in results_directory.glob(f"{name}.{span}.{case}.{layout}.*.pickle"):
+    patterns = [f"{case}.{layout}.*", *[f"mature.{layout}.0.{PREVIOUS}"] * (case == "upgraded")]
+    for path in (
+        x for key in patterns for x in results_directory.glob(f"{name}.{span}.{key}.pickle")
+    ):
         paths[int(path.name.split(".")[4])].append(path)
     totals = defaultdict(dict)
     if not paths:
         return totals
     run = Run(name, span, case, layout, 0, "")
-    scorer = Scorer(load_backtests(data_directory, results_directory, run), VARIANTS, True)
+    backtests = load_backtests(data_directory, results_directory, run)
+    scorer = Scorer(backtests, VARIANTS, omits_repeated=True)
+    origin_count = len(backtests[0].schedule.scored_rows)
     unseeded = {}
     for seed in sorted(paths):
         results = {}
@@ -48,7 +53,8 @@ def score_runs(data_directory, results_directory, name, span, case, layout):
         has_mean = results.keys() >= set(MEAN_MEMBERS)
         for variant, sites in results.items():
             for site_id, forecasts in sites.items():
-                scorer.add_forecasts(variant, site_id, Forecasts(*forecasts))
+                arrays = (None if item is None else item[:origin_count] for item in forecasts)
+                scorer.add_forecasts(variant, site_id, Forecasts(*arrays))
         for variant in [*results, *[MEAN_VARIANT] * has_mean]:
             keys = {key for site in scorer.scores.totals[variant].values() for key in site}
             totals[variant][seed] = {key: scorer.scores.sum_sites(variant, key) for key in keys}
