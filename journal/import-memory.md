@@ -1,41 +1,29 @@
 # The memory of an import
 
 ## Problem
-`site import` keeps every sample of a file in memory. A file that is too large ran for minutes, until
-the kernel killed the process or an allocation ended in a traceback. Nothing was stored, but nothing
-named the cause either. Figures are from a busy 32-core AMD EPYC VM.
-
-| Input, one dry run | Readings | Peak MiB | Bytes per reading above the idle process |
-|---|---|---|---|
-| Long CSV, three quantities | 2.0 million | 249 | 107 |
-| The same at 20 s, summed to minutes | 2.0 million | 265 | 116 |
-| The same with every row twice | 2.0 million | 231 | 98 |
-| Wide CSV | 4.0 million | 365 | 83 |
-| One detector, so a timestamp text per row | 1.0 million | 230 | 195 |
-| JSON | 0.5 million | 342 | 624 |
-| `.npz`, three quantities | 4.0 million | 454 | 107 |
-
-`benchmarks/import_readings.py --days 280` (20 million readings, 910 MB) peaks at 2,014 to 2,016 MiB.
+Release 0.3.0 kept every sample of a file in memory, at 120 bytes per reading: 2,014 MiB for 20 million.
+It counted the records first and refused a file that would not fit.
 
 ## Options
 
 | Option | Result |
 |---|---|
-| Validate and store batch by batch | Not built. It loses the date order of the whole file, each detector's period, the refusal of a row per lane in a file sorted by lane, the sums of finer readings across a boundary, and "nothing is stored if one file is unusable". |
-| Write the samples to temporary files by day, then validate each day | Not built. It keeps all of those, but the period needs gap statistics over all days first, so it takes three passes and a merge of the reports. Requests share that code. `/tmp` may itself be memory. |
-| Count the records first, and refuse a file that does not fit (chosen) | Memory stays proportional to the file. The remedy, a command per part, already worked. |
+| Validate and store batch by batch | Not built. It loses each detector's period, the refusal of a row per lane in a file sorted by lane, sums across a boundary, and "nothing is stored if one file is unusable". |
+| Spool, then validate by detector | Not built. Every rule is per detector, but a file sorted by time would be scanned once per group, and the store wants spans of time. |
+| Spool, then validate by time (chosen) | Each batch is sorted by hour and written as 32-byte records. A window reads only its slice of each batch, so any row order costs the same. Periods need one more pass, for a histogram of gaps. The resulting matrices are spooled too. |
 
-The count takes 0.18 s of CPU for 2 million rows, and 0.52 to 0.54 s with gzip. Whole dry runs
-cannot resolve that: 10.1, 9.0 and 10.1 s before, 10.9, 9.4 and 9.0 s after, alternated. Nor can the
-benchmark, whose runs took 15.3, 7.9 and 11.5 s before and 12.5, 19.5 and 10.8 s after.
+A request uses the same code; its spool stays in memory up to 4 MB. JSON, `.npz` and workbooks are loaded
+whole by their libraries, so they keep the size check.
 
-The count stops at the limit. With a `memory.max` file that states 1 GiB, the 910 MB file was refused
-after 1.3, 1.3 and 1.2 s, and its gzip form after 2.8 s. No kernel enforced that limit in the test.
+| Input, on a busy 32-core AMD EPYC VM | Readings | Seconds | Peak MiB |
+|---|---|---|---|
+| Long, 28 days of 50 detectors | 2 million | 1.8 | 129 |
+| Long, 280 days | 20 million | 13 | 195 |
+| Wide, a year of minutes | 26 million | 9.5 | 288 |
+| Wide, a year of 2,000 detectors at 15 minutes | 70 million | 21 | 199 |
 
-The estimate is 120 bytes per reading, so a wide CSV that needs over 70% of the available memory is
-refused although it would fit. It ignores distinct timestamp texts, which matter only for files of
-one or two detectors; ten years of one detector need about 1 GB.
+What still grows is a cache of timestamp texts, which stops at 600,000, and the parts of intervals that stay
+incomplete. The cost is 45 bytes per reading in `TMPDIR`, which is memory where that is a tmpfs.
 
-Four samples (long, wide, JSON, SUMO) were then respelled in 136 ways for `site import`, and a wide one
-in 47 ways for `region create --target speed`. No value was misread. Full-width digits are reported as
-invalid. `region create` refuses detector ids in another letter case, and names them.
+`site export` of those 70 million readings took 30 s and 641 MiB while it joined Python strings, and takes 5.6 s
+and 142 MiB with NUL-padded byte fields in batches. One day or one detector of them takes 0.5 s.
