@@ -26,6 +26,15 @@ http {{
 """
 
 
+def format_return(body: str) -> str:
+    """A directive's parameter is limited to 4 KB, so a longer body is joined from variables."""
+    parts = [body[offset : offset + 4000] for offset in range(0, len(body), 4000)]
+    if len(parts) == 1:
+        return f"return 200 '{body}';"
+    assignments = " ".join(f"set $part{index} '{part}';" for index, part in enumerate(parts))
+    return f"{assignments} return 200 {''.join(f'$part{index}' for index in range(len(parts)))};"
+
+
 def format_server(site: Site, port_offset: int, groups: str) -> str:
     with SiteClient(site) as client:
         status, reply = client.send_request("/v1/forecast")
@@ -38,7 +47,7 @@ def format_server(site: Site, port_offset: int, groups: str) -> str:
             f" ssl; ssl_protocols TLSv1.3; ssl_certificate {site.directory}/api-certificate.pem;"
             f" ssl_certificate_key {site.directory}/api-key.pem; ssl_ecdh_curve {groups}"
         )
-    return f"server {{ {listen}; return 200 '{body}'; }}"
+    return f"server {{ {listen}; {format_return(body)} }}"
 
 
 @click.command(help=__doc__)
