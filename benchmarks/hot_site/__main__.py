@@ -1,4 +1,4 @@
-"""Measure one training site on one core. Prints a JSON line per run. Needs nginx and wrk."""
+"""Measure one training site on one core. Prints a JSON line per run. Needs nginx; throughput needs wrk."""
 
 import time
 from contextlib import ExitStack
@@ -12,12 +12,14 @@ from benchmarks.hot_site.measurements import (
     build_workload,
     measure_capacity,
     measure_connection_memory,
+    measure_cpu_times,
     measure_load,
     measure_overload,
     measure_wrk,
     print_result,
 )
 from benchmarks.hot_site.servers import Testbed, create_testbed, run_process
+from tests.support.api import encode_request
 from tests.support.cluster import send_request
 
 INITIAL_RATE = 130_000  # offered requests/s when measuring a capacity
@@ -109,24 +111,37 @@ def run_connect(testbed: Testbed, repeat_count: int, rate: int, busy_count: int)
             print_result("connect", measure_load(testbed, server, workload))
 
 
-@main.command("churn")
+@main.command("cost")
 @repeats_option
 @duration_option
-@click.option("--rate", "rates", type=float, multiple=True, required=True)
 @click.pass_obj
-def run_churn(testbed: Testbed, repeat_count: int, duration_s: int, rates: tuple[float]) -> None:
-    """Open a new connection for each request."""
-    with testbed.run_site() as server:
-        for rate in rates * repeat_count:
-            workload = build_workload(rate=rate, duration_s=duration_s, churn_fraction=1)
-            print_result("churn", measure_load(testbed, server, workload))
+def compare_cost(testbed: Testbed, repeat_count: int, duration_s: int) -> None:
+    """Measure the CPU microseconds per response, on an open and on a new connection.
+
+    The site and nginx share one core at the same time, so they see the same noise. nginx runs
+    twice: with the host's TLS groups, and restricted to the cheap ones that the site asks for.
+    """
+    with testbed.run_site() as site, ExitStack() as stack:
+        body = send_request(site, "/v1/forecast").body
+        servers = {"site": site}
+        for name, groups in (("nginx", "auto"), ("nginx_x25519", "X25519:prime256v1")):
+            servers[name] = stack.enter_context(testbed.run_nginx(body, groups))
+        workloads = {
+            "keep-alive": {"rate": 5000},
+            "new connection": {"rate": 80, "churn_fraction": 1},
+        }
+        for name in list(workloads) * repeat_count:
+            workload = build_workload(
+                duration_s=duration_s, connection_count=64, process_count=1, **workloads[name]
+            )
+            print_result(name, measure_cpu_times(testbed, servers, workload))
 
 
 @main.command("memory")
 @click.pass_obj
 def measure_memory(testbed: Testbed) -> None:
     """Measure the memory that idle connections, slow senders and slow readers add."""
-    head = f"GET /v1/forecast HTTP/1.1\r\nAuthorization: Bearer {testbed.site.read_token}\r\n"
+    head = encode_request(token=testbed.site.read_token).decode().removesuffix("\r\n")
     for name, connection_count, text in [
         ("idle after one request", 3000, f"{head}\r\n"),
         (

@@ -16,7 +16,7 @@ import numpy as np
 import psutil
 
 from benchmarks.hot_site.servers import Testbed
-from benchmarks.load_generator.runner import Workload, generate_load
+from benchmarks.load_generator.runner import Workload, build_generator, generate_load
 from splitcast.api.limits import reserve_descriptors
 from splitcast.cluster.api_client import request_json
 from splitcast.cluster.inventory import ClusterSite
@@ -106,6 +106,27 @@ def measure_capacity(testbed: Testbed, server: ClusterSite, workload: Workload) 
         if SATURATION_FACTOR * result["goodput_per_s"] <= result["offered_per_s"]:
             return result
         workload = replace(workload, rate=2 * workload.rate)
+
+
+def measure_cpu_times(
+    testbed: Testbed, servers: dict[str, ClusterSite], workload: Workload
+) -> dict:
+    """Load all servers at once. Return each serving thread's microseconds per correct response."""
+    build_generator()
+    workload = replace(workload, start_at=time.time() + 2 * START_DELAY_S)
+
+    def measure_server(server: ClusterSite) -> float:
+        path = Path(f"/proc/{server.pid}/task/{server.pid}/schedstat")
+        with tempfile.TemporaryDirectory() as directory:
+            with generate_load(select_server(testbed, server), workload, Path(directory)) as load:
+                start_ns = int(path.read_text().split()[0])
+                load.wait_for_summary()
+                cpu_ns = int(path.read_text().split()[0]) - start_ns
+            rows = read_requests(Path(directory))
+        return cpu_ns / 1000 / np.count_nonzero((rows["status"] == 200) & (rows["defects"] == 0))
+
+    with ThreadPoolExecutor(len(servers)) as executor:
+        return dict(zip(servers, executor.map(measure_server, servers.values()), strict=True))
 
 
 def measure_wrk(testbed: Testbed, server: ClusterSite, duration_s: int) -> dict:

@@ -62,15 +62,15 @@ class Testbed:
             yield replace(self.site, pid=process.pid)
 
     @contextmanager
-    def run_nginx(self, body: bytes) -> Iterator[ClusterSite]:
+    def run_nginx(self, body: bytes, groups: str = "auto") -> Iterator[ClusterSite]:
         """Return body from memory for every request, without authentication or logging."""
         port, tls = reserve_ports(1), ""
         if self.site.ca_file:
             tls = (
                 f"ssl; ssl_protocols TLSv1.3; ssl_certificate {self.site.ca_file}; "
-                f"ssl_certificate_key {self.site.directory}/api-key.pem"
+                f"ssl_certificate_key {self.site.directory}/api-key.pem; ssl_ecdh_curve {groups}"
             )
-        path = self.directory / "nginx.conf"
+        path = self.directory / f"nginx-{port}.conf"
         path.write_text(NGINX_CONFIGURATION.format(port=port, tls=tls, body=body.decode()))
         yield from self._run_control(["nginx", "-p", path.parent, "-c", path, "-e", "stderr"], port)
 

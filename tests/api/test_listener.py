@@ -24,9 +24,11 @@ def encode_client_hello():
 
 
 def test_only_waiting_clients_get_a_handshake(start_api, monkeypatch):
-    create_session = Mock(wraps=connection.start_session)
-    monkeypatch.setattr(connection, "start_session", create_session)
     api, client_hello = start_api(https=True), encode_client_hello()
+    contexts = api.server._tls_contexts
+    monkeypatch.setattr(
+        contexts, "select_contexts", create_session := Mock(wraps=contexts.select_contexts)
+    )
     with api.pause_loop():
         clients = [api.connect(use_tls=False) for _ in range(100)]
         for index, client in enumerate(clients):

@@ -54,7 +54,9 @@ def write_totals(label):
         seconds = time.clock_gettime(time.pthread_getcpuclockid(thread.ident))
         CALLS[key], SECONDS[key] = 1, seconds - STARTS.get(key, 0)
         STARTS[key] = seconds
-    Path(os.environ["SITE_PROFILE"], label, str(os.getpid())).write_text(json.dumps([CALLS, SECONDS]))
+    Path(os.environ["SITE_PROFILE"], label, str(os.getpid())).write_text(
+        json.dumps([CALLS, SECONDS])
+    )
     CALLS.clear()
     SECONDS.clear()
 

@@ -6,7 +6,6 @@ therefore never ages in a queue behind a slow reader or a slow POST.
 """
 
 import asyncio
-import ssl
 from functools import partial
 from time import monotonic
 from typing import cast
@@ -24,7 +23,6 @@ from splitcast.api.responses import (
     remove_body,
 )
 from splitcast.api.router import Router
-from splitcast.api.tls import ServerContexts, TlsSession, start_session
 
 MAX_OPERATIONS_PER_CALLBACK = 32  # parser calls and responses before other connections run
 
@@ -46,6 +44,8 @@ class HttpConnection(asyncio.Protocol):
         "last_request_time",
     )
 
+    uses_tls = False
+
     def __init__(self, router: Router, limiter: ConnectionLimiter) -> None:
         self.last_request_time = monotonic()
         self.is_authenticated = False
@@ -63,7 +63,7 @@ class HttpConnection(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._transport.set_write_buffer_limits(high=0)
-        self._limiter.add_connection(self, is_tls=isinstance(self, HttpsConnection))
+        self._limiter.add_connection(self, is_tls=self.uses_tls)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._discard_input()
@@ -234,67 +234,3 @@ class HttpConnection(asyncio.Protocol):
         else:
             input_bytes = len(self._input) + (parser.get_memory_bytes() if parser else 0)
             self._limiter.update_transfer(self, input_bytes + transport.get_write_buffer_size())
-
-
-class HttpsConnection(HttpConnection):
-    __slots__ = ("_contexts", "_handshake_bytes", "_session")
-
-    _session: TlsSession  # created by the first bytes, which select its context
-
-    def __init__(
-        self, router: Router, limiter: ConnectionLimiter, contexts: ServerContexts
-    ) -> None:
-        super().__init__(router, limiter)
-        self._contexts = contexts
-        self._handshake_bytes: int | None = 0  # None once the handshake is complete
-
-    def data_received(self, data: bytes) -> None:
-        if self._is_closing:
-            return
-        if self._handshake_bytes is None:
-            plaintext = self._session.decrypt_data(data)
-        else:
-            plaintext = self._continue_handshake(data, self._handshake_bytes)
-        if plaintext:
-            HttpConnection.data_received(self, plaintext)
-        session = self._session
-        if session.output.pending and not self._transport.is_closing():
-            self._transport.write(session.output.read())
-        if session.is_closed or self._is_write_paused:
-            self._update_flow_control()
-
-    def _continue_handshake(self, data: bytes, previous_bytes: int) -> bytes:
-        """Apply the transfer timeout and the memory limit to the handshake."""
-        if previous_bytes:
-            plaintext = self._session.decrypt_data(data)
-        else:
-            self._session, plaintext = start_session(self._contexts, data), b""
-        if self._session.is_established:
-            self._handshake_bytes = None
-            self._limiter.finish_transfer(self)
-        else:
-            self._handshake_bytes = previous_bytes + len(data)
-            self._limiter.update_transfer(self, self._handshake_bytes)
-        return plaintext
-
-    def _write_data(self, data: bytes) -> None:
-        try:
-            self._transport.write(self._session.encrypt_data(data))
-        except ssl.SSLError:
-            self._transport.abort()
-
-    def _write_last_data(self, data: bytes) -> None:
-        try:
-            records = self._session.encrypt_data(data) if data else b""
-        except ssl.SSLError:
-            self._transport.abort()
-        else:
-            super()._write_last_data(records + self._session.encode_close_notify())
-
-    def _update_flow_control(self) -> None:
-        is_blocked = self._is_waiting or self._is_write_paused
-        if self._session.is_closed and not (is_blocked or self._is_closing):
-            self._discard_input()
-            if not self._transport.is_closing():
-                self._write_last_data(b"")
-        super()._update_flow_control()

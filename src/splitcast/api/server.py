@@ -3,7 +3,8 @@
 import logging
 
 from splitcast.api.backend import SiteBackend
-from splitcast.api.connection import HttpConnection, HttpsConnection
+from splitcast.api.connection import HttpConnection
+from splitcast.api.https_connection import HttpsConnection
 from splitcast.api.limits import ApiCounters, ApiLimits, ConnectionLimiter
 from splitcast.api.listener import Listener
 from splitcast.api.router import Router
