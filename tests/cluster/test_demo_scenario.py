@@ -12,23 +12,33 @@ MANIFEST = build_manifest(generate_topology(4, 0), create_parameters(seed=0, syn
 SCENARIO = create_scenario(MANIFEST, START)
 
 
+def compute_flow_ratios(site_id, start, end):
+    """Return each detector's flow as a fraction of that without the scenario."""
+    scripted, normal = (
+        np.nansum(traffic.generate_readings(start, end).values["flow"], axis=0)
+        for traffic in (
+            SCENARIO.create_traffic(MANIFEST, site_id, end),
+            SiteTraffic(MANIFEST, site_id),
+        )
+    )
+    return dict(zip(MANIFEST.sites[site_id].detectors, scripted / normal, strict=True))
+
+
 def test_incident_reaches_both_sides_of_the_boundary():
     event, _ = SCENARIO.list_events(START + CYCLE_S)
-    incidents = list(SCENARIO.list_incidents(START + 2 * CYCLE_S))
-    sides = {
-        SCENARIO.site_id: event.detector_id,
-        SCENARIO.neighbor_ids[0]: incidents[0].detector_id,
-    }
+    sides = {SCENARIO.site_id: event.detector_id, SCENARIO.neighbor_id: SCENARIO.link.to_detector}
     assert len(sides) == 2
     for site_id, detector_id in sides.items():
-        column = MANIFEST.sites[site_id].detectors.index(detector_id)
-        blocked, normal = (
-            np.nanmean(
-                traffic.generate_readings(event.start + 600, event.end).values["flow"][:, column]
-            )
-            for traffic in (SiteTraffic(MANIFEST, site_id, each) for each in (incidents, []))
-        )
-        assert 0.2 < blocked / normal < 0.4
+        ratios = compute_flow_ratios(site_id, event.start + 600, event.end)
+        assert 0.2 < ratios[detector_id] < 0.4
+        assert 0.95 < np.median(list(ratios.values())) < 1.05
+
+
+def test_snow_falls_on_every_site_during_the_outage():
+    _, outage = SCENARIO.list_events(START)
+    for site_id in MANIFEST.sites:
+        ratios = compute_flow_ratios(site_id, outage.start + 1800, outage.end)
+        assert 0.6 < np.median(list(ratios.values())) < 0.7
 
 
 def test_outage_delays_readings_and_loses_none():

@@ -72,17 +72,26 @@ class DemoRegion:
         return reports
 
     def _describe_forecast(self, event: Event, now: int) -> str:
-        body, key = self.sites[event.site_id].summary.forecast, event.detector_id
-        value, typical = (
-            body.get(name, {}).get(key, [None])[0] for name in ("forecasts", "typical")
-        )
-        flow = self.scenario_traffic.generate_readings(now - LABEL_S, now).values["flow"]
-        flow = flow[:, self.scenario_traffic.detector_ids.index(key)]
-        if value is None or typical is None or np.isnan(flow).all():
+        """Compare the true flow with the forecast, at the event's detector or over the site."""
+        if not (body := self.sites[event.site_id].summary.forecast):
             return ""
+        block = self.scenario_traffic.generate_readings(now - LABEL_S, now)
+        is_local = event.kind == "incident"
+        keys = [event.detector_id] if is_local else block.detector_ids
+        flows = [
+            block.values["flow"][:, np.isin(block.detector_ids, keys)],
+            *(
+                np.array([body[name][key][0] for key in keys], float)
+                for name in ("forecasts", "typical")
+            ),
+        ]
+        if any(np.isnan(values).all() for values in flows):
+            return ""
+        actual, forecast, typical = (60 * np.nanmean(values) for values in flows)
+        subject = self.details[event.detector_id].name if is_local else "Its average road"
         return (
-            f"{self.details[key].name} carries {60 * np.nanmean(flow):,.0f} veh/h. {event.site_id} "
-            f"forecasts {60 * value:,.0f} in 15 minutes; typical is {60 * typical:,.0f}."
+            f"{subject} carries {actual:,.0f} veh/h. {event.site_id} forecasts {forecast:,.0f} "
+            f"in 15 minutes; typical is {typical:,.0f}."
         )
 
 
@@ -112,8 +121,10 @@ def run_demo_region(site_count: int, seed: int) -> Iterator[DemoRegion]:
             with create_worker_pool(1) as executor:
                 executor.submit(start_processes, [site.process for site in sites]).result()
             excerpts = extract_site_manifests(manifest)
-            incidents = list(scenario.list_incidents(time.time()))
-            traffic = {key: SiteTraffic(excerpts[key], key, incidents) for key in manifest.sites}
+            traffic = {
+                key: scenario.create_traffic(excerpts[key], key, time.time())
+                for key in manifest.sites
+            }
             for site in sites:
                 site.start()
                 source = create_synthetic_source(traffic[site.entry.site_id], parameters.interval_s)

@@ -5,9 +5,7 @@ The sites are not told about them. They see only their own readings and their ne
 
 import cmath
 import math
-from collections.abc import Iterator
 from dataclasses import dataclass
-from itertools import count, takewhile
 from typing import Literal
 
 from msgspec import Struct
@@ -16,19 +14,21 @@ from splitcast.cluster.feeder import Reading, ReadingSource
 from splitcast.region.detector_details import DetectorDetails
 from splitcast.region.manifest import Link, Manifest
 from splitcast.simulation.topology import METERS_PER_DEGREE
-from splitcast.simulation.traffic import Incident
+from splitcast.simulation.traffic import DemandDrop, Incident, SiteTraffic
 
 CYCLE_S = 240 * 60
 # [start, end) in minutes of each cycle, which are seconds in real time.
-INCIDENT_MINUTES, OUTAGE_MINUTES, OUTAGE_INCIDENT_MINUTES = (20, 60), (85, 175), (105, 165)
-CAPACITY_LOSS = 0.7
+INCIDENT_MINUTES, OUTAGE_MINUTES, SNOW_MINUTES = (20, 60), (85, 175), (95, 200)
+CAPACITY_LOSS, SNOW_DEMAND_LOSS = 0.7, 0.35
 HEADINGS = ("eastbound", "northbound", "westbound", "southbound")
 ORIGIN_KM = 10  # the position of a boundary on its road
 LANE_COUNT, LANE_CAPACITY = 3, 2000.0
 
+EventKind = Literal["incident", "outage"]
+
 
 class Event(Struct, frozen=True):
-    kind: Literal["incident", "outage"]
+    kind: EventKind
     start: int
     end: int
     description: str
@@ -40,43 +40,49 @@ class Event(Struct, frozen=True):
 class Scenario:
     start: int
     site_id: str
-    neighbor_ids: tuple[str, ...]  # the two sites at which the incidents begin
-    links: tuple[Link, ...]  # the roads from site_id to them
+    neighbor_id: str  # the site in which the incident begins
+    link: Link | None  # the road from site_id to it; None in a region of one site
 
     def list_events(self, data_time: float) -> list[Event]:
         """Return the events of the cycle that contains `data_time`."""
-        if not self.links:
+        if self.link is None:
             return []
         cycle_start = int(data_time - (data_time - self.start) % CYCLE_S)
-        incident, outage = (
-            [cycle_start + 60 * minute for minute in minutes]
-            for minutes in (INCIDENT_MINUTES, OUTAGE_MINUTES)
-        )
-        site_id, (first_id, second_id) = self.site_id, self.neighbor_ids
-        incident_text = f"An incident blocks a road in {first_id}. Its queue grows into {site_id}."
-        outage_text = (
-            f"The feed of {site_id} is down, and it forecasts from its neighbors' embeddings. "
-            f"After 20 minutes the queue of an incident in {second_id} reaches its roads."
-        )
-        first_link, second_link = self.links
+        site_id, detector_id = self.site_id, self.link.from_detector
+
+        def create_event(kind: EventKind, minutes: tuple[int, int], description: str) -> Event:
+            start, end = (cycle_start + 60 * minute for minute in minutes)
+            return Event(kind, start, end, description, site_id, detector_id)
+
         return [
-            Event(
+            create_event(
                 "incident",
-                incident[0],
-                incident[1],
-                incident_text,
-                site_id,
-                first_link.from_detector,
+                INCIDENT_MINUTES,
+                f"An incident blocks a road in {self.neighbor_id}. Its queue grows into {site_id}.",
             ),
-            Event("outage", outage[0], outage[1], outage_text, site_id, second_link.from_detector),
+            create_event(
+                "outage",
+                OUTAGE_MINUTES,
+                f"The feed of {site_id} is down. Then snow thins the traffic of the whole region, "
+                f"which {site_id} can learn only from its neighbors.",
+            ),
         ]
 
-    def list_incidents(self, end: float) -> Iterator[Incident]:
-        for cycle_start in takewhile(lambda time: time < end, count(self.start, CYCLE_S)):
-            periods = (INCIDENT_MINUTES, OUTAGE_INCIDENT_MINUTES)
-            for link, (first, last) in zip(self.links, periods, strict=False):
-                start, duration_s = cycle_start + 60 * first, 60 * (last - first)
-                yield Incident(link.to_detector, start, duration_s, CAPACITY_LOSS)
+    def create_traffic(self, manifest: Manifest, site_id: str, end: float) -> SiteTraffic:
+        """Return the traffic of `site_id`, with the events of every cycle that starts by `end`."""
+        if self.link is None:
+            return SiteTraffic(manifest, site_id)
+
+        def list_periods(first_minute: int, end_minute: int) -> list[tuple[int, int]]:
+            starts = range(self.start + 60 * first_minute, int(end) + CYCLE_S, CYCLE_S)
+            return [(start, 60 * (end_minute - first_minute)) for start in starts]
+
+        incidents = [
+            Incident(self.link.to_detector, *period, CAPACITY_LOSS)
+            for period in list_periods(*INCIDENT_MINUTES)
+        ]
+        drops = [DemandDrop(*period, SNOW_DEMAND_LOSS) for period in list_periods(*SNOW_MINUTES)]
+        return SiteTraffic(manifest, site_id, incidents, drops)
 
     def interrupt_source(self, source: ReadingSource) -> ReadingSource:
         """Return a source that delivers the readings of each outage only when it ends."""
@@ -93,7 +99,7 @@ class Scenario:
 
 
 def create_scenario(manifest: Manifest, start: int) -> Scenario:
-    """Select the site with the most neighbors, and two roads that leave it."""
+    """Select the site with the most neighbors, and a road that leaves it."""
     site_id = max(manifest.sites, key=lambda key: len(manifest.sites[key].neighbors))
     owners = _list_owners(manifest)
     exits = [
@@ -101,8 +107,9 @@ def create_scenario(manifest: Manifest, start: int) -> Scenario:
         for link in manifest.links
         if owners[link.from_detector] == site_id != owners[link.to_detector]
     ]
-    links = (exits[0], exits[-1]) if exits else ()
-    return Scenario(start, site_id, tuple(owners[link.to_detector] for link in links), links)
+    if not exits:
+        return Scenario(start, site_id, site_id, None)
+    return Scenario(start, site_id, owners[exits[0].to_detector], exits[0])
 
 
 def generate_detector_details(manifest: Manifest) -> dict[str, DetectorDetails]:

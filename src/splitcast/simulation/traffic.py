@@ -26,6 +26,7 @@ QUEUE_WAVE_SPEED_M_PER_S = 4.0
 VARIATIONS = ((1200, 0.5), (4 * HOUR_S, 0.5))  # (knot spacing in seconds, relative range)
 INCIDENTS_PER_DETECTOR_DAY = 0.04
 DISCHARGE_DURATION_RATIO = 2.0
+DEMAND_RAMP_S = 900
 MISSING_FRACTION = 0.01
 OUTAGE_FRACTION = 0.003  # of detector-hours
 STUCK_FRACTION = 0.003  # of detector-hours
@@ -43,12 +44,25 @@ class Incident(NamedTuple):
     capacity_loss: float  # the fraction by which the flow drops
 
 
+class DemandDrop(NamedTuple):
+    """Fewer trips on every road, as in snow."""
+
+    start: int
+    duration_s: int
+    fraction: float
+
+
 class SiteTraffic:
     def __init__(
-        self, manifest: Manifest, site_id: str, incidents: Iterable[Incident] = ()
+        self,
+        manifest: Manifest,
+        site_id: str,
+        incidents: Iterable[Incident] = (),
+        demand_drops: Iterable[DemandDrop] = (),
     ) -> None:
         """`incidents` occur in addition to the random ones."""
         self.detector_ids = manifest.sites[site_id].detectors
+        self._demand_drops = list(demand_drops)
         self._seed = manifest.parameters.seed
         self._grid = TimeGrid(manifest.parameters)
         links = sorted(manifest.links, key=lambda link: (link.from_detector, link.to_detector))
@@ -82,6 +96,11 @@ class SiteTraffic:
         timestamps = (hours[:, None] * HOUR_S + offsets).ravel()
         flow = self._compute_demand(hours, timestamps) * self._grid.interval_s / 60
         self._apply_incidents(flow, timestamps)
+        for drop in self._demand_drops:
+            if timestamps[0] - drop.duration_s < drop.start <= timestamps[-1]:
+                knots = [0, DEMAND_RAMP_S, drop.duration_s - DEMAND_RAMP_S, drop.duration_s]
+                depths = np.interp(timestamps - drop.start, knots, [0, 1, 1, 0])
+                flow *= 1 - drop.fraction * depths[:, None]
         hourly_flow = flow.reshape(len(hours), len(offsets), -1)
         counts = np.concatenate(list(map(self._sample_hour, hours.tolist(), hourly_flow)))
         selected = (start <= timestamps) & (timestamps < end)
