@@ -1,7 +1,7 @@
 # One source description, in place of guessing
 
 ## Problem
-Release 0.3.0 misread or refused 33 kinds of real export; they are now in `tests/ingest/samples/`. The
+Release 0.3.0 misread or refused 32 kinds of real export; they are now in `tests/ingest/samples/`. The
 worst exited with 0: `08:00-08:15` became a UTC offset, `1200` seconds became noon, and columns for a
 period, a unit or a quality flag were ignored. `region create`, `evaluate` and `feed` had no options.
 
