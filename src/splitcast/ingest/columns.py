@@ -21,12 +21,11 @@ ZONE = r"(_(utc|gmt|local)(_\d+)*)?"
 TIME = r"(time_?stamp|date_?time|time)"
 FLOW = "(flow|volume|vol|count|vehicles|intensity|vph)"
 ERROR_COLUMN = (
-    r"((is|has|data|detector|sensor)_)?(error|err|fault|faulty|invalid|imputed|missing|suspect)"
-    r"(_flag|_code)?"
+    r"(\w+_)?(errors?|err|fault|faulty|invalid|imputed|estimated|missing|suspect)(_flag|_code)?"
 )
-VALIDITY_COLUMN = r"((is|data)_)?(valid|validity|ok)(_flag)?"
+VALIDITY_COLUMN = r"(\w+_)?(valid|validity)(_flag)?|(is_)?ok"
 OBSERVED_COLUMN = r"((pct|percent)_)?observed(_pct|_percent)?"
-STATUS_COLUMN = r"((data|detector|sensor|qc)_)?(status|quality|flag|qc)(_flag|_code|_index)?"
+STATUS_COLUMN = r"(\w+_)?(status|quality|qc)(_flag|_code|_index)?|((data|detector|sensor)_)?flag"
 # The first pattern of a role that matches any column decides.
 ROLE_PATTERNS = {
     "timestamp": [
@@ -36,9 +35,7 @@ ROLE_PATTERNS = {
     ],
     "date": ["date", rf"(start_|local_|count_)?date{ZONE}", "day"],
     "end": [rf"((interval|period)_)?end(_?{TIME})?{ZONE}|{TIME}_end{ZONE}|(time|period)_ending"],
-    "period": [
-        rf"((measurement|aggregation|count|sample)_)?(duration|period|intervall?)(_length)?(_in)?(_({TIME_UNIT}))?"
-    ],
+    "period": [rf"(\w+_)?(duration|period|intervall?)(_length)?(_in)?(_({TIME_UNIT}))?"],
     "detector": ["detector(_id)?", "(detector|det|sensor|station|loop)(_?id|_name|_no)?", "id"],
     "flow": ["flow", f"{PREFIX}{FLOW}{UNIT}", f"{LANE}{PREFIX}{FLOW}{UNIT}"],
     "speed": ["speed", f"{PREFIX}speed{UNIT}", f"{LANE}{PREFIX}speed{UNIT}"],
@@ -48,6 +45,7 @@ ROLE_PATTERNS = {
         f"{LANE}{PREFIX}(occupancy|occ){UNIT}",
     ],
     "quality": [f"{ERROR_COLUMN}|{VALIDITY_COLUMN}|{OBSERVED_COLUMN}|{STATUS_COLUMN}"],
+    "zone": ["time_?zone|tz|utc_offset"],
     "unit": ["units?|flow_unit"],
     "subdivision": ["(lane|direction|dir|(vehicle_)?class)(_id|_no|_number)?"],
     "total": [f"({PREFIX}|sum_)(total|sum|{FLOW}){UNIT}"],
@@ -58,7 +56,9 @@ ROLE_PATTERNS = {
     "minute": ["minute|min|mi|mm"],
     "second": ["second|sec|ss"],
 }
-END_NAME_PATTERN = re.compile(r"(^|_)(end|ending|endtime|ende|bis|eind|fin)(_|$)")
+END_NAME_PATTERN = re.compile(
+    r"^(?!.*(start|begin|from|von))(\w+_)?(end|ending|endtime|ende|bis|eind|fin|to|until|stop)(_|$)"
+)
 STATED_ROLES = [
     name.removesuffix("_column")
     for name in SourceDescription.__struct_fields__

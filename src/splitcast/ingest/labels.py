@@ -39,7 +39,8 @@ UNITLESS_PATTERN = re.compile(
 # A figure before a unit makes it a remark, as in "speed limit 50 km/h".
 TITLE_FIGURE_PATTERN = re.compile(r"(?<![\w/])(?<!/ )(?<!per )\d[\d.,:]*\s?[\w/]*")
 TITLE_FLOW_PATTERN = re.compile(
-    r"\b(vph|(veh\w*|kfz|pcu)\s?(/|per )\s?\d*\s?\w+(/\w+)?)", re.IGNORECASE
+    r"\b(vph|(veh\w*|kfz|pcu)\s?(/|per )\s?\d*\s?\w+(/\w+)?|(?!km|mi)[a-z]{2,8}/(h|hr|hour|std)\b)",
+    re.IGNORECASE,
 )
 UTC_PATTERN = re.compile(
     r"(?<![a-z])(?:utc|gmt)(?![a-z])\s?(?:([+-])(\d\d?)(?::?([0-5]\d))?)?", re.IGNORECASE

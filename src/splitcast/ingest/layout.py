@@ -100,7 +100,7 @@ def find_layout(header: Header, rows: Rows, title: str, context: ReadContext) ->
     used_indexes = {*layout.list_columns(), *header.ignored_indexes}
     unread = {index for index, name in enumerate(header.cells) if name} - used_indexes
     subdivisions = [index for index in header.match_role("subdivision") if index in unread]
-    layout.zone = time_columns.find_time_zone(header, layout.time, title, description)
+    layout.zone = time_columns.find_time_zone(header, rows, layout.time, title, description)
     layout.facts = InputFacts(
         quantities=tuple(layout.value_columns),
         units=units,

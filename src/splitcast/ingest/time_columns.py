@@ -18,7 +18,7 @@ from splitcast.region.table import normalize_column_name
 
 NUMERIC_DATE = r"\d{1,4}[-/._]\d\d?[-/._]\d{1,4}"
 CLOCK_PATTERN = re.compile(r"(\d\d?):(\d\d)(?::(\d\d))?")
-DATE_CELL_PATTERN = re.compile(NUMERIC_DATE)
+DATE_CELL_PATTERN = re.compile(rf"{NUMERIC_DATE}(?: 00:00:00)?")
 TIMESTAMP_CELL_PATTERN = re.compile(rf"{NUMERIC_DATE}[ T]+\d\d?:\d\d.*")
 CLOCK_CELL_PATTERN = re.compile(r"\d\d?:\d\d.*")
 MIDNIGHT_PATTERN = re.compile(r"[ T](0?0:00(:00)?\b(?!:)|12:00(:00)? ?AM).*", re.IGNORECASE)
@@ -86,10 +86,13 @@ def find_time_columns(header: Header, rows: Rows, context: ReadContext) -> TimeC
         ):
             times, columns.dates = columns.dates, []
         columns.times = times
+    has_dates = columns.dates or (
+        not columns.times and _find_by_content(header, rows, DATE_CELL_PATTERN)
+    )
     columns.times = (
         columns.times
+        or (_find_by_content(header, rows, CLOCK_CELL_PATTERN) if has_dates else [])
         or _find_by_content(header, rows, TIMESTAMP_CELL_PATTERN)
-        or _find_by_content(header, rows, CLOCK_CELL_PATTERN)
         or ([] if header.cells[0] else [0])  # pandas writes an empty header cell above its index
     )
     if not columns.times or len(columns.dates) not in (0, 1, 3):
@@ -99,28 +102,43 @@ def find_time_columns(header: Header, rows: Rows, context: ReadContext) -> TimeC
             f"{format_option('date_column')}"
         )
     if not columns.dates:
-        columns.dates = _find_by_content(header, rows, DATE_CELL_PATTERN)
+        columns.dates = [
+            index
+            for index in _find_by_content(header, rows, DATE_CELL_PATTERN)
+            if index not in columns.times
+        ]
         _check_serial_numbers(header, rows, columns)
     name = normalize_column_name(header.cells[columns.times[0]])
     columns.is_end_time |= bool(END_NAME_PATTERN.search(name))
+    if columns.end in columns.times:
+        columns.end = None
+    if columns.end is None and not columns.is_end_time:
+        columns.end = _find_end_column(header, rows, columns)
     header.exclude_columns(columns.list_columns())
     _find_period_column(columns, header, rows, context)
     return columns
 
 
 def find_time_zone(
-    header: Header, columns: TimeColumns, title: str, description: SourceDescription
+    header: Header, rows: Rows, columns: TimeColumns, title: str, description: SourceDescription
 ) -> tzinfo | None:
     """Return the zone that the table states. The description takes precedence over a title."""
     label = " ".join(header.cells[index] for index in columns.times + columns.dates)
     try:
         zone = labels.parse_time_zone(label)
+        names = {row[index] for row in rows for index in header.match_role("zone")} - {""}
+        if (
+            names
+            and not zone
+            and (len(names) > 1 or not (zone := labels.parse_time_zone(min(names)[:100])))
+        ):
+            raise ValueError(quote_text(min(names)))
         return zone if zone or description.time_zone else labels.parse_title_time_zone(title)
     except ValueError as error:
         if description.time_zone:
             return None
         raise InputError(
-            f"{header.source} states the time zone {error}, which is not unique; set "
+            f"{header.source} states the time zone {error}, which is not a unique zone; set "
             f"{format_option('time_zone')} to an IANA name, such as Europe/Berlin or Etc/GMT-1"
         ) from error
 
@@ -139,6 +157,18 @@ def _find_by_content(header: Header, rows: Rows, pattern: re.Pattern[str]) -> li
         and 2 * sum(bool(pattern.fullmatch(row[index])) for row in rows[:5]) > len(rows[:5])
     ]
     return indexes if len(indexes) == 1 else []
+
+
+def _find_end_column(header: Header, rows: Rows, columns: TimeColumns) -> int | None:
+    """A name such as "To" may also be a street's, so the cells must be times."""
+    for index, cell in enumerate(rows[0][: len(header.cells)] if rows else ()):
+        is_time = ":" in cell and (
+            CLOCK_CELL_PATTERN.fullmatch(cell) or TIMESTAMP_CELL_PATTERN.fullmatch(cell)
+        )
+        is_unused = is_time and index not in {*columns.list_columns(), *header.ignored_indexes}
+        if is_unused and END_NAME_PATTERN.search(normalize_column_name(header.cells[index])):
+            return None if DATE_CELL_PATTERN.fullmatch(cell) else index
+    return None
 
 
 def _check_serial_numbers(header: Header, rows: Rows, columns: TimeColumns) -> None:

@@ -37,10 +37,8 @@ DATE_TIME_PATTERN = re.compile(
 CLOCK_PATTERN = re.compile(
     rf"T?{CLOCK}\s?(z|utc|gmt)?\s?(?:([+-])(\d\d?)(?::?([0-5]\d))?)?", re.IGNORECASE
 )
-CLOCK_RANGE_PATTERN = re.compile(
-    rf"T?(?=\d\d?[:.h]){CLOCK}\s?(?:[-\u2013]|to)\s?(?=\d\d?[:.h]){CLOCK}", re.IGNORECASE
-)
-NEGATIVE_OFFSET_PATTERN = re.compile(r"-((0[1-9]|1[0-2]):00|0[239]:30)$")
+CLOCK_RANGE_PATTERN = re.compile(rf"T?{CLOCK}\s?(?:[-\u2013]|to)\s?{CLOCK}", re.IGNORECASE)
+NEGATIVE_OFFSET_PATTERN = re.compile(r"-((0[1-9]|1[0-2]):?00|0[239]:?30)$")
 RANGE_PATTERN = re.compile(r"(.*?\d:\d\d[^/]*?)(?:/|\s[-\u2013]\s)(P.*|.*\d[-/.]\d.*\d:\d\d.*)")
 NUMBER_PATTERN = re.compile(r"(\d+)([.,]\d*)?")
 PERIOD_PATTERN = re.compile(
@@ -206,6 +204,8 @@ class TimeParser:
     def _is_range(self, match: re.Match[str]) -> bool:
         """Tell the range 08:00-08:15 from the time with a UTC offset 09:00-08:00."""
         text = match[0]
+        if (match[3] or text[0] == "T") and re.search(r"-00:?00$", text):
+            return False  # RFC 3339 allows this spelling of UTC
         if not NEGATIVE_OFFSET_PATTERN.search(text):
             self._evidence.add_proof("time_suffix", "end", text)
             return True

@@ -3,7 +3,7 @@
 import csv
 import tempfile
 import zipfile
-from datetime import datetime, time, timedelta
+from datetime import date, datetime, time, timedelta
 from typing import IO
 
 from python_calamine import CalamineError, CalamineWorkbook
@@ -59,6 +59,8 @@ def _format_cell(value: object) -> str:
     """A workbook stores times as fractions of a day, so they are rounded to seconds."""
     if isinstance(value, datetime):
         return str((value + timedelta(seconds=0.5)).replace(microsecond=0))
+    if isinstance(value, date):  # a timestamp at midnight has this type too
+        return f"{value} 00:00:00"
     if isinstance(value, time):
         value = datetime.combine(datetime.min, value) - datetime.min
     if isinstance(value, timedelta):
