@@ -1,4 +1,4 @@
-"""Measure one training site on one core. Prints a JSON line per run. Needs nginx; throughput needs wrk."""
+"""Measure one training site on one core, as a JSON line per run. Needs nginx and wrk."""
 
 import time
 from contextlib import ExitStack
