@@ -45,6 +45,8 @@ def test_traffic_is_dropped_only_near_the_budget(degree, step_period_s, budget, 
     codes = [item.code for item in build_status(hub.engine, hub._read_clocks()).problem_details]
     if degree * FULL_FRAME_COST > 0.86 * step_period_s * budget:
         assert get_machine(simulator).bytes_sent - sent_bytes > 0.8 * allowed_bytes
+        total_count = sum(site.counts["gradients"] for site in simulator.sites.values())
+        assert hub.counts["gradients"] > 0.4 * total_count  # both directions train alike
         assert codes == ["peer_budget_saturated"]
     else:
         assert hub.counts["gradients"] - gradient_count >= 0.98 * step_count * degree

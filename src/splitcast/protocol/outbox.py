@@ -1,5 +1,6 @@
 """Chooses the messages that fit the byte budget. Each edge has one newest-wins slot per kind."""
 
+import itertools
 from collections import Counter
 from collections.abc import Collection
 from typing import NamedTuple
@@ -54,6 +55,7 @@ class Outbox:
         self._slots: dict[tuple[str, MessageKind], Message] = {}
         self._last_selected: Counter[tuple[str, MessageKind]] = Counter()
         self._training_reserve = 0.0
+        self._selection_numbers = itertools.count(1)
         self.saturation = 0.0  # moving average of the steps in which a message did not fit
 
     def offer_message(self, neighbor_id: str, message: Message) -> None:
@@ -68,7 +70,7 @@ class Outbox:
         """Remove and return the messages to send per neighbor. An empty list is a heartbeat.
 
         Live embeddings go first, then training traffic. Within each class the slot that has waited
-        longest goes first, and a gradient precedes a training embedding.
+        longest goes first.
         """
         neighbor_ids, byte_limit, throttled_ids = window
         selected: dict[str, list[Message]] = {}
@@ -96,7 +98,7 @@ class Outbox:
                     is_saturated = True
                     break
                 byte_limit -= cost
-                self._last_selected[key] = step
+                self._last_selected[key] = next(self._selection_numbers)
                 messages = selected.setdefault(neighbor_id, [])
                 if message is not None:
                     messages.append(self._slots.pop(key))
