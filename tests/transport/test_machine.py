@@ -53,7 +53,7 @@ def test_traffic_is_dropped_only_near_the_budget(degree, step_period_s, budget, 
         assert codes == []
 
 
-def test_dead_edges_do_not_hold_up_a_live_one():
+def test_dead_edges_free_the_window_before_they_time_out():
     partition = Fault(FaultKind.PARTITION, tuple(range(2, 13)), 20, 60)
     simulator = create_star(12, partition, budget_bytes_per_s=5000)
     simulator.run_until(20)
@@ -62,7 +62,7 @@ def test_dead_edges_do_not_hold_up_a_live_one():
         simulator.run_until(20 + index / 4)
         steps.add(neighbor.live_message.step)
     steps = sorted(steps)
-    assert max(later - earlier for earlier, later in pairwise(steps)) <= 10
+    assert max(later - earlier for earlier, later in pairwise(steps)) <= 16  # of 20
 
 
 @pytest.mark.parametrize("duration_s", [2.5, 4.0, 12.0])

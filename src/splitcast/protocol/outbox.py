@@ -1,6 +1,7 @@
 """Chooses the messages that fit the byte budget. Each edge has one newest-wins slot per kind."""
 
 import itertools
+import math
 from collections import Counter
 from collections.abc import Collection
 from typing import NamedTuple
@@ -38,6 +39,8 @@ class SendWindow(NamedTuple):
     # Writable, but within the frame interval that they asked for. They still get gradients: each
     # answers one of their own embeddings, and would expire before the interval ends.
     throttled_ids: Collection[str] = ()
+    # `byte_limit` before the token bucket lowers it. Unlike tokens, it does not accumulate.
+    capacity: float = math.inf
 
 
 def is_expired(message: Message, step: int) -> bool:
@@ -72,18 +75,18 @@ class Outbox:
         Live embeddings go first, then training traffic. Within each class the slot that has waited
         longest goes first.
         """
-        neighbor_ids, byte_limit, throttled_ids = window
+        neighbor_ids, byte_limit, throttled_ids, capacity = window
         selected: dict[str, list[Message]] = {}
         is_saturated = False
-        self._training_reserve = min(
-            self._training_reserve + TRAINING_FRACTION * self._refill_per_step, TRAINING_FRAME_COST
-        )
+        share = TRAINING_FRACTION * min(self._refill_per_step, capacity)
+        self._training_reserve = min(self._training_reserve + share, TRAINING_FRAME_COST)
+        live_reserve = self._training_reserve if capacity >= TRAINING_FRAME_COST else 0.0
         live_keys = [(neighbor_id, MessageKind.LIVE_EMBEDDING) for neighbor_id in neighbor_ids]
         training_keys = [
             *((key, MessageKind.GRADIENT) for key in (*neighbor_ids, *throttled_ids)),
             *((key, MessageKind.TRAINING_EMBEDDING) for key in neighbor_ids),
         ]
-        for keys, reserve in ((live_keys, self._training_reserve), (training_keys, 0.0)):
+        for keys, reserve in ((live_keys, live_reserve), (training_keys, 0.0)):
             for key in sorted(keys, key=self._last_selected.__getitem__):
                 neighbor_id, kind = key
                 message = self._slots.get(key)

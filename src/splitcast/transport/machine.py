@@ -158,7 +158,7 @@ class PeerMachine:
         # The window reopens with each round trip, but a frame that never fits would block the rest.
         round_count = step_period_s // get_acknowledgment_delay(self._list_open_connections())
         byte_limit = self._window * (max(round_count, 1) if self._window >= FULL_FRAME_COST else 1)
-        return SendWindow(writable_ids, byte_limit, throttled_ids)
+        return SendWindow(writable_ids, byte_limit, throttled_ids, capacity=byte_limit)
 
     def send_frames(self, now: Instant) -> None:
         """Send those of the step's frames that fit the window and the bucket."""
