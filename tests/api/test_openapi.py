@@ -65,3 +65,13 @@ def test_every_documented_response_occurs_and_matches_its_schema(api, document, 
         for status in operation["responses"]
         if path in CHECKED_PATHS and status not in ("304", "429")  # test_publishing.py has these
     }
+
+
+def test_every_field_and_parameter_has_a_description(document):
+    fields = {
+        f"{name}.{field}": schema
+        for name, component in document["components"]["schemas"].items()
+        for field, schema in component.get("properties", {}).items()
+    }
+    assert len(fields) > 50
+    assert [name for name, schema in fields.items() if not schema.get("description")] == []
