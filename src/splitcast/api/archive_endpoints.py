@@ -13,6 +13,7 @@ import numpy as np
 from msgspec import Struct
 
 from splitcast.api.endpoint import Call, Endpoint, describe
+from splitcast.api.forecast_schema import INCLUDED_FIELDS, Inclusion
 from splitcast.api.responses import encode_response
 from splitcast.archive.gain import GainReport, build_gain_report, format_gain_report
 from splitcast.archive.queries import ArchivedForecast, read_forecasts
@@ -25,7 +26,6 @@ from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN
 
 MAX_ORIGIN_COUNT = 1600  # a day of minutes with a daylight-saving change, and the longest horizon
 MAX_PAGE_BYTES = 2_000_000
-INCLUDED_FIELDS = {"typical": ["typical"], "interval": ["lower", "upper"], "speed": ["speed"]}
 DATE_PATTERN = re.compile(r"\d{4}-\d\d-\d\d")
 TIME_FORMAT = "ISO 8601, in the region's time zone unless it has an offset, or Unix seconds"
 INVALID_QUERY = {400: "The query is invalid"}
@@ -42,9 +42,7 @@ class RangeQuery(Struct, kw_only=True):
 
 class ArchiveQuery(RangeQuery, kw_only=True):
     detectors: Annotated[str, describe("Comma-separated detector ids. Default: all.")] = ""
-    include: Annotated[
-        tuple[Literal["typical", "interval", "speed"], ...], describe("As in /v1/forecast")
-    ] = ()
+    include: Annotated[tuple[Inclusion, ...], describe("As in /v1/forecast")] = ()
 
 
 class SeriesQuery(RangeQuery, kw_only=True):

@@ -18,12 +18,12 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from splitcast.api.forecast_query import Variant
+from splitcast.api.forecast_schema import INCLUDED_FIELDS
 from splitcast.api.responses import build_response_template
 from splitcast.engine.forecast import Forecast
 from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN, Manifest
 from splitcast.region.table import escape_formula
 
-_FIELDS_BY_INCLUSION = {"typical": ["typical"], "interval": ["lower", "upper"], "speed": ["speed"]}
 _ENTITY_TAG_HEADER = b'ETag: W/"%016x"\r\n'
 
 
@@ -200,7 +200,7 @@ def _select_fields(forecast: Forecast, variant: Variant) -> dict[str, NDArray[np
     """Return the rounded [detector, horizon] values of the forecast and of each included field."""
     arrays = {"forecast": forecast.values}
     for inclusion in variant.include:
-        for name in _FIELDS_BY_INCLUSION[inclusion]:
+        for name in INCLUDED_FIELDS[inclusion]:
             values = forecast.values if name == forecast.target else getattr(forecast, name)
             arrays[name] = np.full_like(forecast.values, np.nan) if values is None else values
     for name, values in arrays.items():

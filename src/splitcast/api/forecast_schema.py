@@ -10,6 +10,7 @@ from splitcast.engine.forecast import Mode
 
 Horizon = Literal[15, 30, 60]
 Inclusion = Literal["typical", "interval", "speed"]
+INCLUDED_FIELDS = {"typical": ["typical"], "interval": ["lower", "upper"], "speed": ["speed"]}
 Format = Literal["json", "csv", "geojson"]
 Values = dict[str, list[float | None]]
 
