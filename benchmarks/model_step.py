@@ -13,11 +13,11 @@ import numpy as np
 from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
 from splitcast.model.site_model import SiteModel
-from splitcast.protocol.batch_schedule import get_batch_origins
 from splitcast.region.manifest import RegionParameters
 from splitcast.region.topology import build_manifest
 from splitcast.simulation.topology import generate_topology
 from splitcast.simulation.traffic import generate_site_readings
+from splitcast.site.tuning import configure_allocator
 
 DAY_S = 86400
 END = 20_000 * DAY_S + 12 * 3600
@@ -31,6 +31,7 @@ def main():
     parser.add_argument("--memory", action="store_true", help="trace allocations (slows the steps)")
     arguments = parser.parse_args()
 
+    configure_allocator()
     parameters = RegionParameters(region_id="benchmark", seed=1, created_at=END)
     manifest = build_manifest(generate_topology(40, seed=1), parameters)
     site_id = next(name for name, site in manifest.sites.items() if len(site.neighbors) == 6)
@@ -49,7 +50,7 @@ def main():
 
     if arguments.memory:
         tracemalloc.start()
-    history = time_call(History, parameters, manifest.sites[site_id].detectors)
+    history = time_call(History, parameters, manifest.sites[site_id].detectors, manifest.links)
     for block in blocks:
         time_call(history.add_readings, block)
     time_call(history.get_observed_days)
@@ -65,8 +66,7 @@ def main():
         if step % STEPS_PER_READING == 0:
             time_call(history.add_readings, feed.popleft())
             origin += 60
-        origins = time_call(get_batch_origins, parameters, step, origin)
-        stash.appendleft(time_call(model.encode_batch, history, step, origins))
+        stash.appendleft(time_call(model.encode_batch, history, step + 1, origin))
         batch = stash[min(2, len(stash) - 1)]
         mask = np.ones(batch.embeddings.shape[:2], bool)
         returned = [(stash[-1], 1e-4 * batch.embeddings)]

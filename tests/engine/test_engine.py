@@ -56,15 +56,6 @@ def test_missed_slots_are_skipped(driver):
     assert driver.engine.checkpoint.update_count == saved.update_count + 1
 
 
-def test_new_model_id_resets_that_neighbor_once(driver, monkeypatch):
-    reset_ids = []
-    monkeypatch.setattr(driver.engine.model, "reset_neighbor", reset_ids.append)
-    for incarnation, model_id in ((1, 1), (2, 1), (3, 3), (3, 3)):
-        driver.deliver_frame(FIRST, incarnation=incarnation, model_id=model_id)
-        driver.run_steps()
-    assert reset_ids == [FIRST]
-
-
 def test_successor_does_not_apply_a_gradient_again(driver):
     gradient = create_message(GRADIENT, driver.step, incarnation=INCARNATION)
     driver.deliver_frame(FIRST, gradient)
@@ -101,10 +92,10 @@ def test_shed_step_saves_nothing_and_serves_the_newest_embedding(driver):
     checkpoint = driver.engine.checkpoint
     driver.advance_time(driver.engine.get_next_step_time() - driver.now.monotonic)
     driver.deliver_live_embedding(FIRST, checkpoint.step + 1)
-    driver.deliver_live_embedding(SECOND, checkpoint.step + 1)  # its model is not recorded yet
+    driver.deliver_live_embedding(SECOND, checkpoint.step + 1)
     driver.engine.shed_step(driver.now)
     forecast = driver.get_forecast()
     assert driver.engine.checkpoint is checkpoint and forecast.step == checkpoint.step
-    assert forecast.neighbor_steps == {FIRST: checkpoint.step + 1}
+    assert forecast.neighbor_steps == dict.fromkeys((FIRST, SECOND), checkpoint.step + 1)
     driver.run_steps()
     assert driver.step == checkpoint.step + 2

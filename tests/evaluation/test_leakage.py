@@ -9,7 +9,7 @@ from tests.support.backtest import create_inputs
 
 def measure_cases(directory, model, *case_names):
     inputs = create_inputs(directory, hours=28 * 24)
-    return measure_leakage(*inputs, RunOptions(model), 300, "a", case_names=case_names)["cases"]
+    return measure_leakage(*inputs, RunOptions(model), 1200, "a", case_names=case_names)["cases"]
 
 
 def test_default_embeddings_carry_nothing_of_a_lone_detector(tmp_path):

@@ -7,7 +7,7 @@ from numpy.testing import assert_allclose
 
 from splitcast.history.baselines import predict_persistence, predict_profile
 from splitcast.history.history import History
-from tests.model.support import DAY_S, MONDAY, NOON, add_flows, create_parameters
+from tests.history.support import DAY_S, MONDAY, NOON, add_flows, create_parameters
 
 
 def add_jitter(flows):

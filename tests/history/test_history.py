@@ -1,9 +1,8 @@
 import numpy as np
 import pytest
-from numpy.testing import assert_allclose, assert_array_equal
+from numpy.testing import assert_allclose
 
 from splitcast.history.history import History
-from splitcast.model.features import build_inputs
 from splitcast.region.readings import ReadingBlock
 from tests.model.support import (
     DAY_S,
@@ -51,42 +50,6 @@ def test_rows_before_the_window_are_dropped():
     add_flows(history, NOON, [4, 5])
     values = read_flows(history, NOON - 600, NOON + 3 * DAY_S)
     assert values[np.isfinite(values)].tolist() == [3]
-
-
-def test_inputs_do_not_depend_on_the_order_of_arrival():
-    flows = generate_flows(3, day_count=4)
-    flows[-60:-10, 0] = 7
-    flows[np.random.default_rng(0).random(flows.shape) < 0.02] = np.nan
-    bulk, shuffled = (History(create_parameters(), "abc") for _ in range(2))
-    add_flows(bulk, NOON, flows)
-    for start in 9 * np.random.default_rng(0).permutation(len(flows) // 9):
-        add_flows(shuffled, NOON - 300 * (len(flows) - start - 9), flows[start : start + 9])
-        shuffled.get_observed_days()  # refreshes the profile
-    origins = NOON - 3600 * np.arange(90)
-    actual, expected = (build_inputs(x.read_window(origins)).features for x in (shuffled, bulk))
-    assert_allclose(actual, expected, atol=1e-5)
-
-
-@pytest.mark.parametrize("hidden_s", [0, 600, 6 * 3600])
-def test_window_excludes_labels_and_hidden_readings(hidden_s):
-    history = History(create_parameters(), "abc")
-    add_flows(history, NOON + DAY_S, generate_flows(3))
-    before = history.read_window(np.array([NOON]), hidden_s)
-    add_flows(history, NOON + 3600, 5 * generate_flows(3)[: (hidden_s + 3600) // 300])
-    after = history.read_window(np.array([NOON]), hidden_s)
-    for name in ("values", "profile", "analogs", "trends"):
-        assert_array_equal(getattr(after, name), getattr(before, name), err_msg=name)
-
-
-def test_simulated_outage_gives_the_window_of_a_real_one():
-    flows = generate_flows(3, day_count=5)
-    complete, interrupted = (History(create_parameters(), "abc") for _ in range(2))
-    add_flows(complete, NOON, flows)
-    add_flows(interrupted, NOON - 6 * 3600, flows[:-72])
-    simulated = complete.read_window(np.array([NOON]), 6 * 3600)
-    real = interrupted.read_window(np.array([NOON]))
-    for name in ("values", "profile", "analogs", "trends"):
-        assert_array_equal(getattr(real, name), getattr(simulated, name), err_msg=name)
 
 
 def test_stuck_readings_are_flagged_and_excluded_until_corrected():

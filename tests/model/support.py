@@ -7,18 +7,8 @@ import numpy as np
 from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
 from splitcast.model.site_model import SiteModel
-from splitcast.protocol.batch_schedule import get_batch_origins
-from splitcast.region.manifest import Link, Manifest, RegionParameters, SiteEntry
-from splitcast.region.readings import ReadingBlock
-
-DAY_S = 86400
-MONDAY = 1_704_067_200  # 2024-01-01T00:00:00Z
-NOON = MONDAY + 10 * DAY_S + DAY_S // 2  # a Thursday
-
-
-def create_parameters(**fields):
-    defaults = {"region_id": "test", "seed": 1, "created_at": 0, "interval_s": 300}
-    return RegionParameters(**defaults | {"history_days": 7} | fields)
+from splitcast.region.manifest import Link, Manifest, SiteEntry
+from tests.history.support import DAY_S, NOON, add_flows, create_parameters
 
 
 def create_manifest(detector_counts, **fields):
@@ -34,13 +24,6 @@ def create_manifest(detector_counts, **fields):
     road = sorted(detectors, key=lambda name: int(name[-3:]) // 3)
     links = tuple(Link(*pair, 500.0) for pair in pairwise(road))
     return Manifest(parameters=create_parameters(**fields), sites=sites, links=links)
-
-
-def add_flows(history, end, flows):
-    """Add flows [time, detector] as the readings that precede end."""
-    flows = np.asarray(flows, np.float32).reshape(len(flows), -1)
-    timestamps = end + history.parameters.interval_s * np.arange(-len(flows), 0)
-    history.add_readings(ReadingBlock(timestamps, history.detector_ids, {"flow": flows}))
 
 
 def read_flows(history, start, end):
@@ -78,8 +61,12 @@ class LockstepRegion:
         return np.array(rows, np.float32).reshape(outgoing[site_id].shape)
 
     def encode_batch(self, site_id, step=0):
-        origins = get_batch_origins(self.manifest.parameters, step, NOON)
-        return self.models[site_id].encode_batch(self.histories[site_id], step, origins)
+        return self.models[site_id].encode_batch(self.histories[site_id], step, NOON)
+
+    def clear_history(self, site_id):
+        detector_ids = self.manifest.sites[site_id].detectors
+        self.histories[site_id] = History(self.manifest.parameters, detector_ids)
+        return self.histories[site_id]
 
     def train_steps(self, step_count):
         returned = {site_id: [] for site_id in self.models}
@@ -95,6 +82,9 @@ class LockstepRegion:
             returned = {s: [(batches[s], self.route_messages(gradients, s))] for s in self.models}
 
     def predict_site(self, site_id, origin=NOON, use_neighbors=True):
+        return self.get_prediction(site_id, origin, use_neighbors).values
+
+    def get_prediction(self, site_id, origin=NOON, use_neighbors=True):
         encodings = {
             name: model.create_forecaster().encode_live(self.histories[name], origin)
             for name, model in self.models.items()

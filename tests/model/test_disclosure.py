@@ -2,24 +2,39 @@ import numpy as np
 import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
-from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
+from splitcast.model.network import CHANNEL_COUNT
+from splitcast.protocol.messages import BATCH_SIZE
 from tests.model.support import NOON, LockstepRegion, add_flows, generate_flows
 
 
 def train_region(means):
     """Site a has one detector per mean flow. NaN is a dead detector."""
-    region = LockstepRegion({"a": len(means), "b": 6}, ModelConfig(neighbor_ramp_updates=16))
-    history = History(region.manifest.parameters, region.manifest.sites["a"].detectors)
-    add_flows(history, NOON, np.rint(generate_flows(len(means), mean=3) * means / 3))
-    region.histories["a"] = history
+    region = LockstepRegion(
+        {"a": len(means), "b": 6}, ModelConfig(local_fraction=0), history_days=4
+    )
+    flows = np.random.default_rng(0).poisson(
+        generate_flows(len(means)) * np.nan_to_num(means) / 100
+    )
+    for site_id, values in (("a", flows * np.sign(means)), ("b", generate_flows(6))):
+        add_flows(region.clear_history(site_id), NOON, values)
     region.train_steps(24)
     return region
 
 
+def find_full_batch(region):
+    """Return a step whose rows all have a profile and a live feed at site b."""
+    batches = (region.encode_batch("b", step).embeddings for step in range(100))
+    return next(step for step, embeddings in enumerate(batches) if embeddings[..., 0].all())
+
+
 def compute_returned_gradient(region, batch):
-    model, embeddings = region.models["a"], region.encode_batch("b").embeddings
+    model, embeddings = (
+        region.models["a"],
+        region.encode_batch("b", find_full_batch(region)).embeddings,
+    )
     state = {name: array.copy() for name, array in model.get_state().items()}
+    model.load_state(state)
     result = model.train_batch(batch, embeddings, np.ones(embeddings.shape[:2], bool), [])
     model.load_state(state)
     return result.gradients
@@ -37,21 +52,30 @@ def compute_returned_gradient(region, batch):
 )
 def test_too_few_or_low_count_detectors_send_zeros(means, sends_embedding, returns_gradient):
     region = train_region(means)
-    batch = region.encode_batch("a")
+    batch = region.encode_batch("a", find_full_batch(region))
     assert batch.embeddings.any() == sends_embedding
     assert compute_returned_gradient(region, batch).any() == returns_gradient
 
 
 def test_low_count_groups_all_carry_the_same_mean():
-    slots = train_region([3] * 12).encode_batch("a").embeddings[0, :, :4]
-    assert slots.any()
-    assert_allclose(slots, slots[:, :1].repeat(4, axis=1), atol=1e-6)
+    region = train_region([3] * 12)
+    embeddings = region.encode_batch("a", find_full_batch(region)).embeddings
+    first, second, third, *_ = embeddings.reshape(BATCH_SIZE, -1, CHANNEL_COUNT).swapaxes(0, 1)
+    assert first.all()
+    assert_allclose([second, third], [first, first], atol=1e-6)
 
 
 def test_returned_gradient_does_not_depend_on_low_count_labels():
     region = train_region([3] * 3 + [99] * 6)
-    batch = region.encode_batch("a")
+    batch = region.encode_batch("a", find_full_batch(region))
     expected = compute_returned_gradient(region, batch)
-    batch.samples.targets[..., :3] *= -1
+    batch.samples.targets[..., np.arange(9 * BATCH_SIZE) % 9 < 3] += 100
     assert expected.any()
     assert_array_equal(compute_returned_gradient(region, batch), expected)
+
+
+def test_group_with_one_newest_reading_withholds_its_live_channels():
+    region = LockstepRegion({"a": 3, "b": 3})
+    add_flows(region.histories["a"], NOON + 300, [[50, np.nan, np.nan]])
+    encoding = region.models["a"].create_forecaster().encode_live(region.histories["a"], NOON + 300)
+    assert (encoding.embeddings[0, :CHANNEL_COUNT] != 0).tolist() == [False] * 2 + [True] * 4

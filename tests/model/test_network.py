@@ -1,131 +1,120 @@
-"""Split training against the whole region written as one autograd graph."""
+"""Split training against finite differences of the whole region's loss."""
 
-import autograd.numpy as anp
 import numpy as np
 import pytest
-from autograd import grad
-from numpy.testing import assert_allclose
 
+from splitcast.model import network, online_member
+from splitcast.model.autodiff import Tape, compute_gradients
 from splitcast.model.config import ModelConfig
-from splitcast.model.encoder import EMBEDDING_LIMIT
-from splitcast.model.network import Network, screen_embeddings
+from splitcast.model.network import CHANNEL_LIMIT, Slots
 from splitcast.model.optimizer import Optimizer
-from splitcast.model.road_graph import HEAD_COUNT, RoadGraph
-from splitcast.protocol.messages import BATCH_SIZE, EMBEDDING_SIZE
+from splitcast.model.parameters import select_member
+from splitcast.model.split_network import SplitNetwork, arrange_slots, pack_embeddings
+from splitcast.model.trainable import TrainableWeights
+from splitcast.protocol.messages import EMBEDDING_SIZE
 from splitcast.protocol.quantization import dequantize_rows, quantize_rows
-from tests.model.support import LockstepRegion
+from tests.model.support import NOON, LockstepRegion
 
-CONFIG = ModelConfig(returned_gradient_limit=1e6, attention_interval=1)
-CHANNELS = CONFIG.slot_channels
-SLOTS = EMBEDDING_SIZE // CHANNELS
-
-
-def apply_layer(weight, inputs, bias=0):
-    return anp.maximum(anp.tensordot(weight, inputs, 1) + bias, 0)
+CONFIG = ModelConfig(
+    returned_gradient_limit=1000, local_fraction=0, late_fraction=0, outage_fraction=0
+)
 
 
-def compute_attention(keys, queries, prior):
-    scores = anp.exp(
-        anp.einsum("sr,hrd->hsd", anp.reshape(keys, (prior.shape[1], -1)), queries) + prior
-    )
-    return scores / anp.sum(scores, axis=1, keepdims=True)
-
-
-def encode_reference(weights, graph, batch):
-    """Return the outgoing slots [C, B, N, S]. Every detector is active."""
-    features = batch.encoder_activations.features
-    hidden = apply_layer(weights["encoder_input"], features, weights["encoder_bias"])
-    values = anp.tensordot(weights["encoder_output"], hidden, 1) + features[:CHANNELS]
-    membership = graph.build_group_membership()
-    pooling = membership / membership.sum(axis=0) @ graph.build_slot_pooling()
-    values = EMBEDDING_LIMIT * anp.tanh(values / EMBEDDING_LIMIT)
-    slots = anp.dot(values * batch.samples.pooling.detector_weights, pooling)
-    return anp.reshape(slots, (CHANNELS, BATCH_SIZE, -1, SLOTS))
-
-
-def compute_reference_loss(weights, graph, batch, slots):
-    own_prior, slot_prior = graph.build_attention_priors()
-    shape = (-1, *batch.features.shape[1:])
-    state = apply_layer(weights["input"], batch.features, weights["detector_bias"])
-    attention = compute_attention(weights["own_keys"], weights["own_queries"], own_prior)
-    context = anp.einsum("hcbs,hsd->hcbd", anp.reshape(state, (HEAD_COUNT, *shape)), attention)
-    context = anp.concatenate([state, anp.reshape(context, shape)])
-
-    presence = np.repeat(batch.retained_neighbors.T, SLOTS, axis=1)  # [B, N * S]
-    slots = anp.concatenate([slots * presence, 1.0 * presence * (slots[:1] != 0)])
-    attention = compute_attention(weights["slot_keys"], weights["slot_queries"], slot_prior)
-    scales = np.array([batch.scales] * CHANNELS + [np.ones_like(batch.scales)])
-    slot_context = anp.reshape(anp.einsum("cbs,hsd->hcbd", slots, attention) * scales, shape)
-    offsets = anp.tensordot(weights["fusion_offsets"], slot_context, 1)
-
-    mixed = apply_layer(weights["mix"], context, offsets[: CONFIG.hidden_width])
-    hidden = apply_layer(weights["hidden"], mixed, state)
-    final = apply_layer(
-        weights["final"], anp.concatenate([batch.features, hidden]), offsets[CONFIG.hidden_width :]
-    )
-    corrections = (
-        anp.tensordot(weights["output"], anp.concatenate([hidden, final]), 1)
-        + anp.tensordot(weights["fusion_output"], final, 1) * presence.any(axis=1)[:, None]
-    )
-    return anp.sum(anp.abs(corrections - batch.targets) * batch.label_weights)
+def check_gradients(compute_loss, weights, gradients):
+    """Compare each tensor's derivative along its own gradient, in double precision."""
+    for name, gradient in gradients.items():
+        norm, initial, losses = np.linalg.norm(gradient), weights[name].copy(), []
+        assert norm > 1e-7, name
+        for distance in (1e-6, -1e-6):
+            weights[name][:] = initial + distance * gradient.astype(float) / norm
+            losses.append(compute_loss())
+        weights[name][:] = initial
+        assert (losses[0] - losses[1]) / 2e-6 == pytest.approx(norm, rel=5e-3), name
 
 
 def test_split_training_gives_the_gradients_of_one_graph(monkeypatch):
     applied = []
-    monkeypatch.setattr(
-        Optimizer, "apply_gradient", lambda _, gradient, __: applied.append(gradient)
-    )
-    region = LockstepRegion({"a": 7, "b": 9, "c": 55}, CONFIG)
-    sites = region.manifest.sites
-    generator = np.random.default_rng(0)
-    graphs = {s: RoadGraph(region.manifest, s, CONFIG.group_size, SLOTS) for s in sites}
-    layouts = {s: Network(region.manifest, s, CONFIG).layout for s in sites}
-    states = {}
-    for site_id, model in region.models.items():
-        states[site_id] = state = {name: x.copy() for name, x in model.get_state().items()}
-        state["weights"][:] = generator.normal(0, 0.2, layouts[site_id].size)
-        state["neighbor_weights"][:] = 1
-        model.load_state(state)
-    batches = {site_id: region.encode_batch(site_id) for site_id in sites}
-    embeddings = {site_id: batch.embeddings for site_id, batch in batches.items()}
+    monkeypatch.setattr(Optimizer, "apply_gradient", lambda _, x, __: applied.append(x.copy()))
+    monkeypatch.setattr(online_member, "ATTENTION_INTERVAL", 1)
+    region = LockstepRegion({"a": 7, "b": 9, "c": 130}, CONFIG)
+    sites = {name: SplitNetwork(region.manifest, name, CONFIG) for name in region.models}
+    layouts = {name: TrainableWeights(site).layout for name, site in sites.items()}
+    weights = {}
+    for name, model in region.models.items():
+        vector = model.get_state()["weights"]
+        vector += np.random.default_rng(0).normal(0, 0.02, len(vector))
+        weights[name] = layouts[name].create_views(vector.astype(float))
+    step = next(x for x in range(99) if region.encode_batch("a", x).embeddings[..., 0].all())
+    batches = {name: region.encode_batch(name, step) for name in sites}
 
-    def train_site(site_id, returned):
-        region.models[site_id].load_state(states[site_id])
-        received = region.route_messages(embeddings, site_id)
+    def train_site(name, returned):
+        received = region.route_messages({x: batches[x].embeddings for x in sites}, name)
         mask = np.ones(received.shape[:2], bool)
-        return region.models[site_id].train_batch(batches[site_id], received, mask, returned)
+        return region.models[name].train_batch(batches[name], received, mask, returned)
 
-    def compute_region_loss(weights):
-        outgoing = {s: encode_reference(weights[s], graphs[s], batches[s]) for s in sites}
-        loss = 0
-        for name, site in sites.items():
-            slots = [outgoing[n][:, :, sites[n].neighbors.index(name)] for n in site.neighbors]
-            loss += compute_reference_loss(
-                weights[name], graphs[name], batches[name].samples, anp.concatenate(slots, 2)
+    def compute_region_loss():
+        sent, loss = {}, 0
+        for name, batch in batches.items():
+            live_weights, expectations = batch.samples.pooling
+            live = network.encode_groups(weights[name], batch.samples.features, live_weights)
+            sent[name] = pack_embeddings(live, expectations)
+        for name, site in region.manifest.sites.items():
+            rows = [sent[x][region.manifest.sites[x].neighbors.index(name)] for x in site.neighbors]
+            embeddings = arrange_slots(np.array(rows), np.ones(sent[name].shape[:2], bool))
+            samples, member = batches[name].samples, select_member(weights[name], "online")
+            deviations, _ = network.forecast_values(
+                member,
+                samples.member_inputs,
+                network.compute_attention(member, sites[name].road_pairs),
+                Slots(network.mask_slots(embeddings, samples.uses_neighbors)),
             )
+            loss += (
+                np.abs(deviations - samples.targets) * samples.units
+            ).sum() * samples.loss_scale
         return loss
 
-    returned = {site_id: train_site(site_id, []).gradients for site_id in sites}
-    weights = {s: layouts[s].create_views(states[s]["weights"].astype(float)) for s in sites}
-    for site_id, expected_gradients in grad(compute_region_loss)(weights).items():
-        train_site(site_id, [(batches[site_id], region.route_messages(returned, site_id))])
-        actual = layouts[site_id].create_views(applied[-1])
-        for name, expected in expected_gradients.items():
-            magnitude = np.abs(expected).max()
-            assert magnitude > 1e-6, name
-            assert_allclose(actual[name], expected, atol=1e-3 * magnitude, err_msg=name)
+    returned = {name: train_site(name, []).gradients for name in sites}
+    for name in sites:
+        train_site(name, [(batches[name], region.route_messages(returned, name))])
+        check_gradients(compute_region_loss, weights[name], layouts[name].create_views(applied[-1]))
 
 
-@pytest.mark.parametrize("value", [0, 100, 1e38, np.inf, np.nan])
-def test_empty_and_implausible_rows_are_masked(value):
+def test_pretraining_differentiates_the_profiles_and_the_frozen_member():
+    region = LockstepRegion({"a": 9, "b": 9})
+    site = SplitNetwork(region.manifest, "a", CONFIG)
+    own, other = (
+        region.models[x].create_forecaster().encode_live(region.histories[x], NOON) for x in "ab"
+    )
+    embeddings = arrange_slots(other.embeddings[:, None], np.ones((1, 1), bool))
+    slots = Slots(network.mask_slots(embeddings, np.ones((1, 1, 1), bool)))
+    weights = {
+        name: tensor.astype(float)
+        for name, tensor in site.pretrained.items()
+        if name.startswith(("profile", "frozen"))
+    }
+
+    def compute_outputs(weights):
+        member = select_member(weights, "frozen")
+        inputs = network.learn_profiles(weights, own.live.inputs, 1)
+        attention = network.compute_attention(member, site.road_pairs)
+        deviations, state = network.forecast_values(member, inputs, attention, slots)
+        return np.abs(deviations) + network.forecast_sides(member, state)
+
+    watched = Tape().watch_tensors(weights)
+    outputs = compute_outputs(watched)
+    gradients = compute_gradients([(outputs, np.ones(outputs.shape))], list(watched.values()))
+    named = dict(zip(weights, gradients, strict=True))
+    check_gradients(lambda: compute_outputs(weights).sum(), weights, named)
+
+
+@pytest.mark.parametrize("value", [100, 1e38, np.inf, np.nan])
+def test_implausible_embedding_counts_as_missing(value):
     embeddings = np.ones((2, 1, EMBEDDING_SIZE), np.float32)
     embeddings[0] = value
-    screened, mask = screen_embeddings(embeddings, np.ones((2, 1), bool))
-    assert mask.tolist() == [[False], [True]]
-    assert screened[:, 0, 0].tolist() == [0, 1]
+    first, second = np.split(arrange_slots(embeddings, np.ones((2, 1), bool)), 2, axis=1)
+    assert (first == 0).all() and (second == 1).all()
 
 
 def test_saturated_embedding_is_accepted_after_quantization():
-    embeddings = np.full((1, 1, EMBEDDING_SIZE), EMBEDDING_LIMIT, np.float32)
-    _, mask = screen_embeddings(dequantize_rows(quantize_rows(embeddings)), np.ones((1, 1), bool))
-    assert mask.all()
+    embeddings = np.full((1, 1, EMBEDDING_SIZE), CHANNEL_LIMIT, np.float32)
+    assert arrange_slots(dequantize_rows(quantize_rows(embeddings)), np.ones((1, 1), bool)).all()

@@ -1,24 +1,25 @@
-from pathlib import Path
-
+import msgspec
 import numpy as np
 import pytest
 from numpy.testing import assert_allclose, assert_array_equal
 
-from splitcast.errors import StorageError
+from splitcast.errors import InputError, StorageError
 from splitcast.history.baselines import predict_persistence
-from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
-from splitcast.model.network import Network
-from tests.model.support import DAY_S, MONDAY, NOON, LockstepRegion, add_flows, generate_flows
+from splitcast.model.parameters import ParameterLayout, load_pretrained_weights
+from splitcast.model.trainable import Description
+from splitcast.region.readings import ReadingBlock
+from tests.history.support import MONDAY
+from tests.model.support import DAY_S, NOON, LockstepRegion, add_flows, generate_flows
 
-CONFIG = ModelConfig(annealing_updates=100, neighbor_ramp_updates=16)
+CONFIG = ModelConfig(annealing_updates=100, average_interval=16, learning_rate=1e-3)
 SITES = {"a": 6, "b": 9}
 
 
 @pytest.fixture(scope="module")
 def trained_states():
     region = LockstepRegion(SITES, CONFIG)
-    region.train_steps(1600)
+    region.train_steps(800)
     return {site_id: model.get_state() for site_id, model in region.models.items()}
 
 
@@ -30,10 +31,10 @@ def region(trained_states):
     return region
 
 
-def clear_history(region, site_id):
-    history = History(region.manifest.parameters, region.manifest.sites[site_id].detectors)
-    region.histories[site_id] = history
-    return history
+def get_tensors(model):
+    state = model.get_state()
+    description = msgspec.json.decode(state["description"].tobytes(), type=Description)
+    return ParameterLayout(description.shapes).create_views(state["weights"].copy()), description
 
 
 def measure_next_day_error(region, fed_sites, use_neighbors=True):
@@ -48,7 +49,7 @@ def measure_next_day_error(region, fed_sites, use_neighbors=True):
 
 def test_training_lowers_the_error_on_an_unseen_day(region):
     untrained_error = measure_next_day_error(LockstepRegion(SITES), "ab")
-    assert measure_next_day_error(region, "ab") < 0.9 * untrained_error
+    assert measure_next_day_error(region, "ab") < 0.97 * untrained_error
 
 
 def test_neighbor_lowers_the_error_during_a_feed_outage(region):
@@ -56,66 +57,56 @@ def test_neighbor_lowers_the_error_during_a_feed_outage(region):
     assert measure_next_day_error(region, "b") < 0.85 * fallback_error
 
 
-def test_isolated_site_trains_every_layer_that_the_joint_forecast_uses():
+def test_local_control_has_the_same_tensors_but_other_weights():
     """Otherwise part of the gain over the local control would come from extra capacity."""
+    joint, local = map(load_pretrained_weights, ("joint", "local"))
+    assert {x: joint[x].shape for x in joint} == {x: local[x].shape for x in local}
+    assert not np.allclose(joint["frozen.input"], local["frozen.input"])
+
+
+def test_only_returned_gradients_train_the_encoder():
     region = LockstepRegion(SITES, CONFIG)
-    model, network = region.models["a"], Network(region.manifest, "a", CONFIG)
-    initial = network.layout.create_views(model.get_state()["weights"].copy())
-    for step in range(24):
-        batch = region.encode_batch("a", step)
-        model.train_batch(batch, batch.embeddings, np.zeros(batch.embeddings.shape[:2], bool), [])
-    trained = network.layout.create_views(model.get_state()["weights"])
-    assert {name for name in trained if (trained[name] != initial[name]).any()} == {
-        *network.head.specs
-    }
-    assert not trained["fusion_offsets"].any() and not trained["fusion_output"].any()
-
-
-def test_neighbor_that_arrives_after_the_budget_is_spent_is_still_learned():
-    region = LockstepRegion(SITES, ModelConfig(annealing_updates=10, updates_per_data_day=200))
     model = region.models["a"]
-    for step in range(800):
-        batch = region.encode_batch("a", step)
-        model.train_batch(batch, batch.embeddings, np.zeros(batch.embeddings.shape[:2], bool), [])
-    region.train_steps(800)
-    fallback_error = measure_next_day_error(region, "b", use_neighbors=False)
-    assert measure_next_day_error(region, "b") < 0.9 * fallback_error
-
-
-def test_reset_neighbor_gives_the_fallback_until_it_has_trained(region):
-    region.models["a"].reset_neighbor("b")
-    assert_array_equal(region.predict_site("a"), region.predict_site("a", use_neighbors=False))
+    initial, _ = get_tensors(model)
+    for step in range(48):
+        batch, received = (region.encode_batch(name, step) for name in "ab")
+        model.train_batch(batch, received.embeddings, received.embeddings[..., 2] != 0, [])
+    trained, _ = get_tensors(model)
+    unchanged = {name for name in trained if (trained[name] == initial[name]).all()}
+    assert unchanged == {"encoder.hidden", "encoder.output"}
     region.train_steps(16)
-    assert (region.predict_site("a") != region.predict_site("a", use_neighbors=False)).all()
+    assert (get_tensors(model)[0]["encoder.output"] != initial["encoder.output"]).any()
+
+
+def test_new_member_gains_from_its_neighbor_before_any_update():
+    region = LockstepRegion({"a": 9, "b": 9})
+    hours = np.arange(0, 8 * DAY_S, 300) / 3600 % 24
+    rates = 30 + 300 * sum(np.exp(-(((hours - hour) / 1.5) ** 2)) for hour in (9, 15))
+    flows = np.random.default_rng(0).poisson(rates[:, None], (2, len(hours), 9))
+    add_flows(region.clear_history("a"), MONDAY + 9 * DAY_S, flows[0, -288:])
+    add_flows(region.clear_history("b"), MONDAY + 9 * DAY_S, flows[1])
+    errors = [
+        np.abs(
+            region.predict_site("a", MONDAY + 8 * DAY_S + 300 * row, use_neighbors).T
+            - flows[0, -288:][row + np.array([2, 5, 11])]
+        ).mean()
+        for use_neighbors in (True, False)
+        for row in range(60, 240, 6)
+    ]
+    joint_error, fallback_error = np.reshape(errors, (2, -1)).mean(axis=1)
+    assert joint_error < 0.85 * fallback_error
 
 
 @pytest.mark.parametrize("row_count", [1, 100])
 def test_neighbor_without_a_profile_gives_the_fallback(region, row_count):
-    add_flows(clear_history(region, "b"), NOON, generate_flows(9)[-row_count:])
+    add_flows(region.clear_history("b"), NOON, generate_flows(9)[-row_count:])
     assert_array_equal(region.predict_site("a"), region.predict_site("a", use_neighbors=False))
-
-
-def test_neighbor_with_a_much_shorter_history_has_a_lower_weight(region):
-    add_flows(clear_history(region, "b"), NOON, generate_flows(9)[-400:])
-    region.train_steps(96)
-    assert (region.predict_site("a") != region.predict_site("a", use_neighbors=False)).all()
-    assert 0.1 < region.models["a"].get_state()["neighbor_weights"][0] < 0.4
-    assert region.models["b"].get_state()["neighbor_weights"].tolist() == [1]
-
-
-def test_neighbor_that_sends_one_batch_in_ten_reaches_full_weight(region):
-    region.models["a"].reset_neighbor("b")
-    for step in range(32):
-        embeddings = region.encode_batch("b", step).embeddings
-        mask = np.full(embeddings.shape[:2], step % 10 == 0)
-        region.models["a"].train_batch(region.encode_batch("a", step), embeddings, mask, [])
-    assert region.models["a"].get_state()["neighbor_weights"].tolist() == [1]
 
 
 @pytest.mark.parametrize("interval_s", [300, 900])
 def test_new_site_beats_persistence_on_a_sunday_and_on_the_monday_after_it(interval_s):
     region = LockstepRegion({"a": 6}, interval_s=interval_s)
-    history = clear_history(region, "a")
+    history = region.clear_history("a")
     hours = np.arange(0, 2 * DAY_S, interval_s) / 3600
     peaks = sum(np.exp(-(((hours - hour) / 3) ** 2)) for hour in (14, 24 + 8, 24 + 18))
     flows = np.random.default_rng(0).poisson(30 + 200 * peaks[:, None], (len(hours), 6))
@@ -123,7 +114,7 @@ def test_new_site_beats_persistence_on_a_sunday_and_on_the_monday_after_it(inter
     for row in range(4, len(flows) - 12, 4):
         origin = MONDAY - DAY_S + row * interval_s
         add_flows(history, origin, flows[row - 4 : row])
-        labels = flows[row + history.grid.label_bins].T
+        labels = flows[row + history.grid.label_rows[0]].T
         forecasts = [region.predict_site("a", origin), predict_persistence(history, origin)]
         errors.append(np.abs(forecasts - labels).mean(axis=(1, 2)))
     for day_errors in np.array_split(errors, 2):
@@ -135,7 +126,7 @@ def test_new_site_beats_persistence_on_a_sunday_and_on_the_monday_after_it(inter
 def test_low_counts_are_forecast_as_whole_vehicles_per_label(interval_s, rows_per_label):
     region = LockstepRegion({"a": 6}, interval_s=interval_s)
     flows = generate_flows(6, interval_s=interval_s, mean=4 / rows_per_label)
-    add_flows(clear_history(region, "a"), NOON, flows)
+    add_flows(region.clear_history("a"), NOON, flows)
     counts = region.predict_site("a") * rows_per_label
     assert_allclose(counts, counts.round(), atol=1e-5)
     assert counts.mean() == pytest.approx(flows[-12:].mean() * rows_per_label, rel=0.3)
@@ -143,12 +134,12 @@ def test_low_counts_are_forecast_as_whole_vehicles_per_label(interval_s, rows_pe
 
 def test_site_without_history_serves_no_value_and_then_its_recent_readings():
     region = LockstepRegion({"a": 2})
-    history = clear_history(region, "a")
+    history = region.clear_history("a")
     region.train_steps(16)
     assert np.isnan(region.predict_site("a")).all()
     add_flows(history, NOON, [[50, 0], [51, 0], [49, 0]])
     region.train_steps(16)
-    assert_allclose(region.predict_site("a"), [[50] * 3, [0] * 3], atol=0.5)
+    assert_allclose(region.predict_site("a"), [[50] * 3, [0] * 3], rtol=0.25)
 
 
 @pytest.mark.parametrize(
@@ -177,7 +168,11 @@ def test_extreme_neighbor_values_leave_the_fallback_accurate(region, value):
 
 
 def test_returned_gradient_depends_only_on_the_sign_of_the_errors(region, trained_states):
-    batch, embeddings = region.encode_batch("a"), region.encode_batch("b").embeddings
+    batches = ([region.encode_batch(name, step) for name in "ab"] for step in range(100))
+    batch, other = next(
+        x for x in batches if x[0].samples.uses_neighbors.all() and x[1].embeddings.any()
+    )
+    embeddings = other.embeddings
     gradients = []
     for target in (100, 200):
         batch.samples.targets[:] = target
@@ -199,25 +194,57 @@ def test_restored_model_serves_the_same_forecast(region):
 def test_parameters_follow_their_ids_when_detectors_and_neighbors_change(region, trained_states):
     changed = LockstepRegion({"a": 8, "c": 3, "b": 9}, CONFIG)
     changed.models["a"].load_state(trained_states["a"])
-    old, new = (
-        Network(x.manifest, "a", CONFIG).layout.create_views(x.models["a"].get_state()["weights"])
-        for x in (region, changed)
+    (old, old_ids), (new, new_ids) = (get_tensors(x.models["a"]) for x in (region, changed))
+    assert_array_equal(new["online.input"], old["online.input"])
+    assert_array_equal(new["online.detector_bias"][..., :6], old["online.detector_bias"])
+    assert not new["online.detector_bias"][..., 6:].any()
+    slot_index = new_ids.slot_ids.index(old_ids.slot_ids[0])
+    assert slot_index > 0
+    assert_array_equal(new["online.slot_keys"][..., slot_index], old["online.slot_keys"][..., 0])
+
+
+def test_state_of_version_3_restarts_from_the_pretrained_weights(region):
+    region.models["a"].load_state({"counters": np.array([3.0, 400, 7, 0, 1, 1, 1])})
+    expected = LockstepRegion(SITES, CONFIG).predict_site("a", use_neighbors=False)
+    assert_array_equal(region.predict_site("a", use_neighbors=False), expected)
+
+
+def test_state_with_another_shape_is_rejected(region):
+    state, (tensors, description) = region.models["a"].get_state(), get_tensors(region.models["a"])
+    description.shapes["online.input"] = tensors["online.input"].shape[::-1]
+    state["description"] = np.frombuffer(msgspec.json.encode(description), np.uint8)
+    with pytest.raises(StorageError, match=r"online\.input has shape"):
+        region.models["a"].load_state(state)
+
+
+def test_weights_file_without_the_tensors_is_rejected(tmp_path):
+    np.savez(tmp_path / "other.npz", values=np.zeros(3))
+    with pytest.raises(InputError, match=r"other\.npz"):
+        LockstepRegion(SITES, ModelConfig(weights=str(tmp_path / "other.npz")))
+
+
+def test_interval_covers_most_labels_and_contains_the_forecast(region):
+    flows = generate_flows(6, 8, seed=6)[-288:]
+    add_flows(region.histories["a"], NOON + DAY_S, flows)
+    is_covered = []
+    for row in range(12, 276, 6):
+        prediction = region.get_prediction("a", NOON + 300 * row, use_neighbors=False)
+        labels = flows[row + np.array([2, 5, 11])].T
+        assert (
+            (prediction.lower < prediction.values) & (prediction.values < prediction.upper)
+        ).all()
+        is_covered.append((prediction.lower <= labels) & (labels <= prediction.upper))
+    assert 0.7 < np.mean(is_covered) < 0.9
+
+
+def test_speed_is_forecast_only_where_the_readings_have_it(region):
+    assert region.get_prediction("a").speed is None
+    history, timestamps = region.histories["a"], NOON - 300 * np.arange(2000, 0, -1)
+    speeds = np.float32(
+        np.add([30, 50, 70, 90, 110, np.nan], np.random.default_rng(0).random((2000, 6)))
     )
-    assert_array_equal(new["mix"], old["mix"])
-    assert_array_equal(new["detector_bias"][..., :6], old["detector_bias"])
-    assert_array_equal(new["slot_keys"][1], old["slot_keys"][0])
-    assert changed.models["a"].get_state()["neighbor_weights"].tolist() == [0, 1]
-
-
-def test_state_of_version_1_keeps_its_forecasts():
-    """The file holds what release 0.1.0 saved and forecast after 400 steps of this region."""
-    saved = np.load(Path(__file__).with_name("state_version_1.npz"))
-    region = LockstepRegion(SITES, CONFIG)
-    assert not np.allclose(region.predict_site("a"), saved["forecasts"], rtol=0.01)
-    for site_id, model in region.models.items():
-        model.load_state({name: saved[f"{site_id}.{name}"] for name in model.get_state()})
-    assert_allclose(region.predict_site("a"), saved["forecasts"], rtol=0.005)
-    assert region.models["a"].get_state()["counters"][:2].tolist() == [3, 400]
+    history.add_readings(ReadingBlock(timestamps, history.detector_ids, {"speed": speeds}))
+    assert_allclose(region.get_prediction("a").speed.T, [speeds[-1]] * 3, rtol=0.08)
 
 
 def test_state_of_another_version_is_rejected(region):

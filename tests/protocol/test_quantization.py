@@ -38,7 +38,7 @@ def test_every_accepted_scale_gives_bounded_values():
     assert values.min() == pytest.approx(-(2**26), rel=0.01)
 
 
-@pytest.mark.parametrize("shape", [(0, 32), (1, 32), (3, 32), (0, 8, 32), (1, 8, 32), (3, 8, 32)])
+@pytest.mark.parametrize("shape", [(0,), (1,), (3,), (0, 8), (1, 8), (3, 8)])
 def test_each_payload_has_the_rows_of_one_item(shape):
-    values = np.random.default_rng(0).standard_normal(shape, np.float32)
+    values = np.random.default_rng(0).standard_normal((*shape, EMBEDDING_SIZE), np.float32)
     assert quantize_payloads(values) == [quantize_rows(item).tobytes() for item in values]

@@ -98,7 +98,9 @@ def embed_other_samples(original, self, batch_step, origin):
 
 @patch_function(DigestForecaster, "predict")
 def pass_embeddings_through(original, self, encoding, embeddings, mask):
-    return original(self, encoding, embeddings, mask) + abs(embeddings).max()
+    prediction = original(self, encoding, embeddings, mask)
+    prediction.values[:] += abs(embeddings).max()
+    return prediction
 
 
 @patch_function(stash.Stash, "accept_gradient")

@@ -67,7 +67,10 @@ def print_audit(directory: Path, as_json: bool) -> None:
 def _summarize_neighbors(
     checkpoint: Checkpoint, records: list[AuditRecord]
 ) -> dict[str, dict[str, Any]]:
-    """Return totals since the site was initialized, former neighbors included."""
+    """Return totals since the site was initialized, former neighbors included.
+
+    message_bytes counts every message at its present size.
+    """
     last_sent_times = {
         neighbor_id: format_timestamp(record.wall_time)
         for record in records
@@ -99,7 +102,7 @@ def _describe_step(record: AuditRecord) -> dict[str, Any]:
                 "neighbor": neighbor_id,
                 "kind": kind.name.lower(),
                 "step": step,
-                "bytes": MESSAGE_SIZES[kind],
+                "bytes": record.message_sizes[kind],
             }
             for neighbor_id, kind, step in record.messages_sent
         ],

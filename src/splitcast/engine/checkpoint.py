@@ -9,6 +9,8 @@ from numpy.typing import NDArray
 
 from splitcast.protocol.messages import MessageKind, PeerRecord
 
+WIRE_1_MESSAGE_SIZES = (58, 296, 296)  # which the records of release 0.3.0 do not state
+
 
 class PackedArray(Struct, frozen=True, array_like=True):
     dtype: str
@@ -23,7 +25,6 @@ class Checkpoint(Struct, frozen=True, kw_only=True):
     model_state: dict[str, PackedArray]
     region_time: float
     wall_time: float
-    neighbor_model_ids: dict[str, int] = {}  # the models whose embeddings the weights have learned
     last_gradient_steps: dict[str, int] = {}  # newest batch step applied per neighbor
     gradient_counts: dict[str, int] = {}  # gradients applied per neighbor, since initialization
     sent_counts: dict[str, list[int]] = {}  # messages released per neighbor and MessageKind
@@ -39,6 +40,7 @@ class AuditRecord(Struct, frozen=True, array_like=True):
     gradients_applied: list[tuple[str, int]]  # (neighbor_id, batch step)
     # (neighbor_id, kind, tag). Saved before sending, so it covers everything that left the site.
     messages_sent: list[tuple[str, MessageKind, int]]
+    message_sizes: tuple[int, ...] = WIRE_1_MESSAGE_SIZES  # in bytes, by MessageKind
 
 
 class PendingStep(Struct, frozen=True):

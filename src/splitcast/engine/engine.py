@@ -40,6 +40,7 @@ from splitcast.protocol.budget import FRAME_OVERHEAD, TokenBucket
 from splitcast.protocol.clock import Instant, RegionClock, compute_phase
 from splitcast.protocol.layout import compute_layout_digests
 from splitcast.protocol.messages import (
+    MESSAGE_SIZES,
     PIPELINE_DEPTH,
     Frame,
     Message,
@@ -214,13 +215,12 @@ class Engine:
             self._select_messages(step, now, window)
             return None
 
-        neighbor_model_ids = self._reset_replaced_neighbors()
         update = self._trainer.run_update(step, self.publisher.get_origin(now.wall))
         for neighbor_id, message in update.messages:
             self.outbox.offer_message(neighbor_id, message)
-        publication = self._prepare_publication(step, neighbor_model_ids, now)
+        publication = self._prepare_publication(step, now)
         self._select_messages(step, now, window)
-        pending = self._build_pending_step(step, now, update, neighbor_model_ids)
+        pending = self._build_pending_step(step, now, update)
         self._pending = (pending.checkpoint, publication, update.loss)
         return pending
 
@@ -239,7 +239,7 @@ class Engine:
             self._confirmed = self.publisher.prepare_publication(
                 snapshot.step,
                 snapshot.forecaster,
-                self._list_live_messages(self.checkpoint.neighbor_model_ids),
+                self._list_live_messages(),
                 now,
             )
             self.publish_step()
@@ -293,34 +293,17 @@ class Engine:
     def count_unsent_bytes(self) -> int:
         return sum(map(get_frame_cost, self._selected.values()))
 
-    def _reset_replaced_neighbors(self) -> dict[str, int]:
-        model_ids = dict(self.checkpoint.neighbor_model_ids)
-        for neighbor_id, neighbor in self.neighbors.items():
-            if neighbor.frame is None or not neighbor.frame.serving:
-                continue
-            model_id = neighbor.frame.model_id
-            if model_ids.setdefault(neighbor_id, model_id) != model_id:
-                model_ids[neighbor_id] = model_id
-                self.model.reset_neighbor(neighbor_id)
-        return model_ids
-
-    def _list_live_messages(self, model_ids: dict[str, int]) -> list[Message | None]:
-        """`model_ids` are those of the neighbors' models that the weights expect."""
+    def _list_live_messages(self) -> list[Message | None]:
         return [
-            neighbor.live_message
-            if neighbor.frame
-            and neighbor.frame.model_id == model_ids.get(neighbor_id)
-            and not self.has_wall_clock_skew(neighbor)
-            else None
-            for neighbor_id, neighbor in self.neighbors.items()
+            None if self.has_wall_clock_skew(neighbor) else neighbor.live_message
+            for neighbor in self.neighbors.values()
         ]
 
-    def _prepare_publication(
-        self, step: int, neighbor_model_ids: dict[str, int], now: Instant
-    ) -> Publication:
-        live_messages = self._list_live_messages(neighbor_model_ids)
+    def _prepare_publication(self, step: int, now: Instant) -> Publication:
+        live_messages = self._list_live_messages()
         forecaster = self.model.create_forecaster()
         publication = self.publisher.prepare_publication(step, forecaster, live_messages, now)
+        self.model.observe_prediction(publication.prediction)
         origin = publication.forecast.origin
         if publication.encoding is not self._live_encoding:  # most steps repeat it
             self._live_encoding = publication.encoding
@@ -343,9 +326,7 @@ class Engine:
             selected = {key: selected[key] for key in unsent if key in selected} | selected
         self._selected = selected
 
-    def _build_pending_step(
-        self, step: int, now: Instant, update: Update, neighbor_model_ids: dict[str, int]
-    ) -> PendingStep:
+    def _build_pending_step(self, step: int, now: Instant, update: Update) -> PendingStep:
         previous = self.checkpoint
         gradient_counts = dict(previous.gradient_counts)
         for neighbor_id, _ in update.gradients_applied:
@@ -364,7 +345,6 @@ class Engine:
             model_state=pack_arrays(self.model.get_state()),
             region_time=self.clock.get_time(now.monotonic),
             wall_time=now.wall,
-            neighbor_model_ids=neighbor_model_ids,
             last_gradient_steps=previous.last_gradient_steps | dict(update.gradients_applied),
             gradient_counts=gradient_counts,
             sent_counts=sent_counts,
@@ -381,6 +361,7 @@ class Engine:
             now.wall,
             update.gradients_applied,
             messages_sent,
+            tuple(MESSAGE_SIZES.values()),
         )
         return PendingStep(checkpoint, audit_record)
 

@@ -12,8 +12,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.engine.forecast import Forecast, Mode
+from splitcast.history.baselines import compute_typical
 from splitcast.history.history import History
-from splitcast.model.forecaster import Forecaster, LiveEncoding
+from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
 from splitcast.protocol.clock import Instant, RegionClock
 from splitcast.protocol.messages import MAX_STALENESS, Message
 from splitcast.protocol.quantization import dequantize_payloads
@@ -40,6 +41,7 @@ class Publication:
 
     snapshot: Snapshot
     encoding: LiveEncoding
+    prediction: Prediction
     forecast: Forecast
     history_version: int
     expiry_region_time: float
@@ -126,12 +128,18 @@ class ForecastPublisher:
         if cached is None or cached[0] is not publication:
             snapshot = publication.snapshot
             mask = np.zeros(len(snapshot.live_messages), np.bool_)
+            prediction = snapshot.forecaster.predict(
+                publication.encoding, snapshot.embeddings, mask
+            )
             fallback = replace(
                 publication.forecast,
                 mode="local_only",
                 neighbor_steps={},
                 missing_neighbors=self._site.neighbors,
-                values=snapshot.forecaster.predict(publication.encoding, snapshot.embeddings, mask),
+                values=prediction.values,
+                lower=prediction.lower,
+                upper=prediction.upper,
+                speed=prediction.speed,
             )
             cached = self._fallback = publication, fallback
         return cached[1]
@@ -144,7 +152,7 @@ class ForecastPublisher:
         history_version = self._history.version
         latest_reading = self._history.latest_timestamp
         origin = self.get_origin(now.wall)
-        encoding, detector_flags = self._encode_readings(snapshot, origin, history_version)
+        encoding, detector_flags, typical = self._encode_readings(snapshot, origin, history_version)
 
         neighbor_ids = self._site.neighbors
         clock_step = self._clock.get_step(now.monotonic, -EXPIRY_MARGIN)
@@ -159,6 +167,7 @@ class ForecastPublisher:
         mode: Mode = "local_only" if not neighbor_steps else "partial" if missing else "joint"
         mask = np.array([name in neighbor_steps for name in neighbor_ids], np.bool_)
 
+        prediction = snapshot.forecaster.predict(encoding, snapshot.embeddings, mask)
         forecast = Forecast(
             site_id=self._site_id,
             step=snapshot.step,
@@ -170,8 +179,12 @@ class ForecastPublisher:
             target=self._parameters.target,
             interval_s=self._parameters.interval_s,
             detector_ids=self._site.detectors,
-            values=snapshot.forecaster.predict(encoding, snapshot.embeddings, mask),
+            values=prediction.values,
             detector_flags=detector_flags,
+            typical=typical,
+            lower=prediction.lower,
+            upper=prediction.upper,
+            speed=prediction.speed,
         )
         expiry_step = (
             min(neighbor_steps.values(), default=math.inf) + MAX_STALENESS + 1 - EXPIRY_MARGIN
@@ -180,6 +193,7 @@ class ForecastPublisher:
         return Publication(
             snapshot,
             encoding,
+            prediction,
             forecast,
             history_version,
             expiry_region_time=expiry_step * self._clock.step_period_s,
@@ -188,16 +202,19 @@ class ForecastPublisher:
 
     def _encode_readings(
         self, snapshot: Snapshot, origin: int, history_version: int
-    ) -> tuple[LiveEncoding, dict[str, list[str]]]:
-        previous = self._publication
+    ) -> tuple[LiveEncoding, dict[str, list[str]], NDArray[np.float32] | None]:
+        """Return the encoding, the detector flags and the typical values."""
+        previous, history = self._publication, self._history
         if (
             previous is None
             or previous.history_version != history_version
             or previous.forecast.origin != origin
         ):
-            detector_flags = self._history.get_detector_flags(origin)
-        else:
-            detector_flags = previous.forecast.detector_flags
-            if previous.snapshot is snapshot:
-                return previous.encoding, detector_flags
-        return snapshot.forecaster.encode_live(self._history, origin), detector_flags
+            detector_flags = history.get_detector_flags(origin)
+            typical = compute_typical(history, origin + history.grid.label_ends_s).T.copy()
+            return snapshot.forecaster.encode_live(history, origin), detector_flags, typical
+        is_current = previous.snapshot is snapshot
+        encoding = (
+            previous.encoding if is_current else snapshot.forecaster.encode_live(history, origin)
+        )
+        return encoding, previous.forecast.detector_flags, previous.forecast.typical

@@ -96,5 +96,5 @@ class SplitTrainer:
 
     def _encode_batch(self, batch_step: int, origin: int) -> StashEntry:
         sample_origins = get_batch_origins(self._parameters, batch_step, origin)
-        batch = self._model.encode_batch(self._history, batch_step, sample_origins)
+        batch = self._model.encode_batch(self._history, batch_step, origin)
         return StashEntry(origin, sample_origins, batch)

@@ -33,7 +33,7 @@ from splitcast.region.topology import build_manifest, extract_site_manifests, re
 
 VARIANTS = {
     "joint": "the product",
-    "local": "each site trained alone, with the same model and updates",
+    "local": "each site alone, pretrained and trained without neighbors on an equal budget",
     "no_gradient": "embeddings are exchanged, but no gradient is returned",
     "fallback": "the joint weights with no neighbor",
     "pooled": "one site owns every detector",
@@ -179,7 +179,7 @@ def _plan_variant_jobs(index: int, backtest: Backtest, variants: Sequence[str]) 
         "no_gradient": RunOptions(model, returns_gradients=False),
         "failures": RunOptions(model, failure_rate=FAILURE_RATE),
         "frozen": RunOptions(model, is_frozen=True),
-        "local": RunOptions(model, is_isolated=True),
+        "local": RunOptions(replace(model, weights="local"), is_isolated=True),
     }
     needed = {"joint" if name == "fallback" else name for name in variants}
     for name, options in runs.items():

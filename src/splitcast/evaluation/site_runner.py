@@ -105,17 +105,18 @@ class BacktestSite:
     def predict_conditions(self, histories: list[History], origin: int) -> list[Forecasts]:
         """Return [condition, detector, horizon] as served, and the fallback if it is scored."""
         forecaster = self._get_forecaster()
-        payloads = self._get_fresh_payloads(origin)
+        payloads = self._get_fresh_payloads()
         embeddings = dequantize_payloads(payloads, 1)[:, 0]
         masks = [np.array([payload is not None for payload in payloads], np.bool_)]
         if self._options.scores_fallback:
             masks.append(np.zeros_like(masks[0]))
         encodings = [forecaster.encode_live(history, origin) for history in histories]
+        predictions = [
+            [forecaster.predict(item, embeddings, mask) for item in encodings] for mask in masks
+        ]
         return [
-            stack_forecasts(
-                [Forecasts(forecaster.predict(item, embeddings, mask)) for item in encodings]
-            )
-            for mask in masks
+            stack_forecasts([Forecasts(x.values, x.lower, x.upper, x.speed) for x in conditions])
+            for conditions in predictions
         ]
 
     def _advance_clock(self, step_count: int) -> None:
@@ -127,17 +128,16 @@ class BacktestSite:
         snapshot = self.engine.publisher.snapshot
         return snapshot.forecaster if snapshot else self.engine.model.create_forecaster()
 
-    def _get_fresh_payloads(self, origin: int) -> list[bytes | None]:
+    def _get_fresh_payloads(self) -> list[bytes | None]:
         if self._frozen_inputs is not None:
             return [self._frozen_inputs[name] for name in self._neighbor_ids]
         publisher = self.engine.publisher
-        if (snapshot := publisher.snapshot) is None:
+        forecast, snapshot = publisher.get_forecast(*self._now), publisher.snapshot
+        if forecast is None or snapshot is None:
             return [None] * len(self._neighbor_ids)
         return [
-            message.payload
-            if message and publisher.is_usable(message, snapshot.step, self._step, origin)
-            else None
-            for message in snapshot.live_messages
+            message.payload if message and name in forecast.neighbor_steps else None
+            for name, message in zip(self._neighbor_ids, snapshot.live_messages, strict=True)
         ]
 
 

@@ -1,17 +1,12 @@
-"""Model size and training policy. The defaults are the shipped configuration."""
+"""The pretrained weights to start from, and the training policy. The defaults are shipped."""
 
 from dataclasses import dataclass
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class ModelConfig:
-    # Network
-    width: int = 32
-    hidden_width: int = 48
-    final_width: int = 32
-    encoder_width: int = 8
-    attention_rank: int = 8
-    slot_channels: int = 2
+    # "joint"; "local", pretrained without neighbors as a control; or the path of a weights file
+    weights: str = "joint"
 
     # Disclosure to neighbors
     group_size: int = 3  # fewest active detectors that an embedding value pools
@@ -20,25 +15,37 @@ class ModelConfig:
     low_count_group_size: int = 12  # replaces group_size for groups with a mean below low_count
 
     # Optimizer
-    learning_rate: float = 1.5e-3
-    weight_decay: float = 0.06  # of the head
-    split_weight_decay: float = 0.025  # of the encoder and the fusion layer
-    max_random_scale: float = 1.55  # training rescales each sample by up to this factor, either way
-    average_decay: float = 0.999  # per update, of the serving weights
-    average_interval: int = 16  # updates between two changes of the serving weights
-    attention_interval: int = 8  # updates per forward and backward pass of the softmax
+    learning_rate: float = 2e-4
+    detector_rate_factor: float = 4.0  # of learning_rate, for the terms of one detector or slot
+    encoder_rate_factor: float = 0.3  # the frozen member relies on the embeddings' meaning
+    weight_decay: float = 0.1  # toward the pretrained weights
+    average_decay: float = 0.9995  # per update, of the serving weights
+    average_interval: int = 64  # updates between two changes of the serving weights
     updates_per_data_day: float = 700.0  # full-rate updates that one day of readings allows
     full_budget_days: float = 14.0  # with less history, that number shrinks in proportion
     max_feed_factor: float = 3.0  # with more history, it grows for a live feed up to this factor
     annealing_updates: float = 4000.0  # the learning rate falls once fewer than this remain
 
     # Simulated faults, as fractions of the training rows
-    local_fraction: float = 0.375  # every neighbor is masked; rounded up to whole rows per batch
-    neighbor_dropout: float = 0.05  # a neighbor is masked
-    late_fraction: float = 0.1  # the newest own readings are hidden
-    outage_fraction: float = 0.15  # hours of own readings are hidden
+    local_fraction: float = 0.2  # every neighbor is masked
+    late_fraction: float = 0.07  # the newest own readings are hidden
+    outage_fraction: float = 0.1  # hours of own readings are hidden
 
-    # Limits on a neighbor's influence
     returned_gradient_limit: float = 0.1  # L2 norm per neighbor and batch
-    neighbor_ramp_updates: int = 500  # updates until a new or reset neighbor has full weight
-    full_neighbor_coverage: float = 0.65  # of the own labeled rows; less gives a lower weight
+
+    def __post_init__(self) -> None:
+        for name, (lowest, highest) in _RANGES.items():
+            if not lowest <= (value := getattr(self, name)) <= highest:
+                raise ValueError(f"{name} is {value}; expected {lowest} to {highest}")
+
+
+_RANGES: dict[str, tuple[float, float]] = {
+    **dict.fromkeys(("group_size", "gradient_group_size", "low_count_group_size"), (1, 10_000)),
+    **dict.fromkeys(("local_fraction", "late_fraction", "outage_fraction"), (0, 1)),
+    **dict.fromkeys(("detector_rate_factor", "encoder_rate_factor", "weight_decay"), (0, 1000)),
+    **dict.fromkeys(("low_count", "updates_per_data_day", "max_feed_factor"), (0, 1e6)),
+    **dict.fromkeys(("average_interval", "full_budget_days", "annealing_updates"), (1, 1e6)),
+    "learning_rate": (0, 0.1),
+    "average_decay": (0, 1),
+    "returned_gradient_limit": (1e-6, 1000),
+}

@@ -1,137 +1,299 @@
-"""Normalized network inputs. The feature axis comes first, so each feature is contiguous."""
+"""Named network inputs. They are relative to each detector's level, so they transfer between roads.
 
+The profile here is a fixed average of the earlier days, and a deviation is a difference from it in
+`unit`s. The network learns a better profile from `day_features` and `day_values`.
+"""
+
+from collections.abc import Iterable
 from dataclasses import dataclass
+from itertools import accumulate
 
 import numpy as np
 
-from splitcast.history.arrays import Floats, replace_nan
-from splitcast.history.time_grid import HOUR_S, LABEL_S, SATURDAY, SUNDAY
-from splitcast.history.window import ANALOG_PAST_BINS, PAST_BINS, Window
-from splitcast.model.layers import apply_linear
-
-FEATURE_COUNT = 42
-ENCODER_FEATURE_COUNT = 35  # all but the calendar
-DEVIATION_FEATURE_COUNT = 22  # the first features, which are differences of readings
-DEVIATION_GAIN = 3.0  # deviations from the profile are about a third of a detector's spread
-COVARIATE_UNIT = 16  # one-byte codes per feature unit
-TREND_PERSISTENCE = 0.7
-ANALOG_MIN_DISTANCE = 0.05
-ANALOG_MIN_SIMILARITY = 0.1
-ANALOG_UNKNOWN_ERROR = 0.5
-
-_AGES = np.arange(PAST_BINS)
-_LAG_RANGES = ((0, 1), (1, 2), (2, 3), (3, 5), (5, 8), (8, 12))
-_LAG_POOLING = np.array(
-    [((start <= _AGES) & (stop > _AGES)) / (stop - start) for start, stop in _LAG_RANGES],
-    np.float32,
+from splitcast.history.arrays import Booleans, Floats
+from splitcast.history.time_grid import LABEL_S, SATURDAY, SUNDAY
+from splitcast.model.window import (
+    COLUMN_COUNT,
+    COVARIATES,
+    FUTURE_HORIZONS,
+    FUTURE_SHIFTS,
+    LABEL_COLUMNS,
+    NEAR_COUNT,
+    PAST_COUNT,
+    Window,
 )
-_AVERAGING = np.array([0.1**_AGES, 0.6**_AGES, 1.0**_AGES], np.float32)  # newest, recent, all
-_BASELINE_PERSISTENCE = np.array([0.75, 0.65, 0.5], np.float32)[:, None, None]
-_GROWTH_PERSISTENCE = np.array([0.5, 0.9, 1.5], np.float32)[:, None, None]
-_HARMONICS = 2 * np.pi * np.array([[1], [2]], np.float32)
-_FLAGGED_WEEKDAYS = np.array([[SATURDAY - 1], [SATURDAY], [SUNDAY]])
+
+# The encoder reads the features before "profile_shape".
+FEATURE_WIDTHS = {
+    "recent_deviation": 3,  # averaged over a span that grows with the horizon
+    "past_deviations": 12,
+    "extremes": 2,  # highest and lowest of the near deviations
+    "roughness": 2,  # of the near deviations, and of the profile there
+    "spread": 4,  # of the earlier days: in the near past and at each horizon
+    "speed": 6,
+    "occupancy": 6,
+    "missing": 4,  # share of today's bins: the newest two, the near and the far past
+    "coverage": 4,  # weight of the earlier days with readings: near past and each horizon
+    "level": 4,
+    "kind": 4,  # constant, is speed, is occupancy, bin length
+    "profile_shape": 11,
+    "calendar": 10,
+}
+FEATURES = {
+    name: slice(stop - width, stop)
+    for (name, width), stop in zip(
+        FEATURE_WIDTHS.items(), accumulate(FEATURE_WIDTHS.values()), strict=True
+    )
+}
+FEATURE_COUNT = sum(FEATURE_WIDTHS.values())
+ENCODER_FEATURE_COUNT = FEATURES["profile_shape"].start
+DAY_FEATURE_COUNT = 14
+DAY_VALUE_COUNT = 9  # per horizon: the recent past, the label's bin, the bins around it
+BASIS_COUNT = 6
+EXPECTATION_COUNT = 4
+
+RELATIVE_UNIT = 0.15  # of the level
+FEATURE_LIMIT = 8.0
+CORRUPT_DAY_RATIO = 4.0  # to the median day; a day above it is ignored
+FULL_COVERAGE = 8.0  # which the days of a training row reach, like those of a forecast
+MIN_SHARED_COVERAGE = 0.5  # one earlier day of the same type
+TINY = np.float32(1e-20)
+
+
+def _build_pooling(rows: Iterable[Iterable[float]]) -> Floats:
+    """Return [len(rows), COLUMN_COUNT] averaging weights. A short row covers the first columns."""
+    padded = [
+        np.pad(row := np.fromiter(item, float), (0, COLUMN_COUNT - len(row))) for item in rows
+    ]
+    return np.array([row / row.sum() for row in padded], np.float32)
+
+
+def _select_columns(start: int, stop: int) -> list[int]:
+    return [0] * start + [1] * (stop - start)
+
+
+_LABELS = _build_pooling(_select_columns(column, column + 1) for column in LABEL_COLUMNS.tolist())
+_AROUND_LABELS = _build_pooling(
+    [0] * PAST_COUNT + list((horizon == FUTURE_HORIZONS) * (4 - np.abs(FUTURE_SHIFTS)))
+    for horizon in range(3)
+)
+# An hour counts as a bin of this age, so that it decides only when the newer columns are missing.
+_AGES = np.concatenate([np.arange(NEAR_COUNT), 6 + np.arange(PAST_COUNT - NEAR_COUNT)])
+_RECENT = _build_pooling(decay**_AGES for decay in (0.5, 0.7, 0.88))
+_NEAR_AND_FAR = _build_pooling(map(_select_columns, (0, NEAR_COUNT + 1), (NEAR_COUNT, PAST_COUNT)))
+_ALL = _build_pooling([_select_columns(0, COLUMN_COUNT)])
+_PAST_EDGES = (0, 1, 2, 3, 4, 6, 8, 9, 10, 12, 14, 16, 18)
+_PAST = _build_pooling(map(_select_columns, _PAST_EDGES[:-1], _PAST_EDGES[1:]))
+_COMPARED_SPANS = _build_pooling(map(_select_columns, (0, 2, 9, 11, 14), (2, 8, 11, 14, 18)))
+_TODAY_POOLING = np.vstack([_RECENT, _PAST, _NEAR_AND_FAR, _COMPARED_SPANS])[:, :PAST_COUNT].copy()
+_DAY_POOLING = np.vstack([_RECENT, _LABELS, _AROUND_LABELS, _COMPARED_SPANS])
+_DAY_COVERAGE_POOLING = np.vstack([_ALL, _AROUND_LABELS.mean(0, keepdims=True), _COMPARED_SPANS])
+# Of the compared spans: the newest, the near and the far ones.
+_DISTANCE_POOLING = np.array([[1, 0, 0, 0, 0], [0.4, 0.6, 0, 0, 0], [0, 0, 0.4, 0.3, 0.3]], "f4")
+_SPAN_POOLING = np.vstack([_NEAR_AND_FAR[:1], _AROUND_LABELS])
+_SHAPE_POOLING = np.vstack(
+    [
+        _LABELS,
+        _AROUND_LABELS,
+        _build_pooling(map(_select_columns, (0, 2, 5, 9, 10), (1, 5, 8, 10, 13))),
+        _RECENT[:1],
+    ]
+)
+_EXPECTED_SHAPES = [4, 5, 8, 10]  # 30 and 60 minutes ahead; 6 bins ago; 2 to 5 hours ago
+_CURVATURE = np.diff(np.eye(NEAR_COUNT, dtype=np.float32), 2, axis=0) / NEAR_COUNT
+_HARMONICS = 2 * np.pi * np.arange(1, 4, dtype=np.float32)
+_FLAGGED_WEEKDAYS = np.array([0, SATURDAY - 1, SATURDAY, SUNDAY])
 
 
 @dataclass(frozen=True, slots=True)
 class Inputs:
-    """The forecast is baseline + unit * the network's output."""
+    """A forecast is profile + unit * (a weighted sum of bases, which the network chooses)."""
 
-    features: Floats  # [FEATURE_COUNT, B, D]
-    # [3, B, D] 1 if the detector is active: it has a profile and a nonzero reading in the window.
-    # The other two rows also require a reading in the newest bin, and in the bin before it.
-    activity: Floats
-    baseline: Floats  # [3, B, D]
-    unit: Floats  # [D]
-    mean: Floats  # [D] of the readings
-    profile_confidence: Floats  # [B, D]
+    features: Floats  # [B, FEATURE_COUNT, D]
+    day_features: Floats  # [B, DAY_FEATURE_COUNT, K, D]
+    day_values: Floats  # [B, DAY_VALUE_COUNT, K, D] deviations
+    day_priors: Floats  # [B, K, D] nonnegative
+    bases: Floats  # [B, BASIS_COUNT, 3, D]
+    profile: Floats  # [B, 3, D]
+    unit: Floats  # [B, 1, D]
+    recent: Floats  # [B, 1, D] mean of the newest readings
+    expectations: Floats  # [B, EXPECTATION_COUNT, D] the profile's relative changes from now
+    has_profile: Booleans  # [B, D]
+    has_reading: Booleans  # [B, 3, D] varying ones in the near past; the newest bin; the next
+    targets: Floats  # [B, 3, D] the labels as deviations, 0 if missing
+    has_label: Booleans  # [B, 3, D]
 
 
-def build_inputs(window: Window) -> Inputs:
-    """The baseline is the profile plus a decaying share of the recent deviation from it."""
-    unit = window.scale / DEVIATION_GAIN
-    validity = window.validity
-    future_profile, past_profile = window.profile[:3], window.profile[3:]
-    deviations = window.values - past_profile  # [L, B, D]
-    deviations *= validity
-    valid_weights = apply_linear(_AVERAGING, validity)
-    newest, recent, _ = apply_linear(_AVERAGING, deviations) / (valid_weights + 1e-20)
-    analog, distance = _match_analogs(window, deviations, unit)
-    exactness = ANALOG_MIN_DISTANCE / distance  # 1 if the readings repeat another day's
-    uncertainty = 1 - window.profile_confidence
-    change = _BASELINE_PERSISTENCE * recent
-    if uncertainty.any():
-        share = uncertainty * (valid_weights[0] > 0)
-        change += share * (_extrapolate_readings(window) - future_profile - change)
-    change += exactness**2 * (analog[:3] - change)
+def build_inputs(window: Window, means: Floats, block_count: int) -> Inputs:
+    """`means` [D] is each detector's positive long-term mean. Overwrites `window.days`."""
+    row_count, _, detector_count = window.today.shape
+    is_present = window.today >= 0
+    today, valid = np.fmax(window.today, 0), is_present.astype(np.float32)
+    days, days_valid, day_coverage = _screen_days(window.days, means)
+    same_weekday, same_type, priors = _compare_days(window)
 
-    features = np.empty((FEATURE_COUNT, *newest.shape), np.float32)
-    # The first features are the channels of an untrained embedding.
-    features[0] = recent - TREND_PERSISTENCE * window.trends[-1]
-    features[1] = newest - recent
-    # The shape of the window: lags, extremes and roughness.
-    features[2:8] = apply_linear(_LAG_POOLING, deviations)
-    features[8] = deviations.max(axis=0) - newest
-    features[9] = deviations.min(axis=0) - newest
-    features[10] = np.abs(deviations[1:] - deviations[:-1]).sum(axis=0) / PAST_BINS
-    features[11:13] = window.trends
-    features[13:17] = analog[:4]
-    features[17] = analog[3:].sum(axis=0) / ANALOG_PAST_BINS
-    # The profile's change to each horizon, its recent slope and its level.
-    features[18:21] = future_profile - past_profile[0]
-    features[21] = past_profile[0] - past_profile[5]
-    features[22] = (past_profile[0] - window.mean) / DEVIATION_GAIN
-    features[:23] /= unit
-    features[23] = np.log(distance) / 2
-    # Data quality: all 0 for a healthy detector.
-    features[24:27] = validity[:3] - 1
-    features[27] = valid_weights[2] / PAST_BINS - 1
-    features[28] = uncertainty
-    features[29:31] = window.covariates[:, :, 0] / COVARIATE_UNIT
-    features[31:33] = window.covariates[:, :, 1] / COVARIATE_UNIT
-    features[33] = exactness
-    features[34] = 1  # bias
-    angles = _HARMONICS * window.day_fractions
-    calendar = [np.sin(angles), np.cos(angles), window.weekdays == _FLAGGED_WEEKDAYS]
-    features[ENCODER_FEATURE_COUNT:] = np.concatenate(calendar)[:, :, None]
-    activity = np.empty((3, *newest.shape), np.float32)
-    activity[:] = window.has_profile & (window.values.sum(axis=0) > 0)
-    activity[1:] *= validity[:2] > 0
+    # Where no earlier day has a reading, the profile is flat at today's newest readings.
+    valid_shares = _TODAY_POOLING @ valid
+    weighting = priors[:, None, None]
+    totals, coverage = (weighting @ days)[:, :, 0], (weighting @ days_valid)[:, :, 0]
+    span_coverage = _SPAN_POOLING @ coverage
+    usual = ((_SPAN_POOLING @ totals).sum(1) + 1e-4 * means) / (span_coverage.sum(1) + 1e-4)
+    recent = (_TODAY_POOLING[:1] @ today + 1e-4 * usual[:, None]) / (valid_shares[:, :1] + 1e-4)
+    profile = (totals + 1e-4 * recent) / (coverage + 1e-4)
+    shapes = _SHAPE_POOLING @ profile
+    present_profile = shapes[:, -1:]
+    level = 0.35 * (recent + present_profile) + 0.25 * shapes[:, 4:5] + 0.05 * means
+    counts = level * window.grid.rows_per_bin if window.quantity == "flow" else None
+    unit = level * (RELATIVE_UNIT if counts is None else RELATIVE_UNIT + 0.5 / np.sqrt(counts + 1))
+
+    deviations = (today - profile[:, :PAST_COUNT]) * valid / unit
+    pooled = _TODAY_POOLING @ deviations / (valid_shares + 1e-4)
+    near = deviations[:, :NEAR_COUNT]
+    # A day's missing columns count as the profile's. From here on, only pooled columns are used.
+    np.copyto(days, profile[:, :, None], where=days_valid == 0)
+    day_deviations = _pool_days(_DAY_POOLING, days)
+    day_deviations -= (_DAY_POOLING @ profile)[:, :, None]
+    day_deviations *= 1 / unit[:, None]
+    day_values = day_deviations[:, :DAY_VALUE_COUNT]
+    day_spreads = np.abs(day_deviations[:, 2:6])
+
+    day_features = np.empty((row_count, DAY_FEATURE_COUNT, *days.shape[2:]), np.float32)
+    overlap = day_coverage[:, 2:] * valid_shares[:, -5:, None]
+    errors = day_deviations[:, DAY_VALUE_COUNT:] - pooled[:, -5:, None]
+    errors *= overlap
+    overlap = _pool_days(_DISTANCE_POOLING, overlap) + 1e-4
+    day_features[:, :2] = np.tanh(_pool_days(_DISTANCE_POOLING[1:], errors) / overlap[:, 1:])
+    day_features[:, 2:5] = np.log(_pool_days(_DISTANCE_POOLING, np.abs(errors)) / overlap + 0.1)
+    day_features[:, 5] = np.log(day_spreads[:, 1:].sum(axis=1) / 3 + 0.1)
+    day_features[:, 6] = np.tanh(day_values[:, -2])
+    day_features[:, 7] = overlap[:, 1]
+    day_features[:, 8] = same_weekday[:, :, None]
+    day_features[:, 9] = same_type[:, :, None]
+    day_features[:, 10] = np.log(window.lags)[:, None] - 2
+    day_features[:, 11] = 1
+    # A holiday or a storm shows more clearly in the distances of a whole block.
+    by_block = day_features.reshape(*day_features.shape[:3], block_count, -1)
+    by_block[:, 12:] = by_block[:, 3:5].mean(axis=-1, keepdims=True)
+
+    features = np.zeros((row_count, FEATURE_COUNT, detector_count), np.float32)
+    named = {name: features[:, span] for name, span in FEATURES.items()}
+    named["recent_deviation"][:] = pooled[:, :3]
+    named["past_deviations"][:] = pooled[:, 3:15]
+    named["extremes"][:, 0], named["extremes"][:, 1] = near.max(axis=1), near.min(axis=1)
+    named["roughness"][:, :1] = np.abs(_CURVATURE @ near).sum(axis=1, keepdims=True)
+    curvature = _CURVATURE @ profile[:, :NEAR_COUNT]
+    named["roughness"][:, 1:] = 3 * np.abs(curvature).sum(axis=1, keepdims=True) / unit
+    named["spread"][:] = (weighting @ day_spreads)[:, :, 0] / (span_coverage + 1e-4)
+    for name in COVARIATES:
+        if name in window.covariates:
+            named[name][:] = _describe_covariate(window.covariates[name])
+    named["missing"][:] = 1 - valid_shares[:, [3, 4, 15, 16]]
+    named["coverage"][:] = 2.2 - np.log1p(np.minimum(span_coverage, FULL_COVERAGE))
+    named["level"][:, :1] = np.log(level / means)
+    named["level"][:, 1:2] = 2 * (recent / level - 1)
+    highest = profile.max(axis=1)
+    named["level"][:, 2] = (highest - present_profile[:, 0]) / (4 * unit[:, 0])
+    if counts is not None:
+        named["level"][:, 3:] = np.log(counts + 1) / 2 - 2.5
+    kind = 1, window.quantity == "speed", window.quantity == "occupancy"
+    named["kind"][:] = np.array([*kind, np.log(window.grid.bin_s / LABEL_S)])[:, None]
+    changes = shapes[:, :-1] - present_profile
+    named["profile_shape"][:] = changes / unit
+    angles = window.day_fractions[:, None] * _HARMONICS
+    calendar = [np.sin(angles), np.cos(angles), window.weekdays[:, :1] == _FLAGGED_WEEKDAYS]
+    named["calendar"][:] = np.hstack(calendar)[:, :, None]
+
+    future = shapes[:, :3]
+    bases = np.empty((row_count, BASIS_COUNT, 3, detector_count), np.float32)
+    bases[:, 0] = 1
+    bases[:, 1] = pooled[:, :3]
+    bases[:, 2] = pooled[:, 3:4]
+    bases[:, 3] = pooled[:, :1] * (future - present_profile) / (present_profile + unit)
+    bases[:, 4] = (recent - future) / unit
+    bases[:, 5] = (shapes[:, 3:6] - future) / unit
+    expected = changes[:, _EXPECTED_SHAPES]
+    has_label = window.labels >= 0
+    # A constant detector would not hide the others of its group, so it counts as inactive.
+    near_readings = window.today[:, :NEAR_COUNT]
+    is_varying = np.fmax.reduce(near_readings, 1) > np.fmin.reduce(near_readings, 1)
+    has_reading = np.concatenate([is_varying[:, None], is_present[:, :2]], 1)
+    has_profile = span_coverage[:, [0, 2]].min(axis=1) >= MIN_SHARED_COVERAGE
+    has_profile &= highest > 1.001 * profile.min(axis=1)
     return Inputs(
-        features, activity, future_profile + change, unit, window.mean, window.profile_confidence
+        features=compress_values(features),
+        day_features=day_features,
+        day_values=day_values,
+        day_priors=priors[:, :, None] * day_coverage[:, 1],
+        bases=bases,
+        profile=future,
+        unit=unit,
+        recent=recent,
+        expectations=compute_relative_changes(expected, present_profile, means),
+        has_profile=has_profile,
+        has_reading=has_reading,
+        targets=(np.fmax(window.labels, 0) - future) / unit * has_label,
+        has_label=has_label,
     )
 
 
-def _extrapolate_readings(window: Window) -> Floats:
-    """Return a forecast [3, B, D] without the profile: the recent mean times the site's growth."""
-    ages_s = _AGES * window.grid.bin_s
-    averaging = np.array([0.6 ** (ages_s / LABEL_S), ages_s < HOUR_S], np.float32)
-    recent, mean = apply_linear(averaging, window.values * window.validity) / (
-        apply_linear(averaging, window.validity) + 1e-20
-    )
-    # The growth counts as far as the detectors agree on its sign. Noise or one jam gives about 0.
-    changes = recent - mean
-    growth = 2 * changes.sum(axis=1) / ((recent + mean).sum(axis=1) + 1e-20)
-    signs = np.sign(changes)
-    growth *= np.abs(signs.sum(axis=1)) / (np.abs(signs).sum(axis=1) + 1)
-    forecasts: Floats = recent * (1 + _GROWTH_PERSISTENCE * growth[:, None])
-    return forecasts
+def compress_values(values: Floats) -> Floats:
+    """Bound `values` smoothly by FEATURE_LIMIT."""
+    return np.tanh(values * (1 / FEATURE_LIMIT)) * FEATURE_LIMIT
 
 
-def _match_analogs(window: Window, deviations: Floats, unit: Floats) -> tuple[Floats, Floats]:
-    """Average other days, weighted by how closely their past bins match the window's.
+def compute_relative_changes(changes: Floats, present: Floats, means: Floats) -> Floats:
+    """Return values in (-2, 2), where 1 is a change by about 30% of the midpoint."""
+    ratios = changes / (np.maximum(present + changes / 2, 0) + 0.05 * means) * 2.5
+    return 2 * ratios / np.sqrt(1 + ratios * ratios)
 
-    Return their deviation from the profile [3 + ANALOG_PAST_BINS, B, D] and distance [B, D].
+
+def _screen_days(days: Floats, means: Floats) -> tuple[Floats, Floats, Floats]:
+    """Return the days with 0 for NaN, their validity, and its pooled shares.
+
+    A day far above the median day counts as missing, which bounds the influence of any one.
     """
-    validity = window.validity[:ANALOG_PAST_BINS]
-    days = replace_nan(window.analogs - window.profile[: len(window.analogs), None])
-    errors = days[3:] * validity[:, None]  # [bin, lag, B, D]
-    errors -= deviations[:ANALOG_PAST_BINS, None]
-    distances = np.abs(errors, out=errors).sum(axis=0) / (ANALOG_PAST_BINS * unit)
-    distances += ANALOG_MIN_DISTANCE + ANALOG_UNKNOWN_ERROR * (
-        1 - validity.sum(axis=0) / ANALOG_PAST_BINS
+    valid = (days >= 0).astype(np.float32)
+    np.fmax(days, np.zeros(days.shape[2:], np.float32), out=days)
+    coverage = _pool_days(_DAY_COVERAGE_POOLING, valid)
+    with np.errstate(invalid="ignore"):
+        day_means = _pool_days(_ALL, days)[:, 0] / coverage[:, 0]  # [B, K, D]
+    if (day_means > CORRUPT_DAY_RATIO * np.fmin.reduce(day_means, 1)[:, None] + means).any():
+        middle = np.isfinite(day_means).sum(axis=1, keepdims=True) // 2
+        medians = np.take_along_axis(np.sort(day_means, axis=1), middle, axis=1)
+        rows, lags, detectors = np.nonzero(day_means > CORRUPT_DAY_RATIO * medians + means)
+        for values in (days, valid, coverage):
+            values[rows, :, lags, detectors] = 0
+    return days, valid, coverage
+
+
+def _compare_days(window: Window) -> tuple[Booleans, Booleans, Floats]:
+    """Return [B, K]: is the same weekday, is the same type of day, and the profile's weights."""
+    weekdays = window.weekdays
+    same_weekday, same_type, same_weekend = (
+        kinds[:, 1:] == kinds[:, :1]
+        for kinds in (weekdays, np.maximum(weekdays, SATURDAY - 1), weekdays >= SATURDAY)
     )
-    similarity = np.maximum(window.analog_similarity, ANALOG_MIN_SIMILARITY)
-    weights = similarity[:, :, None] / (distances * distances * distances)
-    weights /= weights.sum(axis=0)
-    days *= weights
-    return days.sum(axis=1), (distances * weights).sum(axis=0)
+    weights = (0.01 + 0.2 * same_weekend + 0.8 * same_type + same_weekday) * 0.98**window.lags
+    return same_weekday, same_type, weights.astype(np.float32)
+
+
+def _pool_days(pooling: Floats, values: Floats) -> Floats:
+    """[C, column] x [B, column, K, D] -> [B, C, K, D]"""
+    pooled: Floats = pooling @ values.reshape(*values.shape[:2], -1)
+    return pooled.reshape(len(values), len(pooling), *values.shape[2:])
+
+
+def _describe_covariate(values: Floats) -> Floats:
+    """[B, column, lag, D] -> [B, 6, D]: today against the usual and the highest value."""
+    valid, values = values >= 0, np.fmax(values, 0)
+    values *= 3 / (values.max(axis=(1, 2), keepdims=True) + TINY)
+    usual = values[:, :, 1:].sum(axis=2) / (valid[:, :, 1:].sum(axis=2, dtype=np.float32) + TINY)
+    today, is_present = values[:, :5, 0], valid[:, :5, 0]
+    differences = (today - usual[:, :5]) * (is_present & (usual[:, :5] > 0))
+    described = [
+        (today[:, :1] - 3) * is_present[:, :1],
+        2 * differences[:, :2],
+        differences[:, 2:].sum(axis=1, keepdims=True),
+        (usual[:, 5:] - usual[:, :1]) * (usual[:, 5:] * usual[:, :1] > 0),
+    ]
+    return np.concatenate(described, axis=1)

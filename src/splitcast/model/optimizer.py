@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Sequence
-from typing import NamedTuple
 
 import numpy as np
 
@@ -15,33 +14,26 @@ EPSILON = 1e-7
 AVERAGE_WARM_UP = 8  # early on, the average spans the last eighth of the updates
 
 
-class ParameterGroup(NamedTuple):
-    span: slice
-    weight_decay: float
-
-
 class Optimizer:
-    def __init__(
-        self, weights: Floats, groups: Sequence[ParameterGroup], config: ModelConfig
-    ) -> None:
-        self._groups = groups
-        self._config = config
-        self.weights = weights
-        self.average = weights.copy()
-        self._momentum = np.zeros_like(weights)
-        self._variance = np.zeros_like(weights)
-        self.update_count = 0
-        self._moment_count = 0
+    """The weights decay toward `initial`, so that what the data does not need stays pretrained."""
 
-    def resume(self, update_count: int) -> None:
+    def __init__(self, initial: Floats, spans: Sequence[slice], config: ModelConfig) -> None:
+        self._initial, self._spans, self._config = initial, spans, config
+        self.weights, self.average, self._momentum, self._variance = (
+            np.empty_like(initial) for _ in range(4)
+        )
+        self.resume(initial, initial, 0)
+
+    def resume(self, weights: Floats, average: Floats, update_count: int) -> None:
         """Continue from a checkpoint. It omits the moments, which rebuild within 100 updates."""
-        self.update_count = update_count
+        self.weights[:], self.average[:], self.update_count = weights, average, update_count
         self._moment_count = 0
         self._momentum.fill(0)
         self._variance.fill(0)
+        self._rate_sums = [0.0] * len(self._spans)  # since the last decay
 
     def apply_gradient(self, gradient: Floats, rate_fractions: Sequence[float]) -> bool:
-        """Update each group at its fraction of the learning rate; return whether average changed.
+        """Update each span at its fraction of the learning rate; return whether average changed.
 
         A non-finite gradient is skipped.
         """
@@ -63,15 +55,18 @@ class Optimizer:
         np.sqrt(self._variance, out=step)
         step += EPSILON
         np.divide(self._momentum, step, out=step)
-        for group, fraction in zip(self._groups, rate_fractions, strict=True):
-            weights, group_step = self.weights[group.span], step[group.span]
+        for index, (span, fraction) in enumerate(zip(self._spans, rate_fractions, strict=True)):
             rate = config.learning_rate * fraction
-            group_step *= rate * math.sqrt(variance_total) / momentum_total
-            group_step += (rate * group.weight_decay) * weights
-            weights -= group_step
+            step[span] *= rate * math.sqrt(variance_total) / momentum_total
+            self._rate_sums[index] += rate
+        self.weights -= step
         count = self.update_count
         if count % config.average_interval:
             return False
+        for index, span in enumerate(self._spans):
+            share = 1 - math.exp(-config.weight_decay * self._rate_sums[index])
+            self.weights[span] += share * (self._initial[span] - self.weights[span])
+            self._rate_sums[index] = 0.0
         decay = min(config.average_decay, count / (count + AVERAGE_WARM_UP))
         self.average += (1 - decay**config.average_interval) * (self.weights - self.average)
         return True

@@ -1,60 +1,68 @@
-"""Named views of one flat parameter vector, so that the optimizer needs few NumPy calls."""
+"""Named tensors: the pretrained weights, and views of one flat vector for the optimizer."""
 
 import math
-from collections.abc import Iterable, Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Iterable, Mapping
+from functools import cache
+from pathlib import Path
+from zipfile import BadZipFile
 
 import numpy as np
 
+from splitcast.errors import InputError
 from splitcast.history.arrays import Floats
+from splitcast.model.network import get_member_shapes, get_shared_shapes
 
 Tensors = dict[str, Floats]
 
-
-class ParameterSpec(NamedTuple):
-    axes: tuple[int | str, ...]  # a size, or the name of an axis with one entry per id
-    initial_deviation: float = 0.0
+MEMBERS = ("frozen", "online")
+SHIPPED_WEIGHTS = ("joint", "local")
 
 
 class ParameterLayout:
-    def __init__(
-        self, specs: Mapping[str, ParameterSpec], axis_ids: Mapping[str, Sequence[str]]
-    ) -> None:
-        self.specs = specs
-        self.axis_ids = axis_ids
+    def __init__(self, shapes: Mapping[str, tuple[int, ...]]) -> None:
+        self.shapes = shapes
         self.size = 0
-        self._regions: dict[str, tuple[slice, list[int]]] = {}
-        for name, spec in specs.items():
-            shape = [len(axis_ids[axis]) if isinstance(axis, str) else axis for axis in spec.axes]
-            self._regions[name] = slice(self.size, self.size + math.prod(shape)), shape
+        self._spans: dict[str, slice] = {}
+        for name, shape in shapes.items():
+            self._spans[name] = slice(self.size, self.size + math.prod(shape))
             self.size += math.prod(shape)
 
     def create_views(self, vector: Floats) -> Tensors:
-        return {name: vector[span].reshape(shape) for name, (span, shape) in self._regions.items()}
+        return {name: vector[span].reshape(self.shapes[name]) for name, span in self._spans.items()}
 
     def get_span(self, names: Iterable[str]) -> slice:
-        """Return the part of the vector that holds the consecutive parameters names."""
-        spans = [self._regions[name][0] for name in names]
+        """Return the part of the vector that holds the consecutive tensors `names`."""
+        spans = [self._spans[name] for name in names]
         return slice(spans[0].start, spans[-1].stop)
 
-    def create_initial_vector(self, generator: np.random.Generator) -> Floats:
-        vector = generator.standard_normal(self.size, np.float32)
-        for name, view in self.create_views(vector).items():
-            view *= self.specs[name].initial_deviation
-        return vector
 
-    def copy_matching(self, source_layout: "ParameterLayout", source: Floats, out: Floats) -> None:
-        """Copy source into out, except for the entries whose id only one layout has."""
-        source_views = source_layout.create_views(source)
-        for name, view in self.create_views(out).items():
-            indices, source_indices = [], []
-            for axis in self.specs[name].axes:
-                if isinstance(axis, str):
-                    known = {key: index for index, key in enumerate(source_layout.axis_ids[axis])}
-                    ids = self.axis_ids[axis]
-                    indices.append([index for index, key in enumerate(ids) if key in known])
-                    source_indices.append([known[key] for key in ids if key in known])
-                else:
-                    indices.append(list(range(axis)))
-                    source_indices.append(list(range(axis)))
-            view[np.ix_(*indices)] = source_views[name][np.ix_(*source_indices)]
+def select_member(weights: Mapping[str, Floats], member: str) -> Tensors:
+    prefix = f"{member}."
+    return {name[len(prefix) :]: item for name, item in weights.items() if name.startswith(prefix)}
+
+
+def get_pretrained_shapes(widths: Mapping[str, int]) -> dict[str, tuple[int, ...]]:
+    return get_shared_shapes() | {
+        f"{member}.{name}": shape
+        for member in MEMBERS
+        for name, shape in get_member_shapes(widths[member], member == "frozen").items()
+    }
+
+
+@cache
+def load_pretrained_weights(source: str) -> Tensors:
+    """`source` is one of SHIPPED_WEIGHTS, or a path. The caller must not change the result."""
+    is_shipped = source in SHIPPED_WEIGHTS
+    path = Path(__file__).with_name("weights") / f"{source}.npz" if is_shipped else Path(source)
+    try:
+        weights: Tensors = {name: x.astype(np.float32) for name, x in np.load(path).items()}
+        expected = get_pretrained_shapes({x: len(weights[f"{x}.input"]) for x in MEMBERS})
+    except (OSError, ValueError, KeyError, AttributeError, BadZipFile) as error:
+        raise InputError(
+            f"model: weights {source!r} must be one of {SHIPPED_WEIGHTS} or a file written by"
+            f" `python -m pretraining`: {error}"
+        ) from error
+    for name, shape in expected.items():
+        if name not in weights or weights[name].shape != shape:
+            raise InputError(f"model: weights {source!r} lack a tensor {name} of shape {shape}")
+    return weights

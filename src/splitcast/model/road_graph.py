@@ -1,24 +1,27 @@
-"""What the public road graph determines: detector groups, slots and attention priors.
-
-Both ends of an edge derive the same slots, because only links within those two sites are used.
-"""
+"""Distances along the public road graph, and the groups of nearby detectors that they define."""
 
 import heapq
+import math
 import statistics
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import islice
 
 import numpy as np
+import xxhash
 
 from splitcast.history.arrays import Floats
-from splitcast.region.manifest import Link, Manifest
+from splitcast.region.manifest import Link
 
-HEAD_COUNT = 4  # downstream, upstream, either direction, uniform
 NEAREST_DETECTOR_COUNT = 24
-DISTANT_LOGIT = -6.0
+DIRECTIONS = ((True, False), (False, True), (True, True))  # (downstream, upstream)
 
 Adjacency = dict[str, list[tuple[str, float]]]
+
+
+def select_links(links: Iterable[Link], detectors: Iterable[str]) -> list[Link]:
+    known = set(detectors)
+    return [link for link in links if link.from_detector in known and link.to_detector in known]
 
 
 def build_adjacency(links: Iterable[Link], *, downstream: bool, upstream: bool) -> Adjacency:
@@ -44,92 +47,81 @@ def iterate_nearest(adjacency: Adjacency, sources: Iterable[str]) -> Iterator[tu
                 heapq.heappush(queue, (distance_m + length_m, successor))
 
 
-class RoadGraph:
-    """The part of the road graph that one site knows: its own and its neighbors' detectors."""
+def order_detectors(detectors: Sequence[str], links: Iterable[Link]) -> list[str]:
+    """Return `detectors` in an order in which consecutive runs are near each other."""
+    adjacency = build_adjacency(select_links(links, detectors), downstream=True, upstream=True)
+    ordered: dict[str, float] = {}
+    for seed in detectors:
+        if seed not in ordered:
+            ordered.update(iterate_nearest(adjacency, [seed]))
+    return list(ordered)
 
-    def __init__(self, manifest: Manifest, site_id: str, group_size: int, slot_count: int) -> None:
-        self._site_id = site_id
-        self._neighbors = manifest.sites[site_id].neighbors
-        self._detectors = {s: manifest.sites[s].detectors for s in (site_id, *self._neighbors)}
-        self._slot_count = slot_count
-        self._links: Sequence[Link] = manifest.links
-        self._links = self._select_links(*self._detectors)
-        self._groups = {site: self._partition_site(site, group_size) for site in self._detectors}
 
-    def build_group_membership(self) -> Floats:
-        """Return [D, G]: 1 where an own detector belongs to a group."""
-        groups = self._groups[self._site_id]
-        detectors = self._detectors[self._site_id]
-        return np.array([[name in group for group in groups] for name in detectors], np.float32)
+def partition_detectors(
+    detectors: Sequence[str], links: Iterable[Link], group_size: int
+) -> list[list[str]]:
+    """Split `detectors` into disjoint groups of at least group_size that are near each other.
 
-    def build_slot_pooling(self) -> Floats:
-        """Return [G, N * S]: the weight of each own group in each outgoing slot."""
-        group_count = len(self._groups[self._site_id])
-        pooling = np.zeros((group_count, len(self._neighbors), self._slot_count), np.float32)
-        for index, neighbor in enumerate(self._neighbors):
-            for slot, groups in enumerate(self._assign_slots(self._site_id, neighbor)):
-                pooling[groups, index, slot] = 1 / len(groups)
-        return pooling.reshape(group_count, -1)
-
-    def build_attention_priors(self) -> tuple[Floats, Floats]:
-        """Return each own detector's logits over own detectors [H, D, D] and slots [H, N*S, D]."""
-        detectors = self._detectors[self._site_id]
-        count = len(detectors)
-        sources = {detector: index for index, detector in enumerate(detectors)}
-        for index, neighbor in enumerate(self._neighbors):
-            for slot, groups in enumerate(self._assign_slots(neighbor, self._site_id)):
-                members = (name for group in groups for name in self._groups[neighbor][group])
-                sources.update(dict.fromkeys(members, count + index * self._slot_count + slot))
-        source_count = count + len(self._neighbors) * self._slot_count
-        logits = np.full((HEAD_COUNT, source_count, count), 4 * DISTANT_LOGIT, np.float32)
-        logits[:, list(sources.values())] = DISTANT_LOGIT  # the remaining slots are always empty
-        typical_m = max(statistics.median([link.distance_m for link in self._links] or [1]), 1)
-        for head, (downstream, upstream) in enumerate([(True, False), (False, True), (True, True)]):
-            adjacency = build_adjacency(self._links, downstream=downstream, upstream=upstream)
-            decay_m = typical_m * (downstream + upstream)
-            for column, detector in enumerate(detectors):
-                nearest = islice(iterate_nearest(adjacency, [detector]), 1, NEAREST_DETECTOR_COUNT)
-                for other, distance_m in reversed(list(nearest)):
-                    logits[head, sources[other], column] = max(-distance_m / decay_m, DISTANT_LOGIT)
-        return logits[:, :count].copy(), logits[:, count:].copy()
-
-    def _select_links(self, *site_ids: str) -> list[Link]:
-        known = {detector for site_id in site_ids for detector in self._detectors[site_id]}
-        return [x for x in self._links if x.from_detector in known and x.to_detector in known]
-
-    def _partition_site(self, site_id: str, group_size: int) -> list[list[str]]:
-        """Split a site into disjoint groups of at least group_size nearby detectors.
-
-        Every neighbor gets the same groups, so no difference of slots isolates one detector.
-        """
-        adjacency = build_adjacency(self._select_links(site_id), downstream=True, upstream=True)
-        unassigned = set(self._detectors[site_id])
-        groups: list[list[str]] = []
-        remainder: list[str] = []
-        for seed in sorted(unassigned, key=lambda name: (len(adjacency[name]), name)):
-            if seed not in unassigned:
-                continue
-            nearest = (name for name, _ in iterate_nearest(adjacency, [seed]) if name in unassigned)
-            group = list(islice(nearest, group_size))
-            unassigned.difference_update(group)
-            if len(group) < group_size:
-                group, remainder = remainder + group, []
-            if len(group) < group_size:
-                remainder = group
+    Each choice depends on a hash of the ids and on the nearest few detectors, so adding or retiring
+    one changes only the groups around it.
+    """
+    adjacency = build_adjacency(select_links(links, detectors), downstream=True, upstream=True)
+    ordered = sorted(detectors, key=lambda name: xxhash.xxh3_64_intdigest(name.encode()))
+    groups: dict[str, list[str]] = {}  # by member
+    for seed in ordered:
+        if seed not in groups:
+            nearest = islice(iterate_nearest(adjacency, [seed]), 2 * group_size - 1)
+            group = [name for name, _ in nearest if name not in groups][:group_size]
+            if len(group) == group_size:
+                groups.update(dict.fromkeys(group, group))
+    cores, isolated = dict(groups), []
+    for name in ordered:
+        if name not in cores:
+            others = (other for other, _ in iterate_nearest(adjacency, [name]) if other in cores)
+            if other := next(others, None):
+                cores[other].append(name)
             else:
-                groups.append(group)
-        return [*groups[:-1], groups[-1] + remainder] if groups else [remainder]
+                isolated.append(name)
+    result = [group for name, group in groups.items() if name == group[0]]
+    # Detectors without a road to any group are cut at hash boundaries, which are also stable.
+    pending: list[str] = []
+    for name in sorted(isolated):
+        pending.append(name)
+        if len(pending) >= group_size and xxhash.xxh3_64_intdigest(name.encode()) % 2:
+            result.append(pending)
+            pending = []
+    if result and len(pending) < group_size:
+        result[-1] += pending
+    elif pending:
+        result.append(pending)
+    return sorted(map(sorted, result))
 
-    def _assign_slots(self, sender: str, receiver: str) -> list[list[int]]:
-        """Return the group indices per slot. The groups farthest from receiver share the last."""
-        groups = self._groups[sender]
-        if len(groups) <= self._slot_count:
-            return [[index] for index in range(len(groups))]
-        links = self._select_links(sender, receiver)
-        adjacency = build_adjacency(links, downstream=True, upstream=True)
-        distances = dict(iterate_nearest(adjacency, self._detectors[receiver]))
-        order = sorted(
-            range(len(groups)), key=lambda i: min(distances.get(name, np.inf) for name in groups[i])
-        )
-        last_slot = self._slot_count - 1
-        return [*([index] for index in sorted(order[:last_slot])), order[last_slot:]]
+
+def compute_closeness(
+    links: Sequence[Link],
+    detectors: Sequence[str],
+    block_size: int,
+    slots: Mapping[str, int],
+    slot_count: int,
+) -> Floats:
+    """Return [direction, source, detector]: from 0 to 1, how near each source is to each detector.
+
+    A detector's sources are the detectors of its block, then the slots. `slots` maps the members of
+    each slot to its source index.
+    """
+    closeness = np.zeros((len(DIRECTIONS), block_size + slot_count, len(detectors)), np.float32)
+    blocks = [
+        {**slots, **{name: row for row, name in enumerate(detectors[start : start + block_size])}}
+        for start in range(0, len(detectors), block_size)
+    ]
+    typical_m = max(statistics.median([link.distance_m for link in links] or [1]), 1)
+    for index, (downstream, upstream) in enumerate(DIRECTIONS):
+        adjacency = build_adjacency(links, downstream=downstream, upstream=upstream)
+        decay_m = 3 * typical_m * (downstream + upstream)
+        for column, detector in enumerate(detectors):
+            visible = blocks[column // block_size]
+            nearest = islice(iterate_nearest(adjacency, [detector]), 1, NEAREST_DETECTOR_COUNT)
+            for other, distance_m in reversed(list(nearest)):
+                if other in visible:
+                    closeness[index, visible[other], column] = math.exp(-distance_m / decay_m)
+    return closeness

@@ -2,42 +2,51 @@
 
 from dataclasses import dataclass
 
+import msgspec
 import numpy as np
-import orjson
 import xxhash
 
 from splitcast.errors import StorageError
-from splitcast.history.arrays import Booleans, Floats, Integers
+from splitcast.history.arrays import Booleans, Floats
 from splitcast.history.history import History
-from splitcast.model.batches import Batch, BatchReader
+from splitcast.model import network
+from splitcast.model.autodiff import Tape, compute_gradients, get_value
+from splitcast.model.batches import Batch, BatchCache
+from splitcast.model.blend import Blend
 from splitcast.model.config import ModelConfig
-from splitcast.model.encoder import EncoderActivations
-from splitcast.model.forecaster import Forecaster, LiveInputCache
-from splitcast.model.neighbor_weights import NeighborWeights
-from splitcast.model.network import Attention, Network, screen_embeddings
-from splitcast.model.optimizer import Optimizer, ParameterGroup
-from splitcast.model.parameters import ParameterLayout
-from splitcast.model.state_migration import OLD_VERSIONS, upgrade_vector
+from splitcast.model.correlations import CorrelationMeter, build_pairs
+from splitcast.model.forecaster import Forecaster, LiveInputCache, Prediction
+from splitcast.model.online_member import OnlineMember
+from splitcast.model.optimizer import Optimizer
+from splitcast.model.parameters import Tensors, select_member
+from splitcast.model.split_network import (
+    SplitNetwork,
+    arrange_slots,
+    pack_embeddings,
+    unpack_live_channels,
+)
+from splitcast.model.trainable import STATE_VERSION, Description, TrainableWeights
 from splitcast.model.update_budget import UpdateBudget
 from splitcast.region.manifest import Manifest
 
-STATE_VERSION = 3
-HEAD, ENCODER, FUSION = range(3)  # parameter groups
+MEMBER, ENCODER = range(2)  # update budgets
+UNDESCRIBED_STATE_VERSION = 3  # of a network that shares no tensor with this one
 
 
 @dataclass(frozen=True, slots=True, eq=False)
 class EncodedBatch:
     """A stash entry: a batch's embeddings, and what training on it needs later."""
 
-    embeddings: Floats  # [N, B, E]
-    encoder_activations: EncoderActivations
+    embeddings: Floats  # [neighbor, B, EMBEDDING_SIZE]
     samples: Batch
+    live_channels: Floats  # on the tape of their computation
+    encoder_weights: Tensors  # as watched by that tape
 
 
 @dataclass(frozen=True, slots=True, eq=False)
 class TrainResult:
     loss: float  # mean absolute error in the readings' unit; 0 without labels
-    gradients: Floats  # [N, B, E]
+    gradients: Floats  # [neighbor, B, EMBEDDING_SIZE]
 
 
 class SiteModel:
@@ -45,40 +54,41 @@ class SiteModel:
 
     def __init__(self, manifest: Manifest, site_id: str, config: ModelConfig) -> None:
         self._config = config
-        self._neighbor_ids = manifest.sites[site_id].neighbors
         seed = xxhash.xxh3_64_intdigest(f"{manifest.parameters.seed}:{site_id}".encode())
-        self._network = network = Network(manifest, site_id, config)
-        layout = network.layout
-        vector = layout.create_initial_vector(np.random.default_rng(seed))
-        groups = [
-            ParameterGroup(layout.get_span(network.head.specs), config.weight_decay),
-            ParameterGroup(layout.get_span(network.encoder.specs), config.split_weight_decay),
-            ParameterGroup(layout.get_span(network.fusion.specs), config.split_weight_decay),
-        ]
-        self._optimizer = Optimizer(vector, groups, config)
-        self._budget = UpdateBudget(len(groups), config)
-        self._credited_data: tuple[History, int] | None = None
-        self._weights = layout.create_views(vector)
-        self._attention = network.compute_attention(self._weights)
-        self._attention_gradient = Attention(*(np.zeros_like(item) for item in self._attention))
-        self._gradient = np.zeros_like(vector)
-        self._gradients = layout.create_views(self._gradient)
-        self._axis_ids = np.frombuffer(orjson.dumps(layout.axis_ids), np.uint8)
-        self._neighbor_weights = NeighborWeights(len(self._neighbor_ids), config)
-        self._batches = BatchReader(seed, len(self._neighbor_ids), network.disclosure, config)
-        self._live_inputs = LiveInputCache()
+        self._network = site = SplitNetwork(manifest, site_id, config)
+        self._trainable = trainable = TrainableWeights(site)
+        self._description = np.frombuffer(msgspec.json.encode(trainable.description), np.uint8)
+        self._optimizer = Optimizer(trainable.initial, trainable.spans, config)
+        self._gradient = np.zeros_like(trainable.initial)
+        weights, self._gradients = map(
+            trainable.layout.create_views, (self._optimizer.weights, self._gradient)
+        )
+        self._encoder_weights = {x: weights[x] for x in weights if x.startswith("encoder.")}
+        self._member = OnlineMember(
+            select_member(weights, "online"),
+            select_member(self._gradients, "online"),
+            site.road_pairs,
+        )
+        self._batches = BatchCache(site, seed, config)
+        self._budget = UpdateBudget(2, config)
+        self._correlations = CorrelationMeter(site.empty_sums)
+        self._blend = Blend()
+        self._live_inputs = LiveInputCache(site)
+        self._history: History | None = None
+        self._credited_version = -1
         self._forecaster: Forecaster | None = None
 
-    def encode_batch(self, history: History, batch_step: int, origins: Integers) -> EncodedBatch:
-        """Embed the samples at origins. Simulated feed faults do not affect the embeddings."""
-        if self._credited_data != (history, history.version):
-            self._credited_data = (history, history.version)
+    def encode_batch(self, history: History, batch_step: int, origin: int) -> EncodedBatch:
+        """Embed the samples that `get_batch_origins` gives for batch_step and origin."""
+        reader = self._live_inputs.get_reader(history)
+        if self._history is not history or self._credited_version != reader.version:
+            self._history, self._credited_version = history, reader.version
             self._budget.add_data(history.get_observed_days(), history.latest_timestamp or 0)
-        samples = self._batches.read_batch(history, batch_step, origins)
-        embeddings, activations = self._network.encoder.forward(
-            self._weights, samples.encoder_features, samples.pooling
-        )
-        return EncodedBatch(embeddings, activations, samples)
+        samples = self._batches.get_batch(reader, batch_step, origin)
+        weights = Tape().watch_tensors(self._encoder_weights)
+        live = network.encode_groups(weights, samples.features, samples.pooling.live_weights)
+        embeddings = pack_embeddings(get_value(live), samples.pooling.expectations)
+        return EncodedBatch(embeddings, samples, live, weights)
 
     def train_batch(
         self,
@@ -87,119 +97,110 @@ class SiteModel:
         neighbor_mask: Booleans,
         returned_gradients: list[tuple[EncodedBatch, Floats]],
     ) -> TrainResult:
-        """Make one update: the encoder from returned_gradients, the rest from batch's MAE."""
-        network, weights, samples = self._network, self._weights, batch.samples
-        config, update_count = self._config, self._optimizer.update_count
-        embeddings, mask = screen_embeddings(neighbor_embeddings, neighbor_mask)
-        presence = (mask & samples.retained_neighbors) * self._neighbor_weights.values[:, None]
-        if update_count % config.attention_interval == 0:
-            self._attention = network.compute_attention(weights)
-        prediction = network.forward(
-            weights, self._attention, samples.features, embeddings, presence, samples.scales
-        )
-        errors = prediction.corrections - samples.targets
-        gradient = np.copysign(samples.label_weights, errors)
-        loss = float(np.vdot(gradient, errors)) * samples.loss_scale
-
+        """Make one update: the encoder from returned_gradients, the online member from batch."""
         self._gradient.fill(0)
-        context_gradient = network.backward(
-            gradient, weights, prediction, self._gradients, self._attention_gradient
-        )
-        if (update_count + 1) % config.attention_interval == 0:
-            network.backpropagate_attention(
-                self._attention_gradient, weights, self._attention, self._gradients
-            )
-        gradients = network.fusion.backpropagate_embeddings(
-            context_gradient, prediction.fusion_activations, samples.gradient_sources
-        )
-        has_labels = samples.loss_scale > 0
-        self._neighbor_weights.record_rows(neighbor_mask & samples.labeled_rows, mask)
-        self._update_weights(
-            {
-                HEAD: has_labels,
-                ENCODER: self._backpropagate_returned(returned_gradients),
-                FUSION: has_labels and bool(np.count_nonzero(presence)),
-            }
-        )
-        return TrainResult(loss, gradients)
+        result = TrainResult(0.0, np.zeros_like(neighbor_embeddings))
+        member_rate = encoder_rate = 0.0
+        if batch.samples.has_labels:
+            embeddings = arrange_slots(neighbor_embeddings, neighbor_mask)
+            self._correlations.add_rows(*batch.samples.signals, embeddings)
+            result = TrainResult(*self._member.backpropagate_labels(batch.samples, embeddings))
+            member_rate = self._budget.spend_update(MEMBER)
+        if self._backpropagate_returned(returned_gradients):
+            encoder_rate = self._config.encoder_rate_factor * self._budget.spend_update(ENCODER)
+        rates = encoder_rate, member_rate, self._config.detector_rate_factor * member_rate
+        if self._optimizer.apply_gradient(self._gradient, rates):
+            self._correlations.sum_rows()
+            if self._history:
+                self._blend.score_forecasts(self._history)
+            self._reset_serving_state()
+        return result
 
-    def reset_neighbor(self, neighbor_id: str) -> None:
-        """Treat neighbor_id as absent, then restore its weight while its new encoder trains."""
-        self._neighbor_weights.values[self._neighbor_ids.index(neighbor_id)] = 0
-        self._budget.add_updates((ENCODER, FUSION), self._config.neighbor_ramp_updates)
-        self._forecaster = None
+    def observe_prediction(self, prediction: Prediction) -> None:
+        """Keep one served forecast per bin until its labels can weigh the members."""
+        members = prediction.members
+        if members and self._history and members.origin % self._history.grid.bin_s == 0:
+            self._blend.add_forecasts(members)
 
     def create_forecaster(self) -> Forecaster:
         """Return the same object until the serving weights change."""
         if self._forecaster is None:
+            weights = self._trainable.layout.create_views(self._optimizer.average.copy())
             self._forecaster = Forecaster(
                 self._network,
-                self._optimizer.average,
-                self._neighbor_weights.values,
+                weights,
+                self._member.pairs,
+                self._blend.get_weights(),
                 self._live_inputs,
             )
         return self._forecaster
 
     def get_state(self) -> dict[str, Floats]:
-        """Return flat arrays for a checkpoint. The next update overwrites them."""
+        """Return arrays for a checkpoint. The next update overwrites them."""
+        counters = [STATE_VERSION, self._optimizer.update_count, *self._budget.get_state()]
         return {
-            **self._get_vectors(),
-            "axis_ids": self._axis_ids,
-            "neighbor_weights": self._neighbor_weights.values,
-            "counters": np.array(
-                [STATE_VERSION, self._optimizer.update_count, *self._budget.get_state()]
-            ),
+            "description": self._description,
+            "weights": self._optimizer.weights,
+            "serving_weights": self._optimizer.average,
+            "correlation_sums": self._correlations.sums,
+            "blend": self._blend.state,
+            "counters": np.array(counters),
         }
 
     def load_state(self, state: dict[str, Floats]) -> None:
-        """Copy state. Detectors and neighbors that it lacks keep their initial parameters."""
+        """Copy state. If it started from other pretrained weights, training starts again."""
         version, update_count, *budget_state = state["counters"].tolist()
-        if version not in (*OLD_VERSIONS, STATE_VERSION):
+        if version == UNDESCRIBED_STATE_VERSION:
+            self._reset_training()
+            return
+        if version != STATE_VERSION:
             raise StorageError(f"saved model has version {version:.0f}; expected {STATE_VERSION}")
-        layout = self._network.layout
-        saved_layout = ParameterLayout(layout.specs, orjson.loads(state["axis_ids"].tobytes()))
-        for name, vector in self._get_vectors().items():
-            source = state[name]
-            if version != STATE_VERSION:
-                source = upgrade_vector(source, version, saved_layout)
-            layout.copy_matching(saved_layout, source, vector)
-        saved = dict(zip(saved_layout.axis_ids["neighbor"], state["neighbor_weights"], strict=True))
-        self._optimizer.resume(int(update_count))
+        trainable = self._trainable
+        saved = msgspec.json.decode(state["description"].tobytes(), type=Description)
+        if saved.pretrained_digest != trainable.description.pretrained_digest:
+            self._reset_training()
+            return
+        weights, average = (
+            trainable.convert_vector(saved, state[name]) for name in ("weights", "serving_weights")
+        )
+        self._optimizer.resume(weights, average, int(update_count))
         self._budget.load_state(budget_state)
-        self._credited_data = None
-        self._attention_gradient.clear_values()
-        self._attention = self._network.compute_attention(self._weights)
-        for index, neighbor_id in enumerate(self._neighbor_ids):
-            if neighbor_id in saved:
-                self._neighbor_weights.values[index] = saved[neighbor_id]
-            else:
-                self.reset_neighbor(neighbor_id)
-        self._forecaster = None
+        self._credited_version = -1
+        has_same_layout = saved == trainable.description
+        sums = state["correlation_sums"] if has_same_layout else self._network.empty_sums
+        self._correlations = CorrelationMeter(sums)
+        self._blend.state[:] = state["blend"]
+        self._reset_serving_state()
+
+    def _reset_training(self) -> None:
+        initial = self._trainable.initial
+        self._optimizer.resume(initial, initial, 0)
+        self._budget, self._credited_version = UpdateBudget(2, self._config), -1
+        self._correlations = CorrelationMeter(self._network.empty_sums)
+        self._blend = Blend()
+        self._reset_serving_state()
 
     def _backpropagate_returned(self, returned: list[tuple[EncodedBatch, Floats]]) -> bool:
-        """Limit each neighbor's norm in the gradients [N, B, E]; return whether any is nonzero."""
-        limit = self._config.returned_gradient_limit
-        has_gradient = False
+        """Limit each neighbor's norm in the returned gradients; return whether any is nonzero."""
+        limit, has_gradient = self._config.returned_gradient_limit, False
         for stashed, gradient in returned:
             squared_norm = float(np.vdot(gradient, gradient))  # infinite on overflow
+            if squared_norm == 0:
+                continue
             if squared_norm > limit**2:
                 gradient = gradient.clip(-limit, limit)  # so that the squares cannot overflow
                 norms = np.sqrt((gradient * gradient).sum(axis=(1, 2), keepdims=True))
                 gradient *= limit / np.maximum(norms, limit)
-            self._network.encoder.backward(gradient, stashed.encoder_activations, self._gradients)
-            has_gradient |= squared_norm > 0
+            weights, has_gradient = stashed.encoder_weights, True
+            results = compute_gradients(
+                [(stashed.live_channels, unpack_live_channels(gradient))], [*weights.values()]
+            )
+            for name, result in zip(weights, results, strict=True):
+                self._gradients[name] += result
         return has_gradient
 
-    def _update_weights(self, has_gradient: dict[int, bool]) -> None:
-        fractions = [
-            self._budget.spend_update(group) if has_gradient[group] else 0.0
-            for group in (HEAD, ENCODER, FUSION)
-        ]
-        # The head also learns to use neighbors that arrive after it has spent its own budget.
-        fractions[HEAD] = max(fractions[HEAD], fractions[FUSION])
-        if self._optimizer.apply_gradient(self._gradient, fractions):
-            self._neighbor_weights.update_values()
-            self._forecaster = None
-
-    def _get_vectors(self) -> dict[str, Floats]:
-        return {"weights": self._optimizer.weights, "serving_weights": self._optimizer.average}
+    def _reset_serving_state(self) -> None:
+        self._member.reset_attention(
+            build_pairs(self._network.layout.closeness, self._correlations.sums)
+        )
+        self._forecaster = None

@@ -29,7 +29,7 @@ def get_batch_origins(
     return np.array(origins, np.int64)
 
 
-@lru_cache(maxsize=16)
+@lru_cache(maxsize=32)
 def _draw_rows(
     seed: int, batch_step: int, history_days: int, interval_s: int
 ) -> list[tuple[int, int]]:

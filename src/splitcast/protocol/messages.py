@@ -15,8 +15,8 @@ from msgspec.structs import astuple
 from splitcast.region.manifest import RegionParameters
 
 WIRE_VERSION = 2
-BATCH_SIZE = 8
-EMBEDDING_SIZE = 32
+BATCH_SIZE = 2
+EMBEDDING_SIZE = 96
 ROW_SIZE = EMBEDDING_SIZE + 2  # int8 values, then a bfloat16 scale
 PIPELINE_DEPTH = 2  # a training embedding with tag s belongs to batch s + PIPELINE_DEPTH
 MAX_STALENESS = 3  # steps

@@ -9,10 +9,10 @@ from typing import cast
 import numpy as np
 import xxhash
 
-from splitcast.history.arrays import Booleans, Floats, Integers
+from splitcast.history.arrays import Booleans, Floats
 from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
-from splitcast.model.forecaster import Forecaster, LiveEncoding
+from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
 from splitcast.model.site_model import EncodedBatch, SiteModel, TrainResult
 from splitcast.protocol.messages import BATCH_SIZE, EMBEDDING_SIZE
 from splitcast.region.manifest import HORIZONS_MIN, Manifest, SiteEntry
@@ -45,8 +45,9 @@ class DigestForecaster(Forecaster):
 
     def predict(
         self, encoding: LiveEncoding, neighbor_embeddings: Floats, neighbor_mask: Booleans
-    ) -> Floats:
-        return np.zeros((len(self._site.detectors), len(HORIZONS_MIN)), np.float32)
+    ) -> Prediction:
+        values = np.zeros((len(self._site.detectors), len(HORIZONS_MIN)), np.float32)
+        return Prediction(values, values, values, None)
 
 
 class DigestModel(SiteModel):
@@ -54,7 +55,7 @@ class DigestModel(SiteModel):
         self._site = manifest.sites[site_id]
         self._digest = xxhash.xxh3_64_intdigest(site_id.encode())
 
-    def encode_batch(self, history: History, batch_step: int, origins: Integers) -> EncodedBatch:
+    def encode_batch(self, history: History, batch_step: int, origin: int) -> EncodedBatch:
         values = _derive_values(self._digest + batch_step, len(self._site.neighbors), BATCH_SIZE)
         return cast(EncodedBatch, _Encoding(values))
 
@@ -70,8 +71,8 @@ class DigestModel(SiteModel):
             self._digest = xxhash.xxh3_64_intdigest(array.tobytes(), self._digest)
         return TrainResult(0.0, _derive_values(self._digest, len(self._site.neighbors), BATCH_SIZE))
 
-    def reset_neighbor(self, neighbor_id: str) -> None:
-        self._digest = xxhash.xxh3_64_intdigest(neighbor_id.encode(), self._digest)
+    def observe_prediction(self, prediction: Prediction) -> None:
+        """It has no members to weigh."""
 
     def create_forecaster(self) -> Forecaster:
         return DigestForecaster(self._site, self._digest)

@@ -4,7 +4,7 @@ import math
 
 from splitcast.engine.forecast import Forecast
 from splitcast.protocol.messages import MessageKind
-from splitcast.simulation.observed_model import ObservedModel, Prediction
+from splitcast.simulation.observed_model import ObservedModel, PredictionRecord
 from splitcast.simulation.region import PARAMETERS
 from splitcast.simulation.rollback_checks import RollbackChecker
 from splitcast.simulation.schedule import CLOCK_KINDS, Schedule
@@ -38,7 +38,7 @@ class ForecastChecker:
             self._require(is_plausible, "values", f"served values from {lowest} to {highest}")
         self._check_staleness(forecast, time, local_time)
 
-    def _check_tags(self, forecast: Forecast, prediction: Prediction) -> None:
+    def _check_tags(self, forecast: Forecast, prediction: PredictionRecord) -> None:
         is_saved = prediction.state_digest == self._steps.saved_steps[forecast.step].state_digest
         self._require(is_saved, "P5", f"served other weights than those of step {forecast.step}")
         neighbor_ids = self._steps.neighbor_ids

@@ -5,6 +5,7 @@ counters or audit log being right.
 """
 
 from collections import deque
+from dataclasses import replace
 from typing import Any, NamedTuple
 
 import xxhash
@@ -13,14 +14,15 @@ from numpy.typing import NDArray
 from splitcast.history.arrays import Booleans, Floats, Integers
 from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
-from splitcast.model.forecaster import Forecaster, LiveEncoding
+from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
 from splitcast.model.site_model import EncodedBatch, SiteModel, TrainResult
+from splitcast.protocol.batch_schedule import get_batch_origins
 from splitcast.region.manifest import Manifest
 
 RECORD_LIMIT = 12
 
 
-class Prediction(NamedTuple):
+class PredictionRecord(NamedTuple):
     values: Floats
     state_digest: int  # of the model that the forecaster was copied from
     neighbor_embeddings: Floats
@@ -47,33 +49,39 @@ def compute_state_digest(state: dict[str, NDArray[Any]]) -> int:
 
 
 class ObservedForecaster(Forecaster):
-    def __init__(self, source: Forecaster, digest: int, predictions: deque[Prediction]) -> None:
+    def __init__(
+        self, source: Forecaster, digest: int, predictions: deque[PredictionRecord]
+    ) -> None:
         self._source = source
         self._state_digest = digest
-        self._predictions = predictions
+        self._records = predictions
 
     def encode_live(self, history: History, origin: int) -> LiveEncoding:
         return self._source.encode_live(history, origin)
 
     def predict(
         self, encoding: LiveEncoding, neighbor_embeddings: Floats, neighbor_mask: Booleans
-    ) -> Floats:
-        values = self._source.predict(encoding, neighbor_embeddings, neighbor_mask)
-        self._predictions.appendleft(
-            Prediction(values, self._state_digest, neighbor_embeddings, neighbor_mask)
+    ) -> Prediction:
+        prediction = self._source.predict(encoding, neighbor_embeddings, neighbor_mask)
+        prediction = replace(prediction, values=prediction.values.copy())  # identifies this call
+        self._records.appendleft(
+            PredictionRecord(
+                prediction.values, self._state_digest, neighbor_embeddings, neighbor_mask
+            )
         )
-        return values
+        return prediction
 
 
 class ObservedModel(SiteModel):
     def __init__(self, manifest: Manifest, site_id: str, config: ModelConfig) -> None:
         super().__init__(manifest, site_id, config)
         self.batches: deque[BatchRecord] = deque(maxlen=RECORD_LIMIT)  # newest first
-        self.predictions: deque[Prediction] = deque(maxlen=RECORD_LIMIT)  # newest first
+        self.predictions: deque[PredictionRecord] = deque(maxlen=RECORD_LIMIT)  # newest first
         self.training_inputs: list[TrainingInputs] = []  # emptied by the reader
 
-    def encode_batch(self, history: History, batch_step: int, origins: Integers) -> EncodedBatch:
-        batch = super().encode_batch(history, batch_step, origins)
+    def encode_batch(self, history: History, batch_step: int, origin: int) -> EncodedBatch:
+        batch = super().encode_batch(history, batch_step, origin)
+        origins = get_batch_origins(history.parameters, batch_step, origin)
         self.batches.appendleft(BatchRecord(batch, batch_step, origins))
         return batch
 

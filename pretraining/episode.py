@@ -1,0 +1,236 @@
+"""A small invented region, cut from a road network, and the batches that it yields."""
+
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from pretraining import augmentation
+from pretraining.augmentation import draw_log_uniform
+from pretraining.networks import RoadNetwork
+from splitcast.history.arrays import Floats, Integers
+from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
+from splitcast.model import correlations
+from splitcast.model.config import ModelConfig
+from splitcast.model.disclosure import DisclosureRules
+from splitcast.model.features import Inputs, build_inputs
+from splitcast.model.network import Pairs, Slots, Weights, encode_groups, mask_slots
+from splitcast.model.road_graph import (
+    compute_closeness,
+    order_detectors,
+    partition_detectors,
+    select_links,
+)
+from splitcast.model.window import TRAINING_LAGS, read_window
+from splitcast.protocol.batch_schedule import WINDOW_DAYS
+from splitcast.region.manifest import Quantity, RegionParameters
+
+SITE_SHAPES = ((4, 32), (4, 32), (3, 48), (3, 48), (2, 64), (8, 16), (16, 6), (24, 3))
+MAX_DAYS = 63
+CORRELATION_ROW_COUNT = 384
+# The union of low-count groups would span sites here.
+DISCLOSURE = ModelConfig(low_count=0)
+
+
+@dataclass(frozen=True)
+class Conditions:
+    """The probabilities of a site's handicaps."""
+
+    is_augmented: bool = True
+    short_history: float = 0.25
+    max_short_history_s: int = 14 * DAY_S
+    outage: float = 0.12
+    late: float = 0.08
+    isolated: float = 0.2
+    garbage: float = 0.01
+
+
+class Episode:
+    """Sites of equal size, each of which is one block of the network. A `ReadingSource`."""
+
+    def __init__(
+        self,
+        random: np.random.Generator,
+        network: RoadNetwork,
+        target: Quantity,
+        weights: Weights,
+        conditions: Conditions,
+        shape: tuple[int, int] | None = None,
+    ) -> None:
+        self._random, self._target, self._conditions = random, target, conditions
+        self.site_count, self._site_size = shape or SITE_SHAPES[random.integers(len(SITE_SHAPES))]
+        names, groups = self._assign_sites(network)
+        self._load_values(network, names)
+        membership = np.zeros((len(names), len(groups)), np.float32)
+        for index, group in enumerate(groups):
+            membership[group, index] = 1
+        self._disclosure = DisclosureRules(membership, target, DISCLOSURE)
+        self._slot_sites = np.array([group[0] // self._site_size for group in groups])
+        self._history_s = np.array(
+            [
+                draw_log_uniform(random, HOUR_S, conditions.max_short_history_s)
+                if random.random() < conditions.short_history
+                else 1000 * DAY_S
+                for _ in range(self.site_count)
+            ]
+        )
+        self.pairs = self._measure_pairs(network, names, groups, weights)
+
+    def has_quantity(self, quantity: Quantity) -> bool:
+        """Few networks have covariates, so they would only tell the weights which one this is."""
+        return False
+
+    def read_means(self, end_times: Integers, quantity: Quantity | None = None) -> Floats:
+        return self._read_visible(self._bin_means, end_times, 0)
+
+    def read_hour_means(self, end_times: Integers, quantity: Quantity) -> Floats:
+        return self._read_visible(self._hour_means, end_times, HOUR_S // 2)
+
+    def _read_visible(self, values: Floats, end_times: Integers, span_s: int) -> Floats:
+        """The first axis of `end_times` is the row of the batch that is being drawn."""
+        rows = (end_times - self._start) // self.grid.interval_s - 1
+        means = values.take(np.where(rows >= 0, rows, -1), axis=0)
+        ages_s = self._origins[:, None, None] - end_times.reshape(len(end_times), -1, 1)
+        newest_s, oldest_s = self._visible_s
+        is_hidden = (ages_s + span_s > oldest_s) | ((ages_s >= 0) & (ages_s < newest_s))
+        means.reshape(-1, self._site_size)[is_hidden.ravel()] = np.nan
+        return means
+
+    def draw_inputs(self, row_count: int, lags: Integers, has_faults: bool = True) -> Inputs:
+        random, conditions, grid = self._random, self._conditions, self.grid
+        positions = random.random(row_count) ** 0.6 * len(self.origin_rows)
+        rows = self.origin_rows[positions.astype(int)]
+        self._origins = self._start + rows * grid.interval_s
+        shape = (row_count, 1, self.site_count)
+        draws = random.random(shape) + (not has_faults)
+        outage_s = np.exp(random.uniform(np.log(1200), np.log(30 * HOUR_S), shape))
+        late_s = random.integers(1, 3, shape) * grid.bin_s
+        hidden_s = np.select(
+            [draws < conditions.outage, draws < conditions.outage + conditions.late],
+            [outage_s * (self._history_s > 3 * DAY_S), late_s],
+        )
+        self._visible_s = hidden_s, self._history_s * random.uniform(0.6, 1.4, shape)
+        inputs = build_inputs(
+            read_window(self, self._target, self._origins, lags), self.means, self.site_count
+        )
+        is_copy = self._is_copy[rows[:, None] + grid.label_rows[0]]
+        return replace(inputs, has_label=inputs.has_label & ~is_copy)
+
+    def exchange_embeddings(self, weights: Weights, inputs: Inputs) -> Slots:
+        random, row_count = self._random, len(inputs.features)
+        embeddings = self._encode_slots(weights, inputs)
+        sites = np.arange(self.site_count)[:, None, None]
+        is_linked = random.random((self.site_count, row_count, self.site_count)) > 0.04
+        is_linked &= random.random((self.site_count, row_count, 1)) > self._conditions.isolated
+        presence = is_linked[:, :, self._slot_sites] & (self._slot_sites != sites)
+        is_garbage = random.random((row_count, self.site_count)) < self._conditions.garbage
+        if is_garbage.any():
+            is_replaced = np.zeros(embeddings.shape, np.float32)
+            is_replaced[is_garbage[:, self._slot_sites], :2] = 1
+            garbage = np.float32(random.uniform(1.2, 2, embeddings.shape) * random.choice([-1, 1]))
+            embeddings = embeddings * (1 - is_replaced) + garbage * is_replaced
+        return Slots(mask_slots(embeddings, presence))
+
+    def _encode_slots(self, weights: Weights, inputs: Inputs) -> Floats:
+        pooling = self._disclosure.compute_pooling(inputs, self.means)
+        live = encode_groups(weights, inputs.features, pooling.live_weights)
+        return np.concatenate([live, pooling.expectations], 1).transpose(0, 2, 1)
+
+    def _assign_sites(self, network: RoadNetwork) -> tuple[list[str], list[list[int]]]:
+        """Return the detectors in order of site, and the groups as indices into them."""
+        random, size = self._random, self._site_size
+        shuffled = random.permutation(network.values[self._target].shape[1]).astype(str).tolist()
+        names = order_detectors(shuffled, network.links)[: self.site_count * size]
+        if random.random() < 0.6:  # interleaved ownership
+            stretches = partition_detectors(names, network.links, 3)
+            names = [name for i in random.permutation(len(stretches)) for name in stretches[i]]
+        indices = {name: index for index, name in enumerate(names)}
+        groups = [
+            [indices[name] for name in group]
+            for start in range(0, len(names), size)
+            for group in partition_detectors(names[start : start + size], network.links, 3)
+        ]
+        return names, groups
+
+    def _load_values(self, network: RoadNetwork, names: list[str]) -> None:
+        random, target, interval_s = self._random, self._target, network.interval_s
+        day_rows, is_augmented = DAY_S // interval_s, self._conditions.is_augmented
+        first_day = random.integers(max(len(network.values[target]) // day_rows - MAX_DAYS, 0) + 1)
+        span = slice(first_day * day_rows, (first_day + MAX_DAYS) * day_rows)
+        self._start = network.start + first_day * DAY_S
+        values = network.values[target][span].take(list(map(int, names)), axis=1)
+        is_copy = augmentation.find_copies(values, interval_s)
+        holidays = network.holidays if random.random() < 0.4 else ()
+        if is_augmented:
+            order = augmentation.reorder_rows(random, self._start, len(is_copy), interval_s)
+            values, is_copy = values[order], is_copy[order]
+            merged_s = int(random.choice([600, 900, 900, 900, 900, 1800, 3600]))
+            if random.random() < 0.25 and merged_s % interval_s == 0:
+                factor, interval_s = merged_s // interval_s, merged_s
+                values = augmentation.merge_intervals(values, factor) * (
+                    factor if target == "flow" else 1
+                )
+                is_copy = is_copy.reshape(-1, factor, len(names)).any(axis=1)
+            if target == "flow":
+                if random.random() < 0.3:
+                    augmentation.add_timetable(random, values, interval_s)
+                values = augmentation.vary_volume(random, values)
+                if random.random() < 0.4:
+                    roads = partition_detectors(names, network.links, int(random.integers(3, 7)))
+                    columns = [list(map(names.index, road)) for road in roads]
+                    augmentation.add_events(random, values, columns, interval_s)
+            augmentation.add_gaps(random, values, interval_s)
+        self.grid = TimeGrid(
+            RegionParameters(
+                region_id="", seed=0, created_at=0, interval_s=interval_s, holidays=holidays
+            )
+        )
+        self._is_copy, is_missing = is_copy, np.isnan(values)
+        self._bin_means = means = _compute_trailing_means(values, self.grid.rows_per_bin)
+        self._hour_means = _compute_trailing_means(values, HOUR_S // interval_s)
+        mean = np.nanmean(means[::7])
+        self.means = np.fmax(
+            np.nansum(means[::7], 0) / ((~is_missing[::7]).sum(0) + 1), 0.02 * mean
+        )
+        self.means = self.means.astype(np.float32)
+        lag = max(1800 // interval_s, 1)
+        self.error_scale = float(np.nanmean(np.abs(means[lag::7] - means[:-lag:7])))
+        has_readings = ~is_missing[2:].all(axis=1)[: -2 * HOUR_S // interval_s - 4]
+        self.origin_rows = np.flatnonzero(has_readings)
+
+    def _measure_pairs(
+        self, network: RoadNetwork, names: list[str], groups: list[list[int]], weights: Weights
+    ) -> Pairs:
+        size, site_count = self._site_size, self.site_count
+        slots = {names[index]: size + slot for slot, group in enumerate(groups) for index in group}
+        links = select_links(network.links, names)
+        if self._conditions.is_augmented and self._random.random() < 0.1:
+            links = []
+        closeness = compute_closeness(links, names, size, slots, len(groups))
+
+        # A site samples its whole window, so a short history has readings in only some rows.
+        windows_s = np.minimum(WINDOW_DAYS, 56)[:, None] * DAY_S
+        coverage = np.minimum(self._history_s / windows_s, 1).mean(axis=0)
+        sums = 0
+        for _ in range(CORRELATION_ROW_COUNT // 4):
+            inputs = self.draw_inputs(4, TRAINING_LAGS[:14], has_faults=False)
+            is_known = np.float32(self._random.random((4, 1, 1)) < coverage)
+            receivers, own = correlations.get_detector_signals(inputs, self.means)
+            others = correlations.get_slot_signals(self._encode_slots(weights, inputs))
+            sums += correlations.sum_products(
+                receivers * is_known.repeat(size, axis=2),
+                own * is_known.repeat(size, axis=2),
+                others * is_known[:, :, self._slot_sites],
+                site_count,
+            )
+        return correlations.build_pairs(closeness, sums)
+
+
+def _compute_trailing_means(values: Floats, row_count: int) -> Floats:
+    """A mean needs half of its rows. An extra last row of NaN stands for any time outside."""
+    totals, counts = np.zeros((2, len(values) + row_count, values.shape[1]), np.float32)
+    known, is_known = np.nan_to_num(values), np.isfinite(values)
+    for shift in range(row_count):
+        totals[shift : shift + len(values)] += known
+        counts[shift : shift + len(values)] += is_known
+    counts[2 * counts < row_count] = counts[len(values) :] = np.nan
+    return (totals / counts)[: len(values) + 1]

@@ -1,0 +1,120 @@
+"""The readings around a batch of origins: today's recent bins, and the same times of earlier days.
+
+A column is a mean at a fixed offset from the origin: the newest bins, then some earlier hours, then
+the bins around each horizon. Everything in a window precedes its origin, except the labels.
+"""
+
+from dataclasses import dataclass
+from typing import Protocol
+
+import numpy as np
+
+from splitcast.history.arrays import Booleans, Floats, Integers
+from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
+from splitcast.region.manifest import Quantity
+
+NEAR_COUNT = 8  # bins
+HOUR_AGES_S = (HOUR_S * np.array([0, 1, 2, 3, 4.5, 6, 8, 11, 15, 20])).astype(np.int64)
+PAST_COUNT = NEAR_COUNT + len(HOUR_AGES_S)
+HOUR_COLUMNS = slice(NEAR_COUNT, PAST_COUNT)
+# The horizon of each future column, and its distance in bins from that horizon's label.
+FUTURE_HORIZONS = np.array([0, 0, 0, 1, 1, 1, 2, 2, 2, 2, 2])
+FUTURE_SHIFTS = np.array([-1, 0, 1, -1, 0, 1, -2, -1, 0, 1, 2])
+COLUMN_COUNT = PAST_COUNT + len(FUTURE_SHIFTS)
+LABEL_COLUMNS = PAST_COUNT + np.flatnonzero(FUTURE_SHIFTS == 0)
+
+# Days before the origin. A forecast reads every day of the history; a training row only these.
+TRAINING_LAGS = np.array([*range(1, 17), 20, 21, 22, 27, 28, 35, 42])
+
+WEEK_LAG = 7
+MIN_COPIED_VALUE = 10  # smaller counts repeat by chance
+
+COVARIATES: tuple[Quantity, ...] = ("speed", "occupancy")
+COVARIATE_COLUMNS = np.array([0, 1, 2, 4, 7, *LABEL_COLUMNS[1:]])
+COVARIATE_LAGS = np.array([0, 1, 2, 7, 14])  # in days
+
+
+class ReadingSource(Protocol):
+    @property
+    def grid(self) -> TimeGrid: ...
+
+    def has_quantity(self, quantity: Quantity) -> bool: ...
+
+    def read_means(self, end_times: Integers, quantity: Quantity | None = None) -> Floats: ...
+
+    def read_hour_means(self, end_times: Integers, quantity: Quantity) -> Floats: ...
+
+
+@dataclass(frozen=True, slots=True)
+class Window:
+    """Values are in the readings' unit, and NaN if they are missing."""
+
+    quantity: Quantity
+    grid: TimeGrid
+    today: Floats  # [B, PAST_COUNT, D]
+    labels: Floats  # [B, 3, D]
+    days: Floats  # [B, COLUMN_COUNT, K, D]
+    covariates: dict[Quantity, Floats]  # [B, covariate column, covariate lag, D]
+    lags: Integers  # [K] in days
+    weekdays: Integers  # [B, 1 + K] of today and of each earlier day
+    day_fractions: Floats  # [B] local time of day
+
+
+def read_window(
+    source: ReadingSource,
+    quantity: Quantity,
+    origins: Integers,
+    lags: Integers,
+    hidden_s: Integers | int = 0,
+) -> Window:
+    """Read `quantity` at origins [B], without the last hidden_s [B]. `lags` starts 1, 2, ... 14."""
+    grid = source.grid
+    future_s = grid.label_ends_s[FUTURE_HORIZONS] + FUTURE_SHIFTS * grid.bin_s
+    offsets_s = np.concatenate([-np.arange(NEAR_COUNT) * grid.bin_s, -HOUR_AGES_S, future_s])
+    times = origins[:, None] - DAY_S * np.append(0, lags)  # [B, 1 + K]
+    local_times = grid.convert_to_local(times.ravel()).reshape(times.shape)
+    zone_offsets_s = local_times - times
+    times += zone_offsets_s[:, :1] - zone_offsets_s  # the same local time across a clock change
+    end_times = times[:, None] + offsets_s[:, None]  # [B, column, 1 + K]
+    label_times = end_times[:, LABEL_COLUMNS, 0]
+    end_times[:, :, 0] *= end_times[:, :, 0] <= (origins - hidden_s)[:, None]  # 0 is never stored
+    today, days = (
+        _read_columns(source, quantity, times)
+        for times in (np.hstack([end_times[:, :PAST_COUNT, 0], label_times]), end_times[:, :, 1:])
+    )
+    labels = today[:, PAST_COUNT:]
+    np.copyto(
+        labels, np.nan, where=find_copied_labels(labels, days[:, LABEL_COLUMNS, WEEK_LAG - 1])
+    )
+    covariate_times = end_times[:, COVARIATE_COLUMNS[:, None], COVARIATE_LAGS]
+    dates = local_times[:, :1] // DAY_S - np.append(0, lags)
+    return Window(
+        quantity=quantity,
+        grid=grid,
+        today=today[:, :PAST_COUNT],
+        labels=labels,
+        days=days,
+        covariates={
+            name: source.read_means(covariate_times, name)
+            for name in COVARIATES
+            if name != quantity and source.has_quantity(name)
+        },
+        lags=lags,
+        weekdays=grid.get_weekdays(dates.ravel()).reshape(dates.shape),
+        day_fractions=(local_times[:, 0] % DAY_S / DAY_S).astype(np.float32),
+    )
+
+
+def find_copied_labels(labels: Floats, week_earlier: Floats) -> Booleans:
+    """[.., 3, D] -> [.., 1, D]. Some publishers fill a gap with last week, which is not traffic."""
+    is_equal = (labels == week_earlier) & (labels >= MIN_COPIED_VALUE)
+    return np.asarray(is_equal.all(axis=-2, keepdims=True))
+
+
+def _read_columns(source: ReadingSource, quantity: Quantity, end_times: Integers) -> Floats:
+    parts = [
+        source.read_means(end_times[:, :NEAR_COUNT], quantity),
+        source.read_hour_means(end_times[:, HOUR_COLUMNS], quantity),
+        source.read_means(end_times[:, PAST_COUNT:], quantity),
+    ]
+    return np.concatenate(parts, axis=1)
