@@ -11,7 +11,7 @@ which it misled. A control room asks which roads will be abnormal soon.
 |---|---|---|
 | Chart | Our own SVG had no tooltips, bands or time zones. | uPlot, 51 KB, with no build step and no inline styles, so the content security policy stays strict. |
 | Map | Our own SVG scaled its labels with the region, so they were unreadable at 60 sites. | Leaflet without tiles, 148 KB: zoom, touch and labels of fixed size. Both pages share it. |
-| Ranking | A plain percentage ranks 0.3 against 0.1 vehicles a minute first. | The denominator has a floor, and "unusual" also needs the typical value outside the 80% interval. |
+| Ranking | A plain percentage ranks 0.3 against 0.1 vehicles a minute first. | The denominator has a floor. Also requiring the typical value to be outside the 80% interval was tried: it hid a road forecast at -67%, because intervals are widest in an incident. |
 | The chart's future | Forecasts from old origins contradicted the current one. | Earlier forecasts end at the origin. |
 | Units | Vehicles per interval | Vehicles per hour, like capacities |
 

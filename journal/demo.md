@@ -47,3 +47,16 @@ one of the generator's stuck hours: stuck readings count as labels in the runnin
 `make demo` installed the whole lock file: 564 MB, of which Playwright, mypy and matplotlib were most. It now
 installs the project with the lock file as a constraint, so there is still one lock file: 174 MB in 20 s.
 NumPy is 73 MB of that.
+
+## Scripted events
+
+The generator's random variation is local, so an outage by itself leaves neighbors little to add. Two events
+were tried during the 90-minute outage, with the pretrained model before its final training run:
+
+| Event | Actual / forecast / typical, veh/h | Outage MAE, served / fallback |
+|---|---|---|
+| The queue of a neighbor's incident reaches four of the site's detectors | 850 / 2,400 / 2,650 at the nearest | 259 / 263 |
+| Demand falls by 35% in the whole region | 1,100 / 1,160 / 1,620 over the site | 242 / 543 |
+
+The demo shows the second, and its page in docs/ states the first as a limit. The event was chosen because
+neighbors can carry it, so its gain is an illustration and no measure of accuracy.

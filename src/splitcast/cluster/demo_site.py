@@ -17,7 +17,7 @@ from splitcast.cluster.site_process import SiteProcess, start_processes
 POLL_PERIOD_S = 0.5
 REQUEST_TIMEOUT_S = 2.0
 GAIN_PERIOD_S = 5.0
-FORECAST_PATH = "/v1/forecast?include=typical,interval"
+FORECAST_PATH = "/v1/forecast?include=typical"
 RATE_SAMPLE_COUNT = 20
 RESTART_DELAY_S = 8.0  # long enough to see the neighbors change mode
 

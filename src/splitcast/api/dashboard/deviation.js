@@ -10,7 +10,7 @@ function computeMedian(values) {
 
 // Returns a Map by detector id. `ratio` is relative to the typical value, or to a floor where that
 // is small, so that one more car on an empty road does not rank first. `level` is below, above,
-// normal or unknown; a deviation counts only if the typical value is outside the 80% interval.
+// normal or unknown.
 export function computeDeviations(forecast, horizonIndex) {
   const getValue = (field, id) => forecast[field]?.[id]?.[horizonIndex] ?? null;
   const ids = Object.keys(forecast.forecasts);
@@ -21,19 +21,16 @@ export function computeDeviations(forecast, horizonIndex) {
   );
   const deviations = new Map();
   for (const id of ids) {
-    const fields = ["forecasts", "typical", "lower", "upper", "speed"];
-    const [value, typical, lower, upper, speed] = fields.map((field) => getValue(field, id));
+    const fields = ["forecasts", "typical", "speed"];
+    const [value, typical, speed] = fields.map((field) => getValue(field, id));
     const ratio =
       value === null || typical === null ? null : (value - typical) / Math.max(typical, floor);
-    const isCertain = lower === null || typical < lower || typical > upper;
     let level = ratio === null ? "unknown" : "normal";
-    if (Math.abs(ratio) >= UNUSUAL_RATIO && isCertain) level = ratio < 0 ? "below" : "above";
+    if (Math.abs(ratio) >= UNUSUAL_RATIO) level = ratio < 0 ? "below" : "above";
     const isRelative = typical >= floor;
     deviations.set(id, {
       value,
       typical,
-      lower,
-      upper,
       speed,
       ratio,
       isRelative,
@@ -51,5 +48,5 @@ export const isUnusual = ({ level }) => level === "below" || level === "above";
 
 export function compareDeviations(first, second) {
   const getMagnitude = ({ ratio }) => (ratio === null ? -1 : Math.abs(ratio));
-  return isUnusual(second) - isUnusual(first) || getMagnitude(second) - getMagnitude(first);
+  return getMagnitude(second) - getMagnitude(first);
 }

@@ -70,7 +70,9 @@ function addSite(siteId, site) {
     const badge = PROCESS_STATES[state] ?? describeNeighborUse(usedCount, site.neighbors.length);
     label.className = `badge ${badge[1]}`;
     row.title = summary.problem ?? "";
-    updateChildren(stateCell, createBadge(badge));
+    const isFeedDown = summary.forecast.detector_flags?.stale?.length === site.detectors.length;
+    const feedNote = isFeedDown ? [createElement("strong", { class: "bad" }, "Feed down ")] : [];
+    updateChildren(stateCell, ...feedNote, createBadge(badge));
     updateChildren(stepCell, formatNumber(summary.step));
     updateChildren(errorCell, formatter.formatValue(summary.errors.served?.[0]));
     updateChildren(pauseButton, state === "paused" ? "Resume" : "Pause");
