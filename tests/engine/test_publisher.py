@@ -72,3 +72,14 @@ def test_input_expires_200_ms_before_it_is_four_steps_old(driver):
     assert driver.get_forecast().neighbor_steps == {FIRST: tag}
     driver.advance_time(0.002)
     assert driver.get_forecast().neighbor_steps == {}
+
+
+@pytest.mark.parametrize("has_reading", [True, False])
+def test_new_origin_waits_briefly_for_its_readings(driver, has_reading):
+    driver.advance_time(START_WALL + 59 - driver.now.wall)
+    driver.run_steps(4)
+    assert driver.now.wall > START_WALL + 60 and driver.get_forecast().origin == START_WALL
+    if has_reading:
+        driver.add_readings(START_WALL, START_WALL + 60)
+    driver.run_steps(1 if has_reading else 10)
+    assert driver.get_forecast().origin == START_WALL + 60

@@ -112,12 +112,10 @@ class Engine:
         self.serving_publisher = self.publisher  # a predecessor's, until a step is saved
         self.bucket = TokenBucket(options.budget_bytes_per_s, now.monotonic)
         self.drop_counts: Counter[str] = Counter()
-        self.shed_time = -math.inf  # of the newest step that was shed
         self.loss: float | None = None
         self.commit_error: str | None = None
 
         self._saved_state = saved_state
-        self._is_serving = False
         self._stash = Stash(incarnation, self.drop_counts)
         self._receiver = FrameReceiver(
             parameters,
@@ -160,7 +158,6 @@ class Engine:
             successor.recovery.continue_from(self.recovery)
             successor.publisher.observe_origin(self.publisher.get_origin(now.wall), now.wall)
             successor._last_slot = self._last_slot
-            successor._is_serving = self._is_serving
             for neighbor_id in successor.neighbors.keys() & self.neighbors.keys():
                 successor.neighbors[neighbor_id] = self.neighbors[neighbor_id]
                 if successor.layout_digests[neighbor_id] != self.layout_digests[neighbor_id]:
@@ -210,7 +207,7 @@ class Engine:
         if step <= self._last_slot:
             return None
         self._last_slot = step
-        is_recovered = self.recovery.is_complete and step >= self.recovery.remembered_step
+        is_recovered = self.recovery.permits_step(step)
         if not is_recovered:
             self._select_messages(step, now, window)
             return None
@@ -234,7 +231,7 @@ class Engine:
         assert self._pending is None, "the previous step was neither confirmed nor aborted"
         step, snapshot = self.clock.get_step(now.monotonic, self._phase), self.publisher.snapshot
         if snapshot and step > self._last_slot:
-            self._last_slot, self.shed_time = step, now.monotonic
+            self._last_slot = step
             self.drop_counts["step_shed"] += 1
             self._confirmed = self.publisher.prepare_publication(
                 snapshot.step,
@@ -250,7 +247,7 @@ class Engine:
         self.checkpoint, self._confirmed, self.loss = self._pending
         self._pending = self.commit_error = None
         self._saved_state = SavedState(Provenance.SAVED, self.checkpoint)
-        self._is_serving = True
+        self.recovery.has_saved_step = True
 
     def publish_step(self) -> None:
         """Serve the confirmed step. Its frames go first, so that neighbors can remember it (P5)."""
@@ -371,7 +368,7 @@ class Engine:
         self._last_send_time = max(now.monotonic, self._last_send_time + 2e-6)
         previous_time = max(now.monotonic + neighbor.previous_clock_offset, 0.0)
         frame = Frame(
-            serving=self._is_serving,
+            serving=self.recovery.has_saved_step,
             incarnation=self.incarnation,
             model_id=self.checkpoint.model_id,
             region_time=self.clock.get_time(now.monotonic),

@@ -15,7 +15,7 @@ from splitcast.engine.forecast import Forecast, Mode
 from splitcast.history.baselines import compute_typical
 from splitcast.history.history import History
 from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
-from splitcast.protocol.clock import Instant, RegionClock
+from splitcast.protocol.clock import Instant, RegionClock, compute_phase
 from splitcast.protocol.messages import MAX_STALENESS, Message
 from splitcast.protocol.quantization import dequantize_payloads
 from splitcast.region.manifest import Manifest
@@ -26,6 +26,9 @@ EXPIRY_MARGIN = 0.4
 # step, even a deferred one. Otherwise the serving threads of all colocated sites would recompute
 # together at the start of each interval.
 REFRESH_DELAY_S = 1.0
+# A new origin waits for its readings for a time in this range, which depends on the site. Otherwise
+# the site and all its neighbors would compute their forecasts twice at the start of each interval.
+ORIGIN_DELAY_RANGE_S = (2.0, 5.0)
 
 
 class Snapshot(NamedTuple):
@@ -59,6 +62,8 @@ class ForecastPublisher:
         self._clock = clock
         self.is_strict = strict
         self._replay_origin = 0
+        shortest_s, longest_s = (0, 0) if self._parameters.replay else ORIGIN_DELAY_RANGE_S
+        self._origin_delay_s = shortest_s + (longest_s - shortest_s) * compute_phase(site_id)
         self._publication: Publication | None = None
         self._fallback: tuple[Publication, Forecast] | None = None
         self.snapshot: Snapshot | None = None
@@ -151,7 +156,10 @@ class ForecastPublisher:
         # Read before the readings: a concurrent write then invalidates this result.
         history_version = self._history.version
         latest_reading = self._history.latest_timestamp
-        origin = self.get_origin(now.wall)
+        origin, previous = self.get_origin(now.wall), self._publication
+        if previous and previous.history_version == history_version:
+            delayed_origin = self.get_origin(now.wall - self._origin_delay_s)
+            origin = delayed_origin if previous.forecast.origin == delayed_origin else origin
         encoding, detector_flags, typical = self._encode_readings(snapshot, origin, history_version)
 
         neighbor_ids = self._site.neighbors

@@ -1,4 +1,10 @@
-"""Decides when a started site may run its first step, so that its step never goes backward (P5)."""
+"""Decides when a started site may run its first step, so that its step never goes backward (P5).
+
+listening   until every neighbor has answered or LISTEN_DURATION_S has passed; with lost or
+            restored state, also until a serving neighbor has answered. It sends heartbeats.
+caught up   `is_complete`: the clock is set, and steps run from `remembered_step` on.
+serving     `has_saved_step`: frames say so, and may end a neighbor's wait.
+"""
 
 import math
 from typing import NamedTuple
@@ -41,6 +47,7 @@ class Recovery:
         self.remembered_epoch = 0  # likewise
         self.lost_span: LostSpan | None = None
         self.is_complete = False
+        self.has_saved_step = False
 
     def continue_from(self, previous: "Recovery") -> None:
         """Keep the progress of a replaced engine. Its answers may be from former neighbors."""
@@ -50,7 +57,10 @@ class Recovery:
         self.remembered_epoch, self.lost_span = previous.remembered_epoch, previous.lost_span
         self._saved_step, self._saved_wall_time = previous._saved_step, previous._saved_wall_time
         self._saved_region_time = previous._saved_region_time
-        self.is_complete = previous.is_complete
+        self.is_complete, self.has_saved_step = previous.is_complete, previous.has_saved_step
+
+    def permits_step(self, step: int) -> bool:
+        return self.is_complete and step >= self.remembered_step
 
     def compare_record(self, record: PeerRecord, incarnation: int) -> None:
         """A step is saved before it is sent, so a later step of another process was lost (P1)."""
