@@ -24,7 +24,7 @@ from splitcast.history.time_grid import DAY_S
 
 # (updates before the first scored forecast, updates per hour of readings)
 SHORTER_SCHEDULES = [(500, 24), (3000, 48), (12_000, 48), (2000, 240)]
-LIVE_SCHEDULE = (600, 7200)  # scored from 5 minutes after the start
+LIVE_INITIAL_UPDATES = 600  # scored from 5 minutes after the start
 
 
 def compute_block_errors(totals):
@@ -39,23 +39,21 @@ def compute_block_errors(totals):
 @click.option("--history-days", default=28)
 @click.option("--days", default=2)
 @click.option("--site-count", default=2, help="Use only the first sites.")
-@click.option("--detector-count", type=int, help="Use only the first detectors of each site.")
+@click.option("--updates-per-hour", "rate", default=7200, help="Of the tested schedule.")
 @click.option("--model", multiple=True, callback=parse_model_config)
-def main(topology, readings, target, seed, history_days, days, site_count, detector_count, model):
+def main(topology, readings, target, seed, history_days, days, site_count, rate, model):
     manifest, dataset = load_inputs(topology, readings, target, seed)
-    sites = {
-        name: site.detectors[:detector_count]
-        for name, site in list(manifest.sites.items())[:site_count]
-    }
+    sites = {name: site.detectors for name, site in list(manifest.sites.items())[:site_count]}
     manifest = restrict_manifest(manifest, sites)
     day_rows = DAY_S // manifest.parameters.interval_s
     start_row = dataset.row_count * 3 // 5
     history_rows = min(history_days * day_rows, start_row)
     dataset = dataset.select_rows(start_row - history_rows, start_row + days * day_rows)
+    tested = LIVE_INITIAL_UPDATES, rate
 
     def run_schedule(counts):
         schedule = Schedule(history_rows, range(history_rows, dataset.row_count), *counts)
-        core_count = None if counts == LIVE_SCHEDULE else 1
+        core_count = None if counts == tested else 1
         backtest = Backtest(manifest, dataset, schedule, model)
         scores = run_backtest(backtest, ["joint"], core_count=core_count)
         totals = scores.sum_sites("joint", "not_repeated")
@@ -64,9 +62,11 @@ def main(topology, readings, target, seed, history_days, days, site_count, detec
         return totals
 
     with ThreadPoolExecutor(2) as executor:
-        live, *others = executor.map(run_schedule, [LIVE_SCHEDULE, *SHORTER_SCHEDULES])
+        live, *others = executor.map(run_schedule, [tested, *SHORTER_SCHEDULES])
     best = min(others, key=lambda totals: totals.compute_mae().mean())
-    print(f"The live rate gains {format_gain(compute_gain(live, best))}% on the best other")
+    print(
+        f"{rate} updates per hour gain {format_gain(compute_gain(live, best))}% on the best other"
+    )
     excess = 100 * (compute_block_errors(live) / compute_block_errors(best) - 1)
     (slope, _), covariance = np.polyfit(np.linspace(0, 1, len(excess)), excess, 1, cov=True)
     print(f"Excess in percent per block: {excess.round(2)}")

@@ -1,5 +1,6 @@
 """What a backtest runs on: a region as it is, or with members that are new or small."""
 
+import math
 from dataclasses import dataclass, field, replace
 
 import numpy as np
@@ -22,6 +23,7 @@ CASES = {
 MEMBER_HISTORY_S = {"new": HOUR_S, "week": 7 * DAY_S}
 # Days of (history, scored origins), which end with the scored span
 CASE_DAYS = {"new": (8, 2), "week": (8, 2), "small": (28, 7)}
+SHORT_HISTORY_UPDATE_FRACTION = 0.25  # the model's update budget for 8 days is about that much
 MAX_MEMBER_COUNT = 8
 SMALL_DETECTOR_COUNT = 3
 
@@ -77,8 +79,11 @@ def _shorten_history(window: Backtest, member_id: str, history_s: int) -> Backte
     first_row = schedule.scored_rows.start - history_s // dataset.parameters.interval_s
     for values in dataset.values.values():
         values[:first_row, : len(detectors[member_id])] = np.nan
-    if history_s < DAY_S:
-        schedule = replace(schedule, training_row_count=first_row)
+    schedule = replace(
+        schedule,
+        training_row_count=first_row if history_s < DAY_S else schedule.training_row_count,
+        initial_updates=math.ceil(SHORT_HISTORY_UPDATE_FRACTION * schedule.initial_updates),
+    )
     manifest = restrict_manifest(window.manifest, detectors)
     return Backtest(manifest, dataset, schedule, window.model, (member_id,))
 
