@@ -196,6 +196,46 @@ def test_replacing_the_whole_history_forgets_its_wrong_unit():
     assert not np.isnan(road.read_all_means()).any()
 
 
+def restart_road(road, flows, start, annotations=()):
+    restarted = Road(road.interval_s, day_count=0, history_days=6)
+    restarted.history.import_snapshot(road.snapshot)
+    restarted.history.set_annotations(annotations)
+    window_rows = 7 * DAY_S // road.interval_s
+    restarted.now = start + len(flows) * road.interval_s
+    restarted.add_flows(restarted.now - 7 * DAY_S, flows[-window_rows:])
+    return restarted
+
+
+@pytest.mark.parametrize("change", ["none", "newer", "correction", "annotation", "replacement"])
+def test_restart_from_a_snapshot_equals_a_site_that_kept_running(change):
+    road = Road(300, day_count=0, history_days=6)
+    flows = road.generate_flows(NOON, 22 * DAY_S)
+    flows[9 * 288 :, 0] *= 12
+    flows[np.random.default_rng(0).random(flows.shape) < 0.01] = 999
+    flows[17 * 288 : 18 * 288, 5] = 0
+    road.add_flows(NOON, flows[: 20 * 288])
+    road.snapshot = road.history.export_snapshot()
+    assert road.history.export_snapshot() is None
+    if change != "newer":
+        flows = flows[: 20 * 288]
+    if change == "correction":
+        flows[17 * 288 : 18 * 288, 5] = flows[17 * 288 : 18 * 288, 6]
+    if change == "annotation":
+        road.annotate("confirmed_level", [0], NOON + 18 * DAY_S)
+    if change == "replacement":
+        flows = flows / 12
+    first_row = {"newer": 20, "replacement": 0}.get(change, 17) * 288
+    road.add_flows(NOON + first_row * 300, flows[first_row:])
+    restarted = restart_road(road, flows, NOON, road.annotations)
+    road.now = restarted.now
+    if change != "replacement":  # after which both learn anew, from their own first rows
+        assert_array_equal(restarted.read_all_means(), road.read_all_means())
+        assert restarted.history.get_observed_days() == road.history.get_observed_days()
+    assert restarted.get_flags() == road.get_flags()
+    assert ("implausible" in road.get_flags()) == (change not in ("annotation", "replacement"))
+    assert (restarted.history.export_snapshot() is None) == (change == "none")
+
+
 def test_five_minute_totals_at_a_minute_site_are_masked_and_reported():
     road = Road()
     for _ in range(4):

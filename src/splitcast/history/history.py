@@ -12,6 +12,7 @@ from splitcast.history.legacy import LegacyHistory
 from splitcast.history.periods import mark_periods, resolve_annotations
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.closures import find_nearby_detectors
+from splitcast.history.screening.snapshot import decode_snapshot, encode_snapshot
 from splitcast.history.time_grid import DAY_S, TimeGrid
 from splitcast.history.window import LiveWindow, Window
 from splitcast.region.annotations import Annotation
@@ -66,7 +67,7 @@ class History:
                     with self._write_lock:
                         is_newer = rows[start] > self._readings.targets.latest_row
                         is_changed |= self._readings.write_rows(rows[start:stop], day_values)
-                        if is_newer:
+                        if is_newer and self._readings.snapshot is None:
                             self._publish_changes()
                             is_changed = False
         finally:
@@ -96,13 +97,17 @@ class History:
             self._readings, self._legacy = other._readings, other._legacy
             self._publish_changes()
 
-    def export_memory(self) -> bytes | None:
-        """Return what screening has learned from expired readings, or None if it has nothing."""
-        return self._readings.screener.export_memory()
+    def export_snapshot(self) -> bytes | None:
+        """Return the results of screening, if a complete day has changed since the last call."""
+        with self._write_lock:
+            screener = self._readings.screener
+            return (
+                encode_snapshot(screener.create_snapshot()) if screener.has_unsaved_days else None
+            )
 
-    def restore_memory(self, memory: bytes) -> None:
-        """Start from an export_memory of the same detectors. Call it before adding readings."""
-        self._readings.screener.restore_memory(memory)
+    def import_snapshot(self, content: bytes) -> None:
+        """Reuse an export_snapshot of the same detectors in the first add_blocks."""
+        self._readings.snapshot = decode_snapshot(content)
 
     def has_quantity(self, quantity: Quantity) -> bool:
         """Return whether any reading of quantity was added."""

@@ -8,7 +8,9 @@ from splitcast.history.arrays import Floats, Integers, average_present, average_
 from splitcast.history.periods import Period
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
-from splitcast.history.screening.screener import BLOCK_SIZE, NOT_CLOSED, Screener
+from splitcast.history.screening.screener import BLOCK_SIZE, Screener
+from splitcast.history.screening.snapshot import Snapshot
+from splitcast.history.screening.state import NOT_CLOSED
 from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
 from splitcast.region.manifest import Quantity, RegionParameters
 
@@ -33,6 +35,7 @@ class ScreenedReadings:
         bin_count = self.window_rows // grid.rows_per_bin + self._hour_bins
         self.hour_means = Ring(bin_count, self._width, np.float32)  # that end with each bin
         self.screener = Screener(grid, self._target, self._readings, nearby)
+        self.snapshot: Snapshot | None = None  # for the first update_means, after all write_rows
         self._changed_row: int | None = None
         self._first_row = NOT_CLOSED
         self._ongoing_rows = np.full(self._width, NOT_CLOSED)
@@ -44,7 +47,8 @@ class ScreenedReadings:
         if rows[-1] < window_start:
             return False
         if rows[-1] > latest_row:
-            self.update_means()  # before rows that wait for screening expire
+            if self.snapshot is None:
+                self.update_means()  # before rows that wait for screening expire
         elif rows[0] < window_start + self._rows_per_day // 2 and self._first_row < window_start:
             # The history is being replaced, so what its expired part taught may be wrong.
             self.screener.discard_checkpoints()
@@ -82,8 +86,11 @@ class ScreenedReadings:
         """Screen the rows that changed, and recompute the means that depend on them."""
         if self._changed_row is None:
             return
-        changed_row, self._changed_row = self._changed_row, None
-        self.screener.screen_from(changed_row)
+        changed_row = self._changed_row
+        if self.snapshot is not None:
+            self._restore_snapshot(self.snapshot)
+        self.screener.screen_from(self._changed_row)
+        self.snapshot = self._changed_row = None
         # A closure or an event is visible to the model while it lasts, and hidden afterwards.
         latest_row = self.targets.latest_row
         ongoing_rows = self.screener.state.closed_rows - self._run_rows
@@ -146,6 +153,13 @@ class ScreenedReadings:
         totals = last.usable_totals - first.usable_totals
         means: Floats = totals / np.where(counts > 0, counts, np.nan)
         return means.astype(np.float32)
+
+    def _restore_snapshot(self, snapshot: Snapshot) -> None:
+        periods, nearby = self.screener.periods, self.screener.nearby
+        if (row := self.screener.restore_snapshot(snapshot)) is not None:
+            self._changed_row = row
+            self.set_periods(periods)
+            self.set_nearby(nearby)
 
     def _invalidate_from(self, row: int) -> None:
         latest_row = self.targets.latest_row

@@ -11,7 +11,7 @@ from splitcast.history.time_grid import DAY_S
 from splitcast.region.annotations import read_annotations
 from splitcast.region.readings import ReadingBlock
 from splitcast.region.site_configuration import SiteConfiguration
-from splitcast.site.screening_memory import ScreeningMemory
+from splitcast.site.screening_file import ScreeningFile
 from splitcast.storage.changes import ChangePlanner
 from splitcast.storage.operations import Operation
 from splitcast.storage.readings import ReadingStore
@@ -88,7 +88,7 @@ def create_history_loader(configuration: SiteConfiguration, store: ReadingStore)
     def create_history() -> History:
         detector_ids = manifest.sites[configuration.site_id].detectors
         history = History(manifest.parameters, detector_ids, manifest.links)
-        ScreeningMemory(configuration.state_directory, store).restore_history(history)
+        ScreeningFile(configuration.state_directory, store).restore_history(history)
         with suppress(InputError):  # ScreeningMonitor reports it
             history.set_annotations(read_annotations(configuration.directory))
         return history

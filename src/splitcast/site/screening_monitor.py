@@ -11,14 +11,14 @@ from splitcast.history.history import History
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.problems import Problem
 from splitcast.region.annotations import ANNOTATIONS_FILE, read_annotations
-from splitcast.site.screening_memory import ScreeningMemory
+from splitcast.site.screening_file import ScreeningFile
 
 
 class ScreeningMonitor:
     def __init__(
-        self, directory: Path, memory: ScreeningMemory, get_history: Callable[[], History]
+        self, directory: Path, screening_file: ScreeningFile, get_history: Callable[[], History]
     ) -> None:
-        self._directory, self._memory, self._get_history = directory, memory, get_history
+        self._directory, self._file, self._get_history = directory, screening_file, get_history
         self._applied_version: object = None
         self._annotation_error: str | None = None
         self._report = ScreeningReport({}, None, None, None)
@@ -42,7 +42,7 @@ class ScreeningMonitor:
         self.apply_annotations()
         history = self._get_history()
         self._report = history.get_screening_report(origin)
-        self._memory.save_daily(history)
+        self._file.save_if_changed(history)
 
     def extend_status(self, status: SiteStatus) -> None:
         status.masked_readings = self._report.masked_counts

@@ -31,7 +31,7 @@ from splitcast.region.site_files import update_site_file
 from splitcast.site import pacing
 from splitcast.site.monitor import SiteMonitor
 from splitcast.site.runtime import SiteRuntime, TrainingEndedError
-from splitcast.site.screening_memory import ScreeningMemory
+from splitcast.site.screening_file import ScreeningFile
 from splitcast.site.screening_monitor import ScreeningMonitor
 from splitcast.storage.changes import run_operations
 from splitcast.storage.checkpoints import CheckpointStore
@@ -77,8 +77,8 @@ class Site:
         listener = None if self._replica_settings else open_listener(configuration.settings)
         self._runtime = SiteRuntime(configuration, checkpoints, self._readings, listener)
         self._monitor = SiteMonitor(self._runtime, checkpoints, self._readings)
-        memory = ScreeningMemory(configuration.state_directory, self._readings)
-        self._screening = ScreeningMonitor(directory, memory, self.get_history)
+        screening_file = ScreeningFile(configuration.state_directory, self._readings)
+        self._screening = ScreeningMonitor(directory, screening_file, self.get_history)
         self._failures: dict[str, Problem] = {}  # by code
         self.problem_sources: list[ProblemSource] = [lambda: list(self._failures.values())]
         self.recorder = self._runtime.recorder

@@ -2,12 +2,12 @@
 
 import math
 from collections.abc import Mapping
-from dataclasses import asdict, dataclass, replace
+from dataclasses import replace
 
-import msgspec
 import numpy as np
+import xxhash
 
-from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles, fill_forward
+from splitcast.history.arrays import Floats, Integers, compute_quantiles, fill_forward
 from splitcast.history.periods import Period, mark_periods
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
@@ -16,7 +16,6 @@ from splitcast.history.screening.reference import (
     HOURS,
     REFERENCE_DAYS,
     TOLERANCES,
-    Reference,
     Statistics,
     build_reference,
     interpolate_typical,
@@ -24,28 +23,13 @@ from splitcast.history.screening.reference import (
 )
 from splitcast.history.screening.rules import RECENT_ROWS, STOPPED_EVIDENCE, DetectorRules
 from splitcast.history.screening.scale import ScaleState, find_wrong_scale
+from splitcast.history.screening.snapshot import Day, Snapshot
+from splitcast.history.screening.state import NOT_CLOSED, ScreeningState, create_empty_state
 from splitcast.history.time_grid import DAY_S, HOUR_S, SATURDAY, TimeGrid
 from splitcast.region.manifest import Quantity
 
 CHECKPOINT_ROWS = 16  # a reading that is later than this is screened from the start of its day
 BLOCK_SIZE = 1 << 17  # readings that are screened at once, so that temporaries stay in the cache
-NOT_CLOSED = np.iinfo(np.int64).max
-
-
-@dataclass(frozen=True, slots=True)
-class ScreeningState:
-    """All that the rules remember of the rows before some row. Arrays are [D]."""
-
-    reference: Reference | None
-    scale: ScaleState
-    last_values: Floats
-    is_excess: Booleans
-    repeat_evidence: Integers
-    zero_evidence: Integers
-    stop_times: Integers  # when traffic last stopped
-    closed_rows: Integers  # the first row of an ongoing closure, or NOT_CLOSED
-    usable_counts: Integers  # since the first row
-    usable_totals: Floats
 
 
 class Screener:
@@ -64,21 +48,10 @@ class Screener:
         self._rows_per_day = DAY_S // grid.interval_s
         self.causes = Ring(self._targets.capacity, width, np.uint8, Cause.NONE)
         self.periods: frozenset[Period] = frozenset()
-        self._empty_state = self.state = ScreeningState(
-            reference=None,
-            scale=ScaleState(),
-            last_values=np.full(width, np.nan, np.float32),
-            is_excess=np.zeros(width, np.bool_),
-            repeat_evidence=np.zeros(width, np.int32),
-            zero_evidence=np.zeros(width, np.int32),
-            stop_times=np.zeros(width, np.int64),
-            closed_rows=np.full(width, NOT_CLOSED),
-            usable_counts=np.zeros(width, np.int64),
-            usable_totals=np.zeros(width),
-        )
+        self._empty_state = self.state = create_empty_state(width)
         self.first_state = self._empty_state  # at the start of the window's first day
         self.stop_row = 0  # of state
-        self._initial_state = self._empty_state
+        self.has_unsaved_days = False
         self._checkpoints: dict[int, ScreeningState] = {}  # row -> the state before it; ascending
         self._summaries: dict[int, Floats] = {}  # day -> Statistics
         self._rules: DetectorRules | None = None
@@ -88,7 +61,7 @@ class Screener:
         day_rows, stop = self._rows_per_day, self._targets.latest_row + 1
         oldest_row = stop - self._targets.capacity
         start = max((row for row in self._checkpoints if row <= changed_row), default=None)
-        state = self._initial_state if start is None else self._checkpoints[start]
+        state = self._empty_state if start is None else self._checkpoints[start]
         start = max(changed_row // day_rows * day_rows if start is None else start, oldest_row)
         recent_row = (stop // CHECKPOINT_ROWS - 1) * CHECKPOINT_ROWS
         self._checkpoints = {
@@ -116,34 +89,52 @@ class Screener:
                 values, causes = self._targets.read_rows(rows), self.causes.read_rows(rows)
                 summary = summarize_day(values, causes, state.reference.ceiling)
                 self._summaries[end // day_rows - 1] = summary
+                self.has_unsaved_days = True
             start = end
         self.first_state, self.state = next(iter(self._checkpoints.values())), state
         self.stop_row = stop
 
     def discard_checkpoints(self) -> None:
         """Forget what expired readings taught. The next screen_from must cover every row."""
-        self._checkpoints, self._summaries, self._initial_state = {}, {}, self._empty_state
+        self._checkpoints, self._summaries = {}, {}
 
-    def export_memory(self) -> bytes | None:
-        """Return the reference and the scale state with which the window begins."""
-        state = self.first_state
-        if state.reference is None or np.isnan(state.reference.typical).all():
-            return None
-        arrays = {
-            name: (array.dtype.str, array.shape, array.tobytes())
-            for name, array in asdict(state.reference).items()
-        }
-        return msgspec.msgpack.encode((arrays, state.scale))
+    def create_snapshot(self) -> Snapshot:
+        day_rows, days = self._rows_per_day, {}
+        checkpoints = {row: item for row, item in self._checkpoints.items() if row % day_rows == 0}
+        for row in list(checkpoints)[:-1]:
+            causes = self.causes.read_rows(np.arange(row, row + day_rows)).ravel()
+            indices = np.flatnonzero(causes)
+            days[row // day_rows] = Day(self._compute_checksum(row), indices, causes[indices])
+        self.has_unsaved_days = False
+        return Snapshot(self.periods, self.nearby, checkpoints, self._summaries, days)
 
-    def restore_memory(self, memory: bytes) -> None:
-        arrays, scale = msgspec.msgpack.decode(memory)
-        fields: dict[str, Floats] = {
-            name: np.frombuffer(data, dtype).reshape(shape)
-            for name, (dtype, shape, data) in arrays.items()
-        }
-        self._initial_state = replace(
-            self._empty_state, reference=Reference(**fields), scale=ScaleState(*scale)
-        )
+    def restore_snapshot(self, snapshot: Snapshot) -> int | None:
+        """Adopt snapshot up to the first day whose readings differ from it.
+
+        Return the row from which to screen, or None if the history has been replaced.
+        """
+        day_rows, latest_row = self._rows_per_day, self._targets.latest_row
+        stop = max((row for row in snapshot.checkpoints if row <= latest_row + 1), default=None)
+        self.causes.advance(latest_row)
+        first_day = (latest_row - self._targets.capacity) // day_rows + 1
+        for index, number in enumerate(number for number in snapshot.days if number >= first_day):
+            day, row = snapshot.days[number], number * day_rows
+            if day.checksum != self._compute_checksum(row):
+                stop = row if index else None
+                break
+            causes = np.zeros((day_rows, self._width), np.uint8)
+            causes.flat[day.indices] = day.causes
+            self.causes.write_rows(np.arange(row, row + day_rows), causes)
+        if stop is not None:
+            self.periods, self.nearby = snapshot.periods, snapshot.nearby
+            self._checkpoints, self._summaries = snapshot.checkpoints, snapshot.summaries
+        return stop
+
+    def _compute_checksum(self, first_row: int) -> int:
+        rows, digest = np.arange(first_row, first_row + self._rows_per_day), xxhash.xxh3_64()
+        for ring in (self._targets, self._readings.get("occupancy")):
+            digest.update(ring.read_rows(rows).tobytes() if ring else b"")
+        return digest.intdigest()
 
     def _begin_rows(
         self, row: int, state: ScreeningState, confirmations: list[Period]
