@@ -46,3 +46,23 @@ def test_profile_is_interpolated_for_an_origin_inside_a_bin():
     history = History(create_parameters(interval_s=60), "a")
     add_flows(history, NOON, np.arange(NOON - 3 * DAY_S, NOON, 60) % DAY_S // 60)
     assert_allclose(predict_profile(history, NOON + 120), [[734, 749, 779]], rtol=1e-5)
+
+
+def test_profile_uses_the_bins_that_exist_next_to_a_daily_gap():
+    history = History(create_parameters(), "a")
+    hours = np.arange(NOON - 7 * DAY_S, NOON - 5 * 3600, 300) % DAY_S / 3600
+    add_flows(
+        history,
+        NOON - 5 * 3600,
+        add_jitter(np.where((hours >= 7) & (hours < 11), 10 * hours, np.nan)),
+    )
+    assert_allclose(predict_profile(history, NOON - 5 * 3600), [[71.7, 74.2, 79.2]], atol=0.1)
+
+
+def test_one_day_has_a_bounded_influence_on_the_profile():
+    flows = add_jitter(np.full(14 * 288, 100.0))
+    flows[-7 * 288 - 24 : -7 * 288 + 24] += np.bartlett(48) * 140  # plausible, so it is not masked
+    history = History(create_parameters(history_days=14), "a")
+    add_flows(history, NOON, flows)
+    assert history.read_means(np.array([NOON - 7 * DAY_S + 900])) > 200
+    assert_allclose(predict_profile(history, NOON), 100, atol=0.1)

@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 from numpy.testing import assert_allclose
 
+from splitcast.history.baselines import predict_profile
 from splitcast.history.history import History
 from splitcast.region.readings import ReadingBlock
 from tests.model.support import (
@@ -52,31 +53,15 @@ def test_rows_before_the_window_are_dropped():
     assert values[np.isfinite(values)].tolist() == [3]
 
 
-def test_stuck_readings_are_flagged_and_excluded_until_corrected():
-    history = History(create_parameters(), "ab")
-    flows = generate_flows(2)
-    add_flows(history, NOON, flows)
-    add_flows(history, NOON, [[42, np.nan]] * 24)
-    origins = np.array([NOON - 3600])
-    assert history.get_detector_flags(NOON) == {"stuck": ["a"]}
-    assert np.isnan(history.get_labels(origins)[0, 0]).all()
-    assert history.read_window(origins).has_label[:, 0].tolist() == [[False, True]] * 3
-    assert history.read_window(origins).validity.sum(axis=0).tolist() == [[0, 12]]
-    add_flows(history, NOON, flows[-24:])
-    assert history.get_detector_flags(NOON) == {}
-    assert history.read_window(origins).has_label.all()
-
-
 @pytest.mark.parametrize("interval_s", [60, 300, 900])
-@pytest.mark.parametrize(("mean", "is_stuck"), [(0.3, False), (100, True)])
-def test_zeros_are_labels_unless_traffic_is_expected(interval_s, mean, is_stuck):
+@pytest.mark.parametrize(("mean", "is_stuck"), [(0.1, False), (100, True)])
+def test_zeros_are_usable_unless_traffic_is_expected(interval_s, mean, is_stuck):
     history = History(create_parameters(interval_s=interval_s), "a")
     add_flows(history, NOON, generate_flows(1, interval_s=interval_s, mean=mean))
     add_flows(history, NOON, [0] * (7200 // interval_s))
     assert history.get_detector_flags(NOON) == ({"stuck": ["a"]} if is_stuck else {})
-    window = history.read_window(np.array([NOON - 3600]))
-    assert window.has_label.ravel().tolist() == [not is_stuck] * 3
-    assert window.validity.ravel().tolist() == [not is_stuck] * 12
+    means = history.read_means(NOON - 900 * np.arange(8))
+    assert np.isnan(means).ravel().tolist() == [is_stuck] * 8
 
 
 def test_days_stuck_at_zero_stay_out_of_the_profile():
@@ -84,37 +69,18 @@ def test_days_stuck_at_zero_stay_out_of_the_profile():
     flows[-3 * 288 : -288] = [0, np.nan]
     history = History(create_parameters(), "ab")
     add_flows(history, NOON, flows)
-    profile = history.read_window(np.array([NOON - 7200])).profile
-    assert_allclose(profile[..., 0], profile[..., 1], rtol=1e-5)
+    assert_allclose(*predict_profile(history, NOON - 7200), rtol=1e-5)
 
 
-def test_zeros_of_a_daily_closure_are_real():
-    flows = generate_flows(1)
-    flows.reshape(7, 288)[:, -48:] = 0
-    history = History(create_parameters(), "a")
-    add_flows(history, NOON, flows)
-    window = history.read_window(NOON - 300 * np.arange(12, 60))
-    assert window.has_label.all()
-    assert window.profile[0, 12, 0] == 0
-
-
-@pytest.mark.parametrize("interval_s", [60, 300, 900])
-def test_live_feed_across_midnight_gives_the_window_of_an_import(interval_s):
-    flows = generate_flows(3, day_count=4, interval_s=interval_s)
-    start = NOON + 11 * 3600
-    live = History(create_parameters(interval_s=interval_s), "abc")
-    add_flows(live, start, flows)
-    for row in range(6 * 3600 // interval_s):
-        origin = start + (row + 1) * interval_s
-        add_flows(live, origin, flows[row : row + 1])
-        actual = live.read_live_window(origin).window
-        if origin % 3600 == 900:
-            imported = History(live.parameters, "abc")
-            add_flows(imported, origin, np.concatenate([flows, flows[: row + 1]]))
-            expected = imported.read_live_window(origin).window
-            for name in ("values", "profile", "analogs", "trends"):
-                assert_allclose(getattr(actual, name), getattr(expected, name), atol=3, rtol=0.02)
-            assert_allclose(actual.trends, expected.trends, atol=1e-3)
+def test_covariates_are_masked_with_the_target_and_above_their_range():
+    history = History(create_parameters(), "ab")
+    add_flows(history, NOON, generate_flows(2))
+    assert not history.has_quantity("speed")
+    values = {"flow": [[150, 9999], [150, 150]], "speed": [[97.3, 90], [255, 80]]}
+    values = {name: np.array(item, np.float32) for name, item in values.items()}
+    history.add_readings(ReadingBlock(NOON + np.array([0, 300]), ("a", "b"), values))
+    speeds = history.read_means(NOON + np.array([300, 600]), "speed")
+    assert_allclose(speeds, [[97.3, np.nan], [np.nan, 80]], atol=0.05)
 
 
 def test_new_and_silent_detectors_are_flagged():

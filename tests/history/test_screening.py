@@ -297,6 +297,8 @@ def test_event_is_followed_while_it_lasts_and_hidden_afterwards():
     road.feed(HOUR_S - 60, columns=[1], factor=0.5)
     assert road.get_flags() == {"planned": ["d1"]}
     assert not np.isnan(road.read_all_means()[:55]).any()
+    is_planned = road.history.find_planned_bins(NOON + np.array([0, 60, HOUR_S, HOUR_S + 60]))
+    assert np.argwhere(is_planned).tolist() == [[1, 1], [2, 1]]
     road.feed(120)
     assert np.isnan(road.read_all_means()[1:55, 1]).all()
     road.history.set_annotations([])

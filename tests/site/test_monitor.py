@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from splitcast.history.baselines import compute_typical
 from splitcast.history.history import History
 from splitcast.site.feed_monitor import FeedMonitor, list_detector_problems
 from splitcast.site.history_loader import HistoryLoader
@@ -113,13 +114,13 @@ def test_history_after_an_undo_equals_one_that_never_saw_the_import(store):
     run_operations(store.apply_operation, planner.plan_import([wrong_block], "wrong"))
     loader.load_changes()
     origins = START + 60 * np.arange(1000, 4000, 250)
-    loader.history.read_window(origins)
+    loader.history.read_means(origins)
     version = loader.history.version
     run_operations(store.apply_operation, planner.plan_reversal(store.list_changes()[0], True))
     loader.rebuild_if_outdated()
     assert loader.history.version > version
     assert loader.history.latest_timestamp == clean.history.latest_timestamp
-    for read in (History.get_labels, lambda history, times: history.read_window(times).profile):
+    for read in (History.get_labels, compute_typical):
         np.testing.assert_array_equal(read(loader.history, origins), read(clean.history, origins))
 
 

@@ -6,15 +6,13 @@ from itertools import pairwise
 
 import numpy as np
 
-from splitcast.history.arrays import Floats, Integers
+from splitcast.history.arrays import Booleans, Floats, Integers
 from splitcast.history.feed_health import FeedHealth, ScreeningReport, Span, find_suspect_spans
-from splitcast.history.legacy import LegacyHistory
 from splitcast.history.periods import mark_periods, resolve_annotations
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.closures import find_nearby_detectors
 from splitcast.history.screening.snapshot import decode_snapshot, encode_snapshot
 from splitcast.history.time_grid import DAY_S, TimeGrid
-from splitcast.history.window import LiveWindow, Window
 from splitcast.region.annotations import Annotation
 from splitcast.region.manifest import Link, Quantity, RegionParameters
 from splitcast.region.readings import ReadingBlock
@@ -40,13 +38,6 @@ class History:
         self._readings = ScreenedReadings(parameters, self.grid, nearby)
         self._health: tuple[object, FeedHealth] | None = None
         self._write_lock = threading.RLock()
-        self._legacy = LegacyHistory(parameters, detector_ids)
-
-    def read_live_window(self, origin: int) -> LiveWindow:
-        return self._legacy.read_live_window(origin)
-
-    def read_window(self, origins: Integers, hidden_s: Integers | int = 0) -> Window:
-        return self._legacy.read_window(origins, hidden_s)
 
     def add_readings(self, block: ReadingBlock) -> None:
         """Merge block. NaN values, unknown detectors and rows before the window are ignored."""
@@ -57,7 +48,6 @@ class History:
         is_changed = False
         try:
             for block in blocks:
-                self._legacy.add_readings(block)
                 rows, values = self._align_block(block)
                 day_starts = np.flatnonzero(
                     np.diff(rows * self.grid.interval_s // DAY_S, prepend=-1)
@@ -94,7 +84,7 @@ class History:
         with self._write_lock:
             other._readings.set_periods(self._readings.screener.periods)
             other._readings.set_nearby(self._readings.screener.nearby)
-            self._readings, self._legacy = other._readings, other._legacy
+            self._readings = other._readings
             self._publish_changes()
 
     def export_snapshot(self) -> bytes | None:
@@ -142,6 +132,11 @@ class History:
         column = None if detector_id is None else self._columns[detector_id]
         return self._readings.read_actual_values(end_times // self.grid.interval_s - 1, column)
 
+    def find_planned_bins(self, end_times: Integers) -> Booleans:
+        """Return [*end_times.shape, D]: the bins in a declared event, which are not trained on."""
+        rows = end_times // self.grid.interval_s - 1
+        return mark_periods(self._readings.screener.periods, "event", rows, len(self.detector_ids))
+
     def get_observed_days(self) -> float:
         """Return the days of usable readings of the detector that has the most."""
         return float(self._readings.get_observed_days().max())
@@ -161,9 +156,8 @@ class History:
         periods = self._readings.screener.periods
         if periods and self.parameters.target != "speed":
             label_rows = origin // self.grid.interval_s + self.grid.label_rows
-            rows, indices = np.unique(label_rows, return_inverse=True)
-            is_open = ~mark_periods(periods, "closure", rows, len(self.detector_ids))
-            values *= is_open[indices.reshape(label_rows.shape)].mean(axis=0).T
+            is_open = ~mark_periods(periods, "closure", label_rows, len(self.detector_ids))
+            values *= is_open.mean(axis=0).T
         return values
 
     def get_detector_flags(self, origin: int) -> dict[str, list[str]]:
@@ -193,7 +187,6 @@ class History:
             self._readings.update_means()
             latest_row = self._readings.targets.latest_row
             self.latest_timestamp = latest_row * self.grid.interval_s if latest_row >= 0 else None
-            self._legacy.version += 1
             self.version += 1
 
     def _align_block(self, block: ReadingBlock) -> tuple[Integers, dict[Quantity, Floats]]:

@@ -29,14 +29,16 @@ def resolve_annotations(
             tuple(columns[name] for name in annotation.detectors if name in columns),
         )
         for annotation in annotations
+        if not columns.keys().isdisjoint(annotation.detectors)
     )
 
 
 def mark_periods(periods: frozenset[Period], kind: Kind, rows: Integers, width: int) -> Booleans:
-    """Return [len(rows), width]: where a period of that kind applies. rows are ascending."""
-    mask = np.zeros((len(rows), width), np.bool_)
+    """Return [*rows.shape, width]: where a period of that kind applies."""
+    mask = np.zeros((rows.size, width), np.bool_)
+    first, last = (int(rows.min()), int(rows.max())) if periods else (0, 0)
     for period in periods:
-        if period.kind == kind and period.first_row <= rows[-1] and period.stop_row > rows[0]:
-            first, stop = np.searchsorted(rows, (period.first_row, period.stop_row))
-            mask[first:stop, list(period.columns)] = True
-    return mask
+        if period.kind == kind and period.first_row <= last and period.stop_row > first:
+            indices = np.flatnonzero((rows >= period.first_row) & (rows < period.stop_row))
+            mask[indices[:, None], list(period.columns)] = True
+    return mask.reshape(*rows.shape, width)

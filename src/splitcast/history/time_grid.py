@@ -33,14 +33,12 @@ class TimeGrid:
         self.interval_s = parameters.interval_s
         self.rows_per_bin = max(1, LABEL_S // self.interval_s)
         self.bin_s = self.rows_per_bin * self.interval_s
-        self.bins_per_day = DAY_S // self.bin_s
         horizons_s = 60 * np.array(HORIZONS_MIN)
-        # Offsets from the origin of each label's rows [rows_per_bin, 3] and of its bin [3].
+        # Offsets from the origin of each label's rows [rows_per_bin, 3].
         last_rows = (horizons_s - 1) // self.interval_s
         if self.interval_s < LABEL_S:
             last_rows = horizons_s // self.interval_s - 1
         self.label_rows = last_rows - np.arange(self.rows_per_bin)[:, None]
-        self.label_bins = last_rows // self.rows_per_bin
         self.label_ends_s = (last_rows + 1) * self.interval_s  # [3] offsets for read_means
         self._zone = ZoneInfo(parameters.time_zone)
         self._holidays = {(date.fromisoformat(day) - _EPOCH).days for day in parameters.holidays}
