@@ -1,0 +1,253 @@
+"""A thread-safe client for the HTTP API of one site, with or without replicas.
+
+A request goes to the replica with the fewest unanswered requests. If that fails, or is silent for
+`HEDGE_DELAY_S`, it also goes to the next one, and the first answer is returned. The earlier attempt
+stays open: during an election all replicas hold their requests, and closing those connections would
+add a burst of TLS handshakes. journal/client.md compares the alternatives.
+"""
+
+import http.client
+import math
+import random
+import secrets
+import ssl
+import time
+from collections import deque
+from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from dataclasses import dataclass
+from os import PathLike
+from typing import Any, Self
+from urllib.parse import quote, urlencode, urlsplit
+
+import msgspec
+
+from splitcast.api.forecast_schema import Forecast, Horizon, Inclusion
+from splitcast.api.readings_endpoint import IngestReply, Reading
+from splitcast.errors import InputError, SplitcastError
+
+__all__ = ["ApiError", "Client", "Forecast", "IngestReply", "Reading", "UnavailableError"]
+
+HEDGE_DELAY_S = 0.25
+HEDGE_BYTES_PER_S = 1e6  # a large body takes longer, and should not be sent twice for that
+RETRY_DELAY_S = 0.1  # after every replica has been tried
+FAILURE_PENALTY_S = 1.0  # for which a replica that failed is tried last
+# A replica that is cut off or catching up may not know a new token yet.
+AUTHORIZATION_STATUSES = (401, 403)
+
+
+class ApiError(SplitcastError):
+    """The site refused the request with the HTTP status `status`."""
+
+    def __init__(self, status: int, message: str) -> None:
+        super().__init__(f"HTTP {status}: {message}")
+        self.status = status
+
+
+class UnavailableError(SplitcastError):
+    """No replica answered within the timeout. Posted readings may or may not be stored."""
+
+
+@dataclass(frozen=True)
+class _Request:
+    path: str
+    headers: dict[str, str]
+    body: bytes | None
+    deadline: float
+
+
+class _ConnectionPool:
+    """The keep-alive connections to one replica, each used by one worker thread at a time."""
+
+    def __init__(self, url: str, context: ssl.SSLContext, connection_count: int) -> None:
+        self.url = url
+        self._parts = urlsplit(url)
+        if self._parts.scheme not in ("http", "https") or not self._parts.hostname:
+            raise InputError(f"url {url!r} must have the form https://HOST:PORT")
+        self._context = context
+        self._executor = ThreadPoolExecutor(connection_count, "splitcast-client")
+        self._idle_connections: deque[http.client.HTTPConnection] = deque()
+        self._attempts: set[Future[bytes]] = set()
+        self._failed_at = -math.inf
+        self._is_closed = False
+
+    def get_rank(self) -> tuple[bool, int, float]:
+        has_failed = time.monotonic() < self._failed_at + FAILURE_PENALTY_S
+        return has_failed, len(self._attempts), random.random()
+
+    def submit_request(self, request: _Request) -> Future[bytes]:
+        attempt = self._executor.submit(self._send_request, request)
+        self._attempts.add(attempt)
+        attempt.add_done_callback(self._attempts.discard)
+        return attempt
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._executor.shutdown(wait=False)
+        self._close_idle_connections()
+
+    def _send_request(self, request: _Request) -> bytes:
+        connection = self._pop_idle_connection() or self._create_connection()
+        connection.timeout = max(request.deadline - time.monotonic(), 0.001)
+        method = "GET" if request.body is None else "POST"
+        try:
+            if connection.sock:
+                connection.sock.settimeout(connection.timeout)
+            path = self._parts.path.rstrip("/") + request.path
+            connection.request(method, path, request.body, request.headers)
+            response = connection.getresponse()
+            content = response.read()
+        except (OSError, http.client.HTTPException):
+            self._failed_at = time.monotonic()
+            connection.close()
+            self._close_idle_connections()  # after a restart of the replica, all of them are stale
+            raise
+        self._idle_connections.append(connection)
+        if self._is_closed:
+            self._close_idle_connections()
+        if response.status == 200:
+            return content
+        if response.status >= 500:
+            self._failed_at = time.monotonic()
+        raise ApiError(response.status, content[:1000].decode(errors="replace"))
+
+    def _create_connection(self) -> http.client.HTTPConnection:
+        if self._parts.scheme == "https":
+            return http.client.HTTPSConnection(self._parts.netloc, context=self._context)
+        return http.client.HTTPConnection(self._parts.netloc)
+
+    def _pop_idle_connection(self) -> http.client.HTTPConnection | None:
+        try:
+            return self._idle_connections.pop()
+        except IndexError:
+            return None
+
+    def _close_idle_connections(self) -> None:
+        while connection := self._pop_idle_connection():
+            connection.close()
+
+
+class Client:
+    def __init__(
+        self,
+        urls: str | Iterable[str],
+        token: str,
+        ca_file: str | PathLike[str] | None = None,
+        *,
+        timeout_s: float = 10.0,
+        connection_count: int = 8,
+    ) -> None:
+        """Connect lazily to `urls`, the replicas of one site.
+
+        `ca_file` holds their api-certificate.pem files, concatenated; without it, the system's
+        authorities are trusted. `timeout_s` bounds each call with all of its retries.
+        `connection_count` is the limit per replica.
+        """
+        context = ssl.create_default_context(cafile=ca_file)
+        urls = [urls] if isinstance(urls, str) else urls
+        self._pools = [_ConnectionPool(url, context, connection_count) for url in urls]
+        if not self._pools:
+            raise InputError("urls is empty; expected the URL of at least one replica")
+        self._headers = {"Authorization": f"Bearer {token}"}
+        self._timeout_s = timeout_s
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        for pool in self._pools:
+            pool.close()
+
+    def get_forecast(
+        self,
+        detectors: str | Iterable[str] | None = None,
+        horizons: Iterable[Horizon] = (),
+        include: Iterable[Inclusion] = (),
+    ) -> Forecast:
+        """Return the current forecast; by default for all detectors and horizons."""
+        lists: dict[str, Iterable[object]] = {"horizons": horizons, "include": include}
+        query = {name: text for name, items in lists.items() if (text := _encode_list(items))}
+        if detectors is not None:
+            query["detectors"] = _encode_list(
+                [detectors] if isinstance(detectors, str) else detectors
+            )
+        path = "/v1/forecast?" + "&".join(map("=".join, query.items()))
+        return msgspec.json.decode(self._send_request(path, self._headers), type=Forecast)
+
+    def get_json(self, path: str, **query: object) -> Any:
+        """Return the reply of any other GET endpoint, such as /v1/status."""
+        path = f"{path}?{urlencode(query, doseq=True)}" if query else path
+        return msgspec.json.decode(self._send_request(path, self._headers))
+
+    def post_readings(
+        self,
+        readings: Iterable[Reading | Mapping[str, object]] | bytes,
+        content_type: str = "application/json",
+        **query: object,
+    ) -> IngestReply:
+        """Store rows, or a file's content, once. Check the reply's `rejected_count`.
+
+        All attempts have the same Idempotency-Key, so a late one cannot overwrite a correction.
+        """
+        if not isinstance(readings, bytes):
+            readings = msgspec.json.encode({"readings": list(readings)})
+        headers = {"Content-Type": content_type, "Idempotency-Key": secrets.token_hex(16)}
+        path = f"/v1/readings?{urlencode(query, doseq=True)}"
+        content = self._send_request(path, self._headers | headers, readings)
+        return msgspec.json.decode(content, type=IngestReply)
+
+    def _send_request(self, path: str, headers: dict[str, str], body: bytes | None = None) -> bytes:
+        request = _Request(path, headers, body, time.monotonic() + self._timeout_s)
+        attempts: dict[Future[bytes], _ConnectionPool] = {}
+        errors: dict[str, Exception] = {}
+        try:
+            for delay_s in self._submit_attempts(request, attempts, errors):
+                delay_s = min(delay_s, request.deadline - time.monotonic())
+                if delay_s <= 0:
+                    break
+                if not attempts:
+                    time.sleep(delay_s)
+                for attempt in wait(attempts, delay_s, FIRST_COMPLETED).done:
+                    url = attempts.pop(attempt).url
+                    try:
+                        return attempt.result()
+                    except (ApiError, OSError, http.client.HTTPException) as error:
+                        is_refused = isinstance(error, ApiError) and error.status < 500
+                        if is_refused and not _is_credential_error(error):
+                            raise
+                        errors[url] = error
+        finally:
+            for attempt in attempts:
+                attempt.cancel()
+        causes = (f"{pool.url}: {errors.get(pool.url, 'timed out')}" for pool in self._pools)
+        raise UnavailableError(f"no answer within {self._timeout_s} s; {'; '.join(causes)}")
+
+    def _submit_attempts(
+        self,
+        request: _Request,
+        attempts: dict[Future[bytes], _ConnectionPool],
+        errors: dict[str, Exception],
+    ) -> Iterator[float]:
+        """Add one attempt at a time, at most one per replica, and yield how long to wait for it."""
+        while True:
+            for pool in sorted(self._pools, key=_ConnectionPool.get_rank):
+                if pool not in attempts.values():
+                    attempts[pool.submit_request(request)] = pool
+                    yield HEDGE_DELAY_S + len(request.body or b"") / HEDGE_BYTES_PER_S
+            refusals = list(filter(_is_credential_error, errors.values()))
+            if 2 * len(refusals) > len(self._pools):
+                raise refusals[0]
+            yield RETRY_DELAY_S
+
+
+def _is_credential_error(error: Exception) -> bool:
+    if isinstance(error, ApiError):
+        return error.status in AUTHORIZATION_STATUSES
+    return isinstance(error, ssl.SSLCertVerificationError)
+
+
+def _encode_list(items: Iterable[object]) -> str:
+    return ",".join(quote(str(item), safe="") for item in items)

@@ -1,0 +1,114 @@
+"""The client's retry rules, against scripted servers. end_to_end/test_failover.py uses sites."""
+
+import json
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from splitcast.client import ApiError, Client, UnavailableError
+from splitcast.errors import InputError
+from tests.support.cluster import wait_until
+
+SILENT, DISCONNECT = "silent", "disconnect"
+
+
+class Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    disable_nagle_algorithm = True
+
+    def do_GET(self):
+        server = self.server
+        self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        server.requests.append((self.client_address, self.headers.get("Idempotency-Key")))
+        if server.status == SILENT:
+            server.released.wait()
+        if server.status == DISCONNECT:
+            self.close_connection = True
+            return
+        body = json.dumps({"url": server.url}).encode()
+        self.send_response_only(200 if server.status == SILENT else server.status)
+        self.send_header("Content-Length", len(body))
+        self.end_headers()
+        self.wfile.write(body)
+
+    def do_POST(self):
+        self.do_GET()
+
+
+@pytest.fixture
+def start_servers():
+    with ExitStack() as stack:
+
+        def start_server(status):
+            server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+            server.status, server.requests, server.released = status, [], threading.Event()
+            server.url = f"http://127.0.0.1:{server.server_port}"
+            threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+            stack.callback(server.shutdown)
+            stack.callback(server.released.set)
+            return server
+
+        def start_all(*statuses, **options):
+            servers = list(map(start_server, statuses))
+            client = Client([server.url for server in servers], "token", **options)
+            return stack.enter_context(client), servers
+
+        yield start_all
+
+
+def test_requests_are_spread_over_reused_connections(start_servers):
+    client, servers = start_servers(200, 200, 200, connection_count=2)
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(client.get_json, ["/"] * 300))
+    for server in servers:
+        assert len(server.requests) > 30
+        assert len({address for address, _ in server.requests}) <= 2
+
+
+@pytest.mark.parametrize("status", [503, 507, 401, SILENT, DISCONNECT])
+def test_a_failing_replica_is_skipped(start_servers, status):
+    client, (failing, healthy) = start_servers(status, 200)
+    for _ in range(40):
+        assert client.get_json("/") == {"url": healthy.url}
+    assert failing.requests
+    assert status == 401 or len(failing.requests) < 10
+
+
+def test_a_held_request_keeps_its_connection(start_servers):
+    client, servers = start_servers(SILENT, SILENT)
+    with ThreadPoolExecutor(1) as executor:
+        reply = executor.submit(client.get_json, "/")
+        wait_until(lambda: all(server.requests for server in servers))
+        servers[0].released.set()
+        assert reply.result() == {"url": servers[0].url}
+    assert [len(server.requests) for server in servers] == [1, 1]
+
+
+def test_attempts_of_one_post_share_a_key_and_the_timeout_names_each_cause(start_servers):
+    client, servers = start_servers(503, DISCONNECT, SILENT, timeout_s=1.0)
+    for call_count in (1, 2):
+        started_at = time.monotonic()
+        with pytest.raises(UnavailableError, match=r"HTTP 503.*closed connection.*timed out"):
+            client.post_readings([])
+        assert time.monotonic() - started_at >= 1.0
+        keys = {key for server in servers for _, key in server.requests}
+        assert len(keys - {None}) == len(keys) == call_count
+
+
+@pytest.mark.parametrize(("statuses", "attempt_count"), [((400, 400), 1), ((401, 401), 2)])
+def test_a_refusal_is_not_repeated(start_servers, statuses, attempt_count):
+    client, servers = start_servers(*statuses)
+    with pytest.raises(ApiError) as raised:
+        client.get_json("/")
+    assert raised.value.status == statuses[0]
+    assert sum(len(server.requests) for server in servers) <= attempt_count
+
+
+@pytest.mark.parametrize("urls", [[], "host:7101", "ftp://host"])
+def test_invalid_urls_are_refused(urls):
+    with pytest.raises(InputError, match="url"):
+        Client(urls, "token")

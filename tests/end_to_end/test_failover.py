@@ -1,0 +1,112 @@
+"""The Python client and deploy/haproxy.cfg in front of three real replicas, over HTTPS."""
+
+import os
+import shutil
+import signal
+import ssl
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from splitcast.client import ApiError, Client, Reading
+from tests.support.cluster import (
+    create_two_site_region,
+    reserve_ports,
+    run_cluster,
+    send_request,
+    wait_until,
+)
+from tests.support.replicas import export_readings, list_replicas, post_reading, wait_for_roles
+
+HAPROXY = shutil.which("haproxy", path=f"{os.environ['PATH']}:/usr/sbin")
+HAPROXY_CONFIGURATION = Path(__file__).parents[2] / "deploy" / "haproxy.cfg"
+PAST_TIMESTAMP = int(time.time()) // 60 * 60 - 86_400
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("failover")
+    options = ("--site-replicas", "a", 3, "--https")
+    with run_cluster(create_two_site_region(directory, *options)) as running:
+        wait_for_roles(list_replicas(running, "a"))
+        yield running
+
+
+def create_client(cluster, token_name="read_token"):
+    site = cluster.sites["a"]
+    return Client([each.url for each in site.replicas], getattr(site, token_name), site.ca_file)
+
+
+@contextmanager
+def signal_trainer(cluster, signal_number):
+    wait_for_roles(list_replicas(cluster, "a"))
+    trainer, followers = wait_for_roles(list_replicas(cluster, "a"))  # with the current pids
+    os.kill(trainer.pid, signal_number)
+    try:
+        yield followers
+    finally:
+        if signal_number == signal.SIGSTOP:
+            os.kill(trainer.pid, signal.SIGCONT)
+
+
+def test_client_selects_forecasts_and_reports_refusals(cluster):
+    site = cluster.sites["a"]
+    with create_client(cluster) as client:
+        forecast = client.get_forecast(["a2", "a1"], horizons=[60, 15])
+        assert (list(forecast.forecasts), forecast.horizons_min) == (["a2", "a1"], [60, 15])
+        assert list(client.get_forecast("a3").forecasts) == ["a3"]
+        assert client.get_json("/v1/status")["site_id"] == "a"
+        with pytest.raises(ApiError, match=r"400.*unknown detector"):
+            client.get_forecast(["a1&b"])
+        with pytest.raises(ApiError, match="403"):
+            client.post_readings([])
+    with create_client(cluster, "write_token") as client:
+        body = f"timestamp,detector_id,flow\n{PAST_TIMESTAMP},a5,3\n{PAST_TIMESTAMP},x,3\n"
+        reply = client.post_readings(body.encode(), "text/csv", dry_run=True)
+        assert (reply.accepted, reply.unknown_detectors, reply.dry_run) == (1, ["x"], True)
+    client = Client(site.url, site.read_token, cluster.sites["b"].ca_file)
+    with client, pytest.raises(ssl.SSLCertVerificationError):
+        client.get_forecast()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
+def test_client_fails_over(cluster, signal_number):
+    timestamp = PAST_TIMESTAMP + 60 * signal_number
+    with create_client(cluster) as reader, create_client(cluster, "write_token") as writer:
+        steps = [reader.get_forecast().step for _ in range(20)]
+        with signal_trainer(cluster, signal_number) as followers:
+            for flow in range(10):
+                reading = Reading(datetime.fromtimestamp(timestamp, UTC).isoformat(), "a0", flow)
+                assert writer.post_readings([reading]).accepted == 1
+                steps.append(reader.get_forecast().step)
+    assert steps == sorted(steps)
+    row = f"{datetime.fromtimestamp(timestamp, UTC):%FT%TZ},a0,9"
+    wait_until(lambda: row in export_readings(followers[0]))
+
+
+@pytest.mark.skipif(not HAPROXY, reason="haproxy is not installed")
+@pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
+def test_haproxy_fails_over(cluster, signal_number):
+    site, address = cluster.sites["a"], f"127.0.0.1:{reserve_ports(1)}"
+    environment = {"LISTEN_ADDRESS": address, "SITE_CA_FILE": site.ca_file}
+    for number, replica in enumerate(site.replicas, 1):
+        environment[f"REPLICA_{number}"] = replica.url.removeprefix("https://")
+    proxy = replace(site, url=f"http://{address}", ca_file=None)
+    wait_for_roles(list_replicas(cluster, "a"))
+    with subprocess.Popen([HAPROXY, "-f", HAPROXY_CONFIGURATION], env=environment) as process:
+        try:
+            wait_until(lambda: send_request(proxy, "/readyz").status == 200)
+            with signal_trainer(cluster, signal_number), ThreadPoolExecutor(12) as executor:
+                timestamps = [PAST_TIMESTAMP + 60 * index for index in range(6)]
+                posts = [executor.submit(post_reading, proxy, each, 5, "a1") for each in timestamps]
+                reads = list(executor.map(send_request, [proxy] * 30, ["/v1/forecast"] * 30))
+                assert [post.result().status for post in posts] == [200] * 6
+            assert [response.status for response in reads] == [200] * 30
+        finally:
+            process.kill()
