@@ -46,11 +46,13 @@ names those changes, so that a misdated feed is one `site undo` away.
 Screening is causal and profiles are robust statistics, so removing readings in place would need a
 second implementation of both. The loader builds a new history beside the old one and swaps it in: with
 50 detectors and 28 days, the problems of a 90-minute fault cleared 1.5 s after `site undo` returned.
-Meanwhile the process holds two histories.
+Meanwhile the process holds two histories: 87 MB rose to a peak of 106-111 MB and fell back to 89-95 MB.
+Clearing the history first would stay under 100 MB, but serve forecasts from a partial one for a second.
 
 `experiments/recovery_after_undo.py` lets a site train for a minute on a history that is six hours early.
 With the model of 0.3.0, its forecasts (mean 25) differed from a control's by 11.6, then by 0.55, 0.25 and
-0.13 at 5, 30 and 120 s after the undo; two controls differed by 0.04-0.09. So no weights are rolled back.
+0.13 at 5, 30 and 120 s after the undo; two controls differed by 0.04-0.09. With the pretrained model: 5.2,
+then 0.14, 0.11 and 0.08, against 0.03 between the controls. So no weights are rolled back.
 
 Readings ahead of the clock are not loaded at all, because one
 of them moves the window past the live feed.

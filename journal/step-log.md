@@ -33,3 +33,11 @@ that invalidates both slots. A backup folds the log into its copy, so its format
 
 The first two rows show a surprise: the file was created by one write, Linux cached it as one large
 folio, and each step dirtied all of it. Dropping the cache when the file is opened gave the third row.
+
+With the pretrained model, whose changing weights are larger, three more runs:
+
+| Save, CPU ms | Step, CPU ms | Save, wall ms | KB written per step |
+|---|---|---|---|
+| 0.64, 0.99 | 5.29, 5.70 | 4.4, 6.8 | 139, 245 |
+| 0.68, 1.04 | 5.33, 5.84 | 4.7, 7.5 | 145, 280 |
+| 0.68, 1.02 | 5.21, 5.48 | 4.0, 7.2 | 149, 317 |
