@@ -1,7 +1,14 @@
 """Traffic forecasters trained jointly by road operators that share no readings."""
 
 import os
+from contextlib import suppress
 
 # The matrices are too small to gain from BLAS threads, and each thread costs memory in every site.
 # OpenBLAS reads this variable when NumPy is first imported.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+
+# OpenBLAS runs its AVX2 kernels on some AMD processors that have AVX-512, and these lack its fast
+# path for small matrices. journal/model-speed.md has the gain.
+with suppress(OSError), open("/proc/cpuinfo") as _processors:
+    if {"AuthenticAMD", "avx512vl", "avx512bw", "avx512dq"} <= set(_processors.read(4096).split()):
+        os.environ.setdefault("OPENBLAS_CORETYPE", "SkylakeX")

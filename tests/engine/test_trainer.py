@@ -8,7 +8,12 @@ from tests.support.frames import GRADIENT, TRAINING, create_message
 
 def test_only_rows_with_other_samples_are_masked():
     driver = EngineDriver(model_type=ObservedModel).start_serving()
-    origin = START_WALL - 12 * 3600
+    parameters, step = driver.engine.parameters, driver.step + 1
+    origin = next(
+        origin
+        for origin in range(START_WALL, 0, -12 * 3600)
+        if (get_batch_origins(parameters, step, START_WALL) > origin - 3600).any()
+    )
     driver.deliver_frame(FIRST, create_message(TRAINING, driver.step - 1, origin, incarnation=5))
     gradient = driver.run_steps()[FIRST].messages[1]
     assert (gradient.kind, gradient.step, gradient.incarnation) == (GRADIENT, driver.step, 5)

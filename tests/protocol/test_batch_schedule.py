@@ -7,7 +7,7 @@ from tests.model.support import DAY_S, NOON, create_parameters
 
 def draw_origins(origin=NOON, **fields):
     parameters = create_parameters(history_days=28, **fields)
-    return np.concatenate([get_batch_origins(parameters, step, origin) for step in range(200)])
+    return np.concatenate([get_batch_origins(parameters, step, origin) for step in range(3200)])
 
 
 @pytest.mark.parametrize("interval_s", [60, 300, 900])
@@ -24,3 +24,9 @@ def test_sites_one_interval_apart_agree_on_almost_every_row():
 
 def test_region_seed_changes_the_samples():
     assert (draw_origins(seed=1) == draw_origins(seed=2)).mean() < 0.01
+
+
+@pytest.mark.parametrize(("replay", "expected_count"), [(True, 64), (False, 8)])
+def test_only_a_live_region_reuses_its_batches(replay, expected_count):
+    batches = draw_origins(replay=replay).reshape(3200, -1)[:64]
+    assert len(np.unique(batches, axis=0)) == expected_count

@@ -4,13 +4,14 @@ A `Tensor` takes part in NumPy's dispatch protocols, so one function serves for 
 and for training on tensors. journal/model-framework.md compares it with the libraries that do this.
 """
 
+import math
 import re
 from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from operator import itemgetter, methodcaller
 from typing import Any, Literal, cast
 
 import numpy as np
-from numpy.lib.mixins import NDArrayOperatorsMixin
 
 from splitcast.history.arrays import Floats
 
@@ -45,24 +46,40 @@ class Tape:
 
     def add_node(self, value: Floats, parents: list[tuple[int, Pullback]]) -> Floats:
         self.nodes.append(parents)
-        return cast(Floats, Tensor(value, self, len(self.nodes) - 1))
+        return Tensor(value, self, len(self.nodes) - 1)  # type: ignore[return-value]
 
 
-class Tensor(NDArrayOperatorsMixin):
+def _apply_ufunc(ufunc: np.ufunc, *inputs: Any) -> Floats:
+    values = [item.value if type(item) is Tensor else item for item in inputs]
+    output = ufunc(*values)
+    parents: list[tuple[int, Pullback]] = []
+    for item, derivative in zip(inputs, _DERIVATIVES[ufunc], strict=True):
+        if type(item) is Tensor:
+            tape = item.tape
+            parents.append(
+                (item.index, partial(_pull_back, derivative, item.shape, output, values))
+            )
+    return tape.add_node(output, parents)
+
+
+def _define_operator(ufunc: np.ufunc) -> Callable[..., Floats]:
+    return lambda first, second: _apply_ufunc(ufunc, first, second)
+
+
+class Tensor:
     __slots__ = ("index", "shape", "tape", "value")
 
     def __init__(self, value: Floats, tape: Tape, index: int) -> None:
         self.value, self.shape, self.tape, self.index = value, value.shape, tape, index
 
+    __add__ = __radd__ = _define_operator(np.add)
+    __sub__ = _define_operator(np.subtract)
+    __mul__ = _define_operator(np.multiply)
+    __truediv__ = _define_operator(np.divide)
+    __matmul__ = _define_operator(np.matmul)
+
     def __array_ufunc__(self, ufunc: np.ufunc, method: str, *inputs: Any) -> Floats:
-        values = [item.value if type(item) is Tensor else item for item in inputs]
-        output = ufunc(*values)
-        parents = [
-            (item.index, _bind_derivative(derivative, item.shape, output, values))
-            for item, derivative in zip(inputs, _DERIVATIVES[ufunc], strict=True)
-            if type(item) is Tensor
-        ]
-        return self.tape.add_node(output, parents)
+        return _apply_ufunc(ufunc, *inputs)
 
     def __array_function__(self, function: Any, types: Any, arguments: Any, options: Any) -> Floats:
         if function is np.einsum:  # of a tensor and a constant
@@ -139,15 +156,16 @@ def compute_gradients(
     return [gradients[cast(Tensor, item).index] for item in inputs]
 
 
-def _bind_derivative(
-    derivative: Callable[..., Floats], shape: tuple[int, ...], output: Floats, inputs: list[Floats]
-) -> Pullback:
-    def pull_back(output_gradient: Floats) -> Floats:
-        gradient = derivative(output_gradient, output, *inputs)
-        if gradient.shape == shape:
-            return gradient
+def _pull_back(
+    derivative: Callable[..., Floats],
+    shape: tuple[int, ...],
+    output: Floats,
+    inputs: list[Floats],
+    output_gradient: Floats,
+) -> Floats:
+    """Return the gradient of the input with `shape`, summed over the axes that were broadcast."""
+    gradient = derivative(output_gradient, output, *inputs)
+    if gradient.size != math.prod(shape):
         padded = (1,) * (gradient.ndim - len(shape)) + shape
-        axes = tuple(axis for axis, size in enumerate(padded) if size != gradient.shape[axis])
-        return (gradient.sum(axes) if axes else gradient).reshape(shape)
-
-    return pull_back
+        gradient = gradient.sum(tuple(axis for axis, size in enumerate(padded) if size == 1))
+    return gradient.reshape(shape)

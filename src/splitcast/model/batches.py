@@ -17,7 +17,7 @@ from splitcast.model.features import RELATIVE_UNIT
 from splitcast.model.network import MemberInputs, learn_profiles, split_blocks
 from splitcast.model.samples import SampleReader
 from splitcast.model.split_network import SplitNetwork
-from splitcast.protocol.batch_schedule import get_batch_origins
+from splitcast.protocol.batch_schedule import CYCLE_LENGTH, get_batch_number, get_batch_origins
 from splitcast.protocol.messages import BATCH_SIZE
 
 PREPARED_SAMPLE_COUNT = 800  # rows times detectors; more no longer fit the processor's cache
@@ -43,28 +43,30 @@ class BatchCache:
     def __init__(self, split_network: SplitNetwork, seed: int, config: ModelConfig) -> None:
         self._network, self._seed, self._config = split_network, seed, config
         sample_count = BATCH_SIZE * len(split_network.layout.detector_indices)
-        self._step_count = min(max(PREPARED_SAMPLE_COUNT // sample_count, 1), 8)
-        self._batches: dict[int, Batch] = {}
+        self._step_count = max(PREPARED_SAMPLE_COUNT // sample_count, 1)
+        self._batches: dict[int, Batch] = {}  # of one cycle, by batch number
 
     def get_batch(self, reader: SampleReader, step: int, origin: int) -> Batch:
-        """The batch may lack the readings of the last few steps, which no label needs yet."""
+        """The batch may lack the corrections that arrived since its cycle began."""
         parameters = reader.history.parameters
-        batch = self._batches.pop(step, None)
+        number, position = get_batch_number(parameters, step), step % CYCLE_LENGTH
+        batch = self._batches.get(number)
         if batch is None or (batch.origins != get_batch_origins(parameters, step, origin)).any():
-            steps = range(step, step + (self._step_count if batch is None else 1))
-            origins = np.concatenate([get_batch_origins(parameters, x, origin) for x in steps])
-            batch, *later = self._prepare_batches(reader, steps, origins)
-            if later:
-                self._batches = dict(zip(steps[1:], later, strict=True))
-        return batch
+            count = 1 if batch else min(self._step_count, CYCLE_LENGTH - position)
+            origins = [get_batch_origins(parameters, step + x, origin) for x in range(count)]
+            numbers = range(number, number + count)
+            prepared = self._prepare_batches(reader, numbers, np.concatenate(origins))
+            kept = {x: item for x, item in self._batches.items() if x >= number - position}
+            self._batches = kept | dict(zip(numbers, prepared, strict=True))
+        return self._batches[number]
 
     def _prepare_batches(
-        self, reader: SampleReader, steps: range, origins: Integers
+        self, reader: SampleReader, numbers: range, origins: Integers
     ) -> list[Batch]:
         site, config, means = self._network, self._config, reader.means
         block_count, block_size = site.layout.block_count, site.layout.block_size
         # Some rows simulate a late or stopped feed, which the neighbors see as they would live.
-        rows = range(steps.start * BATCH_SIZE, steps.stop * BATCH_SIZE)
+        rows = range(numbers.start * BATCH_SIZE, numbers.stop * BATCH_SIZE)
         digests = b"".join(xxhash.xxh3_64_digest(b"%d" % row, self._seed) for row in rows)
         fault, length, link, _ = np.frombuffer(digests, "<u2").reshape(-1, 4).T / 2**16
         shortest_s, longest_s = OUTAGE_RANGE_S
@@ -85,7 +87,7 @@ class BatchCache:
         sources = split_blocks(is_source[:, None], block_count)
         receivers, own = get_detector_signals(inputs, means)
         has_labels, is_restricted = (
-            mask.reshape(len(steps), -1).sum(axis=1) > 0
+            mask.reshape(len(numbers), -1).sum(axis=1) > 0
             for mask in (inputs.has_label, inputs.has_label.any(axis=1) > is_source)
         )
         uses_neighbors = (link >= config.local_fraction)[None, :, None]
@@ -108,4 +110,4 @@ class BatchCache:
                 signals=(receivers[rows], own[rows]),
             )
 
-        return list(map(select_batch, range(len(steps))))
+        return list(map(select_batch, range(len(numbers))))

@@ -12,6 +12,17 @@ from splitcast.region.manifest import HORIZONS_MIN, RegionParameters
 
 # Each row draws one of these window lengths, capped at history_days. Short ones favor recent data.
 WINDOW_DAYS = (2, 7, 28, 28, 366, 366, 366, 366)
+# A live site makes 600 updates per new 5-minute sample, and preparing a sample costs as much as
+# training on it. So it cycles through each set of batches several times. A replay gets its readings
+# much faster, and has no updates to spare.
+CYCLE_LENGTH = 8  # batches
+LIVE_CYCLE_COUNT = 8
+
+
+def get_batch_number(parameters: RegionParameters, batch_step: int) -> int:
+    """Steps with the same number have the same samples, as long as the origin does not move."""
+    cycle_count = 1 if parameters.replay else LIVE_CYCLE_COUNT
+    return batch_step // (CYCLE_LENGTH * cycle_count) * CYCLE_LENGTH + batch_step % CYCLE_LENGTH
 
 
 def get_batch_origins(
@@ -24,17 +35,18 @@ def get_batch_origins(
     """
     interval_s = parameters.interval_s
     newest = (origin - 60 * max(HORIZONS_MIN)) // interval_s
-    rows = _draw_rows(parameters.seed, batch_step, parameters.history_days, interval_s)
+    number = get_batch_number(parameters, batch_step)
+    rows = _draw_rows(parameters.seed, number, parameters.history_days, interval_s)
     origins = [(newest - (newest - residue) % window) * interval_s for window, residue in rows]
     return np.array(origins, np.int64)
 
 
 @lru_cache(maxsize=32)
 def _draw_rows(
-    seed: int, batch_step: int, history_days: int, interval_s: int
+    seed: int, batch_number: int, history_days: int, interval_s: int
 ) -> list[tuple[int, int]]:
     """Return each row's window length in intervals and its residue."""
-    digest = hashlib.shake_128(f"{seed}:{batch_step}".encode()).digest(8 * BATCH_SIZE)
+    digest = hashlib.shake_128(f"{seed}:{batch_number}".encode()).digest(8 * BATCH_SIZE)
     return [
         (min(WINDOW_DAYS[choice % len(WINDOW_DAYS)], history_days) * 86400 // interval_s, residue)
         for choice, residue in struct.iter_unpack("<II", digest)
