@@ -11,6 +11,7 @@ from pathlib import Path
 import click
 
 from verification.checks.faults import build_fault_reports, check_faults
+from verification.checks.replicas import build_failover_reports, check_replicas
 from verification.checks.responses import check_responses
 from verification.checks.restrictions import check_restrictions
 from verification.checks.storage import check_storage
@@ -23,6 +24,10 @@ FAULT_TEMPLATE = """\
   affected sites: {affected}; write statuses {affected_write_statuses}
   after its end:  serving {serving_delay_s} s, training {training_delay_s} s, \
 joint {joint_delay_s} s"""
+FAILOVER_TEMPLATE = """\
+{name} ({kind}, {site_id}): {summary}
+  longest gaps: serving {serving_gap_s} s, training {training_gap_s} s, joint {joint_gap_s} s; \
+catch-up {catch_up_s} s"""
 REQUESTS_TEMPLATE = (
     "{request_count:,} requests, {error_count:,} errors, "
     "p50 {p50_ms}, p99 {p99_ms}, p99.9 {p999_ms}, max {max_ms} ms"
@@ -34,6 +39,8 @@ def check_record(directory: Path, busy_host_count: int = 0) -> dict:
     reports = build_fault_reports(timeline, busy_host_count)
     findings = [*check_responses(timeline), *check_storage(timeline), *check_faults(reports)]
     findings += check_restrictions(timeline)
+    failovers = build_failover_reports(timeline)
+    findings += check_replicas(timeline, failovers)
     findings.sort(key=lambda finding: finding.promise)
     failed = [finding for finding in findings if finding.violation_count]
     return {
@@ -44,6 +51,7 @@ def check_record(directory: Path, busy_host_count: int = 0) -> dict:
         "findings": [asdict(finding) for finding in findings],
         "requests": summarize_histogram(build_histogram(timeline.requests)),
         "faults": [asdict(report) for report in reports],
+        "failovers": [asdict(report) for report in failovers],
     }
 
 
@@ -66,6 +74,10 @@ def format_result(result: dict) -> str:
         f"{fault['name']}, without the busy hosts: {REQUESTS_TEMPLATE.format(**requests)}"
         for fault in result["faults"]
         if (requests := fault["light_host_requests"])["request_count"]
+    ]
+    lines += [
+        FAILOVER_TEMPLATE.format(summary=REQUESTS_TEMPLATE.format(**report["requests"]), **report)
+        for report in result["failovers"]
     ]
     lines.append(f"violated promises: {', '.join(result['violated_promises']) or 'none'}")
     return "\n".join(lines)

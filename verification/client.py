@@ -4,10 +4,10 @@ import http.client
 import json
 import ssl
 from datetime import UTC, datetime
-from urllib.parse import urlsplit
+from urllib.parse import quote, urlsplit
 
 from verification.clock import get_time
-from verification.record import Failure, StatusPoll
+from verification.record import Failure, StatusPoll, StepPoll
 from verification.region import Site
 
 # Test regions use self-signed API certificates and tokens that protect only synthetic data.
@@ -49,10 +49,19 @@ class SiteClient:
     def poll_status(self) -> StatusPoll | None:
         sent_at = get_time()
         status, reply = self.send_request("/v1/status")
-        if status != 200:
+        # A replica that does not serve reports its own disk, which may lag behind the site.
+        if status != 200 or (self.site.replica_number and not reply["serving"]):
             return None
         fields = ("step", "update_count", "gradients_applied", "peer_bytes_sent")
-        return StatusPoll(self.site.site_id, sent_at, get_time(), *(reply[key] for key in fields))
+        values = (reply[key] for key in fields)
+        return StatusPoll(self.site.site_id, sent_at, get_time(), *values, self.site.replica_number)
+
+    def poll_step(self) -> StepPoll:
+        site, sent_at = self.site, get_time()
+        status, reply = self.send_request(f"/v1/forecast?detectors={quote(site.detectors[0])}")
+        return StepPoll(
+            site.site_id, site.replica_number, sent_at, get_time(), status, reply.get("step")
+        )
 
     def post_readings(self, detector_id: str, flows: dict[int, float]) -> tuple[int, dict]:
         """Write flows, keyed by Unix timestamp, for detector_id."""

@@ -16,9 +16,10 @@ import click
 from verification.clock import get_time
 from verification.observer import get_probe_timestamps
 from verification.record import SavedStep, SiteEvidence, write_site_evidence
-from verification.region import Region, Site, load_region
+from verification.region import Region, Site, list_replicas, load_region
 
 SITE_COMMAND = [sys.executable, "-m", "splitcast", "site"]
+AUDIT_DELAY_S = 11.0
 
 
 def read_saved_steps(site: Site) -> list[SavedStep]:
@@ -51,14 +52,17 @@ def export_readings(site: Site, timestamps: range) -> list[tuple[str, int, float
 
 
 def collect_site(site: Site, timestamps: range, record_directory: Path, started_at: float) -> None:
-    evidence = SiteEvidence(
-        site.site_id, started_at, read_saved_steps(site), export_readings(site, timestamps)
-    )
+    steps, readings = read_saved_steps(site), export_readings(site, timestamps)
+    evidence = SiteEvidence(site.site_id, started_at, steps, readings, site.replica_number)
     write_site_evidence(record_directory, evidence)
 
 
-def collect_evidence(region: Region, record_directory: Path) -> None:
-    """Call this after the clients have stopped, and before the bounded audit logs wrap."""
+def collect_evidence(region: Region, record_directory: Path, host: str | None = None) -> None:
+    """Call this after the clients have stopped, and before the bounded audit logs wrap.
+
+    A replica's audit log follows within AUDIT_DELAY_S, for which it must run on without clients.
+    """
+    replicas = [each for each in list_replicas(region.sites) if host in (None, each.host)]
     collect = partial(
         collect_site,
         timestamps=get_probe_timestamps(region),
@@ -66,15 +70,16 @@ def collect_evidence(region: Region, record_directory: Path) -> None:
         started_at=get_time(),
     )
     with ProcessPoolExecutor(len(os.sched_getaffinity(0)), get_context("spawn")) as executor:
-        list(executor.map(collect, region.sites))
+        list(executor.map(collect, replicas))
 
 
 @click.command(help=__doc__)
 @click.argument("region_directory", type=Path)
 @click.argument("record_directory", type=Path)
 @click.option("--cluster-file", "cluster_files", type=Path, multiple=True)
-def main(region_directory, record_directory, cluster_files) -> None:
-    collect_evidence(load_region(region_directory, cluster_files), record_directory)
+@click.option("--host", help="Only the sites and replicas of this host.")
+def main(region_directory, record_directory, cluster_files, host) -> None:
+    collect_evidence(load_region(region_directory, cluster_files), record_directory, host)
 
 
 if __name__ == "__main__":

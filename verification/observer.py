@@ -2,7 +2,8 @@
 
 Each probe reading goes to its own cell in the hours before the region was created, which the
 live feed never writes. Its flow has a fractional part, which no synthetic count has, so an
-export shows whether that very write survived.
+export shows whether that very write survived. Each replica of a site gets its own polls and writes,
+and more of them, because a failover lasts under a second.
 """
 
 import random
@@ -10,6 +11,7 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import product
 from pathlib import Path
 
 import click
@@ -17,7 +19,10 @@ import click
 from verification.client import SiteClient
 from verification.clock import get_time
 from verification.record import ReadingWrite, append_events, write_region
-from verification.region import Region, Site, load_region
+from verification.region import Region, Site, list_replicas, load_region
+
+REPLICA_WRITE_PERIOD_S = 0.25
+STEP_POLL_PERIOD_S = 0.05
 
 
 def get_probe_timestamps(region: Region) -> range:
@@ -52,8 +57,8 @@ def observe_region(
     write_region(record_directory, region)
     stopped = threading.Event()
 
-    def wait_for_next_request() -> bool:
-        return not stopped.wait(period_s * random.uniform(0.5, 1.5))
+    def wait_for_next_request(mean_delay_s: float = period_s) -> bool:
+        return not stopped.wait(mean_delay_s * random.uniform(0.5, 1.5))
 
     def poll_site(site: Site) -> None:
         with SiteClient(site) as client:
@@ -61,17 +66,26 @@ def observe_region(
                 if poll := client.poll_status():
                     append_events(record_directory, [poll], name)
 
+    def poll_steps(replica: Site) -> None:
+        with SiteClient(replica) as client:
+            while replica.replica_number and wait_for_next_request(STEP_POLL_PERIOD_S):
+                append_events(record_directory, [client.poll_step()], name)
+
+    timestamps = get_probe_timestamps(region)
+    cells = {site.site_id: product(timestamps, site.detectors) for site in region.sites}
+
     def write_readings(site: Site) -> None:
-        timestamps = get_probe_timestamps(region)
-        cells = ((detector, timestamp) for timestamp in timestamps for detector in site.detectors)
+        delay_s = REPLICA_WRITE_PERIOD_S if site.replica_number else period_s
         with SiteClient(site, timeout_s=15.0) as client:
-            while wait_for_next_request() and (cell := next(cells, None)):
-                append_events(record_directory, [write_probe_reading(client, *cell)], name)
+            while wait_for_next_request(delay_s) and (cell := next(cells[site.site_id], None)):
+                timestamp, detector_id = cell
+                write = write_probe_reading(client, detector_id, timestamp)
+                append_events(record_directory, [write], name)
 
     threads = [
         threading.Thread(target=target, args=(site,), daemon=True)
-        for site in region.sites
-        for target in (poll_site, write_readings)
+        for site in list_replicas(region.sites)
+        for target in (poll_site, poll_steps, write_readings)
     ]
     for thread in threads:
         thread.start()

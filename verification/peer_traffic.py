@@ -2,7 +2,8 @@
 
 Needs root and IPv4. A packet belongs to the site whose peer port it leaves, or to the local
 neighbors of the site whose peer port it goes to. If there are several, each is charged, so the
-counts are upper bounds. Sizes are those of Ethernet frames at an MTU of 1500.
+counts are upper bounds. Sizes are those of Ethernet frames at an MTU of 1500. Check the
+captures of all hosts of a replicated site together.
 """
 
 import ctypes
@@ -16,7 +17,7 @@ from pathlib import Path
 import click
 import numpy as np
 
-from verification.region import Region, load_region, select_local_sites
+from verification.region import Region, list_replicas, load_region
 
 PACKET_DTYPE = np.dtype([("time", "<f8"), ("site_index", "<u4"), ("size", "<u4")])
 WINDOW_LIMITS = {1: 100_000, 10: 500_000}  # seconds: bytes
@@ -47,15 +48,17 @@ def open_capture(ports: set[int]) -> socket.socket:
 
 def capture_packets(region: Region, host: str, path: Path) -> None:
     indexes = {site.site_id: index for index, site in enumerate(region.sites)}
-    endpoints = [
-        (socket.inet_aton(socket.gethostbyname(site.host)), site.peer_port) for site in region.sites
-    ]
+    replicas = list_replicas(region.sites)
+    endpoints = {
+        each.name: (socket.inet_aton(socket.gethostbyname(each.host)), each.peer_port)
+        for each in replicas
+    }
     by_source, by_destination = {}, {}
-    for site in select_local_sites(region, host).sites:
+    for site in (each for each in replicas if each.host == host):
         site_index = indexes[site.site_id]
-        by_source[endpoints[site_index]] = [site_index]
-        for neighbor_id in site.neighbors:
-            by_destination.setdefault(endpoints[indexes[neighbor_id]], []).append(site_index)
+        by_source[endpoints[site.name]] = [site_index]
+        for neighbor in list_replicas(region.sites[indexes[key]] for key in site.neighbors):
+            by_destination.setdefault(endpoints[neighbor.name], []).append(site_index)
     ports = {port for _, port in by_source | by_destination}
     with open_capture(ports) as capture, path.open("ab", buffering=0) as file:
         while True:
@@ -96,9 +99,10 @@ def run_capture(region_directory, cluster_file, host, path) -> None:
 
 
 @main.command("check", help="Print each site's largest windows. Exit with 1 if one breaks P7.")
-@click.argument("path", type=Path)
-def check_capture(path) -> None:
-    packets = np.sort(np.fromfile(path, PACKET_DTYPE), order="time")
+@click.argument("paths", type=Path, nargs=-1, required=True)
+def check_capture(paths) -> None:
+    packets = np.concatenate([np.fromfile(path, PACKET_DTYPE) for path in paths])
+    packets.sort(order="time")
     is_violated = False
     for site_index in np.unique(packets["site_index"]).tolist():
         rows = packets[packets["site_index"] == site_index]

@@ -7,10 +7,11 @@ verification.clock.
     region.json           the Region, without tokens
     requests-NAME-N.bin   one REQUEST_DTYPE row per forecast request (benchmarks.load_generator)
     status-NAME.jsonl     StatusPoll lines (verification.observer)
+    steps-NAME.jsonl      StepPoll lines (verification.observer)
     writes-NAME.jsonl     ReadingWrite lines (verification.observer)
     faults-NAME.jsonl     Fault lines (whoever injects the faults)
     changes-NAME.jsonl    Restriction lines (whoever reconfigures the sites)
-    sites/SITE_ID.json.gz SiteEvidence: audit log and exported readings (verification.collect)
+    sites/*.json.gz       SiteEvidence per replica: audit log and readings (verification.collect)
 """
 
 import gzip
@@ -82,6 +83,19 @@ class StatusPoll(msgspec.Struct, frozen=True):
     update_count: int
     gradients_applied: int
     peer_bytes_sent: int
+    replica_number: int = 0
+
+
+class StepPoll(msgspec.Struct, frozen=True):
+    """One GET /v1/forecast to one replica, which clients that fail over may be avoiding."""
+
+    file_prefix: ClassVar[str] = "steps"
+    site_id: str
+    replica_number: int
+    sent_at: float
+    received_at: float
+    status: int  # HTTP status, or a Failure
+    step: int | None
 
 
 class ReadingWrite(msgspec.Struct, frozen=True):
@@ -104,7 +118,8 @@ class Fault(msgspec.Struct, frozen=True):
 
     kind is one of pause, kill, power_loss, partition, network, reconfiguration, old_disk,
     empty_disk, restore (which keeps the readings), full_disk and stalled_disk. site_ids are the
-    sites it hit; for a partition, those of one side.
+    sites it hit; for a partition, those of one side. A fault of replicas has the kind minority
+    (the site must go on), replica_disk (likewise; the replica starts empty at end) or majority.
     Entries with the same name form one fault whose times differ from site to site.
     """
 
@@ -115,6 +130,8 @@ class Fault(msgspec.Struct, frozen=True):
     start: float
     end: float
     snapshot_at: float = 0.0  # old_disk, restore: when the copy was taken; later state is lost
+    # Replicas that are alive but lack a majority; for replica_disk, those that must catch up.
+    replica_numbers: list[int] = []
 
 
 class Restriction(msgspec.Struct, frozen=True):
@@ -149,9 +166,10 @@ class SiteEvidence(msgspec.Struct, frozen=True):
     collected_at: float
     saved_steps: list[SavedStep]
     readings: list[tuple[str, int, float]]  # (detector_id, timestamp, flow)
+    replica_number: int = 0
 
 
-Event = TypeVar("Event", StatusPoll, ReadingWrite, Fault, Restriction)
+Event = TypeVar("Event", StatusPoll, StepPoll, ReadingWrite, Fault, Restriction)
 
 
 def write_region(directory: Path, region: Region) -> None:
@@ -192,12 +210,11 @@ def read_requests(directory: Path, name: str = "*") -> np.ndarray:
 
 
 def write_site_evidence(directory: Path, evidence: SiteEvidence) -> None:
-    path = directory / "sites" / f"{evidence.site_id}.json.gz"
+    path = directory / "sites" / f"{evidence.site_id}-{evidence.replica_number}.json.gz"
     path.parent.mkdir(parents=True, exist_ok=True)
     path.write_bytes(gzip.compress(msgspec.json.encode(evidence)))
 
 
-def read_site_evidence(directory: Path) -> dict[str, SiteEvidence]:
+def read_site_evidence(directory: Path) -> list[SiteEvidence]:
     documents = (gzip.decompress(path.read_bytes()) for path in directory.glob("sites/*.json.gz"))
-    entries = (msgspec.json.decode(document, type=SiteEvidence) for document in documents)
-    return {entry.site_id: entry for entry in entries}
+    return [msgspec.json.decode(document, type=SiteEvidence) for document in documents]

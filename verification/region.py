@@ -3,7 +3,7 @@
 import json
 import tomllib
 from collections.abc import Iterable
-from dataclasses import dataclass, replace
+from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -27,10 +27,29 @@ class Site:
     pid: int | None
     peer_port: int = 0
     replicas: tuple[Replica, ...] = ()  # empty for a site with only one
+    replica_number: int = 0  # from 1 in the results of list_replicas; 0 for a whole site
+
+    @property
+    def name(self) -> str:
+        """Identifies a process: the site_id, with a suffix for each replica but the first."""
+        return self.site_id + (f"-r{self.replica_number}" if self.replica_number > 1 else "")
 
     @property
     def host(self) -> str:
         return urlsplit(self.url).hostname
+
+    def list_replicas(self) -> list["Site"]:
+        """Return the site once per process. A replica's peer port precedes its API port."""
+        return [
+            replace(
+                self,
+                **asdict(replica),
+                peer_port=urlsplit(replica.url).port - 1,
+                replicas=(),
+                replica_number=number,
+            )
+            for number, replica in enumerate(self.replicas, 1)
+        ] or [self]
 
 
 @dataclass(frozen=True)
@@ -39,6 +58,10 @@ class Region:
     created_at: int
     step_period_s: float
     interval_s: int
+
+
+def list_replicas(sites: Iterable[Site]) -> list[Site]:
+    return [replica for site in sites for replica in site.list_replicas()]
 
 
 def select_local_sites(region: Region, host: str) -> Region:

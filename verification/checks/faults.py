@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from verification.checks.findings import Finding
-from verification.checks.timeline import RESTART_KINDS, SiteTimeline, Timeline
+from verification.checks.timeline import REPLICA_KINDS, RESTART_KINDS, SiteTimeline, Timeline
 from verification.latency import build_histogram, summarize_histogram
 from verification.record import MODES, Failure, Fault
 
@@ -171,7 +171,8 @@ def build_fault_reports(timeline: Timeline, busy_host_count: int) -> list[FaultR
     busy_site_ids = find_busy_sites(timeline, busy_host_count)
     groups = defaultdict(list)
     for fault in timeline.faults:
-        groups[fault.name].append(fault)
+        if fault.kind not in REPLICA_KINDS:
+            groups[fault.name].append(fault)
     return [build_fault_report(timeline, parts, busy_site_ids) for parts in groups.values()]
 
 

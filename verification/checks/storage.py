@@ -55,6 +55,7 @@ def check_update_counts(site: SiteTimeline, timeline: Timeline) -> Iterator[Resu
     """Compare each poll with the highest count received before it was sent.
 
     Concurrent polls have no order, and a loss of state makes the polls before it irrelevant.
+    Another replica may report an earlier step, since only forecasts are ordered across replicas.
     """
     received = deque(sorted(site.polls, key=lambda poll: poll.received_at))
     highest, pairs = None, []
@@ -67,7 +68,12 @@ def check_update_counts(site: SiteTimeline, timeline: Timeline) -> Iterator[Resu
             if is_higher and not site.was_state_lost(earlier.sent_at, poll.received_at):
                 highest = earlier
         pairs += [(highest, poll)] if highest else []
-    yield pairs, [second.update_count < first.update_count for first, second in pairs]
+    violated = [
+        second.update_count < first.update_count
+        and (first.replica_number == second.replica_number or second.step > first.step)
+        for first, second in pairs
+    ]
+    yield pairs, violated
 
 
 def check_gradient_uniqueness(site: SiteTimeline, timeline: Timeline) -> Iterator[Results]:

@@ -8,7 +8,15 @@ from pathlib import Path
 import numpy as np
 
 from verification import record
-from verification.record import Defect, Fault, ReadingWrite, Restriction, SiteEvidence, StatusPoll
+from verification.record import (
+    Defect,
+    Fault,
+    ReadingWrite,
+    Restriction,
+    SiteEvidence,
+    StatusPoll,
+    StepPoll,
+)
 from verification.region import Region, Site
 
 CLOCK_TOLERANCE_S = 0.1  # how far the wall clocks of two machines may differ
@@ -16,6 +24,7 @@ RELOAD_DELAY_S = 1.0  # a site reads changed files at its next step, and then sa
 READING_LOSS_KINDS = ("old_disk", "empty_disk")
 STATE_LOSS_KINDS = (*READING_LOSS_KINDS, "restore")
 RESTART_KINDS = ("kill", "power_loss", *STATE_LOSS_KINDS)
+REPLICA_KINDS = ("minority", "replica_disk", "majority")
 
 
 @dataclass(frozen=True)
@@ -23,11 +32,28 @@ class SiteTimeline:
     site: Site
     responses: np.ndarray  # REQUEST_DTYPE rows with status 200, in order of arrival
     polls: list[StatusPoll]
+    step_polls: list[StepPoll]
     writes: list[ReadingWrite]
     faults: list[Fault]
     restrictions: list[Restriction]
-    evidence: SiteEvidence | None
+    replica_evidence: list[SiteEvidence]
     clock_skew_s: float  # between the times of any two responses; 0 for one generator machine
+
+    @cached_property
+    def evidence(self) -> SiteEvidence | None:
+        """Return the steps that any replica has, and the readings that all of them have."""
+        parts = self.replica_evidence
+        if len(parts) != len(self.site.list_replicas()):
+            return None
+        if len(parts) == 1:
+            return parts[0]
+        steps = {repr(entry): entry for part in parts for entry in part.saved_steps}
+        return SiteEvidence(
+            self.site.site_id,
+            min(part.collected_at for part in parts),
+            sorted(steps.values(), key=lambda entry: entry.step),
+            list(set.intersection(*(set(part.readings) for part in parts))),
+        )
 
     @property
     def saved_steps(self) -> list[record.SavedStep]:
@@ -95,8 +121,8 @@ def load_timeline(directory: Path) -> Timeline:
         if restriction.kind == "removed":
             recheck_neighbors(requests, region, restriction)
     evidence = record.read_site_evidence(directory)
-    polls, writes = defaultdict(list), defaultdict(list)
-    for event_type, groups in ((StatusPoll, polls), (ReadingWrite, writes)):
+    polls, step_polls, writes = defaultdict(list), defaultdict(list), defaultdict(list)
+    for event_type, groups in ((StatusPoll, polls), (StepPoll, step_polls), (ReadingWrite, writes)):
         for event in sorted(record.read_events(directory, event_type), key=lambda e: e.sent_at):
             groups[event.site_id].append(event)
     order = np.argsort(requests["site_index"], kind="stable")
@@ -111,10 +137,11 @@ def load_timeline(directory: Path) -> Timeline:
             site=site,
             responses=rows.take(arrival_order[is_parsed[arrival_order]]),
             polls=polls[site.site_id],
+            step_polls=step_polls[site.site_id],
             writes=writes[site.site_id],
             faults=[fault for fault in faults if site.site_id in fault.site_ids],
             restrictions=[item for item in restrictions if item.site_id == site.site_id],
-            evidence=evidence.get(site.site_id),
+            replica_evidence=[part for part in evidence if part.site_id == site.site_id],
             clock_skew_s=CLOCK_TOLERANCE_S if len(machines) > 1 else 0.0,
         )
     return Timeline(region, requests, faults, sites)

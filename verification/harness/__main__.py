@@ -15,24 +15,25 @@ import click
 from verification.checker import format_result
 from verification.harness.commands import REQUIRED_PROGRAMS, enter_namespaces
 from verification.harness.run import RunOptions, run_harness
-from verification.harness.scenarios import SCENARIOS
+from verification.harness.scenarios import ALL_SCENARIOS, REPLICA_SCENARIOS, SCENARIOS
 
 
 def parse_scenario(text: str) -> tuple[str, float]:
     name, _, seconds = text.partition("=")
-    if name not in SCENARIOS:
-        raise ValueError(f"{name!r} is not one of {', '.join(SCENARIOS)}")
-    return name, float(seconds or SCENARIOS[name].duration_s)
+    if name not in ALL_SCENARIOS:
+        raise ValueError(f"{name!r} is not one of {', '.join(ALL_SCENARIOS)}")
+    return name, float(seconds or ALL_SCENARIOS[name].duration_s)
 
 
 @click.command(
     help=__doc__,
-    epilog=f"Scenarios: {', '.join(SCENARIOS)}",
+    epilog=f"Scenarios: {', '.join(SCENARIOS)}. With --replicas: {', '.join(REPLICA_SCENARIOS)}",
     context_settings={"show_default": True},
 )
 @click.argument("directory", type=click.Path(resolve_path=True, path_type=Path))
 @click.argument("scenarios", type=parse_scenario, nargs=-1)
 @click.option("--sites", "site_count", default=20, type=click.IntRange(2))
+@click.option("--replicas", "is_replicated", is_flag=True, help="Three replicas for each site.")
 @click.option("--rate", default=1000.0, help="Forecast requests per second.")
 @click.option("--uneven", is_flag=True, help="Hubs, leaves and sites of 1 to 300 detectors.")
 @click.option("--peer-budget", default=50_000, help="Bytes per second and site.")
@@ -56,14 +57,21 @@ def parse_scenario(text: str) -> tuple[str, float]:
 def main(directory: Path, scenarios, **fields) -> None:
     if directory.exists():
         raise click.UsageError(f"{directory} already exists; choose a new directory")
-    scenarios = scenarios or [parse_scenario(name) for name in SCENARIOS]
-    needs_own_processes = fields["source"] or not all(
-        name.startswith(("no-fault", "pause-", "kill-")) for name, _ in scenarios
+    available = REPLICA_SCENARIOS if fields["is_replicated"] else SCENARIOS
+    scenarios = scenarios or [parse_scenario(name) for name in available]
+    if unsupported := {name for name, _ in scenarios} - available.keys():
+        raise click.UsageError(f"{min(unsupported)} is not one of {', '.join(available)}")
+    needs_own_processes = (
+        fields["source"]
+        or fields["is_replicated"]
+        or not all(name.startswith(("no-fault", "pause-", "kill-")) for name, _ in scenarios)
     )
     if fields["is_supervised"] and needs_own_processes:
-        raise click.UsageError("--supervised takes only no-fault, pause-* and kill-*; no --source")
+        raise click.UsageError(
+            "--supervised takes only no-fault, pause-* and kill-*; no --source or --replicas"
+        )
     has_namespaces = not fields["is_supervised"] and enter_namespaces()
-    skipped = [name for name, _ in scenarios if SCENARIOS[name].needs_root and not has_namespaces]
+    skipped = [name for name, _ in scenarios if available[name].needs_root and not has_namespaces]
     scenarios = [scenario for scenario in scenarios if scenario[0] not in skipped]
     for signal_number in (signal.SIGTERM, signal.SIGHUP):  # a frozen volume must be thawed
         signal.signal(signal_number, signal.default_int_handler)

@@ -16,7 +16,7 @@ from verification.harness.processes import SiteProcesses
 from verification.harness.results import add_result
 from verification.harness.volume import Volume
 from verification.record import Fault, append_events
-from verification.region import Region, Site
+from verification.region import Region, Site, list_replicas
 
 MAX_DISK_SITE_COUNT = 4
 
@@ -66,7 +66,7 @@ class Deployment:
 
     def wait_until_serving(self, timeout_s: float) -> list[Site]:
         """Return the sites that have served no forecast within timeout_s."""
-        pending = list(self.region.sites)
+        pending = list_replicas(self.region.sites)
 
         def poll_sites() -> bool:
             pending[:] = [site for site in pending if request_forecast(site)[0] != 200]
@@ -84,7 +84,7 @@ class Deployment:
                     append_events(self.record_directory, [poll])
 
         with ThreadPoolExecutor() as executor:
-            list(executor.map(record_status, self.region.sites))
+            list(executor.map(record_status, list_replicas(self.region.sites)))
 
     @contextmanager
     def record_fault(self, kind: str, sites: list[Site]) -> Iterator[None]:

@@ -49,7 +49,7 @@ def start_without_neighbors(deployment: Deployment, sites: list[Site], duration_
             statuses[site.site_id].append(request_forecast(site)[0])
         return False
 
-    with deployment.network.partition_sites(list(statuses)):
+    with deployment.network.partition_sites(sites):
         deployment.processes.start_sites(sites)
         wait_until(poll_sites, duration_s)
     description = "a site with lost or restored state answers 503 until it reaches a neighbor"

@@ -3,14 +3,14 @@
 import struct
 from array import array
 from dataclasses import dataclass, field
+from ipaddress import IPv4Address
 
 from verification.checks.findings import Finding
 from verification.harness.markers import find_marker_encoding
-from verification.harness.network import FIRST_SITE_ADDRESS
 from verification.harness.results import add_result
 from verification.harness.tls_stream import KeyLog, StreamError, TcpStream, TlsStream
 from verification.harness.wire_format import RecordParser
-from verification.region import Region
+from verification.region import Region, list_replicas
 
 ETHERNET_HEADER_SIZE = 14
 MTU = 1500
@@ -29,7 +29,9 @@ class Flow:
 
 class PacketInspector:
     def __init__(self, region: Region, key_log: KeyLog) -> None:
-        self._sites = dict(enumerate(region.sites, int(FIRST_SITE_ADDRESS)))
+        self._sites = {
+            int(IPv4Address(replica.host)): replica for replica in list_replicas(region.sites)
+        }
         self._key_log = key_log
         self._flows: dict[tuple[int, int, int, int], Flow] = {}
         # Per site, the time and wire size of each packet, interleaved.
@@ -43,6 +45,8 @@ class PacketInspector:
     def inspect_packet(self, sent_at: float, packet: bytes) -> None:
         first_byte, size, protocol, source, destination = IP_HEADER.unpack_from(packet)
         site, recipient = self._sites[source], self._sites.get(destination)
+        if recipient and recipient.site_id == site.site_id:
+            return  # replication, which does not leave the site
         self.packets[site.site_id].extend((sent_at, size + ETHERNET_HEADER_SIZE))
         add_result(self.completeness, site.site_id, size > MTU and f"packet of {size} bytes")
         problem = None

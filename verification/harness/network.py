@@ -1,4 +1,4 @@
-"""One network namespace per site, each linked to the harness's namespace, which is the router."""
+"""One network namespace per process, each linked to the harness's namespace, the router."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -6,6 +6,7 @@ from ipaddress import IPv4Address
 from pathlib import Path
 
 from verification.harness.commands import run_command, run_service
+from verification.region import Site, list_replicas
 
 CLIENT_ADDRESS = IPv4Address("198.18.0.1")  # in the range that RFC 2544 reserves for benchmarks
 FIRST_SITE_ADDRESS = IPv4Address("198.18.1.1")
@@ -19,6 +20,10 @@ def list_site_addresses(site_count: int) -> list[str]:
     return [str(FIRST_SITE_ADDRESS + index) for index in range(site_count)]
 
 
+def format_addresses(sites: list[Site]) -> str:
+    return "{" + ", ".join(replica.host for replica in list_replicas(sites)) + "}"
+
+
 def run_ip_commands(commands: list[str], *options: str) -> None:
     run_command("ip", *options, "-batch", "-", script="\n".join(commands))
 
@@ -26,8 +31,8 @@ def run_ip_commands(commands: list[str], *options: str) -> None:
 class Network:
     """Faults affect only forwarded packets, so clients always reach every site."""
 
-    def __init__(self, site_ids: list[str]) -> None:
-        self._addresses = dict(zip(site_ids, list_site_addresses(len(site_ids)), strict=True))
+    def __init__(self, sites: list[Site]) -> None:
+        self._addresses = {replica.name: replica.host for replica in list_replicas(sites)}
         NAMESPACE_DIRECTORY.mkdir(exist_ok=True)
         run_command("mount", "--no-mtab", "-t", "tmpfs", "harness", NAMESPACE_DIRECTORY)
         settings = {"ip_forward": 1, "conf/all/rp_filter": 0, "conf/default/rp_filter": 0}
@@ -51,9 +56,9 @@ class Network:
         return ["nsenter", f"--net={NAMESPACE_DIRECTORY / site_id}"]
 
     @contextmanager
-    def partition_sites(self, site_ids: list[str], one_way: bool = False) -> Iterator[None]:
-        """Silently drop what site_ids send to other sites and, unless one_way, the reverse."""
-        side = "{" + ", ".join(self._addresses[site_id] for site_id in site_ids) + "}"
+    def partition_sites(self, sites: list[Site], one_way: bool = False) -> Iterator[None]:
+        """Silently drop what sites send to other sites and, unless one_way, the reverse."""
+        side = format_addresses(sites)
         commands = [
             "add table ip partition",
             "add chain ip partition peers { type filter hook forward priority 0; }",

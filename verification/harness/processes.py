@@ -9,7 +9,7 @@ from pathlib import Path
 
 from verification.harness.commands import SPLITCAST, start_process
 from verification.harness.network import Network
-from verification.region import Site
+from verification.region import Site, list_replicas
 
 KEY_LOG_FILE = "tls-keys.log"
 
@@ -42,26 +42,26 @@ class SiteProcesses:
         self._environment["PYTHONPATH"] = os.pathsep.join(map(str, paths))
 
     def get_process(self, site: Site) -> subprocess.Popen:
-        return self._processes[site.site_id]
+        return self._processes[site.name]
 
     def get_log_path(self, site: Site) -> Path:
-        return self._log_directory / f"{site.site_id}.log"
+        return self._log_directory / f"{site.name}.log"
 
     def start_sites(self, sites: list[Site]) -> None:
-        for site in sites:
+        for site in list_replicas(sites):
             command = ["taskset", "--cpu-list", self._cpus] if self._cpus else []
-            command += self._network.get_command_prefix(site.site_id) if self._network else []
+            command += self._network.get_command_prefix(site.name) if self._network else []
             command += [*SPLITCAST, "site", "run", site.directory]
             with self.get_log_path(site).open("ab") as log:
-                self._processes[site.site_id] = start_process(
+                self._processes[site.name] = start_process(
                     *command, stdout=log, stderr=log, env=self._environment
                 )
 
     def kill_sites(self, sites: list[Site]) -> None:
-        kill_processes([self.get_process(site) for site in sites])
+        kill_processes([self.get_process(site) for site in list_replicas(sites)])
 
     def pause_sites(self, sites: list[Site]) -> AbstractContextManager[None]:
-        return pause_processes([self.get_process(site).pid for site in sites])
+        return pause_processes([self.get_process(site).pid for site in list_replicas(sites)])
 
 
 @contextmanager

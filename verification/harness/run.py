@@ -18,7 +18,7 @@ from verification.checker import check_record
 from verification.checks.faults import RECOVERY_WINDOW_S
 from verification.checks.findings import Finding
 from verification.clock import OFFSET_US, measure_offset_us
-from verification.collect import collect_evidence
+from verification.collect import AUDIT_DELAY_S, collect_evidence
 from verification.harness import capture
 from verification.harness.bandwidth import check_bandwidth
 from verification.harness.commands import SPLITCAST, create_region, run_service, start_process
@@ -27,12 +27,12 @@ from verification.harness.deployment import Deployment, select_disk_sites
 from verification.harness.markers import TEXT_PATTERN, plant_markers
 from verification.harness.network import Network, list_site_addresses
 from verification.harness.processes import KEY_LOG_FILE, SiteProcesses
-from verification.harness.scenarios import SCENARIOS
+from verification.harness.scenarios import ALL_SCENARIOS
 from verification.harness.supervisor import SupervisedProcesses
 from verification.harness.volume import Volume
 from verification.observer import observe_region
 from verification.record import Fault, read_events, write_region
-from verification.region import Region
+from verification.region import Region, list_replicas
 
 SERVING_TIMEOUT_S = 120.0
 GENERATOR_COUNT = 2
@@ -44,6 +44,7 @@ class RunOptions:
     directory: Path
     scenarios: list[tuple[str, float]]  # name and duration in seconds
     site_count: int
+    is_replicated: bool
     rate: float
     uneven: bool
     peer_budget: int
@@ -60,8 +61,11 @@ def create_synthetic_region(options: RunOptions) -> Region:
     arguments = ["--sites", options.site_count, "--base-port", options.base_port]
     arguments += ["--peer-budget", options.peer_budget, "--history-days", options.history_days]
     arguments += ["--uneven"] if options.uneven else []
+    replica_count = 3 if options.is_replicated else 1
+    arguments += ["--replicas", replica_count] if options.is_replicated else []
     if options.has_namespaces:
-        arguments += ["--plain-http", "--hosts", ",".join(list_site_addresses(options.site_count))]
+        addresses = list_site_addresses(options.site_count * replica_count)
+        arguments += ["--plain-http", "--hosts", ",".join(addresses)]
     return create_region(options.directory / "region", *arguments)
 
 
@@ -87,17 +91,18 @@ def deploy_region(
     with ExitStack() as stack:
         cpus = ",".join(map(str, site_cpus))
         network, volumes = None, {}
+        disk_sites = [] if options.is_replicated else select_disk_sites(region)[0]
         if options.has_namespaces:
-            network = Network([site.site_id for site in region.sites])
+            network = Network(region.sites)
             stack.enter_context(run_service(capture.__name__, record, record / KEY_LOG_FILE))
-            for site in select_disk_sites(region)[0]:
+            for site in disk_sites:
                 volumes[site.site_id] = stack.enter_context(Volume(Path(site.directory, "state")))
         processes = stack.enter_context(
             SupervisedProcesses(options.directory / "region", cpus)
             if options.is_supervised
             else SiteProcesses(record, network, cpus, options.source)
         )
-        for site in select_disk_sites(region)[0]:  # a disk fault must hit the log too
+        for site in disk_sites:  # a disk fault must hit the log too
             processes.get_log_path(site).symlink_to(Path(site.directory, "state", "site.log"))
         processes.start_sites(region.sites)
         deployment = Deployment(region, record, processes, network, volumes)
@@ -132,7 +137,7 @@ def run_scenarios(deployment: Deployment, options: RunOptions) -> None:
     for index, (name, duration_s) in enumerate(options.scenarios, 1):
         deployment.scenario_name = f"{index}:{name}"
         print(time.strftime("%T"), deployment.scenario_name, file=sys.stderr)
-        SCENARIOS[name].inject_fault(deployment, duration_s)
+        ALL_SCENARIOS[name].inject_fault(deployment, duration_s)
         deployment.wait_until_serving(SERVING_TIMEOUT_S)
         time.sleep(options.settle_s)
         deployment.record_statuses()
@@ -141,7 +146,7 @@ def run_scenarios(deployment: Deployment, options: RunOptions) -> None:
 
 def check_site_output(deployment: Deployment) -> None:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    for site in deployment.region.sites:
+    for site in list_replicas(deployment.region.sites):
         status = deployment.processes.get_process(site).poll()
         problem = status is not None and f"exit status {status}"
         deployment.add_result("P8", "no site exits by itself", site, problem)
@@ -193,6 +198,7 @@ def run_harness(options: RunOptions) -> dict:
                 process.terminate()
             generator_summary = load.wait_for_summary()
         check_site_output(deployment)
+        time.sleep(AUDIT_DELAY_S if options.is_replicated else 0)
     print(time.strftime("%T"), "checking the record", file=sys.stderr)
     collect_evidence(region, record)
     result = build_result(record, list(deployment.findings.values()), options)

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from verification.harness import disk_scenarios
+from verification.harness import disk_scenarios, replica_scenarios
 from verification.harness.deployment import Deployment, select_sites
 from verification.harness.operator_scenarios import (
     block_neighbor,
@@ -90,11 +90,10 @@ def upgrade_sites(select: Selector, deployment: Deployment, duration_s: float) -
 def partition_sites(
     select: Selector, deployment: Deployment, duration_s: float, one_way: bool = False
 ) -> None:
-    site_ids = [site.site_id for site in select(deployment)]
     # The record names both sides, so that the recovery of both is measured.
     with (
         deployment.record_fault("partition", deployment.region.sites),
-        deployment.network.partition_sites(site_ids, one_way),
+        deployment.network.partition_sites(select(deployment), one_way),
     ):
         time.sleep(duration_s)
 
@@ -151,3 +150,23 @@ SCENARIOS = {
         partial(restore_backups, keeps_directory=False), 10, needs_root=True
     ),
 }
+# These need --replicas, and hit every site at once.
+REPLICA_SCENARIOS = {
+    "kill-trainer": Scenario(partial(replica_scenarios.kill_replicas, "trainer"), 5),
+    "kill-follower": Scenario(partial(replica_scenarios.kill_replicas, "follower"), 5),
+    "pause-trainer": Scenario(partial(replica_scenarios.pause_replicas, "trainer"), 5),
+    "pause-follower": Scenario(partial(replica_scenarios.pause_replicas, "follower"), 5),
+    "isolate-trainer": Scenario(
+        partial(replica_scenarios.isolate_replicas, "trainer"), 8, needs_root=True
+    ),
+    "isolate-follower": Scenario(
+        partial(replica_scenarios.isolate_replicas, "follower"), 8, needs_root=True
+    ),
+    "mute-trainer": Scenario(
+        partial(replica_scenarios.isolate_replicas, "trainer", one_way=True), 8, needs_root=True
+    ),
+    "erase-trainer": Scenario(replica_scenarios.erase_trainers, 2),
+    "kill-majority": Scenario(replica_scenarios.kill_majorities, 5),
+    "rolling-restart": Scenario(replica_scenarios.restart_in_turn, 0),
+}
+ALL_SCENARIOS = SCENARIOS | REPLICA_SCENARIOS

@@ -48,7 +48,10 @@ def session(tmp_path) -> tuple[PacketInspector, Endpoint, Endpoint]:
         context.load_cert_chain(certificate, key)
         context.load_verify_locations(certificate)
     neighbors = {"a": ["b"], "b": ["a", "c"], "c": ["b"]}
-    sites = [Site(name, "", "", "", ids, [], "", None) for name, ids in neighbors.items()]
+    sites = [
+        Site(name, f"http://{FIRST_SITE_ADDRESS + index}", "", "", ids, [], "", None)
+        for index, (name, ids) in enumerate(neighbors.items())
+    ]
     inspector = PacketInspector(Region(sites, 0, 0.5, 60), KeyLog(key_log))
     client, server = Endpoint(contexts[0], 0, 1), Endpoint(contexts[1], 1, 0)
     packets = [client.build_packet(b"", SYN), server.build_packet(b"", SYN | ACK)]
