@@ -26,6 +26,7 @@ class ApiLimits(Struct, frozen=True):
 
 class ApiCounters(Struct):
     open_connections: int = 0
+    finished_connections: int = 0  # closed after an authenticated request
     cached_request_count: int = 0  # 200 responses that bypassed the parser
     responses_by_status: Counter[int] = field(default_factory=Counter)  # all other responses
     aborts_by_reason: Counter[str] = field(default_factory=Counter)
@@ -77,7 +78,9 @@ class ConnectionLimiter:
 
     def remove_connection(self, connection: LimitedConnection) -> None:
         self.finish_transfer(connection)
-        self._connections.discard(connection)
+        if connection in self._connections:
+            self._connections.remove(connection)
+            self._counters.finished_connections += connection.is_authenticated
         self._counters.open_connections = len(self._connections)
 
     def update_transfer(self, connection: LimitedConnection, byte_count: int) -> None:

@@ -19,6 +19,7 @@ ACCEPT_RETRY_DELAY_S = 1.0
 # Linux doubles this size. Setting it disables autotuning, under which the kernel buffers several
 # megabytes for each client that does not read.
 SOCKET_BUFFER_BYTES = 64 * 1024
+RESPONSES_PER_HANDSHAKE = 256  # on a saturated site
 
 logger = logging.getLogger(__name__)
 
@@ -46,6 +47,7 @@ class Listener:
         self._counters = counters
         self._is_tls = is_tls
         self._handshakes = HandshakeQueue()
+        self._finished_count = 0  # finished connections at the last _start_handshakes
         self._max_pending_count = MAX_PENDING_SOCKETS
         if is_tls:
             socket_limit = reserve_descriptors(MAX_TLS_CONNECTIONS + LISTEN_BACKLOG)
@@ -92,10 +94,15 @@ class Listener:
     def _start_handshakes(self, previous_response_count: int) -> None:
         """Runs once per loop iteration, so all waiting requests are answered in between.
 
-        It starts one handshake per response, the ratio of clients that use a connection once.
+        A connection that was served and closed makes room for another at once, since such clients
+        need a handshake for each request. A growing pool gets only the time that requests leave.
         """
         response_count = self._counters.get_response_count() - previous_response_count
-        for _ in range(max(response_count, 1)):
+        replaced_count = min(
+            self._counters.finished_connections - self._finished_count, ACCEPT_BATCH_SIZE
+        )
+        self._finished_count = self._counters.finished_connections
+        for _ in range(1 + replaced_count + response_count // RESPONSES_PER_HANDSHAKE):
             if client := self._handshakes.take_client():
                 self._start_connection(client)
         if self._handshakes.client_count:
