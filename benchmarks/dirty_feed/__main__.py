@@ -72,7 +72,8 @@ def run_live(topology, manifest, dataset, dirty, schedule, base_port):
 @click.option("--live", is_flag=True, help="Replay the dirty feed through two local clusters.")
 @click.option("--dirty-only", is_flag=True, help="Skip the backtests of clean data.")
 @click.option("--history-days", default=28, help="Days before the scored ones.")
-@click.option("--days", default=7, help="Scored days, which end with the readings.")
+@click.option("--days", default=7, help="Scored days.")
+@click.option("--skip-days", default=0, help="Days to leave out at the end of the readings.")
 @click.option("--initial-updates", default=1000, help="Updates before the first scored day.")
 @click.option("--seed", default=0)
 @click.option("--cores", type=int, help="[default: all]")
@@ -84,6 +85,7 @@ def main(
     dirty_only,
     history_days,
     days,
+    skip_days,
     initial_updates,
     seed,
     cores,
@@ -91,8 +93,8 @@ def main(
 ):
     manifest, recorded = load_inputs(topology, readings, seed=seed)
     day_rows = DAY_S // manifest.parameters.interval_s
-    first_row = max(recorded.row_count - (history_days + days) * day_rows, 0)
-    dataset = recorded.select_rows(first_row, recorded.row_count)
+    end_row = recorded.row_count - skip_days * day_rows
+    dataset = recorded.select_rows(max(end_row - (history_days + days) * day_rows, 0), end_row)
     rows = range(dataset.row_count - days * day_rows, dataset.row_count)
     schedule = Schedule(rows.start, rows, initial_updates)
     dirty = create_dirty_feed(manifest, dataset, rows)
@@ -101,7 +103,7 @@ def main(
     else:
         results = run_backtests(manifest, dataset, dirty, schedule, cores, dirty_only)
     has_failed = False
-    levels = checks.check_lasting_levels(manifest, dataset, rows.start)
+    levels = checks.check_lasting_levels(manifest, dataset, dataset.row_count * 2 // 3)
     for group in (checks.check_masks(manifest, recorded, dirty), levels, results):
         for description, has_passed in group:
             print(

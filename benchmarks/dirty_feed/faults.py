@@ -149,7 +149,7 @@ def _draw_rows(generator, dataset, rows, duration_s, busy_columns=None):
     hour_rows = HOUR_S // dataset.parameters.interval_s
     length = duration_s // dataset.parameters.interval_s
     values = dataset.target_values[:, busy_columns or slice(None)]
-    threshold = np.nanmean(values) if busy_columns else 0
+    threshold = np.nanmean(values[rows]) if busy_columns else 0
     for start in generator.permutation(rows[: -length - 2 * hour_rows]).tolist():
         span = values[start - hour_rows // 4 : start + length + 3 * hour_rows // 4]
         if np.isfinite(span).mean(axis=1).min() > 0.8 and np.nanmean(span) >= threshold:

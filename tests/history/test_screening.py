@@ -7,7 +7,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 from splitcast.history.baselines import predict_persistence, predict_profile
 from splitcast.history.screening.screener import Screener
-from tests.history.support import DAY_S, HOUR_S, NOON, Road
+from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON, Road
 
 
 def test_clean_readings_are_not_masked():
@@ -147,6 +147,18 @@ def test_closure_is_served_while_it_lasts_and_then_leaves_no_trace(interval_s):
     assert_array_equal(closed.history.adjust_forecasts(closed.now, model_values), 50)
     assert_array_equal(closed.read_all_means(), missing.read_all_means())
     assert_array_equal(closed.history.get_labels(np.array([NOON]))[0, columns], 0)
+
+
+def test_closure_in_the_morning_rise_is_found_from_its_first_reading():
+    road = Road(300, day_count=0)
+    hours = np.arange(0, 8 * DAY_S, 300) % DAY_S / HOUR_S
+    rates = np.where(hours < 6, 10, 300)
+    road.add_flows(
+        MONDAY, np.random.default_rng(0).poisson(rates, (16, len(rates))).T[: 7 * 288 + 78]
+    )
+    road.now = MONDAY + 7 * DAY_S + 78 * 300
+    road.add_flows(road.now, np.array([[0] * 4 + [300] * 12]))
+    assert road.history.get_detector_flags(road.now + 300) == {"closed": road.ids[:4]}
 
 
 def test_spike_does_not_reopen_a_closed_road():

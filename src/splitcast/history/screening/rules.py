@@ -59,6 +59,7 @@ class DetectorRules:
             reference.low / 2 if tolerances.is_count else NONCOUNT_ZERO_NATS * (reference.low > 0)
         )
         routine_nats = -np.log(np.where(reference.zero_rate > 0, reference.zero_rate, np.nan))
+        self._max_zero_nats = replace_nan(routine_nats, np.inf)
         self._zero_evidence = _convert_to_evidence(np.fmin(zero_nats, routine_nats))
 
     def find_spikes(
@@ -141,15 +142,24 @@ class DetectorRules:
         return is_stuck, np.minimum(evidence[-1], STUCK_EVIDENCE)
 
     def sum_zero_evidence(
-        self, values: Floats, hours: Integers, initial: Integers
+        self, values: Floats, due_counts: Floats, hours: Integers, initial: Integers
     ) -> tuple[Booleans, Integers]:
-        """Return where traffic has stopped against expectation, and the evidence [D] at the end."""
+        """Return where traffic has stopped against expectation, and the evidence [D] at the end.
+
+        due_counts is what the preceding reading suggests, which may be far above the low reference.
+        """
         limits = self._stopped_limits[hours]
         is_zero = values <= limits
         is_stopped, final = np.zeros(values.shape, np.bool_), initial.copy()
         columns = np.flatnonzero(is_zero.any(axis=0) | (initial > 0))
         if len(columns):
-            terms = self._zero_evidence[:, columns][hours] * is_zero[:, columns]
+            terms = self._zero_evidence[:, columns][hours]
+            if self._tolerances.is_count:
+                nats = np.minimum(
+                    due_counts[:, columns] / 2, self._max_zero_nats[:, columns][hours]
+                )
+                np.maximum(terms, _convert_to_evidence(nats), out=terms)
+            terms *= is_zero[:, columns]
             evidence = sum_runs(terms, (values > limits)[:, columns], initial[columns])
             is_stopped[:, columns] = evidence >= STOPPED_EVIDENCE
             final[columns] = np.minimum(evidence[-1], STOPPED_EVIDENCE)

@@ -215,7 +215,9 @@ class Screener:
         # A suspect reading does not end a run of zeros, and a zero is a zero in any larger unit.
         is_ignored = (causes != Cause.NONE) & ((values > 0) | (directions < 0)[:, None])
         trusted = np.where(is_ignored, np.float32(np.nan), values)
-        is_stopped, zero_evidence = rules.sum_zero_evidence(trusted, hours, state.zero_evidence)
+        is_stopped, zero_evidence = rules.sum_zero_evidence(
+            trusted, np.minimum(typical, filled[:-1]), hours, state.zero_evidence
+        )
         closed_rows, stop_times = self._empty_state.closed_rows, state.stop_times
         if is_stopped.any():
             was_stopped = np.vstack([state.zero_evidence >= STOPPED_EVIDENCE, is_stopped[:-1]])
