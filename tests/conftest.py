@@ -1,0 +1,9 @@
+import signal
+
+# `nohup` and a shell's `&` ignore these signals, and the commands under test would inherit that.
+for number, handler in [
+    (signal.SIGHUP, signal.SIG_DFL),
+    (signal.SIGINT, signal.default_int_handler),
+]:
+    if signal.getsignal(number) == signal.SIG_IGN:
+        signal.signal(number, handler)
