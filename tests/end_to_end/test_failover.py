@@ -90,6 +90,22 @@ def test_client_fails_over(cluster, signal_number):
     wait_until(lambda: row in export_readings(followers[0]))
 
 
+def test_late_attempt_does_not_overwrite_a_correction_after_a_failover(cluster, monkeypatch):
+    timestamp = PAST_TIMESTAMP - 60
+
+    def post_flow(replica, flow, key):
+        monkeypatch.setattr("secrets.token_hex", lambda _: key)
+        with Client(replica.url, replica.write_token, replica.ca_file) as client:
+            return client.post_readings([Reading(timestamp, "a2", flow)])
+
+    trainer, followers = wait_for_roles(list_replicas(cluster, "a"))
+    post_flow(trainer, 1, "first")
+    assert post_flow(followers[0], 2, "correction").overwritten == 1
+    with signal_trainer(cluster, signal.SIGSTOP):
+        post_flow(followers[1], 1, "first")
+        assert post_flow(followers[1], 2, "probe").overwritten == 0
+
+
 @pytest.mark.skipif(not HAPROXY, reason="haproxy is not installed")
 @pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
 def test_haproxy_fails_over(cluster, signal_number):

@@ -2,6 +2,9 @@
 
 Each scenario is NAME or NAME=SECONDS; the default is all of them. Network faults, loop devices and
 the packet capture for P6 and P7 need root. Exits with status 1 if a promise was violated.
+
+With --replicas, each scenario hits the named replica of every site. Clients still reach an isolated
+replica, a muted one receives but cannot send, and erase and stall are faults of its disk.
 """
 
 import json

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 
 from verification.client import SiteClient
@@ -163,15 +164,15 @@ def stall_disks(deployment: Deployment, duration_s: float) -> None:
     )
 
 
-def fail_all_writes(deployment: Deployment, duration_s: float) -> None:
+@contextmanager
+def limit_file_size(deployment: Deployment, site: Site) -> Iterator[None]:
     """Like a full copy-on-write file system, on which overwriting a page fails too."""
+    pid = deployment.processes.get_process(site).pid
+    limits = resource.prlimit(pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    yield
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
 
-    @contextmanager
-    def limit_file_size(site: Site) -> Iterator[None]:
-        pid = deployment.processes.get_process(site).pid
-        limits = resource.prlimit(pid, resource.RLIMIT_FSIZE)
-        resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, limits[1]))
-        yield
-        resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
 
-    refuse_writes(deployment, duration_s, "full_disk", limit_file_size)
+def fail_all_writes(deployment: Deployment, duration_s: float) -> None:
+    refuse_writes(deployment, duration_s, "full_disk", partial(limit_file_size, deployment))

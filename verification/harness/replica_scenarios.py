@@ -3,12 +3,12 @@
 import shutil
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 from verification.client import SiteClient
 from verification.clock import get_time
 from verification.harness.deployment import Deployment, wait_until
-from verification.harness.disk_scenarios import get_state_directory
+from verification.harness.disk_scenarios import copy_state, get_state_directory, limit_file_size
 from verification.record import Fault, append_events
 from verification.region import Site, list_replicas
 
@@ -84,12 +84,58 @@ def isolate_replicas(
         time.sleep(duration_s)
 
 
+def erase_state(replica: Site) -> None:
+    """The directory itself stays, because it may be a mount point."""
+    for path in get_state_directory(replica).iterdir():
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
+def roll_back_trainers(deployment: Deployment, duration_s: float) -> None:
+    replicas = select_replicas(deployment, "trainer")
+    with record_fault(deployment, "replica_disk", replicas):
+        for replica in replicas:
+            copy_state(deployment.processes, replica)
+        time.sleep(duration_s)
+        deployment.processes.kill_sites(replicas)
+        for replica in replicas:
+            erase_state(replica)
+            state = get_state_directory(replica)
+            shutil.copytree(state.with_suffix(".old"), state, dirs_exist_ok=True)
+            shutil.rmtree(state.with_suffix(".old"))
+    deployment.processes.start_sites(replicas)
+
+
+def stall_disks(role: str, deployment: Deployment, duration_s: float) -> None:
+    replicas = select_replicas(deployment, role)
+    with record_fault(deployment, "minority"), ExitStack() as stack:
+        for replica in replicas:
+            stack.enter_context(deployment.volumes[replica.name].stall_writes())
+        time.sleep(duration_s)
+
+
+def fail_all_disks(deployment: Deployment, duration_s: float) -> None:
+    """Equal disks fill up together. Like a single process, the site must go on serving."""
+    with deployment.record_fault("full_disk", deployment.region.sites), ExitStack() as stack:
+        for replica in list_replicas(deployment.region.sites):
+            stack.enter_context(limit_file_size(deployment, replica))
+        time.sleep(duration_s)
+
+
+def cut_all_power(deployment: Deployment, duration_s: float) -> None:
+    with record_fault(deployment, "majority"):
+        deployment.processes.kill_sites(deployment.region.sites)
+        for volume in deployment.volumes.values():
+            volume.drop_unsynced_writes()
+        time.sleep(duration_s)
+    deployment.processes.start_sites(deployment.region.sites)
+
+
 def erase_trainers(deployment: Deployment, duration_s: float) -> None:
     replicas = select_replicas(deployment, "trainer")
     with record_fault(deployment, "replica_disk", replicas):
         deployment.processes.kill_sites(replicas)
         for replica in replicas:
-            shutil.rmtree(get_state_directory(replica))
+            erase_state(replica)
         time.sleep(duration_s)
     deployment.processes.start_sites(replicas)
 

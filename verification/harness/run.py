@@ -91,18 +91,20 @@ def deploy_region(
     with ExitStack() as stack:
         cpus = ",".join(map(str, site_cpus))
         network, volumes = None, {}
-        disk_sites = [] if options.is_replicated else select_disk_sites(region)[0]
+        disk_sites = select_disk_sites(region)[0]
+        if options.is_replicated:
+            disk_sites = list_replicas(region.sites)
         if options.has_namespaces:
             network = Network(region.sites)
             stack.enter_context(run_service(capture.__name__, record, record / KEY_LOG_FILE))
             for site in disk_sites:
-                volumes[site.site_id] = stack.enter_context(Volume(Path(site.directory, "state")))
+                volumes[site.name] = stack.enter_context(Volume(Path(site.directory, "state")))
         processes = stack.enter_context(
             SupervisedProcesses(options.directory / "region", cpus)
             if options.is_supervised
             else SiteProcesses(record, network, cpus, options.source)
         )
-        for site in disk_sites:  # a disk fault must hit the log too
+        for site in [] if options.is_replicated else disk_sites:  # a disk fault hits the log too
             processes.get_log_path(site).symlink_to(Path(site.directory, "state", "site.log"))
         processes.start_sites(region.sites)
         deployment = Deployment(region, record, processes, network, volumes)

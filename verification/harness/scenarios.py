@@ -166,6 +166,15 @@ REPLICA_SCENARIOS = {
         partial(replica_scenarios.isolate_replicas, "trainer", one_way=True), 8, needs_root=True
     ),
     "erase-trainer": Scenario(replica_scenarios.erase_trainers, 2),
+    "old-disk-trainer": Scenario(replica_scenarios.roll_back_trainers, 5),
+    "stall-trainer": Scenario(
+        partial(replica_scenarios.stall_disks, "trainer"), 12, needs_root=True
+    ),
+    "stall-follower": Scenario(
+        partial(replica_scenarios.stall_disks, "follower"), 12, needs_root=True
+    ),
+    "fail-all-disks": Scenario(replica_scenarios.fail_all_disks, 12),
+    "power-loss-all": Scenario(replica_scenarios.cut_all_power, 1, needs_root=True),
     "kill-majority": Scenario(replica_scenarios.kill_majorities, 5),
     "rolling-restart": Scenario(replica_scenarios.restart_in_turn, 0),
 }
