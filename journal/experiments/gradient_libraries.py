@@ -57,4 +57,7 @@ for _ in range(200):
     run_step()
     durations_s.append(time.process_time() - before_s)
 added_mb = (psutil.Process().memory_full_info().uss - initial_bytes) / 1e6
-print(f"{sys.argv[1]}: cold {1000 * np.median(durations_s):.2f} ms, +{added_mb:.0f} MB, start {start_s:.2f} s")
+print(
+    f"{sys.argv[1]}: cold {1000 * np.median(durations_s):.2f} ms,",
+    f"+{added_mb:.0f} MB, start {start_s:.2f} s",
+)

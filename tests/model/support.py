@@ -45,7 +45,7 @@ class LockstepRegion:
     """Sites that exchange embeddings without delay or quantization."""
 
     def __init__(self, detector_counts, config=None, **fields):
-        self.manifest = manifest = create_manifest(detector_counts, **fields)
+        self.manifest = manifest = create_manifest(detector_counts, **{"replay": True} | fields)
         self.models, self.histories = {}, {}
         for seed, (site_id, site) in enumerate(manifest.sites.items()):
             self.models[site_id] = SiteModel(manifest, site_id, config or ModelConfig())

@@ -8,6 +8,7 @@ from splitcast.history.baselines import predict_persistence
 from splitcast.model.config import ModelConfig
 from splitcast.model.parameters import ParameterLayout, load_pretrained_weights
 from splitcast.model.trainable import Description
+from splitcast.protocol.batch_schedule import LIVE_CYCLE_COUNT
 from splitcast.region.readings import ReadingBlock
 from tests.history.support import MONDAY
 from tests.model.support import DAY_S, NOON, LockstepRegion, add_flows, generate_flows
@@ -137,9 +138,9 @@ def test_site_without_history_serves_no_value_and_then_its_recent_readings():
     history = region.clear_history("a")
     region.train_steps(16)
     assert np.isnan(region.predict_site("a")).all()
-    add_flows(history, NOON, [[50, 0], [51, 0], [49, 0]])
+    add_flows(history, NOON, [[50, 2], [51, 0], [49, 1]])
     region.train_steps(16)
-    assert_allclose(region.predict_site("a"), [[50] * 3, [0] * 3], rtol=0.25)
+    assert_allclose(region.predict_site("a"), [[50] * 3, [1] * 3], rtol=0.1, atol=1)
 
 
 @pytest.mark.parametrize(
@@ -252,3 +253,12 @@ def test_state_of_another_version_is_rejected(region):
     state["counters"][0] = 99
     with pytest.raises(StorageError, match="version 99"):
         region.models["a"].load_state(state)
+
+
+def test_live_site_learns_as_much_from_a_batch_as_a_replay_does():
+    remaining_budgets = []
+    for replay, step_count in ((True, 16), (False, 16 * LIVE_CYCLE_COUNT)):
+        region = LockstepRegion(SITES, CONFIG, replay=replay)
+        region.train_steps(step_count)
+        remaining_budgets.append(region.models["a"].get_state()["counters"][-2])
+    assert remaining_budgets[0] == pytest.approx(remaining_budgets[1])

@@ -1,6 +1,6 @@
 """A site's trainable model: batches in, gradients for the neighbors out."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import msgspec
 import numpy as np
@@ -27,6 +27,7 @@ from splitcast.model.split_network import (
 )
 from splitcast.model.trainable import STATE_VERSION, Description, TrainableWeights
 from splitcast.model.update_budget import UpdateBudget
+from splitcast.protocol.batch_schedule import CYCLE_LENGTH, get_cycle_count
 from splitcast.region.manifest import Manifest
 
 MEMBER, ENCODER = range(2)  # update budgets
@@ -39,6 +40,7 @@ class EncodedBatch:
 
     embeddings: Floats  # [neighbor, B, EMBEDDING_SIZE]
     samples: Batch
+    is_first_use: bool
     live_channels: Floats  # on the tape of their computation
     encoder_weights: Tensors  # as watched by that tape
 
@@ -53,6 +55,9 @@ class SiteModel:
     """Deterministic: the same calls give the same weights. Used by one thread."""
 
     def __init__(self, manifest: Manifest, site_id: str, config: ModelConfig) -> None:
+        # A batch that is used several times counts once, in the rate, the average and correlations.
+        self._cycle_count = get_cycle_count(manifest.parameters)
+        config = replace(config, average_decay=config.average_decay ** (1 / self._cycle_count))
         self._config = config
         seed = xxhash.xxh3_64_intdigest(f"{manifest.parameters.seed}:{site_id}".encode())
         self._network = site = SplitNetwork(manifest, site_id, config)
@@ -88,7 +93,8 @@ class SiteModel:
         weights = Tape().watch_tensors(self._encoder_weights)
         live = network.encode_groups(weights, samples.features, samples.pooling.live_weights)
         embeddings = pack_embeddings(get_value(live), samples.pooling.expectations)
-        return EncodedBatch(embeddings, samples, live, weights)
+        is_first_use = batch_step // CYCLE_LENGTH % self._cycle_count == 0
+        return EncodedBatch(embeddings, samples, is_first_use, live, weights)
 
     def train_batch(
         self,
@@ -103,11 +109,14 @@ class SiteModel:
         member_rate = encoder_rate = 0.0
         if batch.samples.has_labels:
             embeddings = arrange_slots(neighbor_embeddings, neighbor_mask)
-            self._correlations.add_rows(*batch.samples.signals, embeddings)
+            if batch.is_first_use:
+                self._correlations.add_rows(*batch.samples.signals, embeddings)
             result = TrainResult(*self._member.backpropagate_labels(batch.samples, embeddings))
-            member_rate = self._budget.spend_update(MEMBER)
+            member_rate = self._budget.spend_update(MEMBER, self._cycle_count)
         if self._backpropagate_returned(returned_gradients):
-            encoder_rate = self._config.encoder_rate_factor * self._budget.spend_update(ENCODER)
+            encoder_rate = self._config.encoder_rate_factor * self._budget.spend_update(
+                ENCODER, self._cycle_count
+            )
         rates = encoder_rate, member_rate, self._config.detector_rate_factor * member_rate
         if self._optimizer.apply_gradient(self._gradient, rates):
             self._correlations.sum_rows()

@@ -31,21 +31,14 @@ class UpdateBudget:
         new_days = max(observed_days - self._credited_days, fed_days)
         self._credited_days = min(self._credited_days + new_days, observed_days + OBSERVED_LAG_DAYS)
         self._observed_days, self._latest_timestamp = observed_days, latest_timestamp
-        self.add_updates(
-            range(len(self._remaining)),
-            (new_days - fed_days) * self._get_daily_updates()
-            + fed_days * self._get_daily_updates(self._config.max_feed_factor),
-        )
+        update_count = (new_days - fed_days) * self._get_daily_updates()
+        update_count += fed_days * self._get_daily_updates(self._config.max_feed_factor)
+        limit = observed_days * self._get_daily_updates()  # the budget of the whole window
+        self._remaining = [min(item + update_count, limit) for item in self._remaining]
 
-    def add_updates(self, groups: Sequence[int], update_count: float) -> None:
-        """Credit groups with update_count, up to the budget of the whole history window."""
-        limit = self._observed_days * self._get_daily_updates()
-        for group in groups:
-            self._remaining[group] = min(self._remaining[group] + update_count, limit)
-
-    def spend_update(self, group: int) -> float:
-        """Return the fraction of the full learning rate for the next update of group."""
-        fraction = min(1.0, self._remaining[group] / self._config.annealing_updates)
+    def spend_update(self, group: int, use_count: int = 1) -> float:
+        """Return the fraction of the full rate for one of `use_count` updates on the same batch."""
+        fraction = min(1.0, self._remaining[group] / self._config.annealing_updates) / use_count
         self._remaining[group] -= fraction
         return fraction
 

@@ -19,10 +19,14 @@ CYCLE_LENGTH = 8  # batches
 LIVE_CYCLE_COUNT = 8
 
 
+def get_cycle_count(parameters: RegionParameters) -> int:
+    return 1 if parameters.replay else LIVE_CYCLE_COUNT
+
+
 def get_batch_number(parameters: RegionParameters, batch_step: int) -> int:
     """Steps with the same number have the same samples, as long as the origin does not move."""
-    cycle_count = 1 if parameters.replay else LIVE_CYCLE_COUNT
-    return batch_step // (CYCLE_LENGTH * cycle_count) * CYCLE_LENGTH + batch_step % CYCLE_LENGTH
+    cycle, position = divmod(batch_step, CYCLE_LENGTH)
+    return cycle // get_cycle_count(parameters) * CYCLE_LENGTH + position
 
 
 def get_batch_origins(
