@@ -19,7 +19,11 @@ from splitcast.region.topology import build_manifest
 from splitcast.simulation.topology import generate_topology
 from splitcast.simulation.traffic import generate_site_readings
 from splitcast.site.replica.commands import encode_checkpoint
-from splitcast.site.replica.forecasts import PublishedStep, encode_publication
+from splitcast.site.replica.forecasts import (
+    PublishedStep,
+    encode_publication,
+    encode_saved_publication,
+)
 
 START_WALL = 1_799_913_600 + 8 * 3600
 SITE_ID = "s004"
@@ -65,7 +69,8 @@ def compare_followers(trainer, follower, now):
     forecast = trainer.publisher.get_forecast(*now)
     with measure_cpu("forecasts"):
         fallback = trainer.publisher.get_fallback_forecast()
-        messages = encode_publication(fallback), encode_publication(fallback, forecast)
+        saved = encode_saved_publication(fallback, trainer.checkpoint)
+        messages = saved, encode_publication(fallback, forecast, None)
     byte_counts["forecasts"] += sum(map(len, messages))
     with measure_cpu("forecasts, follower"):
         values = PublishedStep(messages[1]).forecast.values

@@ -13,7 +13,8 @@ from splitcast.replication.node import Node
 from splitcast.simulation.replicas.schedule import generate_schedule
 from splitcast.simulation.replicas.simulator import run_schedule
 
-# name: (class, method, source text, replacement, first seed to try)
+# name: (class, method, source text, replacement, first seed to try).
+# After a change of the protocol, run with -rP and enter the printed seeds, to keep this quick.
 BROKEN_BUILDS = {
     "no_lease_wait_in_election": (
         Node,
@@ -28,7 +29,7 @@ BROKEN_BUILDS = {
         "__init__",
         "started_at + timing",
         "started_at - 9 + timing",
-        76,
+        637,
     ),
     "no_revocation": (
         LeaseHolder,
@@ -38,16 +39,16 @@ BROKEN_BUILDS = {
         0,
     ),
     "no_fencing": (Node, "receive_message", "message.epoch == self.log.vote.epoch", "True", 0),
-    "no_drift_margin": (Leader, "_renew_lease", "* self._timing.drift_factor", "* 1.02", 0),
+    "no_drift_margin": (Leader, "_renew_lease", "* self._timing.drift_factor", "* 1.02", 140),
     "minority_acknowledgment": (Leader, "_commit_entries", "get_majority_value(", "max(", 0),
     "acknowledgment_before_write": (
         Follower,
         "build_acknowledgment",
         "min(self._matched_index, log.durable_index)",
         "self._matched_index",
-        894,
+        93,
     ),
-    "vote_without_admission": (Node, "get_standing", "self.log.vote.standing", "Standing(2)", 276),
+    "vote_without_admission": (Node, "get_standing", "self.log.vote.standing", "Standing(2)", 72),
     "no_restart_grace": (Node, "get_standing", "now < self._grace_end", "False", 559),
     "input_expiry_from_arrival": (
         LeaseGrantor,

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 class Timing:
     # Bounds the serving gap when a replica fails during a switch, which must stay below 1 s.
     lease_s: float = 0.8
-    heartbeat_period_s: float = 0.25
+    heartbeat_period_s: float = 0.27  # one between two steps, whose switches count as heartbeats
     # A duration on one clock is shortened by this factor on another: clocks may be 1% off.
     drift_factor: float = 0.97
     mean_vote_period_s: float = 0.05

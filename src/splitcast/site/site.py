@@ -198,6 +198,8 @@ class Site:
             if self.replica is None and (settings := read_replica_settings(directory)):
                 self._start_replica(settings, started_at=-math.inf)  # it has promised nothing
             self._reload_configuration()
+        if self.replica:
+            self.replica.files_changed.set()
         on_reconfigured()
 
     def _start_replica(self, settings: ReplicaSettings, started_at: float) -> None:

@@ -7,8 +7,9 @@ p DIGEST    one part of a checkpoint, shared by the steps in which it is the sam
 s INDEX     an entry's step, with the digests of its parts
 """
 
+from itertools import chain
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import lmdb
 import xxhash
@@ -51,10 +52,17 @@ class _Header(Struct, frozen=True):
     seal: int = 0
 
 
+class _Contents(NamedTuple):
+    header: _Header | None
+    indexes: range  # of the entries
+    steps: dict[int, tuple[bytes, ...]]  # the digests of each step's parts
+
+
 class ReplicaLogStore:
     def __init__(self, state_directory: Path) -> None:
         self._directory = state_directory / LOG_DIRECTORY
         self._environment = Environment(self._directory, MAP_SIZE)
+        self._contents: _Contents | None = None
         # No copy of a file has the original's change time, so a restored directory breaks the seal.
         seal_path = self._directory / SEAL_FILE
         if not seal_path.exists():
@@ -63,15 +71,9 @@ class ReplicaLogStore:
 
     def load_log(self) -> tuple[Log, AppliedState]:
         with self._environment.begin_read() as transaction:
-            header = self._read_record(transaction, HEADER_KEY, _Header) or _Header()
-            if header.format_version != FORMAT_VERSION:
-                raise StorageError(
-                    f"store {self._directory} has format version {header.format_version}, "
-                    f"expected {FORMAT_VERSION}"
-                )
+            stored_header, indexes, _ = self._read_contents(transaction)
+            header = stored_header or _Header()
             applied = self._read_record(transaction, APPLIED_KEY, AppliedState) or AppliedState()
-            entry_count = len(_list_keys(transaction, ENTRY_PREFIX))
-            indexes = range(header.base.index + 1, header.base.index + 1 + entry_count)
             entries = [self._read_entry(transaction, index) for index in indexes]
         vote = header.vote
         if header.seal != self._seal:
@@ -82,22 +84,32 @@ class ReplicaLogStore:
         self.write_log(Write(None, vote, base, base.index + 1, [], 0), applied)
 
     def write_log(self, write: Write, applied: AppliedState | None = None) -> None:
+        """Each LMDB call hands the GIL to the serving thread and back, so this makes few."""
+        header = _Header(FORMAT_VERSION, write.vote, write.base, self._seal)
+        indexes = range(write.base.index + 1, write.first_index + len(write.entries))
+        kept_indexes = range(max(indexes.start, write.step_index), write.first_index)
+        contents, self._contents = self._contents, None  # unknown after a failed commit
         with self._environment.begin_write() as transaction:
-            header = _Header(FORMAT_VERSION, write.vote, write.base, self._seal)
-            _put_record(transaction, HEADER_KEY, header)
+            contents = contents or self._read_contents(transaction)
+            steps = {index: each for index, each in contents.steps.items() if index in kept_indexes}
+            stored_parts = set(chain(*contents.steps.values()))
+            if header != contents.header:
+                _put_record(transaction, HEADER_KEY, header)
             if applied:
                 _put_record(transaction, APPLIED_KEY, applied)
-            for prefix, kept_index in (
-                (ENTRY_PREFIX, write.base.index + 1),
-                (STEP_PREFIX, max(write.base.index + 1, write.step_index)),
-            ):
-                _delete_keys(transaction, prefix, _get_key(prefix, kept_index))
-                _delete_keys(transaction, _get_key(prefix, write.first_index), prefix + b"\xff")
+            start, stop = contents.indexes.start, contents.indexes.stop
+            dropped = range(start, min(stop, indexes.start)), range(max(start, indexes.stop), stop)
+            for index in chain(*dropped):
+                transaction.delete(_get_key(ENTRY_PREFIX, index))
+            for index in contents.steps.keys() - steps.keys():
+                transaction.delete(_get_key(STEP_PREFIX, index))
             for index, entry in enumerate(write.entries, write.first_index):
                 _put_record(transaction, _get_key(ENTRY_PREFIX, index), replace(entry, step=None))
                 if entry.step:
-                    _put_step(transaction, index, entry.step)
-            self._delete_unused_parts(transaction)
+                    steps[index] = _put_step(transaction, index, entry.step, stored_parts)
+            for digest in stored_parts.difference(*steps.values()):
+                transaction.delete(PART_PREFIX + digest)
+        self._contents = _Contents(header, indexes, steps)
 
     def write_applied_state(self, applied: AppliedState) -> None:
         with self._environment.begin_write() as transaction:
@@ -125,13 +137,21 @@ class ReplicaLogStore:
             raise CorruptStoreError(f"store {self._directory} is corrupt at entry {index}")
         return replace(entry, step=replace(step, checkpoint=parts)) if step else entry
 
-    def _delete_unused_parts(self, transaction: lmdb.Transaction) -> None:
-        unused_keys = set(_list_keys(transaction, PART_PREFIX))
-        for key in _list_keys(transaction, STEP_PREFIX):
-            step = self._read_record(transaction, key, Step)
-            unused_keys -= {PART_PREFIX + digest for digest in (step.checkpoint if step else ())}
-        for key in unused_keys:
-            transaction.delete(key)
+    def _read_contents(self, transaction: lmdb.Transaction) -> _Contents:
+        header = self._read_record(transaction, HEADER_KEY, _Header)
+        if header and header.format_version != FORMAT_VERSION:
+            raise StorageError(
+                f"store {self._directory} has format version {header.format_version}, "
+                f"expected {FORMAT_VERSION}"
+            )
+        first_index = header.base.index + 1 if header else 1
+        indexes = range(first_index, first_index + len(_list_keys(transaction, ENTRY_PREFIX)))
+        steps = {
+            int.from_bytes(key[1:]): step.checkpoint
+            for key in _list_keys(transaction, STEP_PREFIX)
+            if (step := self._read_record(transaction, key, Step))
+        }
+        return _Contents(header, indexes, steps)
 
 
 def _get_key(prefix: bytes, index: int) -> bytes:
@@ -142,11 +162,17 @@ def _put_record(transaction: lmdb.Transaction, key: bytes, record: Struct) -> No
     transaction.put(key, add_checksum(msgpack.encode(record)))
 
 
-def _put_step(transaction: lmdb.Transaction, index: int, step: Step) -> None:
+def _put_step(
+    transaction: lmdb.Transaction, index: int, step: Step, stored_parts: set[bytes]
+) -> tuple[bytes, ...]:
+    """Return the digests of the step's parts, and add them to `stored_parts`."""
     digests = tuple(map(xxhash.xxh3_128_digest, step.checkpoint))
     for digest, part in zip(digests, step.checkpoint, strict=True):
-        transaction.put(PART_PREFIX + digest, part, overwrite=False)
+        if digest not in stored_parts:
+            transaction.put(PART_PREFIX + digest, part)
+            stored_parts.add(digest)
     _put_record(transaction, _get_key(STEP_PREFIX, index), replace(step, checkpoint=digests))
+    return digests
 
 
 def _list_keys(transaction: lmdb.Transaction, prefix: bytes) -> list[bytes]:
@@ -156,9 +182,3 @@ def _list_keys(transaction: lmdb.Transaction, prefix: bytes) -> list[bytes]:
         keys.append(key)
         is_found = cursor.next()
     return keys
-
-
-def _delete_keys(transaction: lmdb.Transaction, first_key: bytes, end_key: bytes) -> None:
-    cursor = transaction.cursor()
-    while cursor.set_range(first_key) and bytes(cursor.key()) < end_key:
-        cursor.delete()

@@ -7,22 +7,34 @@ from typing import Any
 import numpy as np
 from msgspec import Struct, msgpack
 
+from splitcast.engine.checkpoint import Checkpoint
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
 
 
+class _Counters(Struct, frozen=True, array_like=True):
+    step: int
+    update_count: int
+    gradient_counts: dict[str, int]
+
+
 class _Parts(Struct, frozen=True, array_like=True):
     fallback: bytes  # local-only
-    forecast: bytes  # empty if there is only the fallback
-    status: bytes  # empty if there is only the fallback
+    forecast: bytes = b""
+    status: bytes = b""
+    counters: _Counters | None = None
 
 
-def encode_publication(
-    fallback: Forecast, forecast: Forecast | None = None, status: SiteStatus | None = None
-) -> bytes:
-    encoded_forecast = _encode_forecast(forecast) if forecast else b""
+def encode_publication(fallback: Forecast, forecast: Forecast, status: SiteStatus | None) -> bytes:
     encoded_status = msgpack.encode(status) if status else b""
-    return msgpack.encode(_Parts(_encode_forecast(fallback), encoded_forecast, encoded_status))
+    parts = _Parts(_encode_forecast(fallback), _encode_forecast(forecast), encoded_status)
+    return msgpack.encode(parts)
+
+
+def encode_saved_publication(fallback: Forecast, checkpoint: Checkpoint) -> bytes:
+    """Return what is saved with a step, for a successor to serve until its own first step."""
+    counters = _Counters(checkpoint.step, checkpoint.update_count, checkpoint.gradient_counts)
+    return msgpack.encode(_Parts(_encode_forecast(fallback), counters=counters))
 
 
 class PublishedStep:
@@ -41,6 +53,14 @@ class PublishedStep:
 
     def decode_status(self) -> SiteStatus | None:
         return msgpack.decode(self._parts.status, type=SiteStatus) if self._parts.status else None
+
+    def update_counters(self, status: SiteStatus) -> None:
+        """Bring an earlier step's status to this step, if this is a saved publication."""
+        if (counters := self._parts.counters) and counters.step > status.step:
+            status.step, status.update_count = counters.step, counters.update_count
+            status.gradients_applied = sum(counters.gradient_counts.values())
+            for neighbor_id, neighbor in status.neighbors.items():
+                neighbor.gradients_applied = counters.gradient_counts.get(neighbor_id, 0)
 
     @cached_property
     def _parts(self) -> _Parts:

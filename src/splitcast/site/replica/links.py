@@ -11,6 +11,7 @@ import ssl
 from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from itertools import compress
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -58,7 +59,7 @@ class Link:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self.writer = writer
         self._reader = reader
-        # The parts of the last checkpoint on this connection. An empty part stands for its own.
+        # The last checkpoint on this connection. The next is a mask, and the parts that changed.
         self._checkpoint: tuple[bytes, ...] = ()
         timeout_ms = int(1000 * DELIVERY_TIMEOUT_S)
         raw_socket = writer.get_extra_info("socket")
@@ -101,18 +102,17 @@ class Link:
         if entry.step is None:
             return entry
         previous, self._checkpoint = dict(enumerate(self._checkpoint)), entry.step.checkpoint
-        parts = tuple(
-            b"" if part == previous.get(index) else b"." + part
-            for index, part in enumerate(self._checkpoint)
-        )
+        is_new = [part != previous.get(index) for index, part in enumerate(self._checkpoint)]
+        parts = bytes(is_new), *compress(self._checkpoint, is_new)
         return replace(entry, step=replace(entry.step, checkpoint=parts))
 
     def _restore_parts(self, entry: Entry) -> Entry:
         if entry.step is None:
             return entry
+        parts = iter(entry.step.checkpoint)
         self._checkpoint = tuple(
-            part[1:] if part else self._checkpoint[index]
-            for index, part in enumerate(entry.step.checkpoint)
+            next(parts) if is_new else self._checkpoint[index]
+            for index, is_new in enumerate(next(parts))
         )
         return replace(entry, step=replace(entry.step, checkpoint=self._checkpoint))
 

@@ -35,6 +35,7 @@ from splitcast.transport.system_clock import read_monotonic
 COMMAND_TIMEOUT_S = 10.0
 ELECTION_TIMEOUT_S = 2.0  # without a trainer for this long, a command fails at once
 POLL_PERIOD_S = 1.0
+FILE_SCAN_PERIOD_S = 10.0  # for shared files whose edits the site does not report
 FLUSH_TIMEOUT_S = 1.0
 
 StartThread = Callable[[str, Callable[[], None]], object]
@@ -61,7 +62,7 @@ class Replica:
         self._runtime = runtime
         self._get_local_status = get_local_status
         self._on_applied = on_applied
-        self._applied = threading.Event()
+        self.files_changed = threading.Event()
         self._service = service = ReplicaService(
             configuration.directory, settings, stores, loop, started_at, self._notify_threads
         )
@@ -114,7 +115,8 @@ class Replica:
                 item for item in details if not item.code.startswith("replica")
             ]
             status.serving, status.mode = forecast is not None, forecast.mode if forecast else None
-            status.step = max(status.step, forecast.step if forecast else 0)
+            if data := self._service.recent_forecasts[0]:
+                PublishedStep(data).update_counters(status)
         status.replication = self._describe_replicas()
         status.add_problems(self._list_problems(status.replication))
         return status
@@ -207,21 +209,23 @@ class Replica:
         return self._commit_command(command) is True
 
     def _notify_threads(self) -> None:
-        self._applied.set()
+        self.files_changed.set()
         self._on_applied()
 
     def _synchronize_files(self) -> None:
-        has_queue = True  # only a stopped replica's queue grows
+        has_queue, timeout_s = True, POLL_PERIOD_S  # only a stopped replica's queue grows
         while True:
-            self._applied.wait(POLL_PERIOD_S)
-            self._applied.clear()
-            if self._service.is_current and self._service.has_applied_commands:
-                try:
-                    for command in take_queued_commands(self._state_directory) if has_queue else ():
-                        self._commit_command(command)
-                    has_queue = False
-                    if self.files.synchronize_files(self._service.trainer_lease is not None):
-                        self._service.role_changed.set()  # a follower reloads them at once
-                    self._file_error = None
-                except (SplitcastError, OSError) as error:
-                    self._file_error = str(error)
+            self.files_changed.wait(timeout_s)
+            self.files_changed.clear()
+            timeout_s = POLL_PERIOD_S
+            if not (self._service.is_current and self._service.has_applied_commands):
+                continue
+            try:
+                for command in take_queued_commands(self._state_directory) if has_queue else ():
+                    self._commit_command(command)
+                has_queue = False
+                if self.files.synchronize_files(self._service.trainer_lease is not None):
+                    self._service.role_changed.set()  # a follower reloads them at once
+                self._file_error, timeout_s = None, FILE_SCAN_PERIOD_S
+            except (SplitcastError, OSError) as error:
+                self._file_error = str(error)

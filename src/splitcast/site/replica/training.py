@@ -14,7 +14,7 @@ from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.replication.leases import Publication
 from splitcast.replication.messages import Step
 from splitcast.site.replica.commands import RecordAudit, decode_checkpoint, encode_checkpoint
-from splitcast.site.replica.forecasts import encode_publication
+from splitcast.site.replica.forecasts import encode_publication, encode_saved_publication
 from splitcast.site.replica.service import ReplicaService
 from splitcast.site.runtime import SiteRuntime, TrainingEndedError
 from splitcast.storage.checkpoints import CheckpointStore
@@ -79,7 +79,8 @@ class Training:
 
     def save(self, pending: PendingStep) -> None:
         """Return once a majority has the step, with a lease that still allows sending it."""
-        forecast = encode_publication(self._runtime.engine.get_pending_fallback())
+        fallback = self._runtime.engine.get_pending_fallback()
+        forecast = encode_saved_publication(fallback, pending.checkpoint)
         step = Step(pending.checkpoint.step, forecast, encode_checkpoint(pending.checkpoint))
         command = msgpack.encode(RecordAudit(pending.audit_record))
         future = self._service.submit_step(self.epoch, step, command)
