@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from splitcast.archive import scoring
 from splitcast.archive.recorder import MAX_PENDING_ORIGINS, RECENT_ORIGIN_COUNT
 from splitcast.archive.store import RECENT_COMPARISONS, ArchiveStore
 from splitcast.errors import StorageError
@@ -16,7 +17,8 @@ from tests.support.cluster import wait_until
 
 
 @pytest.fixture
-def site(tmp_path):
+def site(tmp_path, monkeypatch):
+    monkeypatch.setattr(scoring, "MIN_LABEL_COUNT", 1)
     site = ArchivingSite(build_configuration(tmp_path, interval_s=300))
     site.add_readings(START - 300, [10])
     yield site
@@ -43,6 +45,23 @@ def test_late_and_corrected_labels_are_scored_against_the_archived_predictions(s
         "profile": [7, 15, None],
         "persistence": [7, 15, None],
     }
+
+
+def test_running_errors_do_not_reveal_the_labels_of_a_single_detector(tmp_path):
+    site = ArchivingSite(build_configuration(tmp_path, ("a",), interval_s=300))
+    labels = np.random.default_rng(0).poisson(200, 150)
+    estimates, previous_total = [], None
+    for index, label in enumerate(labels):
+        site.add_readings(START + 300 * index, [label])
+        site.record_forecast(START + 300 * (index + 1), 100)
+        error, label_count = site.recorder.running_errors["served"][0], index - 2
+        assert (error is None) == (label_count < 100)
+        if previous_total:
+            estimates.append(100 + error * label_count - previous_total)
+        previous_total = error and error * label_count
+    site.recorder.close_store()
+    known_labels = labels[-len(estimates) :]
+    assert np.abs(estimates - known_labels).mean() > 0.9 * np.abs(200 - known_labels).mean()
 
 
 def test_forecasts_and_running_errors_survive_a_restart(site):

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 from numpy.testing import assert_allclose
 
-from splitcast.history.baselines import predict_persistence, predict_profile
+from splitcast.history.baselines import predict_persistence, predict_profile, predict_typical
 from splitcast.history.history import History
 from tests.history.support import DAY_S, MONDAY, NOON, add_flows, create_parameters
 
@@ -20,6 +20,18 @@ def test_without_a_profile_both_baselines_repeat_the_newest_reading():
     add_flows(history, NOON - 600, [10, 30])
     assert predict_persistence(history, NOON).tolist() == [[30, 30, 30]]
     assert predict_profile(history, NOON).tolist() == [[30, 30, 30]]
+
+
+def test_typical_flow_of_one_day_cannot_be_inverted_to_its_readings():
+    history = History(create_parameters(), "a")
+    flows = np.random.default_rng(0).poisson(50, 288)
+    add_flows(history, NOON, flows)
+    typical = [predict_typical(history, NOON + 300 * index)[0, 0] for index in range(40)]
+    assert_allclose(np.mean(typical), 50, atol=3)
+    estimates = flows[:4].tolist()  # known, as zeros at night are
+    for value in typical:
+        estimates.append(round(9 * value - np.dot(estimates[-4:], [1, 2, 3, 2])))
+    assert np.mean(estimates[4:] == flows[4:44]) < 0.2
 
 
 @pytest.mark.parametrize(

@@ -18,7 +18,6 @@ from splitcast.region.site_configuration import SiteConfiguration
 BLOCK_COUNT = 6
 MIN_HOUR_COUNT = 12  # shorter blocks are correlated, which makes the interval too narrow
 T_QUANTILE = 2.571  # Student's t, 97.5%, BLOCK_COUNT - 1 degrees of freedom
-MIN_LABEL_COUNT = 100  # the mean error of fewer labels would disclose too much about a reading
 METHOD = (
     "Each served forecast is compared with the one that the same model made at the same moment, "
     "from the same readings, with every neighbor's input removed. That model was still trained "
@@ -112,7 +111,7 @@ def compute_period_gain(title: str, totals: NDArray[np.float64]) -> PeriodGain:
         hour_count=len(totals),
         label_count=int(label_count),
     )
-    if label_count < MIN_LABEL_COUNT or not fallback:
+    if label_count < scoring.MIN_LABEL_COUNT or not fallback:
         return period
     period.neighbor_percent = round(100 * neighbor_count / label_count, 1)
     period.served_mae = round(served / label_count, 5)

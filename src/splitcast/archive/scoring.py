@@ -14,8 +14,9 @@ from splitcast.archive.records import PREDICTORS, ComparisonRecord, unpack_codes
 from splitcast.archive.store import RECENT_COMPARISONS, SAMPLED_COMPARISONS, ArchiveStore, Table
 from splitcast.history.history import History
 from splitcast.history.time_grid import HOUR_S
-from splitcast.region.manifest import HORIZONS_MIN
+from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN
 
+MIN_LABEL_COUNT = 100  # the mean error of fewer labels would disclose too much about a reading
 MAX_BATCH_ROWS = 8000  # origins times detectors; bounds the memory and the time of one NumPy call
 # An hour's totals are float64 [condition, total, horizon].
 ALL_FORECASTS, OUTAGE_FORECASTS = range(2)
@@ -33,7 +34,7 @@ class ErrorBatch(NamedTuple):
 
 
 def compute_running_errors(store: ArchiveStore, history: History, end: int) -> RunningErrors:
-    """Return each predictor's MAE per horizon on the same labels, or None without labels."""
+    """Return each predictor's MAE per horizon on the same labels, or None with too few labels."""
     totals = np.zeros((len(PREDICTORS), len(HORIZONS_MIN)))
     label_counts = np.zeros(len(HORIZONS_MIN))
     for batch in _read_errors(store, RECENT_COMPARISONS, history, 0, end):
@@ -42,7 +43,7 @@ def compute_running_errors(store: ArchiveStore, history: History, end: int) -> R
         label_counts += np.count_nonzero(is_scored, axis=(0, 2))
     return {
         name: [
-            float(total / count) if count else None
+            _round_mean_error(total, count, DECIMAL_COUNTS[history.parameters.target])
             for total, count in zip(horizon_totals, label_counts, strict=True)
         ]
         for name, horizon_totals in zip(PREDICTORS, totals, strict=True)
@@ -65,6 +66,17 @@ def compute_hourly_totals(
             hour = origin // HOUR_S * HOUR_S
             hourly_totals[hour] = hourly_totals.get(hour, np.zeros(TOTALS_SHAPE)) + origin_totals
     return hourly_totals
+
+
+def _round_mean_error(total: float, label_count: float, decimal_count: int) -> float | None:
+    """A read token gets this mean and the forecasts, so an exact change would reveal a label.
+
+    After rounding, the total has a resolution of at least one mean error.
+    """
+    if label_count < MIN_LABEL_COUNT:
+        return None
+    digit_count = max(int(np.log10(label_count)), 2)
+    return round(float(f"{total / label_count:.{digit_count}g}"), decimal_count)
 
 
 def _read_errors(

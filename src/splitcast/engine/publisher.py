@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.engine.forecast import Forecast, Mode
-from splitcast.history.baselines import compute_typical
+from splitcast.history.baselines import predict_typical
 from splitcast.history.history import History
 from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
 from splitcast.protocol.clock import Instant, RegionClock, compute_phase
@@ -219,7 +219,7 @@ class ForecastPublisher:
             or previous.forecast.origin != origin
         ):
             detector_flags = history.get_detector_flags(origin)
-            typical = compute_typical(history, origin + history.grid.label_ends_s).T.copy()
+            typical = predict_typical(history, origin)
             return snapshot.forecaster.encode_live(history, origin), detector_flags, typical
         is_current = previous.snapshot is snapshot
         encoding = (

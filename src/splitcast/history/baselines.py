@@ -60,6 +60,18 @@ def compute_typical(history: History, end_times: Integers) -> Floats:
     return typical
 
 
+def predict_typical(history: History, origin: int) -> Floats:
+    """Return [D, 3]: the typical values to serve, or NaN.
+
+    Flow is rounded to whole vehicles per bin. With few days of history the exact value is a known
+    filter of integer counts, which a client could invert.
+    """
+    values = compute_typical(history, origin + history.grid.label_ends_s).T.copy()
+    if history.parameters.target == "flow":
+        np.divide(np.rint(values * history.grid.rows_per_bin), history.grid.rows_per_bin, values)
+    return values
+
+
 def predict_profile(history: History, origin: int) -> Floats:
     """Return [D, 3]: the typical value at each horizon, or persistence where there is none."""
     values = compute_typical(history, origin + history.grid.label_ends_s).T.copy()

@@ -50,7 +50,8 @@ class ScreeningMonitor:
 
     def _list_problems(self, report: ScreeningReport) -> Iterator[Problem]:
         if (factor := report.scale_factor) is not None:
-            size = "near zero" if factor < 0.005 else f"about {factor:.3g} times their usual level"
+            factor = float(f"{factor:.2g}")  # a read token gets this text
+            size = "near zero" if factor < 0.005 else f"about {factor:g} times their usual level"
             yield Problem(
                 "wrong_scale",
                 "warning",
