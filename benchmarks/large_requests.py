@@ -26,10 +26,14 @@ def create_bodies(detector_ids):
         for moment in times[:2000]
         for key in detector_ids
     ]
+    table = "time;detector;flow\n" + "".join(lines)
+    form = f"--b\r\nContent-Disposition: form-data; name=data\r\n\r\n{table}\r\n--b--\r\n"
     return {
         "nested XML": ("application/xml", "<a>" * 2_700_000, 4),
         "flat XML": ("application/xml", "<a>" + "<b/>" * 2_000_000, 1),
-        "CSV, 270,000 times": ("text/csv", "time;detector;flow\n" + "".join(lines), 1),
+        "CSV, 270,000 times": ("text/csv", table, 1),
+        "the same, three at once": ("text/csv", table, 3),
+        "the same in a form": ("multipart/form-data; boundary=b", form, 1),
         "JSON, 100,000 rows": ("application/json", json.dumps({"readings": rows}), 1),
     }
 

@@ -1,4 +1,5 @@
 import random
+import tracemalloc
 
 import pytest
 
@@ -27,8 +28,15 @@ def parse_requests(data, slice_bytes=MAX_FEED_BYTES):
 def test_result_is_independent_of_segmentation(slice_bytes):
     forecast, upgrade, chunked = parse_requests(REQUEST_STREAM, slice_bytes)
     assert (forecast.path, forecast.query, forecast.body) == (b"/v1/forecast", b"detectors=a", None)
-    assert (upgrade.method, upgrade.body, upgrade.keep_alive) == (b"POST", READINGS_CSV, True)
-    assert (chunked.body, chunked.headers[b"content-type"]) == (b"abc", b"text/csv")
+    assert (upgrade.method, upgrade.body.open_stream().read(), upgrade.keep_alive) == (
+        b"POST",
+        READINGS_CSV,
+        True,
+    )
+    assert (chunked.body.open_stream().read(), chunked.headers[b"content-type"]) == (
+        b"abc",
+        b"text/csv",
+    )
 
 
 def test_raw_bytes_are_set_only_for_exactly_one_request():
@@ -96,3 +104,17 @@ def test_mutated_streams_raise_only_descriptive_errors():
             assert "callback" not in str(error)
             error_count += 1
     assert 0 < error_count < 3000
+
+
+def test_a_large_body_is_not_held_in_memory():
+    body_size = 6 << 20
+    parser = RequestParser(lambda request: None)
+    parser.feed_data(b"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n" % body_size)
+    tracemalloc.start()
+    try:
+        for _ in range(body_size // 4096):
+            parser.feed_data(b"x" * 4096)
+        assert tracemalloc.get_traced_memory()[1] < body_size / 2
+    finally:
+        tracemalloc.stop()
+    assert parser.requests[0].body.open_stream().read() == b"x" * body_size

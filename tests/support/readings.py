@@ -1,5 +1,6 @@
 """Small reading blocks, and the readings parser with a fixed clock."""
 
+import io
 from datetime import datetime
 from pathlib import Path
 from types import SimpleNamespace
@@ -10,6 +11,7 @@ from splitcast.ingest.files import parse_files
 from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.request import parse_readings_request
 from splitcast.ingest.source import SourceDescription
+from splitcast.ingest.undeclared_parts import RecentSamples
 from splitcast.region.manifest import Manifest, RegionParameters, SiteEntry
 from splitcast.region.readings import ReadingBlock
 from splitcast.region.site_configuration import SiteConfiguration
@@ -33,7 +35,12 @@ def parse_body(body, content_type="text/csv", parameters=None, detector_ids=("a"
     """Parse a request to the site "north"."""
     body = body.encode() if isinstance(body, str) else body
     return parse_readings_request(
-        body, content_type, query, create_configuration(parameters, detector_ids), NOW
+        io.BytesIO(body),
+        content_type,
+        query,
+        create_configuration(parameters, detector_ids),
+        NOW,
+        RecentSamples(),
     )
 
 

@@ -4,9 +4,10 @@ To add one, define `ENDPOINTS` in a module and list the module in `router.ENDPOI
 """
 
 import asyncio
+import io
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from typing import Any, Literal, TypeVar
+from typing import IO, Any, Literal, TypeVar
 from urllib.parse import parse_qsl
 
 import msgspec
@@ -61,9 +62,12 @@ class Call:
         except msgspec.ValidationError as error:
             raise InputError(f"invalid query parameter: {error!s:.300}") from error
 
+    def open_body(self) -> IO[bytes]:
+        return self.request.body.open_stream() if self.request.body else io.BytesIO()
+
     def parse_body(self, body_type: type[Body]) -> Body:
         try:
-            return msgspec.json.decode(self.request.body or b"", type=body_type)
+            return msgspec.json.decode(self.open_body().read(), type=body_type)
         except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
             raise InputError(f"invalid JSON body: {error!s:.300}") from error
 

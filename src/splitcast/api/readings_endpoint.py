@@ -1,6 +1,7 @@
 """POST /v1/readings."""
 
 from collections.abc import Iterator
+from functools import partial
 from itertools import chain
 from time import time
 from typing import Annotated, Any
@@ -9,6 +10,7 @@ import numpy as np
 import orjson
 import xxhash
 from msgspec import Struct
+from msgspec.structs import replace
 
 from splitcast.api.endpoint import Call, Endpoint, describe
 from splitcast.api.responses import encode_response
@@ -17,9 +19,10 @@ from splitcast.ingest.request import ReadingsQuery, parse_readings_request
 from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.storage.changes import plan_post, run_operations
 from splitcast.storage.chunks import select_rows
-from splitcast.storage.operations import Operation
+from splitcast.storage.operations import StoreReadings
 
 MAX_OPERATION_ROW_COUNT = 2880  # between two operations, the live feed can write
+IMPOSSIBLE_VALUE = np.float32(1e15)  # absorbs any reading that is added to it
 
 
 class Reading(Struct):
@@ -47,7 +50,9 @@ class IngestReply(Struct):
     rejected_by_cause: Annotated[dict[str, int], describe("Rejected rows by cause")]
     unknown_detectors: Annotated[list[str], describe("Ids that the site does not own")]
     duplicates: Annotated[int, describe("Rows that repeat a detector and interval")]
-    overwritten: Annotated[int, describe("Stored readings that got another value")]
+    overwritten: Annotated[
+        int, describe("Stored readings that got another value; in a dry run, even the same one")
+    ]
     change_id: Annotated[str | None, describe("For `splitcast site undo`, after an overwrite")]
     pending_intervals: Annotated[int, describe("Readings that still lack a part of their interval")]
     ignored_values: Annotated[dict[str, int], describe("Unusable values in accepted rows")]
@@ -56,19 +61,21 @@ class IngestReply(Struct):
 
 
 def post_readings(call: Call) -> bytes:
-    configuration = call.backend.configuration
+    configuration, request_id = call.backend.configuration, _compute_request_id(call)
     readings = parse_readings_request(
-        bytes(call.request.body or b""),
+        call.open_body(),
         call.request.headers.get(b"content-type", b"").decode("latin-1"),
         call.get_parameters(),
         configuration,
         time(),
+        call.backend.recent_samples,
     )
-    operations = _plan_operations(readings, _compute_request_id(call))
+    operations = _plan_operations(readings, request_id)
     if readings.dry_run:
-        result = run_operations(call.backend.preview_operation, operations)
+        result = run_operations(call.backend.preview_operation, map(_hide_values, operations))
     else:
         result = run_operations(call.backend.apply_operation, operations)
+        call.backend.recent_samples = readings.recent_samples or call.backend.recent_samples
         call.backend.count_posted_rows(readings.accepted_count, readings.rejection_counts)
     reply = {
         **readings.get_reply(),
@@ -79,7 +86,7 @@ def post_readings(call: Call) -> bytes:
     return encode_response(orjson.dumps(reply))
 
 
-def _plan_operations(readings: ParsedReadings, request_id: str) -> Iterator[Operation]:
+def _plan_operations(readings: ParsedReadings, request_id: str) -> Iterator[StoreReadings]:
     """Yield one operation for a live request, and several of bounded size for a long history."""
     row_count = sum(entry.row_count for entry in readings.blocks)
     if (
@@ -101,6 +108,17 @@ def _plan_operations(readings: ParsedReadings, request_id: str) -> Iterator[Oper
         yield plan_post(block, parts, request_id and f"{request_id}-{index}")
 
 
+def _hide_values(operation: StoreReadings) -> StoreReadings:
+    """If a dry run compared values, a write token could find each stored reading by guessing."""
+
+    def hide_block(block: ReadingBlock) -> ReadingBlock:
+        values = {key: array + IMPOSSIBLE_VALUE for key, array in block.values.items()}
+        return ReadingBlock(block.timestamps, block.detector_ids, values)
+
+    parts = [ReadingParts(item.period_s, hide_block(item.block)) for item in operation.parts]
+    return replace(operation, block=hide_block(operation.block), parts=parts)
+
+
 def _split_rows(block: ReadingBlock) -> Iterator[ReadingBlock]:
     for start in range(0, len(block.timestamps), MAX_OPERATION_ROW_COUNT):
         yield select_rows(block, slice(start, start + MAX_OPERATION_ROW_COUNT))
@@ -111,7 +129,8 @@ def _compute_request_id(call: Call) -> str:
     if not (key := call.request.headers.get(b"idempotency-key")):
         return ""
     digest = xxhash.xxh3_128(b"%b %b " % (key, call.request.query))
-    digest.update(call.request.body or b"")
+    for block in iter(partial(call.open_body().read, 1 << 16), b""):
+        digest.update(block)
     return digest.hexdigest()
 
 

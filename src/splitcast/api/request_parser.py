@@ -11,6 +11,7 @@ from http import HTTPStatus
 import httptools
 
 from splitcast.api.authentication import Grant
+from splitcast.api.request_body import RequestBody
 from splitcast.api.responses import HttpError
 
 MAX_HEAD_BYTES = 64 * 1024
@@ -47,7 +48,7 @@ class Request:
     def __init__(self) -> None:
         self.target = b""
         self.headers: dict[bytes, bytes] = {}  # lower-case names in _RETAINED_HEADERS
-        self.body: bytearray | None = None  # None if the head announces no body
+        self.body: RequestBody | None = None  # None if the head announces no body
         self.raw_bytes = b""  # set if one feed_data call held exactly this request
         self.grant: Grant | None = None  # set once its token is verified
 
@@ -155,7 +156,7 @@ class RequestParser:
         body = self._request.body
         assert body is not None
         _check_body_size(len(body) + len(fragment))
-        body += fragment
+        body.append_bytes(fragment)
         self._head_bytes = 0
 
     def on_message_complete(self) -> None:
@@ -172,7 +173,7 @@ class RequestParser:
         if has_body and not self._parser.should_upgrade():
             _check_body_size(content_length)
             self._admit_body(request)
-            request.body = bytearray()
+            request.body = RequestBody()
             if request.headers.get(b"expect", b"").lower() == b"100-continue":
                 self.expects_continue = self._parser.get_http_version() == "1.1"
 

@@ -113,8 +113,10 @@ def _load_document(
     # Unlike orjson and msgspec, the standard parser accepts NaN and 1e999, so one such value
     # rejects only its row.
     try:
+        text = content.decode(json.detect_encoding(content), "surrogatepass")
+        del content
         document = json.loads(
-            content, object_hook=encoder.encode_object, parse_constant=lambda _: "inf"
+            text, object_hook=encoder.encode_object, parse_constant=lambda _: "inf"
         )
     except (ValueError, RecursionError) as error:
         raise InputError(f"{source} is not valid JSON: {error}") from error

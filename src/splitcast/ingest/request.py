@@ -1,9 +1,8 @@
 """The body and the query of POST /v1/readings."""
 
-import io
 import re
 from collections.abc import Mapping
-from typing import Annotated
+from typing import IO, Annotated
 
 import msgspec
 
@@ -11,6 +10,7 @@ from splitcast.errors import InputError
 from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.report import ParsedReadings
 from splitcast.ingest.source import SourceDescription, create_description, find_description
+from splitcast.ingest.undeclared_parts import RecentSamples
 from splitcast.region.site_configuration import SiteConfiguration
 
 SOURCE = "the request body"
@@ -27,11 +27,12 @@ class ReadingsQuery(SourceDescription, frozen=True, kw_only=True):
 
 
 def parse_readings_request(
-    body: bytes,
+    body: IO[bytes],
     content_type: str,
     query: Mapping[str, str],
     configuration: SiteConfiguration,
     now: float,
+    recent_samples: RecentSamples,
 ) -> ParsedReadings:
     """Parse JSON, CSV, XML or a multipart form. Raises InputError if it is unusable as a whole."""
     fields = dict(query)
@@ -46,25 +47,27 @@ def parse_readings_request(
     parser = create_site_parser(
         create_description(fields, saved), configuration, now, MAX_CELL_COUNT
     )
+    parser.recent_samples = recent_samples
     media_type = content_type.partition(";")[0].strip().lower()
     parts = _split_form(body, content_type) if media_type == "multipart/form-data" else [body]
-    parts = [part for part in parts if not parser.load_site_table(io.BytesIO(part), SOURCE)]
+    parts = [part for part in parts if not parser.load_site_table(part, SOURCE)]
     if len(parts) != 1:
         raise InputError(
             f"{SOURCE} has {len(parts)} parts with readings; expected 1, and for DATEX II its "
             "site table as another part of the same multipart/form-data request"
         )
-    readings = parser.parse_stream(io.BytesIO(parts[0]), SOURCE, media_type == "application/json")
+    readings = parser.parse_stream(parts[0], SOURCE, media_type == "application/json")
     parser.sum_remaining_parts()
     readings.dry_run = dry_run
     return readings
 
 
-def _split_form(body: bytes, content_type: str) -> list[bytes]:
-    from email import message_from_bytes  # most running sites never need it
+def _split_form(body: IO[bytes], content_type: str) -> list[IO[bytes]]:
+    import multipart  # type: ignore[import-untyped]  # most running sites never need it
 
-    form = message_from_bytes(f"Content-Type: {content_type}\r\n\r\n".encode() + body)
-    if form.defects:
-        raise InputError(f"{SOURCE} is not a complete multipart/form-data message")
-    payloads = (part.get_payload(decode=True) for part in form.walk())
-    return [payload for payload in payloads if isinstance(payload, bytes)]
+    boundary = multipart.parse_options_header(content_type)[1].get("boundary", "")
+    try:
+        return [part.file for part in multipart.MultipartParser(body, boundary)]
+    except multipart.MultipartError as error:
+        message = f"{SOURCE} is not a complete multipart/form-data message: {error}"
+        raise InputError(message) from error
