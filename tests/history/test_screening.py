@@ -152,13 +152,30 @@ def test_closure_is_served_while_it_lasts_and_then_leaves_no_trace(interval_s):
 def test_closure_in_the_morning_rise_is_found_from_its_first_reading():
     road = Road(300, day_count=0)
     hours = np.arange(0, 8 * DAY_S, 300) % DAY_S / HOUR_S
-    rates = np.where(hours < 6, 10, 300)
+    rates = np.interp(hours, [5.5, 6.5, 20, 23], [10, 300, 300, 10])
     road.add_flows(
         MONDAY, np.random.default_rng(0).poisson(rates, (16, len(rates))).T[: 7 * 288 + 78]
     )
     road.now = MONDAY + 7 * DAY_S + 78 * 300
     road.add_flows(road.now, np.array([[0] * 4 + [300] * 12]))
     assert road.history.get_detector_flags(road.now + 300) == {"closed": road.ids[:4]}
+
+
+@pytest.mark.parametrize("mean", [0.1, 0.8, 2])
+def test_low_counts_are_not_biased(mean):
+    road = Road(day_count=0, mean=mean)
+    road.feed(8 * DAY_S)
+    expected = road.generate_flows(NOON, 8 * DAY_S).mean()
+    assert road.read_all_means()[: 8 * 1440 : 5].mean() == pytest.approx(expected, rel=0.002)
+
+
+def test_daily_step_of_the_whole_site_is_usable_once_confirmed():
+    road = Road(300, day_count=0)
+    rates = np.where(np.arange(0, 6 * DAY_S, 300) % DAY_S < 6 * HOUR_S, 10, 300)
+    road.annotate("confirmed_level", slice(None), MONDAY)
+    road.add_flows(MONDAY, np.random.default_rng(0).poisson(rates, (16, len(rates))).T)
+    spans = road.history.get_suspect_spans("d0", 0, NOON)
+    assert sum(span.end - span.start for span in spans) <= 6 * 300
 
 
 def test_spike_does_not_reopen_a_closed_road():

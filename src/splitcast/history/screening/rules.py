@@ -59,7 +59,7 @@ class DetectorRules:
             reference.low / 2 if tolerances.is_count else NONCOUNT_ZERO_NATS * (reference.low > 0)
         )
         routine_nats = -np.log(np.where(reference.zero_rate > 0, reference.zero_rate, np.nan))
-        self._max_zero_nats = replace_nan(routine_nats, np.inf)
+        self._max_zero_nats = np.fmin(routine_nats, np.inf)
         self._zero_evidence = _convert_to_evidence(np.fmin(zero_nats, routine_nats))
 
     def find_spikes(
