@@ -161,12 +161,17 @@ def test_closure_in_the_morning_rise_is_found_from_its_first_reading():
     assert road.history.get_detector_flags(road.now + 300) == {"closed": road.ids[:4]}
 
 
-@pytest.mark.parametrize("mean", [0.1, 0.8, 2])
+@pytest.mark.parametrize("mean", [0.1, 0.8, 1.3, 2, 4])
 def test_low_counts_are_not_biased(mean):
     road = Road(day_count=0, mean=mean)
     road.feed(8 * DAY_S)
     expected = road.generate_flows(NOON, 8 * DAY_S).mean()
-    assert road.read_all_means()[: 8 * 1440 : 5].mean() == pytest.approx(expected, rel=0.002)
+    assert np.nanmean(road.read_all_means()[: 8 * 1440 : 5]) == pytest.approx(expected, rel=0.002)
+    spans = [
+        span for name in road.ids for span in road.history.get_suspect_spans(name, 0, road.now)
+    ]
+    assert "wrong_scale" not in {span.cause for span in spans}
+    assert sum(span.end - span.start for span in spans) < 0.001 * 16 * 8 * DAY_S
 
 
 def test_daily_step_of_the_whole_site_is_usable_once_confirmed():

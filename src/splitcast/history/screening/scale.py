@@ -15,6 +15,8 @@ from splitcast.history.screening.reference import Tolerances
 MIN_DETECTORS = 3
 MIN_DETECTORS_FOR_DROP = 12  # fewer may all lie on one closed road
 MIN_TYPICAL_COUNT = 2.0  # the ratio of a smaller count is mostly noise
+# Divided by the root of the expected count: 6 deviations of the step between two Poisson medians.
+NOISE_STEP = 10.0
 MIN_RATIO = 1e-3
 DROP_QUANTILE = 0.8  # a drop must include this fraction of the detectors
 MIN_BASELINE = -0.6  # times the step; a rise from a lower level may be a return to normal
@@ -44,6 +46,7 @@ class _Sample(NamedTuple):
     level: float
     upper_level: float  # that DROP_QUANTILE of the detectors do not exceed
     detector_count: int
+    noise_step: float  # that chance can explain
     has_reference: bool
 
 
@@ -54,12 +57,16 @@ def find_wrong_scale(
     interval_s: int,
     tolerances: Tolerances,
     state: ScaleState,
+    is_confirmed: bool,
 ) -> tuple[Floats, ScaleState]:
-    """Return each row's direction of error (-1, 0 or 1), and the state after the last row."""
+    """Return each row's direction of error (-1, 0 or 1), and the state after the last row.
+
+    If is_confirmed, an operator has vouched for the site, so rows without a reference are accepted.
+    """
     has_reference = np.asarray((typical >= 0).any(axis=1))
     minimum = MIN_TYPICAL_COUNT if tolerances.is_count else 1e-6
     ratios = values / np.where(typical >= minimum, typical, np.float32(np.nan))
-    if not has_reference.all():
+    if not (is_confirmed or has_reference.all()):
         # Raw medians are comparable only between rows with nearly the same detectors.
         is_raw = ~has_reference & ((values > 0).mean(axis=1) >= DROP_QUANTILE)
         ratios[is_raw] = values[is_raw]
@@ -77,7 +84,12 @@ def find_wrong_scale(
         if quiet_count := int(np.logical_and.accumulate(is_quiet).sum()):
             last, indices = int(indices[quiet_count - 1]), indices[quiet_count:]
             state = ScaleState(first_row + last, float(levels[last]), state.has_reference)
-    columns = (first_row + np.arange(len(values)), levels, upper_levels, counts, has_reference)
+    if not len(indices):
+        return directions, state
+    totals = np.where(has_reference[:, None], typical, values).sum(axis=1, where=ratios >= 0)
+    noise_steps = NOISE_STEP * tolerances.is_count / np.sqrt(np.maximum(totals, 1))
+    rows = first_row + np.arange(len(values))
+    columns = (rows, levels, upper_levels, counts, noise_steps, has_reference)
     for sample in map(_Sample, *(column[indices].tolist() for column in columns)):
         was_wrong = state.episode_length > 0
         if was_wrong:
@@ -101,7 +113,10 @@ def _start_episode(
         if not sample.has_reference:
             return normal
         before, down = 0.0, 2 * down  # the day may be a holiday
-    baseline = min(max(before, MIN_BASELINE * up), 0) if sample.has_reference else before
+    baseline = before
+    if sample.has_reference:
+        baseline = min(max(before, MIN_BASELINE * up), 0) if before > -2 * up else 0.0
+    up, down = max(up, sample.noise_step), max(down, sample.noise_step)
     is_rise = sample.level > max(before, baseline) + up
     is_drop = (
         sample.detector_count >= MIN_DETECTORS_FOR_DROP

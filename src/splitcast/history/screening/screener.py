@@ -203,8 +203,18 @@ class Screener:
         is_stuck, repeat_evidence = rules.sum_repeat_evidence(
             values, filled[:-1], hours, jumps, state.repeat_evidence
         )
+        is_confirmed = any(
+            period.kind == "confirmed_level" and period.first_row <= start
+            for period in self.periods
+        )
         directions, scale = find_wrong_scale(
-            values, typical, start, self._grid.interval_s, self._tolerances, state.scale
+            values,
+            typical,
+            start,
+            self._grid.interval_s,
+            self._tolerances,
+            state.scale,
+            is_confirmed,
         )
         causes: Causes = np.zeros(values.shape, np.uint8)
         causes[is_spike] = Cause.SPIKE
