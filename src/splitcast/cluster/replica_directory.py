@@ -19,6 +19,7 @@ from splitcast.region.site_configuration import (
     API_CERTIFICATE_FILE,
     API_KEY_FILE,
     STATE_DIRECTORY,
+    is_loopback,
     load_site_configuration,
     read_settings,
     write_settings,
@@ -84,7 +85,10 @@ def copy_replica(
         replace_file(directory / name, (source / name).read_bytes(), mode)
     host = get_listen_host(settings.host)
     addresses = {"peer_host": host, "peer_port": peer_port, "api_host": host, "api_port": api_port}
-    write_settings(directory, replace(read_settings(source), **addresses))
+    site_settings = read_settings(source)
+    if site_settings.https == "never" and is_loopback(site_settings.api_host):
+        site_settings = replace(site_settings, https="auto")  # plain HTTP was meant for loopback
+    write_settings(directory, replace(site_settings, **addresses))
     write_replica_settings(directory, settings)
     record_digests(directory)
     sync_directory(directory.parent)

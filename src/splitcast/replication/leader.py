@@ -47,7 +47,7 @@ class Leader:
         self.epoch = log.vote.epoch
         self.followers = {voter: Progress(time) for voter, time in promise_times.items()}
         self.leases = LeaseGrantor(timing)
-        self.lease_expiry = -math.inf
+        self.lease_expiry = self.commit_time = -math.inf
         self._name = name
         self._log = log
         self._timing = timing
@@ -92,9 +92,9 @@ class Leader:
         progress.needs_snapshot = position != message.matched_entry
         progress.durable_index = 0 if progress.needs_snapshot else message.durable_index
 
-    def advance(self, now: float) -> None:
+    def advance_state(self, now: float) -> None:
         """Act on all changes. The lease must not have expired before `now`."""
-        self._commit_entries()
+        self._commit_entries(now)
         self._admit_voters()
         self.followers = {
             name: self.followers.get(name) or Progress()
@@ -132,7 +132,7 @@ class Leader:
         duration_s = self._timing.lease_s * self._timing.drift_factor
         self.lease_expiry = max(self.lease_expiry, get_majority_value(promise_times) + duration_s)
 
-    def _commit_entries(self) -> None:
+    def _commit_entries(self, now: float) -> None:
         log = self._log
         if log.commit_index == log.last_index:
             return
@@ -143,7 +143,8 @@ class Leader:
             get_majority_value([durable_indexes.get(voter, 0) for voter in group.list_voters()])
             for group in (log.group, self._committed_group)
         )
-        if index >= self._first_index:
+        if index >= self._first_index and index > log.commit_index:
+            self.commit_time = now
             log.commit_entries(int(index))
             if log.commit_index >= log.group_index:
                 self._committed_group = log.group

@@ -12,9 +12,9 @@ replica is silent for that long. So two leaders never exist at once, whatever a 
 and all read leases of a leader have expired when its successor is elected. `election.is_quorum`
 says when the vote of a doubtful disk counts, and `leases.py` how the served step changes.
 
-The driver calls `advance` after every other call and at `get_deadline`. It then sends `outbox`,
-which may lose, delay, repeat and reorder messages, and performs `take_write`. `now` is the local
-monotonic time.
+The driver calls `advance_state` after every other call and at `get_deadline`. It then sends
+`outbox`, which may lose, delay, repeat and reorder messages, and performs `take_write`. `now` is
+the local monotonic time.
 """
 
 import math
@@ -149,12 +149,12 @@ class Node:
         if self.follower:
             self._acknowledge_append(self.follower, now)
 
-    def advance(self, now: float) -> None:
+    def advance_state(self, now: float) -> None:
         self._check_leadership(now)
         if not self.leader:
             self._advance_election(now)
         if self.leader:
-            self.leader.advance(now)
+            self.leader.advance_state(now)
 
     def get_deadline(self) -> float:
         return self.leader.get_deadline() if self.leader else self._vote_time
@@ -169,8 +169,11 @@ class Node:
 
     def _check_leadership(self, now: float) -> None:
         if self.leader and len(self.log.group.list_voters()) > 1:
-            is_disk_stalled = now - self._write_time > self._timing.disk_timeout_s
-            if now >= self.leader.lease_expiry or is_disk_stalled:
+            # A stalled disk is a reason to resign only while a majority of the others can write.
+            is_replaceable = (
+                self.leader.commit_time > self._write_time + self._timing.disk_timeout_s
+            )
+            if now >= self.leader.lease_expiry or is_replaceable:
                 self._resign()
 
     def _resign(self) -> None:

@@ -117,7 +117,7 @@ class Simulator:
         now = replica.read_clock(self.time)
         if action:
             action(node, now)
-        node.advance(now)
+        node.advance_state(now)
         is_verified = node.leader or (node.follower and node.follower.has_caught_up)
         if is_verified and replica.disk.vote.standing is Standing.ADMITTED:
             replica.is_damaged = False
@@ -128,7 +128,7 @@ class Simulator:
             if step := replica.run_trainer(node, self.time):
                 self.checker.check_new_step(replica.name, step.number)
                 self._schedule_armed_faults()
-            node.advance(now)
+            node.advance_state(now)
         for recipient, message in node.outbox:
             self._send_message(replica.name, recipient, message)
         node.outbox.clear()

@@ -36,6 +36,7 @@ COMMAND_TIMEOUT_S = 10.0
 ELECTION_TIMEOUT_S = 2.0  # without a trainer for this long, a command fails at once
 POLL_PERIOD_S = 1.0
 FILE_SCAN_PERIOD_S = 10.0  # for shared files whose edits the site does not report
+SNAPSHOT_PROBLEM_DURATION_S = 60.0
 FLUSH_TIMEOUT_S = 1.0
 
 StartThread = Callable[[str, Callable[[], None]], object]
@@ -184,6 +185,11 @@ class Replica:
             yield Problem(
                 "replica_disk_failed", "critical", message, "repair the disk", status.name
             )
+        failure = self._service.snapshot_failure
+        if failure and read_monotonic() - failure[0] < SNAPSHOT_PROBLEM_DURATION_S:
+            message = f"replica {status.name} could not transfer a copy of the stores: {failure[1]}"
+            remedy = "the trainer and the receiver each need room for a second copy of state/"
+            yield Problem("replica_transfer_failed", "warning", message, remedy, status.name)
         if self._file_error:
             message = f"the configuration is not replicated: {self._file_error}"
             yield Problem("replica_files_differ", "warning", message, "correct the file")

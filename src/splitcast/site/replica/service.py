@@ -9,13 +9,14 @@ import socket
 import threading
 from collections.abc import Callable
 from concurrent.futures import Future
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from splitcast.errors import NoMajorityError
+from splitcast.errors import NoMajorityError, StorageError
 from splitcast.region.replica_settings import ReplicaSettings
 from splitcast.replication.follower import Follower
 from splitcast.replication.leases import Publication, ReadLease
@@ -37,7 +38,7 @@ MAX_RETAINED_BYTES = 32 << 20  # for a follower that is catching up
 MAX_HOLD_S = 1.0  # for which requests wait for a lease, before they get 503
 PROPOSAL_POLL_PERIOD_S = 0.1
 PROPOSAL_RESEND_PERIOD_S = 2.0
-SNAPSHOT_RETRY_DELAY_S = 0.5
+SNAPSHOT_RETRY_DELAY_S = 2.0
 NO_MAJORITY_MESSAGE = "no majority of the site's replicas is reachable"
 
 logger = logging.getLogger(__name__)
@@ -64,6 +65,7 @@ class ReplicaService:
         self.recent_forecasts = b"", b""  # of the last two publications, newest first
         self.role_changed = threading.Event()
         self.trainer_lease: tuple[int, float] | None = None  # (epoch, expiry) while it may train
+        self.snapshot_failure: tuple[float, str] | None = None  # the last one's time and cause
         self._stores = stores
         self._on_applied = on_applied
         self._timer: asyncio.TimerHandle | None = None
@@ -166,7 +168,7 @@ class ReplicaService:
 
     def _advance_node(self, now: float) -> None:
         node = self.node
-        node.advance(now)
+        node.advance_state(now)
         self._update_leases(now)  # before a message says that a lease is returned
         for recipient, message in node.outbox:
             self.links.send_message(recipient, node.log.group.members.get(recipient), message)
@@ -275,8 +277,15 @@ class ReplicaService:
         header = await self.storage.run_job(self._stores.build_snapshot_header)
         if self.node.leader and self.node.log.get_position(header.applied.index):
             header = replace(header, base=self.node.log.build_base(header.applied.index))
-            byte_count = await send_snapshot(link, header, self._stores)
-            self.links.bytes_sent += byte_count
+            try:
+                byte_count = await send_snapshot(link, header, self._stores)
+                self.links.bytes_sent += byte_count
+            except StorageError as error:
+                self._record_snapshot_error(error)
+
+    def _record_snapshot_error(self, error: Exception) -> None:
+        logger.warning("snapshot transfer failed", extra={"cause": repr(error)})
+        self.snapshot_failure = read_monotonic(), str(error) or type(error).__name__
 
     async def _fetch_snapshot(self, follower: Follower) -> None:
         path = self._stores.transfer_directory / secrets.token_hex(8)
@@ -287,6 +296,7 @@ class ReplicaService:
             finally:
                 link.close()
             if self.node.install_snapshot(follower, snapshot.header.base, snapshot):
+                self.snapshot_failure = None
                 self._submitted_index = self._scanned_index = snapshot.header.base.index
                 self._run_node()
                 while self.node.log.durable_index < snapshot.header.base.index:
@@ -294,7 +304,9 @@ class ReplicaService:
                 logger.info("snapshot installed", extra={"index": snapshot.header.base.index})
                 self._on_applied()
         except LINK_ERRORS as error:
-            logger.warning("snapshot transfer failed", extra={"cause": repr(error)})
+            self._record_snapshot_error(error)
             await asyncio.sleep(SNAPSHOT_RETRY_DELAY_S)
-        await asyncio.to_thread(path.unlink, missing_ok=True)
-        self._is_fetching = False
+        finally:
+            with suppress(OSError):
+                await asyncio.to_thread(path.unlink)
+            self._is_fetching = False

@@ -13,14 +13,20 @@ from splitcast.site.replica.stores import ReplicaStores, Snapshot, SnapshotHeade
 from splitcast.storage.environment import DATA_FILE
 
 BLOCK_SIZE = 1 << 18
-BLOCK_TIMEOUT_S = 30.0  # the first block waits for the sender's copy
+BLOCK_TIMEOUT_S = 30.0
+KEEPALIVE_PERIOD_S = 5.0  # of the empty frames that precede the header, while the sender copies
 
 
 async def send_snapshot(link: Link, header: SnapshotHeader, stores: ReplicaStores) -> int:
     """Return the number of bytes sent."""
     directory = stores.transfer_directory / secrets.token_hex(8)
+    copy = asyncio.create_task(
+        asyncio.to_thread(stores.readings.environment.copy_snapshot, directory)
+    )
     try:
-        await asyncio.to_thread(stores.readings.environment.copy_snapshot, directory)
+        while not (await asyncio.wait([copy], timeout=KEEPALIVE_PERIOD_S))[0]:
+            link.write_frame(b"")
+        copy.result()
         byte_count = link.write_frame(msgpack.encode(header))
         with (directory / DATA_FILE).open("rb") as file:
             while block := await asyncio.to_thread(file.read, BLOCK_SIZE):
@@ -28,12 +34,15 @@ async def send_snapshot(link: Link, header: SnapshotHeader, stores: ReplicaStore
                 await link.writer.drain()
         return byte_count + link.write_frame(b"")
     finally:
+        await asyncio.gather(copy, return_exceptions=True)
         await asyncio.to_thread(shutil.rmtree, directory, ignore_errors=True)
 
 
 async def receive_snapshot(link: Link, path: Path) -> Snapshot:
     """Write the reading store durably to `path`."""
-    header = await asyncio.wait_for(link.read_record(SnapshotHeader), BLOCK_TIMEOUT_S)
+    while not (frame := await asyncio.wait_for(link.read_frame(), BLOCK_TIMEOUT_S)):
+        pass
+    header = msgpack.decode(frame, type=SnapshotHeader)
     await asyncio.to_thread(path.parent.mkdir, mode=0o700, exist_ok=True)
     with await asyncio.to_thread(open, path, "wb", buffering=BLOCK_SIZE) as file:
         while block := await asyncio.wait_for(link.read_frame(), BLOCK_TIMEOUT_S):

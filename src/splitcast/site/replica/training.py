@@ -20,7 +20,7 @@ from splitcast.site.runtime import SiteRuntime, TrainingEndedError
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.transport.system_clock import read_monotonic
 
-REFRESH_PERIOD_S = 0.5  # while a commit waits
+COMMIT_POLL_PERIOD_S = 0.5  # at which a waiting trainer publishes a changed forecast
 # A forecast drops an input this early, so that its successor arrives before replicas fall back.
 EXPIRY_LEAD_S = 0.05
 
@@ -86,7 +86,7 @@ class Training:
         future = self._service.submit_step(self.epoch, step, command)
         while self.get_lease()[0] == self.epoch:
             try:
-                if future.result(REFRESH_PERIOD_S) and self.get_lease()[0] == self.epoch:
+                if future.result(COMMIT_POLL_PERIOD_S) and self.get_lease()[0] == self.epoch:
                     return
                 break
             except TimeoutError:
