@@ -9,7 +9,7 @@ from splitcast.history.history import History
 from splitcast.region.annotations import ANNOTATIONS_FILE, read_annotations, remove_annotation
 from tests.history.support import DAY_S, HOUR_S, Road, create_parameters
 
-EVENT = {"kind": "event", "detectors": ["a"], "start": "2030-07-01T18:00:00"}
+EVENT = {"kind": "event", "detectors": ["a"], "start": "2030-07-01T18:00"}
 
 
 def plan_request(fields, history=None):
@@ -34,6 +34,7 @@ def test_annotation_is_saved_once_in_the_zone_of_the_region(tmp_path):
         (EVENT | {"end": "2030-07-01T17:00:00"}, "is not after start"),
         (EVENT | {"end": "2030-10-27T02:30:00"}, "daylight-saving"),
         (EVENT | {"end": "9999-12-31T23:59:59-10:00"}, "year 9999"),
+        (EVENT | {"end": "tomorrow"}, "end 'tomorrow' is not a time"),
         (EVENT | {"detectors": ["x"]}, "unknown detector 'x'"),
         ({"kind": "confirmed_level"}, "no detector is flagged"),
     ],

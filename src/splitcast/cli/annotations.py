@@ -1,7 +1,6 @@
 """`site confirm-level`, `site plan`, `site annotations` and `site remove-annotation`."""
 
 from contextlib import closing
-from datetime import datetime
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -24,7 +23,7 @@ from splitcast.site.history_loader import create_history_loader
 from splitcast.storage.readings import ReadingStore
 
 note_option = click.option("--note", default="", help="Free text to keep with it.")
-time_option = partial(click.option, type=datetime.fromisoformat, metavar="TIME")
+time_option = partial(click.option, metavar="TIME")
 
 
 @click.command()

@@ -4,9 +4,7 @@ import shlex
 import sys
 from collections.abc import Iterable, Iterator
 from contextlib import closing, contextmanager
-from datetime import datetime
 from pathlib import Path
-from zoneinfo import ZoneInfo
 
 import click
 import msgspec
@@ -15,6 +13,7 @@ from splitcast.cli.options import directory_argument
 from splitcast.cli.progress import create_progress
 from splitcast.errors import InputError
 from splitcast.ingest.timestamps import format_timestamp
+from splitcast.region.local_time import parse_local_time
 from splitcast.region.readings import ReadingBlock
 from splitcast.region.site_configuration import SiteConfiguration, load_site_configuration
 from splitcast.site.replica.writer import CommandWriter
@@ -151,10 +150,7 @@ def delete_readings(
     if start is None and end is None and detectors is None:
         raise click.UsageError("select the readings with --start, --end or --detectors")
     configuration = load_site_configuration(directory)
-    zone = ZoneInfo(configuration.manifest.parameters.time_zone)
-    first, last = parse_time_option("--start", start, zone), parse_time_option("--end", end, zone)
-    if first is not None and last is not None and first >= last:
-        raise InputError(f"--start {start} is not before --end {end}")
+    first, last = parse_time_range(start, end, configuration)
     detector_ids = None if detectors is None else tuple(detectors.split(","))
     with open_editor(configuration) as editor:
         counts = editor.run_operations(
@@ -188,17 +184,15 @@ def _revert_changes(
                 )
 
 
-def parse_time_option(option: str, text: str | None, zone: ZoneInfo) -> int | None:
-    if text is None:
-        return None
-    try:
-        moment = datetime.fromisoformat(text)
-    except ValueError as error:
-        raise InputError(
-            f"{option} {text!r:.100} is not a time such as 2027-01-08T07:30"
-        ) from error
-    if moment.tzinfo is None:
-        moment = moment.replace(tzinfo=zone)
-        if moment.utcoffset() != moment.replace(fold=1).utcoffset():
-            raise InputError(f"{option} {text} is at a daylight-saving change; add the UTC offset")
-    return int(moment.timestamp())
+def parse_time_range(
+    start: str | None, end: str | None, configuration: SiteConfiguration
+) -> tuple[int | None, int | None]:
+    """Return --start and --end in Unix seconds."""
+    time_zone = configuration.manifest.parameters.time_zone
+    first, last = (
+        None if text is None else int(parse_local_time(name, text, time_zone).timestamp())
+        for name, text in (("--start", start), ("--end", end))
+    )
+    if first is not None and last is not None and first >= last:
+        raise InputError(f"--start {start} is not before --end {end}")
+    return first, last

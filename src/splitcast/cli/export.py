@@ -3,11 +3,10 @@
 import sys
 from contextlib import closing
 from pathlib import Path
-from zoneinfo import ZoneInfo
 
 import click
 
-from splitcast.cli.changes import parse_time_option
+from splitcast.cli.changes import parse_time_range
 from splitcast.cli.options import directory_argument
 from splitcast.errors import InputError
 from splitcast.ingest.csv_export import write_csv
@@ -37,10 +36,7 @@ def export_readings(
     """
     configuration = load_site_configuration(directory)
     parameters = configuration.manifest.parameters
-    zone = ZoneInfo(parameters.time_zone)
-    first, last = parse_time_option("--start", start, zone), parse_time_option("--end", end, zone)
-    if first is not None and last is not None and first >= last:
-        raise InputError(f"--start {start} is not before --end {end}")
+    first, last = parse_time_range(start, end, configuration)
     names = split_list(quantities) or QUANTITIES
     if unknown_names := sorted(set(names) - set(QUANTITIES)):
         raise InputError(

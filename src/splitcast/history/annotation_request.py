@@ -5,7 +5,6 @@ from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
 from functools import partial
 from typing import Annotated
-from zoneinfo import ZoneInfo
 
 import xxhash
 from msgspec import Meta, Struct
@@ -14,6 +13,7 @@ from splitcast.errors import InputError
 from splitcast.history.history import History
 from splitcast.history.time_grid import DAY_S
 from splitcast.region.annotations import Annotation, Kind, insert_annotation
+from splitcast.region.local_time import parse_local_time
 
 MIN_LEVEL_FRACTION = 0.9  # of the readings since a level began, that are masked
 
@@ -27,10 +27,12 @@ class AnnotationRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields
         tuple[str, ...], Meta(description="For confirmed_level, by default the implausible ones")
     ] = ()
     start: Annotated[
-        datetime | None,
-        Meta(description="By default now, or for confirmed_level when the masking began"),
+        str | None,
+        Meta(description="ISO 8601. By default now, or for confirmed_level when the masking began"),
     ] = None
-    end: Annotated[datetime | None, Meta(description="Required for a closure or an event")] = None
+    end: Annotated[str | None, Meta(description="ISO 8601. Required for a closure or an event")] = (
+        None
+    )
     note: Annotated[str, Meta(max_length=500, description="Free text")] = ""
 
 
@@ -44,11 +46,8 @@ def plan_annotation(
     parameters = history.parameters
     data_end = (history.latest_timestamp or 0) + parameters.interval_s
     now = datetime.fromtimestamp(data_end if parameters.replay else int(time.time()), UTC)
-    zone = ZoneInfo(parameters.time_zone)
-    start, end = (
-        _convert_time("start", request.start, zone),
-        _convert_time("end", request.end, zone),
-    )
+    start = _parse_time("start", request.start, parameters.time_zone)
+    end = _parse_time("end", request.end, parameters.time_zone)
     detectors = tuple(dict.fromkeys(request.detectors))
     if unknown_ids := sorted(set(detectors) - set(history.detector_ids)):
         raise InputError(f"unknown detector {unknown_ids[0]!r:.100}")
@@ -83,15 +82,12 @@ def plan_annotation(
     return annotation, partial(insert_annotation, annotation=annotation, expiry=expiry)
 
 
-def _convert_time(name: str, moment: datetime | None, zone: ZoneInfo) -> datetime | None:
-    if moment is None:
+def _parse_time(name: str, text: str | None, time_zone: str) -> datetime | None:
+    if text is None:
         return None
+    moment = parse_local_time(name, text, time_zone)
     if not 1970 < moment.year < 9999:
         raise InputError(f"{name} has the year {moment.year}; expected 1971 to 9998")
-    if moment.tzinfo is None:
-        moment = moment.replace(tzinfo=zone)
-        if moment.utcoffset() != moment.replace(fold=1).utcoffset():
-            raise InputError(f"{name} is at a daylight-saving change; add the UTC offset")
     return moment.astimezone(UTC).replace(microsecond=0)
 
 
