@@ -13,6 +13,7 @@ import time
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from benchmarks.accuracy.runs import Run, load_backtests
 from splitcast.evaluation.scores import build_labels
@@ -31,6 +32,7 @@ for key, value in (argument.split("=") for argument in sys.argv[5:]):
 initial, hourly, isolated, returns = map(
     options.pop, ("initial", "hourly", "isolated", "gradients")
 )
+history_days = options.pop("history_days", 56)
 config, hidden_s, read_window = ModelConfig(**options), [0], samples.read_window
 samples.read_window = lambda *a: read_window(*a) if len(a) > 4 else read_window(*a, hidden_s[0])
 LiveInputCache._forecast_speed = lambda *arguments: None
@@ -38,6 +40,8 @@ LiveInputCache._forecast_speed = lambda *arguments: None
 
 def run_backtest(backtest):
     manifest, dataset, rows = backtest.manifest, backtest.dataset, backtest.schedule.scored_rows
+    parameters = replace(manifest.parameters, history_days=history_days)
+    manifest = replace(manifest, parameters=parameters)
     sites = {name: site.neighbors for name, site in manifest.sites.items()}
     own = {name: backtest.select_sites(name) for name in sites}
     models = {name: SiteModel(manifest, name, config) for name in sites}

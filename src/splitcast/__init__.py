@@ -8,7 +8,7 @@ from contextlib import suppress
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 # OpenBLAS runs its AVX2 kernels on some AMD processors that have AVX-512, and these lack its fast
-# path for small matrices. journal/model-speed.md has the gain.
+# path for small matrices. journal/model-framework.md has the gain.
 with suppress(OSError), open("/proc/cpuinfo") as _processors:
     if {"AuthenticAMD", "avx512vl", "avx512bw", "avx512dq"} <= set(_processors.read(4096).split()):
         os.environ.setdefault("OPENBLAS_CORETYPE", "SkylakeX")
