@@ -178,6 +178,7 @@ def test_names_and_messages_stay_text_until_the_token_is_revoked(api, page):
     status.problem_details = [Problem("code", "warning", MARKUP, MARKUP)]
     status.neighbors = {MARKUP: status.neighbors["s2"]}
     page.goto(f"{url}#token={OPERATOR_TOKEN}")
+    expect(page.locator("#detectors")).to_contain_text(MARKUP)  # the forecast reorders the map
     with page.expect_response(re.compile("archive.*%22")) as response:
         page.locator("#map .detector").nth(1).click()  # the unusual detector is drawn last
     assert list(response.value.json()["entries"][0]["forecasts"]) == [detector_id]
