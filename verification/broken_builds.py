@@ -67,8 +67,8 @@ def run_build(directory: Path, name: str, build: BrokenBuild) -> bool:
         for finding in json.loads((run_directory / "result.json").read_text())["findings"]
         if finding["promise"] == build.promise and build.check in finding["description"]
     )
-    verdict = "caught" if violation_count else "MISSED"
-    print(f"{verdict}  {build.promise} {name}: {violation_count:,} violations", flush=True)
+    result = "caught" if violation_count else "MISSED"
+    print(f"{result}  {build.promise} {name}: {violation_count:,} violations", flush=True)
     return violation_count > 0
 
 

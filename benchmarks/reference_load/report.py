@@ -80,8 +80,8 @@ def format_row(row: Row, figures: dict) -> str:
     value = figures[row.key]
     line = f"  {row.label:<42}{'timeout' if value is None else row.template.format(value):>14}"
     if row.comparison:
-        verdict = "pass" if row.is_met(figures) else "FAIL"
-        line += f"  {verdict}  ({row.comparison} {row.template.format(row.limit)})"
+        result = "pass" if row.is_met(figures) else "FAIL"
+        line += f"  {result}  ({row.comparison} {row.template.format(row.limit)})"
     return line
 
 
@@ -94,8 +94,8 @@ def format_table(figures: dict) -> str:
 
 def format_summary(figures: dict) -> str:
     return (
-        "service_level={verdict} sites={site_count} rate={rate:.0f} site_cpus={site_cpu_count} "
+        "service_level={result} sites={site_count} rate={rate:.0f} site_cpus={site_cpu_count} "
         "cores={cores_used:.2f} p99_ms={p99_ms:.2f} errors={error_count} "
         "updates={slowest_site_update_fraction:.3f} update_cpu_ms={idle_cpu_ms_per_update:.2f} "
         "pss_mb={mean_pss_mb:.1f}"
-    ).format(verdict="pass" if figures["service_level_met"] else "FAIL", **figures)
+    ).format(result="pass" if figures["service_level_met"] else "FAIL", **figures)

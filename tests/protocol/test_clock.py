@@ -9,14 +9,14 @@ from tests.support.frames import create_frame
 def observe_clock(read_monotonic, read_region_time=None, max_delay_s=0.0, period_s=0.5):
     """Return (is_fast, is_erratic) after each of 240 frames."""
     generator = random.Random(0)
-    monitor, verdicts = ClockMonitor(create_frame(), 0.0), []
+    monitor, clock_flags = ClockMonitor(create_frame(), 0.0), []
     for index in range(1, 241):
         time = index * period_s
         region_time = (read_region_time or read_monotonic)(time)
         frame = create_frame(monotonic=read_monotonic(time), region_time=region_time)
         monitor.observe_frame(frame, time + generator.uniform(0, max_delay_s))
-        verdicts.append((monitor.is_fast, monitor.is_erratic))
-    return verdicts
+        clock_flags.append((monitor.is_fast, monitor.is_erratic))
+    return clock_flags
 
 
 def test_clock_jumps_only_forward():
@@ -48,9 +48,9 @@ def test_jitter_and_drift_are_trusted(rate, max_delay_s):
 
 @pytest.mark.parametrize("rate", [1.025, 1.1, 10.0])
 def test_fast_clock_is_detected_within_15_s_and_trusted_again_after_repair(rate):
-    verdicts = observe_clock(lambda time: time + (rate - 1) * min(time, 60))
-    assert set(verdicts[30:120]) == {(True, False)}
-    assert set(verdicts[152:]) == {(False, False)}
+    clock_flags = observe_clock(lambda time: time + (rate - 1) * min(time, 60))
+    assert set(clock_flags[30:120]) == {(True, False)}
+    assert set(clock_flags[152:]) == {(False, False)}
 
 
 def test_fast_clock_is_detected_from_sparse_frames():

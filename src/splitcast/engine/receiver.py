@@ -108,12 +108,12 @@ class FrameReceiver:
         if not monitor.is_fast:
             return True
         # If every neighbor appears fast, the local clock is the slow one.
-        verdicts = [
+        fast_flags = [
             neighbor.clock_monitor.is_fast
             for neighbor in self._neighbors.values()
             if neighbor.clock_monitor and monotonic - neighbor.arrival < RATE_WINDOW_S
         ]
-        return all(verdicts) and len(verdicts) >= min(2, len(self._neighbors))
+        return all(fast_flags) and len(fast_flags) >= min(2, len(self._neighbors))
 
     def _adopt_previous_step(self, frame: Frame, monotonic: float, time_limit: float) -> bool:
         """During recovery, advance to the step that the sender remembers of earlier incarnations.
