@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import click
 import numpy as np
+from msgspec.structs import replace
 
 from splitcast.cli.evaluate import parse_model_config
 from splitcast.cli.options import EXISTING_DIRECTORY, EXISTING_FILE
@@ -54,7 +55,9 @@ def main(topology, readings, target, seed, history_days, days, site_count, rate,
     def run_schedule(counts):
         schedule = Schedule(history_rows, range(history_rows, dataset.row_count), *counts)
         core_count = None if counts == tested else 1
-        backtest = Backtest(manifest, dataset, schedule, model)
+        # A live region repeats each batch, and a replay does not.
+        parameters = replace(manifest.parameters, replay=counts != tested)
+        backtest = Backtest(replace(manifest, parameters=parameters), dataset, schedule, model)
         scores = run_backtest(backtest, ["joint"], core_count=core_count)
         totals = scores.sum_sites("joint", "not_repeated")
         update_count = sum(count for _, count in schedule.iterate_stages(dataset))

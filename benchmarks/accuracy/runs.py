@@ -4,6 +4,7 @@ import pickle
 import time
 import warnings
 from collections import defaultdict
+from dataclasses import replace
 from typing import NamedTuple
 
 import click
@@ -77,6 +78,17 @@ def prepare_readings(data_directory, results_directory, name):
     return path
 
 
+def pad_to_days(dataset):
+    """Restore the empty first and last rows, so that the spans are those of release 0.3.0."""
+    end = dataset.get_time(dataset.row_count)
+    widths = [gap_s % DAY_S // dataset.parameters.interval_s for gap_s in (dataset.start, -end)]
+    values = {
+        name: np.pad(array, (widths, (0, 0)), constant_values=np.nan)
+        for name, array in dataset.values.items()
+    }
+    return replace(dataset, start=dataset.get_time(-widths[0]), values=values)
+
+
 def load_backtests(data_directory, results_directory, run):
     manifest, dataset = load_inputs(
         data_directory / run.name / run.layout,
@@ -84,6 +96,7 @@ def load_backtests(data_directory, results_directory, run):
         TARGETS[run.name],
         run.seed,
     )
+    dataset = pad_to_days(dataset)
     schedule = build_schedule(dataset.row_count, run.span)
     if run.case != "upgraded":
         return split_case(Backtest(manifest, dataset, schedule), run.case)

@@ -2,6 +2,7 @@ from itertools import islice
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from splitcast.evaluation.backtest import Backtest, plan_jobs
 from splitcast.evaluation.feeds import Feed
@@ -56,6 +57,14 @@ def test_a_new_member_runs_no_step_before_its_first_reading(inputs):
     results = run_sites(manifest, dataset)
     assert (results["a"].update_count, results["b"].update_count) == (UPDATE_COUNT, 19 * 2)
     assert 0 < results["b"].gradient_count < 19 * 2
+
+
+def test_a_live_region_follows_the_simulated_wall_clock(inputs):
+    manifest, dataset = inputs
+    live = replace(manifest, parameters=replace(manifest.parameters, replay=False))
+    result = run_sites(live, dataset, scores_fallback=True)["b"]
+    assert (result.update_count, result.gradient_count) == (UPDATE_COUNT, UPDATE_COUNT - 3)
+    assert (result.served.values != result.fallback.values).any(axis=(1, 2, 3)).all()
 
 
 def test_options_remove_gradients_or_updates(inputs):

@@ -41,7 +41,7 @@ def observe_neighbor(
     origin = dataset.get_time(dataset.row_count)
     history = Feed(dataset).advance_to(dataset.row_count)
     site = BacktestSite(manifest, site_id, history, options)
-    site.engine.publisher.observe_origin(origin, origin)
+    site.set_origin(origin)
     for round_index in range(schedule.initial_updates):
         received = yield from site.run_round(is_paused=False)
         if round_index < schedule.initial_updates // 2:

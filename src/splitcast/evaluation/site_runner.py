@@ -75,6 +75,12 @@ class BacktestSite:
         self._advance_clock(1)
         self._frozen_inputs: Frames | None = None
 
+    def set_origin(self, origin: int) -> None:
+        """Data time also advances while every detector is silent."""
+        self.engine.publisher.observe_origin(origin, origin)
+        if not self._parameters.replay:  # the origin follows the wall clock, with a delay
+            self._now = self._now._replace(wall=origin + self._parameters.interval_s - 1)
+
     def run_round(self, is_paused: bool) -> Generator[Frames, Frames, Frames]:
         """Return the received frames."""
         self._advance_clock(1)
@@ -156,8 +162,7 @@ def run_site(
     for row, update_count in schedule.iterate_stages(dataset):
         origin = dataset.get_time(row)
         feeds[0].advance_to(row)
-        # Data time also advances while every detector is silent, as it does in a live region.
-        site.engine.publisher.observe_origin(origin, origin)
+        site.set_origin(origin)
         if options.is_frozen and row > schedule.training_row_count:
             yield from site.exchange_frozen_embeddings(origin)
         else:
