@@ -1,0 +1,205 @@
+"""Upgrade two regions of release 0.3.0 one site at a time, under a feed and a client.
+
+    python -m verification.upgrade OLD_CHECKOUT
+
+OLD_CHECKOUT is that release after `make install`; it is not changed. Everything follows its user
+docs, except for the steps in CHANGELOG.md. The exit status is 1 if a check fails.
+"""
+
+import argparse
+import json
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from tests.support.cluster import reserve_ports, wait_until
+from verification import upgrade_commands
+from verification.upgrade_client import Checks, Installation, SiteClient, list_fields
+
+NEW_CHECKOUT = Path(__file__).parents[1]
+SITE_IDS = ("city", "ring", "toll")
+DETECTOR_COUNT = 8
+HISTORY_MINUTES = 3 * 1440
+MIXED_DURATION_S = 8
+
+
+def create_operator_sites(old: Installation, directory: Path) -> list[SiteClient]:
+    """Follow "Join a region" of docs/operations.md."""
+    port, now = reserve_ports(2 * len(SITE_IDS)), int(time.time()) // 60 * 60
+    for index, site_id in enumerate(SITE_IDS):
+        ids = [f"{site_id}{number}" for number in range(DETECTOR_COUNT)]
+        (directory / f"{site_id}.csv").write_text("\n".join(["detector_id", *ids]))
+        rows = (
+            f"{now - 60 * age},{key},{20 + (age * age + number) % 7}"
+            for age in range(HISTORY_MINUTES, 0, -1)
+            for number, key in enumerate(ids)
+        )
+        history = "\n".join(["timestamp,detector_id,flow", *rows])
+        (directory / f"{site_id}-history.csv").write_text(history)
+        old.run_command(
+            f"site init {site_id} --site-id {site_id} --detectors {site_id}.csv "
+            f"--peer-port {port + 2 * index} --api-port {port + 2 * index + 1}"
+        )
+    (directory / "links.csv").write_text("from_detector,to_detector\ncity7,ring0\nring7,toll0\n")
+    old.run_command("region init region.toml --time-zone Europe/Amsterdam --holidays NL")
+    cards = " ".join(f"{site_id}/card.toml" for site_id in SITE_IDS)
+    old.run_command(f"region add region.toml {cards} --links links.csv")
+    clients = []
+    for index, site_id in enumerate(SITE_IDS):
+        old.run_command(f"site join {site_id} region.toml --yes")
+        old.run_command(f"site import {site_id} {site_id}-history.csv")
+        tokens = [old.run_command(f"site token {site_id} {x}").strip() for x in ("read", "write")]
+        url = f"http://127.0.0.1:{port + 2 * index + 1}"
+        clients.append(SiteClient(site_id, directory / site_id, url, *tokens))
+    return clients
+
+
+def wait_until_joint(clients: list[SiteClient]) -> None:
+    for client in clients:
+        wait_until(lambda client=client: client.get_mode() == "joint", description="not joint")
+
+
+def check_mixed_edges(checks: Checks, clients: list[SiteClient], upgraded: set[str]) -> None:
+    """Each site must serve and train, use exactly its own version's neighbors, and say why."""
+    time.sleep(MIXED_DURATION_S / 2)
+    earlier = [client.get_json("/v1/status") for client in clients]
+    time.sleep(MIXED_DURATION_S / 2)
+    for client, before in zip(clients, earlier, strict=True):
+        status, forecast = client.get_json("/v1/status"), client.get_json("/v1/forecast")
+        is_new = client.site_id in upgraded
+        label = f"{client.site_id} with {sorted(upgraded)} upgraded"
+        checks.expect(status["update_count"] > before["update_count"], f"{label} trains")
+        for name, neighbor in status["neighbors"].items():
+            is_mixed = is_new != (name in upgraded)
+            checks.expect(
+                (name in forecast["missing_neighbors"]) == is_mixed,
+                f"{label} {'omits' if is_mixed else 'uses'} {name}",
+                neighbor,
+            )
+            if is_mixed:
+                cause = "version_mismatch" if is_new else "manifest_mismatch"
+                checks.expect(neighbor["connection"] == cause, f"{label} names {cause}", neighbor)
+
+
+def upgrade_sites(checks, clients, old, new, restart_site) -> None:
+    """`restart_site` stops one site and starts its new version."""
+    wait_until_joint(clients)
+    exports = {x.site_id: old.export_readings(x.directory) for x in clients}
+    with ExitStack() as stack:
+        for client in clients:
+            stack.enter_context(client.run_traffic())
+        time.sleep(3)
+        old_fields = {client.site_id: list_fields(client) for client in clients}
+        upgraded: set[str] = set()
+        for client in clients:
+            client.backed_up = exports[client.site_id] | client.acknowledged
+            old.run_command(f"site backup {client.directory} {client.site_id}-old.zip")
+            restart_site(client)
+            wait_until(client.get_mode, description=f"{client.site_id} does not serve")
+            upgraded.add(client.site_id)
+            check_mixed_edges(checks, clients, upgraded)
+    for client in clients:
+        name = client.site_id
+        lost_fields = old_fields[name] - list_fields(client)
+        checks.expect(not lost_fields, f"{name} keeps every field and metric", lost_fields)
+        checks.expect(not client.errors, f"{name}: {client.describe_traffic()}", client.errors[:3])
+        stored = new.export_readings(client.directory)
+        expected = exports[name] | client.acknowledged
+        checks.expect(stored == expected, f"{name} has exactly its {len(expected):,} readings")
+
+
+def check_operators(checks: Checks, old_checkout: Path, directory: Path) -> None:
+    old, new = (Installation(directory, x) for x in (old_checkout, NEW_CHECKOUT))
+    clients = create_operator_sites(old, directory)
+    with ExitStack() as stack:
+        processes: dict[str, subprocess.Popen[bytes]] = {}
+
+        def start_site(installation: Installation, name: str, site_directory: object) -> None:
+            command = installation.start_command(f"site run {site_directory}")
+            processes[name] = stack.enter_context(command)
+
+        def stop_site(name: str) -> None:
+            # One site is upgraded from the state that a crash leaves.
+            processes[name].send_signal(signal.SIGKILL if name == "ring" else signal.SIGTERM)
+            processes[name].wait(20)
+
+        def restart_site(client: SiteClient) -> None:
+            stop_site(client.site_id)
+            start_site(new, client.site_id, client.directory)
+
+        for client in clients:
+            start_site(old, client.site_id, client.directory)
+        upgrade_sites(checks, clients, old, new, restart_site)
+
+        for client, target in zip(clients, ("city", "ring-restored"), strict=False):
+            stored = new.export_readings(client.directory)
+            stop_site(client.site_id)
+            new.run_command(f"site restore {target} {client.site_id}-old.zip --dry-run")
+            new.run_command(f"site restore {target} {client.site_id}-old.zip")
+            client.directory = directory / target
+            restored = new.export_readings(client.directory)
+            minimum = stored if target == client.site_id else client.backed_up
+            lost_keys = [key for key, value in minimum.items() if restored.get(key) != value]
+            checks.expect(not lost_keys, f"a 0.3.0 backup restores into {target}", lost_keys[:3])
+            with client.run_traffic():
+                start_site(new, client.site_id, client.directory)
+                wait_until_joint(clients)
+            checks.expect(not client.errors, f"{target}: no step goes backward", client.errors[:3])
+        upgrade_commands.check_site_commands(checks, new, clients, wait_until_joint)
+
+
+def check_cluster(checks: Checks, old_checkout: Path, directory: Path) -> None:
+    """Upgrade under the old supervisor, whose installation a symbolic link replaces."""
+    old, new = (Installation(directory, x) for x in (old_checkout, NEW_CHECKOUT))
+    link, inventory = directory / "installed", directory / "region/cluster.json"
+    link.symlink_to(old_checkout)
+    old.run_command(
+        f"region create region --sites 3 --detectors-per-site {DETECTOR_COUNT} --history-days 3 "
+        f"--https --base-port {reserve_ports(6)}"
+    )
+
+    def read_entries() -> dict[str, dict]:
+        sites = json.loads(inventory.read_text())["sites"] if inventory.exists() else []
+        return {entry["site_id"]: entry for entry in sites}
+
+    def restart_site(client: SiteClient) -> None:
+        link.unlink()
+        link.symlink_to(NEW_CHECKOUT)
+        os.kill(pid := read_entries()[client.site_id]["pid"], signal.SIGTERM)
+        wait_until(lambda: read_entries()[client.site_id]["pid"] not in (None, pid))
+
+    with Installation(directory, link).start_command("cluster up region"):
+        old_entries = wait_until(read_entries)
+        names = ("url", "read_token", "write_token", "ca_file")
+        clients = [
+            SiteClient(site_id, Path(entry["directory"]), *(entry[name] for name in names))
+            for site_id, entry in old_entries.items()
+        ]
+        upgrade_sites(checks, clients, old, new, restart_site)
+    with new.start_command("cluster up region"), clients[0].run_traffic():
+        wait_until_joint(clients)
+        for site_id, entry in read_entries().items():
+            changed = {key for key, value in old_entries[site_id].items() if entry[key] != value}
+            checks.expect(changed <= {"pid"}, f"cluster.json keeps {site_id}'s entry", changed)
+        upgrade_commands.check_region_commands(checks, new)
+    checks.expect(not clients[0].errors, "no step goes backward under the new supervisor")
+
+
+def run_checks() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("old_checkout", type=Path)
+    old_checkout, checks = parser.parse_args().old_checkout.resolve(), Checks()
+    for check in (check_operators, check_cluster):
+        with tempfile.TemporaryDirectory() as directory:
+            check(checks, old_checkout, Path(directory))
+    print(f"{checks.passed_count} checks passed, {checks.failed_count} failed")
+    return int(checks.failed_count > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(run_checks())
