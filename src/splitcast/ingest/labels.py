@@ -8,6 +8,7 @@ from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 from splitcast.region.manifest import Quantity
 from splitcast.region.table import normalize_column_name
 
+SYMBOL_WORDS = str.maketrans({"/": " per ", "%": " percent ", "‰": " permille "})
 BRACKET_PATTERN = re.compile(r"[(\[{]([^()\[\]{}]*)[)\]}]")
 
 # These patterns match normalized labels, with "per" for "/": "Flow (veh/h)" is "flow_veh_per_h".
@@ -33,6 +34,10 @@ UNIT_PATTERNS: dict[Quantity, dict[str, str]] = {
     "occupancy": {"percent": "pct|percent|percentage", "fraction": "fraction|ratio"},
 }
 UNSUPPORTED_UNIT_PATTERN = re.compile(r"_(per_(lane|ln)|vphpl|pc[ue]|a?adt|knots|fps|ft|permille)_")
+# In brackets, as in "(1000 veh/h)", "(0.1 %)" or "(km/h x 10)".
+MULTIPLIER_PATTERN = re.compile(
+    r"_(\d+_?(vehs?|vehicles|kfz|vph|km|kmh|kph|mph|percent)|x_?10+|(ten|hundred|thousand)(s|ths?)?)_"
+)
 UNITLESS_PATTERN = re.compile(
     r"(_(vehs?|vehicles|kfz|counts?|number|n|total|all|lanes?|avg|average|mean|\d+))*_+"
 )
@@ -71,6 +76,8 @@ def parse_unit(label: str, quantity: Quantity) -> StatedUnit:
         if prefix or (not count and (seconds == 3600 or len(time_unit) > 1)):
             unit = unit or f"veh/{seconds} s"
     remarks = _normalize_label(" ".join(BRACKET_PATTERN.findall(label)))
+    if MULTIPLIER_PATTERN.search(re.sub(r"lane_?\d+", "lane", remarks)):
+        return StatedUnit(is_understood=False)
     is_plain = "_per_" not in name and UNITLESS_PATTERN.fullmatch(remarks)
     return StatedUnit(unit, period_s, bool(unit or period_s or is_plain))
 
@@ -127,4 +134,4 @@ def parse_title_time_zone(title: str) -> tzinfo | None:
 
 
 def _normalize_label(label: str) -> str:
-    return f"_{normalize_column_name(label.replace('/', ' per ').replace('%', ' percent '))}_"
+    return f"_{normalize_column_name(label.translate(SYMBOL_WORDS))}_"
