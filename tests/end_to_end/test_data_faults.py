@@ -118,6 +118,9 @@ def test_future_reading_and_rejected_interval_do_not_affect_the_feed(cluster, si
         assert timestamp <= cluster.get_status("a")["latest_reading"] <= now
         assert 17 < get_mean_forecast(cluster) < 23
 
+        manifest_path.write_text(manifest.replace('"UTC"', '"Asia/Tokyo"'))
+        wait_until(lambda: "changes time_zone" in str(cluster.get_status("a")["problems"]))
+
         manifest_path.write_text(manifest)
         run_command("site", "delete", site, "--start", format_timestamp(now + 3600), "--yes")
         wait_until(lambda: cluster.get_status("a")["problems"] == [])

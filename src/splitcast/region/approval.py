@@ -4,13 +4,14 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from splitcast.errors import InputError
 from splitcast.region.certificates import read_certificate
-from splitcast.region.manifest import UNSPECIFIED_UNIT, Manifest
+from splitcast.region.manifest import Manifest
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest, write_manifest
 from splitcast.region.membership import CARD_FILE, read_card, validate_identities
+from splitcast.region.parameters import validate_parameter_change
 from splitcast.region.site_configuration import (
     IDENTITY_FILE,
     SiteSettings,
@@ -20,8 +21,6 @@ from splitcast.region.site_configuration import (
     write_settings,
 )
 from splitcast.region.topology import extract_site_manifests
-
-MUTABLE_PARAMETERS = {"holidays", "history_days"}  # the others define saved steps and readings
 
 ApprovalState = Literal["approved", "new", "blocked"]
 
@@ -49,15 +48,8 @@ def review_manifest(directory: Path, manifest: Manifest) -> Manifest:
             f"the manifest and this site's card differ in detector {min(differences)!r}; {remedy}"
         )
     if (directory / MANIFEST_FILE).exists():
-        joined_parameters = asdict(read_manifest(directory / MANIFEST_FILE).parameters)
-        if joined_parameters["unit"] == UNSPECIFIED_UNIT:  # naming it changes no stored value
-            joined_parameters["unit"] = manifest.parameters.unit
-        for name, value in asdict(manifest.parameters).items():
-            if name not in MUTABLE_PARAMETERS and value != joined_parameters[name]:
-                raise InputError(
-                    f"the manifest changes {name} from {joined_parameters[name]!r} to {value!r}, "
-                    "which would invalidate this site's state; use a new site directory"
-                )
+        joined = read_manifest(directory / MANIFEST_FILE)
+        validate_parameter_change(joined.parameters, manifest.parameters)
     excerpt = extract_site_manifests(manifest)[card.site_id]
     validate_identities(excerpt)
     return excerpt

@@ -1,18 +1,31 @@
-"""The parameters of a new region."""
+"""The parameters of a new region, and which of them may change later."""
 
 import secrets
 import time
 from datetime import date
 from typing import Any
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from splitcast.errors import InputError
-from splitcast.region.manifest import RegionParameters, get_default_history_days
+from splitcast.region.manifest import UNSPECIFIED_UNIT, RegionParameters, get_default_history_days
 from splitcast.region.manifest_file import validate_parameters
 
 FIRST_HOLIDAY_YEAR = 2000  # recorded readings may be replayed
 HOLIDAY_YEARS_AHEAD = 20
+MUTABLE_PARAMETERS = {"holidays", "history_days"}  # the others define saved steps and readings
+
+
+def validate_parameter_change(current: RegionParameters, changed: RegionParameters) -> None:
+    current_values = asdict(current)
+    if current.unit == UNSPECIFIED_UNIT:  # naming it changes no stored value
+        current_values["unit"] = changed.unit
+    for name, value in asdict(changed).items():
+        if name not in MUTABLE_PARAMETERS and value != current_values[name]:
+            raise InputError(
+                f"the manifest changes {name} from {current_values[name]!r} to {value!r}, "
+                "which would invalidate this site's state; use a new site directory"
+            )
 
 
 def create_parameters(**fields: Any) -> RegionParameters:

@@ -20,6 +20,7 @@ from splitcast.history.history import History
 from splitcast.ingest.undeclared_parts import RecentSamples
 from splitcast.problems import Problem, ProblemSource
 from splitcast.protocol.clock import compute_phase
+from splitcast.region.parameters import validate_parameter_change
 from splitcast.region.replica_settings import ReplicaSettings, read_replica_settings
 from splitcast.region.site_configuration import (
     SiteConfiguration,
@@ -50,7 +51,7 @@ CONFIGURATION_REJECTED = Problem(
     "configuration_rejected",
     "warning",
     "configuration is not fully applied",
-    "correct the file, or restart the site",
+    "correct the file, or restart the site if the message asks for that",
 )
 READING_STORE_FAILED = Problem(
     "reading_store_failed", "critical", "reading store failed", "run `splitcast site doctor`"
@@ -224,10 +225,11 @@ class Site:
     def _reload_configuration(self) -> None:
         configuration = load_site_configuration(self.configuration.directory)
         try:
+            validate_parameter_change(
+                self.configuration.manifest.parameters, configuration.manifest.parameters
+            )
             if _get_startup_settings(configuration) != self._startup_settings:
-                raise InputError(
-                    "changing site_id, interval_s, https or an address needs a restart"
-                )
+                raise InputError("changing site_id, https or an address needs a restart")
             self._runtime.reconfigure_peers(configuration)
             self._runtime.reconfigure(configuration)
         except SplitcastError:
@@ -258,7 +260,6 @@ def _get_startup_settings(configuration: SiteConfiguration) -> tuple[object, ...
     settings = configuration.settings
     return (
         settings.site_id,
-        configuration.manifest.parameters.interval_s,
         settings.uses_https,
         (settings.peer_host, settings.peer_port, settings.api_host, settings.api_port),
     )
