@@ -2,7 +2,7 @@
 
 ## Problem
 
-The page showed one of 50 ids at a time under training counters, and FAULTS.md part E lists eight ways in
+The page showed one of 50 ids at a time under training counters, and a review found eight ways in
 which it misled. A control room asks which roads will be abnormal soon.
 
 ## Decisions
