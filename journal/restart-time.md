@@ -54,7 +54,7 @@ alternating runs:
 | No garbage collection until the site is built | 3.0, 2.8, 2.8, 2.9 | 4.2, 3.3, 3.3, 3.4 |
 | A 20 ms scheduler slice while starting (rejected) | 2.9, 2.8, 2.9, 2.9 | 3.4, 3.7, 3.4, 3.8 |
 
-The two series are not comparable with each other. [docs/restart-time.md](../docs/restart-time.md) has the
+The two series are not comparable with each other. [release-0.3.0-measurements.md](release-0.3.0-measurements.md) has the
 final comparison and the timeline.
 
 - **Parsers**, for the large manifest and for a site's excerpt: `tomllib` 1,005 and 15 ms, compiled `tomli` 485
