@@ -21,7 +21,7 @@ BROKEN_BUILDS = {
         "_make_promise",
         "now + self._timing.lease_s",
         "now + 0.3",
-        0,
+        2,
     ),
     "no_lease_wait_in_switch": (LeaseGrantor, "advance_switch", "not self._grants or", "1 or", 0),
     "no_lease_wait_after_restart": (
@@ -29,7 +29,7 @@ BROKEN_BUILDS = {
         "__init__",
         "started_at + timing",
         "started_at - 9 + timing",
-        637,
+        1051,
     ),
     "no_revocation": (
         LeaseHolder,
@@ -38,18 +38,18 @@ BROKEN_BUILDS = {
         "generation, self.lease",
         0,
     ),
-    "no_fencing": (Node, "receive_message", "message.epoch == self.log.vote.epoch", "True", 0),
-    "no_drift_margin": (Leader, "_renew_lease", "* self._timing.drift_factor", "* 1.02", 140),
-    "minority_acknowledgment": (Leader, "_commit_entries", "get_majority_value(", "max(", 0),
+    "no_fencing": (Node, "receive_message", "message.epoch == self.log.vote.epoch", "True", 44),
+    "no_drift_margin": (Leader, "_renew_lease", "* self._timing.drift_factor", "* 1.02", 220),
+    "minority_acknowledgment": (Leader, "_commit_entries", "get_majority_value(", "max(", 1),
     "acknowledgment_before_write": (
         Follower,
         "build_acknowledgment",
         "min(self._matched_index, log.durable_index)",
         "self._matched_index",
-        93,
+        917,
     ),
-    "vote_without_admission": (Node, "get_standing", "self.log.vote.standing", "Standing(2)", 72),
-    "no_restart_grace": (Node, "get_standing", "now < self._grace_end", "False", 559),
+    "vote_without_admission": (Node, "get_standing", "self.log.vote.standing", "Standing(2)", 1426),
+    "no_restart_grace": (Node, "get_standing", "now < self._grace_end", "False", 766),
     "input_expiry_from_arrival": (
         LeaseGrantor,
         "grant_lease",
@@ -58,7 +58,7 @@ BROKEN_BUILDS = {
         0,
     ),
 }
-MAX_SEED_COUNT = 1500
+MAX_SEED_COUNT = 5000
 
 
 @pytest.mark.parametrize("first_seed", [0, 20])

@@ -32,6 +32,8 @@ class Follower:
         self._append_sent_at = max(self._append_sent_at, message.sent_at)
         self.leader_commit_index = max(self.leader_commit_index, message.commit_index)
         self.leases.observe_generation(message.lease_generation)
+        if log.get_position(message.base_entry[1]) == message.base_entry:
+            self._matched_index = max(self._matched_index, message.base_entry[1])
         if message.incarnation != self._incarnation:
             return
         # needs_snapshot refers to the index that this replica reported, which may be outdated.

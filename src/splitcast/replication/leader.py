@@ -89,7 +89,10 @@ class Leader:
         progress.promised_at = max(progress.promised_at, message.append_sent_at)
         progress.matched_index = message.matched_entry[1]
         position = self._log.get_position(progress.matched_index)
-        progress.needs_snapshot = position != message.matched_entry
+        needs_snapshot = position != message.matched_entry
+        if needs_snapshot and not progress.needs_snapshot:
+            self._heartbeat_time = now
+        progress.needs_snapshot = needs_snapshot
         progress.durable_index = 0 if progress.needs_snapshot else message.durable_index
 
     def advance_state(self, now: float) -> None:
@@ -182,6 +185,7 @@ class Leader:
             epoch=self.epoch,
             sent_at=now,
             incarnation=progress.acknowledgment.incarnation if progress.acknowledgment else 0,
+            base_entry=(self._log.base.epoch, self._log.base.index),
             first_index=progress.matched_index + 1,
             entries=entries,
             last_index=self._log.last_index,

@@ -70,6 +70,7 @@ class Append(_Message, frozen=True):
 
     sent_at: float
     incarnation: int  # of the follower, as far as the leader knows; else 0
+    base_entry: tuple[int, int]  # (epoch, index) of the last entry that the leader has dropped
     first_index: int
     entries: list[Entry]
     last_index: int
