@@ -49,17 +49,29 @@ A schedule takes 60 ms. The first 400 passed. The first 10,000 had 25 failures. 
 | Four voters split their votes for ever: each vote is a promise for 0.8 s, and two candidates kept renewing theirs. | After a split vote the backoff doubles. |
 | "Serves before admission", while a snapshot was being written | The checker's error |
 
-After these, 10,000 schedules pass: 25.9 million events, 246,000 steps, 100,000 faults, 12,700 lost or old disks and
-11,000 group changes. In the 2,000 with one fault in a healthy site, 60% of them at a chosen event of a switch, the
-serving gap had a median of 0, a 90th percentile of 0.23 s and a maximum of 0.90 s.
+A later run, after the heartbeat period had changed, found one more in 10,000: a serving gap of 1.34 s. A follower
+had every entry but an older commit index, the new leader had dropped that entry, and so it ordered a snapshot, and
+said so only with its next heartbeat. An `Append` now names the leader's base, and the order goes out at once.
+
+The final protocol passes 10,000 schedules: 26.5 million events, 249,000 steps, 101,000 faults, 13,000 lost or old
+disks and 11,000 group changes. In the 2,000 with one fault in a healthy site, 60% of them at a chosen event of a
+switch, the serving gap had a median of 0, a 90th percentile of 0.22 s and a maximum of 0.90 s. The simulator drives
+the protocol with a counter as its trainer; the engine and the neighbors' fence are in the other simulator and in
+the outside checker.
 
 Eleven broken builds are caught (`tests/replication/test_simulator.py`). Three of them were at first "caught" only by
-the liveness failures above, so the test now ignores those. The hardest need 276 to 894 schedules: a vote without
-admission, no restart grace, and an acknowledgment before the write. Removing only the silence after a restart is
+the liveness failures above, so the test now ignores those. The hardest need 70 to 1,400 schedules, depending on the
+version: a vote without admission, no wait after a restart, and an acknowledgment before the write. Removing only the silence after a restart is
 not caught, since the grace covers it with three voters; that build removes both.
 
 Real processes were then killed, paused, wiped and rolled back at random for 120 s, with 3 and with 5 replicas, under
 posts to random replicas: 118 faults, 23,007 answers in order, 2,367 acknowledged readings in every export.
+
+The outside checker then found two defects that neither had seen:
+
+- With *every* disk failing, the site stopped serving, although a site without replicas goes on. The leader resigned
+  for its own disk, and nobody could record a vote. It now resigns only while the others still commit.
+- After a failover a follower's status had the inherited step with an earlier step's counters. They now travel together.
 
 ## etcd against an embedded election
 
