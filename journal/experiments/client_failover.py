@@ -32,13 +32,12 @@ RATE, DURATION_S = 500, 8
 def inject_fault(cluster, signal_number):
     wait_for_roles(list_replicas(cluster, "s000"))
     pid = wait_for_roles(list_replicas(cluster, "s000"))[0].pid
-    threading.Timer(3, os.kill, [pid, signal_number]).start()
-    yield
+    yield threading.Timer(3, os.kill, [pid, signal_number])  # to start with the load
     if signal_number == signal.SIGSTOP:
         os.kill(pid, signal.SIGCONT)
 
 
-def run_python_client(region, ca_file, is_closing):
+def run_python_client(region, ca_file, is_closing, timer):
     send, create, pools = _ConnectionPool._send_request, _ConnectionPool._create_connection, []
 
     def send_with_timeout(pool, request):
@@ -52,10 +51,11 @@ def run_python_client(region, ca_file, is_closing):
         patch.object(_ConnectionPool, "_send_request", send_with_timeout if is_closing else send),
         patch.object(_ConnectionPool, "_create_connection", count_connection),
     ):
+        timer.start()
         return send_reads(region, region.sites[0], ca_file, RATE, DURATION_S), len(pools)
 
 
-def run_haproxy(region, ca_file, record):
+def run_haproxy(region, ca_file, record, timer):
     site, address = region.sites[0], f"127.0.0.1:{reserve_ports(1)}"
     environment = os.environ | {"LISTEN_ADDRESS": address, "SITE_CA_FILE": ca_file}
     for number, replica in enumerate(site.replicas, 1):
@@ -66,7 +66,9 @@ def run_haproxy(region, ca_file, record):
         command = ["/usr/sbin/haproxy", "-q", "-f", "deploy/haproxy.cfg"]
         stack.callback(stack.enter_context(subprocess.Popen(command, env=environment)).kill)
         time.sleep(0.5)
-        stack.enter_context(generate_load(region, workload, record)).wait_for_summary()
+        load = stack.enter_context(generate_load(region, workload, record))
+        timer.start()
+        load.wait_for_summary()
     return read_requests(record), None
 
 
@@ -76,11 +78,11 @@ def main(directory):
         region, ca_file = load_region(directory), cluster.sites["s000"].ca_file
         for index, signal_number in enumerate([signal.SIGSTOP] * 3 + [signal.SIGKILL] * 3):
             for name in sys.argv[2:] or ("hedged", "closing", "haproxy"):
-                with inject_fault(cluster, signal_number):
+                with inject_fault(cluster, signal_number) as timer:
                     rows, connection_count = (
-                        run_haproxy(region, ca_file, directory / f"record-{index}")
+                        run_haproxy(region, ca_file, directory / f"record-{index}", timer)
                         if name == "haproxy"
-                        else run_python_client(region, ca_file, name == "closing")
+                        else run_python_client(region, ca_file, name == "closing", timer)
                     )
                 summary = summarize_histogram(build_histogram(rows))
                 fields = [summary[key] for key in ("error_count", "p50_ms", "p99_ms", "max_ms")]

@@ -2,8 +2,8 @@
 
 A request goes to the replica with the fewest unanswered requests. If that fails, or is silent for
 `HEDGE_DELAY_S`, it also goes to the next one, and the first answer is returned. The earlier attempt
-stays open: during an election all replicas hold their requests, and closing those connections would
-add a burst of TLS handshakes. journal/client.md compares the alternatives.
+stays open, so a request that is slow on every replica, such as a deferred POST, still succeeds.
+journal/client.md compares the alternatives.
 """
 
 import http.client

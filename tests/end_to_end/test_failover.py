@@ -7,8 +7,9 @@ import ssl
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from datetime import UTC, datetime
+from http.client import HTTPConnection
 from pathlib import Path
 
 import pytest
@@ -118,6 +119,10 @@ def test_haproxy_fails_over(cluster, signal_number):
     with subprocess.Popen([HAPROXY, "-f", HAPROXY_CONFIGURATION], env=environment) as process:
         try:
             wait_until(lambda: send_request(proxy, "/readyz").status == 200)
+            with closing(HTTPConnection(address, timeout=20)) as connection:
+                headers = {"Authorization": f"Bearer {site.read_token}"}
+                connection.request("GET", "/v1/forecast/stream", headers=headers)
+                assert any(line.startswith(b"data:") for line in connection.getresponse())
             with signal_trainer(cluster, signal_number), ThreadPoolExecutor(12) as executor:
                 timestamps = [PAST_TIMESTAMP + 60 * index for index in range(6)]
                 posts = [executor.submit(post_reading, proxy, each, 5, "a1") for each in timestamps]
