@@ -21,8 +21,9 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
-def post_count(cluster, offset_s, count, query=""):
-    body = {"readings": [{"timestamp": START + offset_s, "detector_id": "a", "flow": count}]}
+def post_count(cluster, offset_s, count, query="", detector_id="a"):
+    row = {"timestamp": START + offset_s, "detector_id": detector_id, "flow": count}
+    body = {"readings": [row]}
     return send_request(cluster.sites["north"], f"/v1/readings{query}", body).json()
 
 
@@ -46,9 +47,18 @@ def test_parts_without_a_stated_period_are_summed_across_requests_and_a_crash(cl
     assert export_counts(cluster, 0) == [100] * 5 + [7]
 
 
+def test_parts_keep_their_detector_among_other_requests_and_a_late_retry(cluster):
+    for offset_s in (*range(4800, 5100, 30), 4800):
+        post_count(cluster, offset_s, 1, detector_id="b")
+        post_count(cluster, offset_s, 10)
+        post_count(cluster, -600, 5, "?error_codes=255")
+    assert export_counts(cluster, 4800) == [2, 20] * 5  # the site lists b first
+
+
 def test_a_stray_row_between_whole_readings_is_rejected(cluster):
+    """The query makes it another feed than that of the other tests."""
     offsets_s = (1800, 1860, 1890, 1920, 1980)
-    replies = [post_count(cluster, offset_s, 50) for offset_s in offsets_s]
+    replies = [post_count(cluster, offset_s, 50, "?error_codes=254") for offset_s in offsets_s]
     assert [reply["accepted"] for reply in replies] == [1, 1, 0, 1, 1]
     assert export_counts(cluster, 1800) == [50] * 4
 

@@ -19,11 +19,11 @@ class DetectorIndex:
         # A site that publishes its detectors as SITE_ID/ID still receives ID from its feeds.
         self.aliases = {key.removeprefix(f"{site_id}/"): key for key in known_ids}
         self.aliases |= {key: key for key in known_ids}
-        self._indexes = TextIndex()
+        self._indexes = TextIndex((key, index) for index, key in enumerate(known_ids))
 
     @property
     def detector_ids(self) -> list[str]:
-        """The valid ids that have occurred, by index."""
+        """By index: known_ids, and the other valid ids that have occurred."""
         return list(self._indexes)
 
     def get_index(self, text: str) -> int:

@@ -148,7 +148,7 @@ class ReadingsParser:
             if recent and not (
                 stated_period_s or row_periods.any() or (periods < interval_s).any()
             ):
-                layout = (description, facts.units, sample_set.is_end_time, detectors.known_ids)
+                layout = (description, repr(facts), detectors.known_ids)
                 earlier, result.recent_samples = assign_part_periods(
                     samples, recent, layout, interval_s
                 )
