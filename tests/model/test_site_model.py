@@ -10,6 +10,7 @@ from splitcast.model.parameters import ParameterLayout, load_pretrained_weights
 from splitcast.model.trainable import Description
 from splitcast.protocol.batch_schedule import LIVE_CYCLE_COUNT
 from splitcast.region.readings import ReadingBlock
+from splitcast.simulation.traffic import generate_site_readings
 from tests.history.support import MONDAY
 from tests.model.support import DAY_S, NOON, LockstepRegion, add_flows, generate_flows
 
@@ -108,16 +109,15 @@ def test_neighbor_without_a_profile_gives_the_fallback(region, row_count):
 def test_new_site_beats_persistence_on_a_sunday_and_on_the_monday_after_it(interval_s):
     region = LockstepRegion({"a": 6}, interval_s=interval_s)
     history = region.clear_history("a")
-    hours = np.arange(0, 2 * DAY_S, interval_s) / 3600
-    peaks = sum(np.exp(-(((hours - hour) / 3) ** 2)) for hour in (14, 24 + 8, 24 + 18))
-    flows = np.random.default_rng(0).poisson(30 + 200 * peaks[:, None], (len(hours), 6))
+    readings = generate_site_readings(region.manifest, "a", MONDAY - DAY_S, MONDAY + DAY_S)
+    flows = readings.values["flow"]
     errors = []
     for row in range(4, len(flows) - 12, 4):
         origin = MONDAY - DAY_S + row * interval_s
         add_flows(history, origin, flows[row - 4 : row])
         labels = flows[row + history.grid.label_rows[0]].T
         forecasts = [region.predict_site("a", origin), predict_persistence(history, origin)]
-        errors.append(np.abs(forecasts - labels).mean(axis=(1, 2)))
+        errors.append(np.nanmean(np.abs(forecasts - labels), axis=(1, 2)))
     for day_errors in np.array_split(errors, 2):
         served_error, persistence_error = day_errors.mean(axis=0)
         assert served_error < persistence_error

@@ -18,7 +18,7 @@ class ModelConfig:
     learning_rate: float = 3e-4
     detector_rate_factor: float = 15.0  # of learning_rate, for the terms of one detector or slot
     encoder_rate_factor: float = 1.0
-    weight_decay: float = 0.02  # toward the pretrained weights
+    weight_decay: float = 0.08  # toward the pretrained weights
     average_decay: float = 0.9995  # per update, of the serving weights
     average_interval: int = 64  # updates between two changes of the serving weights
     updates_per_data_day: float = 700.0  # full-rate updates that one day of readings allows
