@@ -27,9 +27,9 @@ def post_count(cluster, offset_s, count, query="", detector_id="a"):
     return send_request(cluster.sites["north"], f"/v1/readings{query}", body).json()
 
 
-def export_counts(cluster, start_s):
+def export_counts(cluster, start_s, detector_id="a"):
     start, end = (format_timestamp(START + start_s + offset_s) for offset_s in (0, 900))
-    options = ("--quantities", "flow", "--start", start, "--end", end)
+    options = ("--detectors", detector_id, "--start", start, "--end", end)
     output = run_command("site", "export", cluster.directory / "sites/north", *options).stdout
     return [float(line.split(",")[2]) for line in output.splitlines()[1:]]
 
@@ -52,7 +52,8 @@ def test_parts_keep_their_detector_among_other_requests_and_a_late_retry(cluster
         post_count(cluster, offset_s, 1, detector_id="b")
         post_count(cluster, offset_s, 10)
         post_count(cluster, -600, 5, "?error_codes=255")
-    assert export_counts(cluster, 4800) == [2, 20] * 5  # the site lists b first
+    assert export_counts(cluster, 4800) == [20] * 5
+    assert export_counts(cluster, 4800, "b") == [2] * 5
 
 
 def test_a_stray_row_between_whole_readings_is_rejected(cluster):
