@@ -26,7 +26,7 @@ from splitcast.site.replica.control import (
     send_request,
     send_when_started,
 )
-from splitcast.site.replica.links import open_replication_listener
+from splitcast.site.replica.link import open_replication_listener
 from splitcast.storage.lock import is_site_running
 
 

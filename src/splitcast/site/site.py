@@ -46,6 +46,7 @@ if TYPE_CHECKING:
     from splitcast.site.replica.replica import Replica, StartThread
 
 READING_POLL_INTERVAL_S = 1.0
+FOLLOWER_POLL_INTERVAL_S = 5.0  # only its log changes its store, and that reports each change
 RETENTION_PERIOD_S = 3600
 CONFIGURATION_REJECTED = Problem(
     "configuration_rejected",
@@ -177,7 +178,10 @@ class Site:
         """Load imported readings and delete expired ones. Both can wait for an import's lock."""
         retention_time = time.monotonic() + RETENTION_PERIOD_S
         while True:
-            self._readings_changed.wait(READING_POLL_INTERVAL_S)
+            is_follower = self._runtime.network is None
+            self._readings_changed.wait(
+                FOLLOWER_POLL_INTERVAL_S if is_follower else READING_POLL_INTERVAL_S
+            )
             self._readings_changed.clear()
             with self._report_failure(READING_STORE_FAILED):
                 self._runtime.load_readings()

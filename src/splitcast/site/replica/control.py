@@ -16,7 +16,7 @@ from splitcast.region.replica_settings import ReplicaSettings
 from splitcast.replication.messages import Group, Member
 from splitcast.replication.status import ReplicationStatus
 from splitcast.site.replica.commands import ChangeReadings
-from splitcast.site.replica.links import LINK_ERRORS, Greeting, Link, create_tls_context, open_link
+from splitcast.site.replica.link import LINK_ERRORS, Greeting, Link, create_tls_context, open_link
 from splitcast.site.replica.service import NO_MAJORITY_MESSAGE, ReplicaService
 from splitcast.storage.operations import Operation, OperationResult, encode_operation
 from splitcast.transport.system_clock import read_monotonic
@@ -72,7 +72,7 @@ def send_request(directory: Path, replica: ReplicaSettings, request: Request) ->
         except LINK_ERRORS as error:
             raise StorageError(f"{subject} did not confirm the request: {error!r}") from error
         finally:
-            link.close()
+            link.abort()
 
     reply = asyncio.run(exchange_messages())
     if reply.error:

@@ -1,4 +1,4 @@
-"""Connections among a site's replicas: TLS 1.3 with one shared certificate, and sized frames.
+"""The connections that carry the protocol's messages.
 
 Each pair has a `control` connection and a `bulk` one, so that no entry delays a lease. A replica
 opens them for its requests, and gets the answers on the same connections.
@@ -10,143 +10,27 @@ import socket
 import ssl
 from collections import deque
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
-from itertools import compress
+from contextlib import closing, suppress
+from functools import partial
 from pathlib import Path
-from typing import Literal, TypeVar
 
-from msgspec import MsgspecError, Struct, msgpack
-from msgspec.structs import replace
-
-from splitcast.errors import InputError
-from splitcast.region.replica_settings import REPLICATION_IDENTITY_FILE, ReplicaSettings
-from splitcast.replication.messages import (
-    Acknowledgment,
-    Append,
-    Entry,
-    Member,
-    Message,
-    Proposal,
-    Vote,
+from splitcast.region.replica_settings import ReplicaSettings
+from splitcast.replication.messages import Acknowledgment, Append, Member, Message, Proposal, Vote
+from splitcast.site.replica.link import (
+    CONNECT_TIMEOUT_S,
+    LINK_ERRORS,
+    WIRE_VERSION,
+    Greeting,
+    Link,
+    Purpose,
+    create_tls_context,
+    open_link,
 )
-from splitcast.transport.identity import VERIFY_NO_CHECK_TIME
 
-WIRE_VERSION = 1
-CONNECT_TIMEOUT_S = 2.0
 RECONNECT_DELAY_S = 0.1
-DELIVERY_TIMEOUT_S = 3.0  # a new connection recovers from an outage sooner than TCP's backoff
 MAX_QUEUED_MESSAGES = 4
-MAX_BUFFERED_BYTES = 4 << 20
-READ_BUFFER_BYTES = 1 << 20
-LENGTH_SIZE = 4
-LINK_ERRORS = (OSError, EOFError, MsgspecError)
-
-Purpose = Literal["control", "bulk", "snapshot", "request"]
-Record = TypeVar("Record")
 
 logger = logging.getLogger(__name__)
-_MESSAGE_DECODER: msgpack.Decoder[Message] = msgpack.Decoder(Message)
-
-
-class Greeting(Struct, frozen=True):
-    purpose: Purpose
-    sender: ReplicaSettings
-    recipient: str
-    version: int = WIRE_VERSION
-
-
-class Link:
-    def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        self.writer = writer
-        self._reader = reader
-        # The last checkpoint on this connection. The next is a mask, and the parts that changed.
-        self._checkpoint: tuple[bytes, ...] = ()
-        timeout_ms = int(1000 * DELIVERY_TIMEOUT_S)
-        raw_socket = writer.get_extra_info("socket")
-        raw_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
-        raw_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-
-    def write_frame(self, payload: bytes) -> int:
-        if self.writer.is_closing():
-            raise ConnectionResetError("the connection is closed")
-        self.writer.write(len(payload).to_bytes(LENGTH_SIZE) + payload)
-        return LENGTH_SIZE + len(payload)
-
-    async def read_frame(self) -> bytes:
-        size = int.from_bytes(await self._reader.readexactly(LENGTH_SIZE))
-        return await self._reader.readexactly(size)
-
-    async def read_record(self, record_type: type[Record]) -> Record:
-        return msgpack.decode(await self.read_frame(), type=record_type)
-
-    def write_message(self, message: Message) -> int:
-        """Return the bytes written. The protocol repeats a message that a full buffer drops."""
-        if self.writer.is_closing():
-            return 0
-        if self.writer.transport.get_write_buffer_size() > MAX_BUFFERED_BYTES:
-            return 0
-        if isinstance(message, Append) and message.entries:
-            message = replace(message, entries=list(map(self._omit_parts, message.entries)))
-        return self.write_frame(msgpack.encode(message))
-
-    async def read_message(self) -> Message:
-        message = _MESSAGE_DECODER.decode(await self.read_frame())
-        if isinstance(message, Append):
-            message.entries[:] = map(self._restore_parts, message.entries)
-        return message
-
-    def close(self) -> None:
-        self.writer.transport.abort()
-
-    def _omit_parts(self, entry: Entry) -> Entry:
-        if entry.step is None:
-            return entry
-        previous, self._checkpoint = dict(enumerate(self._checkpoint)), entry.step.checkpoint
-        is_new = [part != previous.get(index) for index, part in enumerate(self._checkpoint)]
-        parts = bytes(is_new), *compress(self._checkpoint, is_new)
-        return replace(entry, step=replace(entry.step, checkpoint=parts))
-
-    def _restore_parts(self, entry: Entry) -> Entry:
-        if entry.step is None:
-            return entry
-        parts = iter(entry.step.checkpoint)
-        self._checkpoint = tuple(
-            next(parts) if is_new else self._checkpoint[index]
-            for index, is_new in enumerate(next(parts))
-        )
-        return replace(entry, step=replace(entry.step, checkpoint=self._checkpoint))
-
-
-def open_replication_listener(host: str, port: int) -> socket.socket:
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
-    try:
-        return socket.create_server((host, port), family=family)
-    except OSError as error:
-        raise InputError(f"cannot listen on replication port {port}: {error}") from error
-
-
-def create_tls_context(directory: Path, protocol: int) -> ssl.SSLContext:
-    path = directory / REPLICATION_IDENTITY_FILE
-    context = ssl.SSLContext(protocol)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.check_hostname = False
-    context.verify_mode = ssl.CERT_REQUIRED
-    context.verify_flags |= VERIFY_NO_CHECK_TIME
-    try:
-        context.load_cert_chain(path, password="")
-        context.load_verify_locations(path)
-    except OSError as error:
-        raise InputError(f"cannot load {path}: {error}") from error
-    return context
-
-
-async def open_link(context: ssl.SSLContext, host: str, port: int, greeting: Greeting) -> Link:
-    async with asyncio.timeout(CONNECT_TIMEOUT_S):
-        link = Link(
-            *await asyncio.open_connection(host, port, ssl=context, limit=READ_BUFFER_BYTES)
-        )
-    link.write_frame(msgpack.encode(greeting))
-    return link
 
 
 class ReplicaLinks:
@@ -160,7 +44,6 @@ class ReplicaLinks:
     ) -> None:
         self.services: dict[Purpose, Callable[[Link], Awaitable[None]]] = {}
         self.bytes_sent = 0
-        self.errors: dict[str, str] = {}  # why the last connection to a replica failed
         self._settings = settings
         self._receive_message = receive_message
         self._client_context = create_tls_context(directory, ssl.PROTOCOL_TLS_CLIENT)
@@ -171,12 +54,11 @@ class ReplicaLinks:
         self._tasks: set[asyncio.Task[None]] = set()
 
     async def listen(self, listener: socket.socket) -> None:
-        await asyncio.start_server(
-            self._accept_link,
+        await asyncio.get_running_loop().create_server(
+            lambda: Link(lambda link: self.start_task(self._accept_link(link))),
             sock=listener,
             ssl=self._server_context,
             ssl_handshake_timeout=CONNECT_TIMEOUT_S,
-            limit=READ_BUFFER_BYTES,
         )
 
     def start_task(self, coroutine: Awaitable[None]) -> None:
@@ -216,22 +98,17 @@ class ReplicaLinks:
         try:
             greeting = Greeting(purpose, self._settings, name)
             link = self._outbound[key] = await open_link(self._client_context, host, port, greeting)
-            self.errors.pop(name, None)
             self.bytes_sent += sum(map(link.write_message, queue))
             queue.clear()
-            await self._read_messages(name, link)
-        except LINK_ERRORS as error:
-            self.errors[name] = str(error) or type(error).__name__
+            await link.deliver_messages(partial(self._receive_message, name))
+        except LINK_ERRORS:
             self._outbound[key] = deque(maxlen=0)
             await asyncio.sleep(RECONNECT_DELAY_S)
         finally:
             del self._outbound[key]
 
-    async def _accept_link(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> None:
-        with suppress(*LINK_ERRORS, asyncio.CancelledError):
-            link = Link(reader, writer)
+    async def _accept_link(self, link: Link) -> None:
+        with suppress(*LINK_ERRORS), closing(link):
             greeting = await link.read_record(Greeting)
             if (greeting.version, greeting.recipient) != (WIRE_VERSION, self._settings.name):
                 logger.warning("replica connection refused", extra={"cause": repr(greeting)})
@@ -240,14 +117,6 @@ class ReplicaLinks:
             else:
                 name = greeting.sender.name
                 if previous := self._inbound.get((name, greeting.purpose)):
-                    previous.close()
+                    previous.abort()
                 self._senders[name], self._inbound[name, greeting.purpose] = greeting.sender, link
-                await self._read_messages(name, link)
-        writer.close()
-
-    async def _read_messages(self, sender: str, link: Link) -> None:
-        try:
-            while True:
-                self._receive_message(sender, await link.read_message())
-        finally:
-            link.close()
+                await link.deliver_messages(partial(self._receive_message, name))

@@ -19,7 +19,7 @@ from splitcast.replication.status import MemberStatus, ReplicationStatus, Role, 
 from splitcast.site.replica.commands import ChangeFile, ChangeReadings
 from splitcast.site.replica.control import answer_request, build_readings_command
 from splitcast.site.replica.forecasts import PublishedStep
-from splitcast.site.replica.links import open_replication_listener
+from splitcast.site.replica.link import open_replication_listener
 from splitcast.site.replica.service import NO_MAJORITY_MESSAGE, ReplicaService
 from splitcast.site.replica.shared_files import SharedFiles
 from splitcast.site.replica.stores import CommandResult, ReplicaStores

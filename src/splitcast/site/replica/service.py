@@ -24,7 +24,8 @@ from splitcast.replication.messages import Group, Message, Step
 from splitcast.replication.node import Node
 from splitcast.replication.timing import Timing
 from splitcast.site.replica.commands import ChangeFile, ChangeReadings
-from splitcast.site.replica.links import LINK_ERRORS, Link, ReplicaLinks
+from splitcast.site.replica.link import LINK_ERRORS, Link
+from splitcast.site.replica.links import ReplicaLinks
 from splitcast.site.replica.snapshots import receive_snapshot, send_snapshot
 from splitcast.site.replica.storage_thread import StorageThread
 from splitcast.site.replica.stores import CommandResult, ReplicaStores
@@ -294,7 +295,7 @@ class ReplicaService:
             try:
                 snapshot = await receive_snapshot(link, path)
             finally:
-                link.close()
+                link.abort()
             if self.node.install_snapshot(follower, snapshot.header.base, snapshot):
                 self.snapshot_failure = None
                 self._submitted_index = self._scanned_index = snapshot.header.base.index

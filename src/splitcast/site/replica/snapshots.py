@@ -8,7 +8,7 @@ from pathlib import Path
 
 from msgspec import msgpack
 
-from splitcast.site.replica.links import Link
+from splitcast.site.replica.link import Link
 from splitcast.site.replica.stores import ReplicaStores, Snapshot, SnapshotHeader
 from splitcast.storage.environment import DATA_FILE
 
@@ -31,7 +31,7 @@ async def send_snapshot(link: Link, header: SnapshotHeader, stores: ReplicaStore
         with (directory / DATA_FILE).open("rb") as file:
             while block := await asyncio.to_thread(file.read, BLOCK_SIZE):
                 byte_count += link.write_frame(block)
-                await link.writer.drain()
+                await link.wait_until_writable()
         return byte_count + link.write_frame(b"")
     finally:
         await asyncio.gather(copy, return_exceptions=True)

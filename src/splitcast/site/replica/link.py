@@ -1,0 +1,191 @@
+"""One connection between replicas: TLS 1.3 with their shared certificate, and sized frames."""
+
+import asyncio
+import socket
+import ssl
+from collections import deque
+from collections.abc import Callable
+from itertools import compress
+from pathlib import Path
+from typing import Literal, TypeVar, cast
+
+from msgspec import MsgspecError, Struct, msgpack
+from msgspec.structs import replace
+
+from splitcast.errors import InputError
+from splitcast.region.replica_settings import REPLICATION_IDENTITY_FILE, ReplicaSettings
+from splitcast.replication.messages import Append, Entry, Message
+from splitcast.transport.identity import VERIFY_NO_CHECK_TIME
+
+WIRE_VERSION = 1
+CONNECT_TIMEOUT_S = 2.0
+DELIVERY_TIMEOUT_S = 3.0  # a new connection recovers from an outage sooner than TCP's backoff
+MAX_BUFFERED_BYTES = 4 << 20
+LENGTH_SIZE = 4
+LINK_ERRORS = (OSError, MsgspecError)
+
+Purpose = Literal["control", "bulk", "snapshot", "request"]
+Record = TypeVar("Record")
+
+_MESSAGE_DECODER: msgpack.Decoder[Message] = msgpack.Decoder(Message)
+
+
+class Greeting(Struct, frozen=True):
+    purpose: Purpose
+    sender: ReplicaSettings
+    recipient: str
+    version: int = WIRE_VERSION
+
+
+class Link(asyncio.Protocol):
+    """Not a stream, whose reader would get each message one iteration of a busy loop later."""
+
+    def __init__(self, on_connected: Callable[["Link"], object] = lambda _: None) -> None:
+        self._on_connected = on_connected
+        self._buffer = bytearray()
+        self._frames: deque[bytes] = deque()
+        self._receive_message: Callable[[Message], None] | None = None
+        self._state_changed = asyncio.Event()
+        self._error: Exception | None = None
+        self._is_writable = True
+        # The last checkpoint on this connection. The next is a mask, and the parts that changed.
+        self._checkpoint: tuple[bytes, ...] = ()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        timeout_ms = int(1000 * DELIVERY_TIMEOUT_S)
+        raw_socket = transport.get_extra_info("socket")
+        raw_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
+        raw_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        self._on_connected(self)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._error = ConnectionResetError(str(error or "the connection was closed"))
+        self._state_changed.set()
+
+    def pause_writing(self) -> None:
+        self._is_writable = False
+
+    def resume_writing(self) -> None:
+        self._is_writable = True
+        self._state_changed.set()
+
+    def data_received(self, data: bytes) -> None:
+        buffer = self._buffer
+        buffer += data
+        while len(buffer) >= (end := LENGTH_SIZE + int.from_bytes(buffer[:LENGTH_SIZE])):
+            with memoryview(buffer)[LENGTH_SIZE:end] as frame:
+                if self._receive_message:
+                    self._receive_message(self._decode_message(frame))
+                else:
+                    self._frames.append(bytes(frame))
+                    self._state_changed.set()
+            del buffer[:end]
+        if sum(map(len, self._frames)) > MAX_BUFFERED_BYTES:
+            self._transport.pause_reading()
+
+    async def read_frame(self) -> bytes:
+        if not (self._frames or self._transport.is_closing()):
+            self._transport.resume_reading()
+        await self._wait_until(lambda: self._frames)
+        return self._frames.popleft()
+
+    async def read_record(self, record_type: type[Record]) -> Record:
+        return msgpack.decode(await self.read_frame(), type=record_type)
+
+    async def deliver_messages(self, receive_message: Callable[[Message], None]) -> None:
+        """Pass on every message until the connection ends, and then raise OSError."""
+        try:
+            while self._frames:
+                receive_message(self._decode_message(self._frames.popleft()))
+            self._receive_message = receive_message
+            if not self._transport.is_closing():
+                self._transport.resume_reading()
+            await self._wait_until(lambda: False)
+        finally:
+            self.abort()
+
+    def write_frame(self, payload: bytes) -> int:
+        if self._transport.is_closing():
+            raise ConnectionResetError("the connection was closed")
+        self._transport.write(len(payload).to_bytes(LENGTH_SIZE) + payload)
+        return LENGTH_SIZE + len(payload)
+
+    async def wait_until_writable(self) -> None:
+        await self._wait_until(lambda: self._is_writable)
+
+    def write_message(self, message: Message) -> int:
+        """Return the bytes written. The protocol repeats a message that a full buffer drops."""
+        transport = self._transport
+        if transport.is_closing() or transport.get_write_buffer_size() > MAX_BUFFERED_BYTES:
+            return 0
+        if isinstance(message, Append) and message.entries:
+            message = replace(message, entries=list(map(self._omit_parts, message.entries)))
+        return self.write_frame(msgpack.encode(message))
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def abort(self) -> None:
+        self._transport.abort()
+
+    async def _wait_until(self, predicate: Callable[[], object]) -> None:
+        while not predicate():
+            if self._error:
+                raise self._error
+            self._state_changed.clear()
+            await self._state_changed.wait()
+
+    def _decode_message(self, frame: bytes | memoryview) -> Message:
+        message = _MESSAGE_DECODER.decode(frame)
+        if isinstance(message, Append):
+            message.entries[:] = map(self._restore_parts, message.entries)
+        return message
+
+    def _omit_parts(self, entry: Entry) -> Entry:
+        if entry.step is None:
+            return entry
+        previous, self._checkpoint = dict(enumerate(self._checkpoint)), entry.step.checkpoint
+        is_new = [part != previous.get(index) for index, part in enumerate(self._checkpoint)]
+        parts = bytes(is_new), *compress(self._checkpoint, is_new)
+        return replace(entry, step=replace(entry.step, checkpoint=parts))
+
+    def _restore_parts(self, entry: Entry) -> Entry:
+        if entry.step is None:
+            return entry
+        parts = iter(entry.step.checkpoint)
+        self._checkpoint = tuple(
+            next(parts) if is_new else self._checkpoint[index]
+            for index, is_new in enumerate(next(parts))
+        )
+        return replace(entry, step=replace(entry.step, checkpoint=self._checkpoint))
+
+
+def open_replication_listener(host: str, port: int) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        return socket.create_server((host, port), family=family)
+    except OSError as error:
+        raise InputError(f"cannot listen on replication port {port}: {error}") from error
+
+
+def create_tls_context(directory: Path, protocol: int) -> ssl.SSLContext:
+    path = directory / REPLICATION_IDENTITY_FILE
+    context = ssl.SSLContext(protocol)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_REQUIRED
+    context.verify_flags |= VERIFY_NO_CHECK_TIME
+    try:
+        context.load_cert_chain(path, password="")
+        context.load_verify_locations(path)
+    except OSError as error:
+        raise InputError(f"cannot load {path}: {error}") from error
+    return context
+
+
+async def open_link(context: ssl.SSLContext, host: str, port: int, greeting: Greeting) -> Link:
+    async with asyncio.timeout(CONNECT_TIMEOUT_S):
+        _, link = await asyncio.get_running_loop().create_connection(Link, host, port, ssl=context)
+    link.write_frame(msgpack.encode(greeting))
+    return link
