@@ -1,5 +1,7 @@
 # How neighbors enter the model
 
+This entry describes release 0.3.0; model-pretraining.md has the present design.
+
 Harnesses and noise level: [model-inputs.md](model-inputs.md).
 
 ## Problem

@@ -1,5 +1,7 @@
 # Model inputs
 
+This entry describes release 0.3.0; model-pretraining.md has the present design.
+
 ## Problem
 
 The starting design was about 3% above the error targets, and neighbors were known to give under

@@ -1,5 +1,7 @@
 # Model compute
 
+This entry describes release 0.3.0; model-pretraining.md has the present design.
+
 Harnesses and noise level: [model-inputs.md](model-inputs.md). Times are from
 `benchmarks/model_step.py` on one core of a busy 32-core AMD EPYC (Zen 5) VM, and vary by 20% or
 more between runs.
