@@ -169,17 +169,21 @@ class GeoJsonLayout(Layout):
     def _encode_entries(self, forecast: Forecast, detectors: Detectors, variant: Variant) -> None:
         names, values = _build_table(forecast, variant)
         self.entries = {}
-        rows = orjson.loads(b"[[%b]]" % b"],[".join(_format_rows(values)))
+        values_template = "".join(f',"{name}":%b' for name in names).encode() + b"}}"
+        rows = _format_rows(values)
         for (detector_id, quoted_id), row in zip(detectors.quoted_ids.items(), rows, strict=True):
             point = detectors.coordinates.get(detector_id)
-            properties = {"detector_id": detector_id, "flags": self._flags.get(detector_id, ())}
             feature = {
                 "type": "Feature",
                 "id": detector_id,
                 "geometry": point and {"type": "Point", "coordinates": point[::-1]},
-                "properties": properties | dict(zip(names, row, strict=True)),
+                "properties": {
+                    "detector_id": detector_id,
+                    "flags": self._flags.get(detector_id, ()),
+                },
             }
-            self.entries[quoted_id] = orjson.dumps(feature)
+            properties = values_template % tuple(row.split(b","))
+            self.entries[quoted_id] = orjson.dumps(feature)[:-2] + properties
 
     def encode_response(
         self, forecast: Forecast, tags: bytes, entries: dict[bytes, bytes]
