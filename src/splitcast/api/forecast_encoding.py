@@ -10,7 +10,7 @@ import json
 import orjson
 
 from splitcast.api.forecast_formats import LAYOUTS, Detectors, Layout
-from splitcast.api.forecast_query import DEFAULT_VARIANT, Variant, select_entries
+from splitcast.api.forecast_query import DEFAULT_VARIANT, Variant, resolve_detectors
 from splitcast.engine.forecast import Forecast
 from splitcast.region.manifest import Manifest
 
@@ -50,8 +50,12 @@ class ForecastEncoder:
             return response
         layout = self._layouts.get(variant) or self._create_layout(forecast, variant)
         if detectors is not None:
-            entries = select_entries(layout.entries, detectors)
-            return layout.encode_response(forecast, self._tags, entries)
+            keys = dict.fromkeys(detectors.split(b","))
+            try:
+                return layout.encode_response(forecast, self._tags, keys)
+            except KeyError:
+                keys = resolve_detectors(keys, layout.entries)
+                return layout.encode_response(forecast, self._tags, keys)
         response = layout.encode_response(forecast, self._tags, layout.entries)
         self._site_responses[variant] = response
         return response

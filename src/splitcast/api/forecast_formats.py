@@ -15,16 +15,16 @@ from urllib.parse import quote
 import numpy as np
 import orjson
 from numpy.typing import NDArray
-from xxhash import xxh3_64_intdigest
+from xxhash import xxh3_64
 
 from splitcast.api.forecast_query import Variant
 from splitcast.api.forecast_schema import INCLUDED_FIELDS
-from splitcast.api.responses import build_response_template
+from splitcast.api.responses import JSON_CONTENT_TYPE, build_response_template
 from splitcast.engine.forecast import Forecast
 from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN, Manifest
 from splitcast.region.table import escape_formula
 
-_ENTITY_TAG_HEADER = b'ETag: W/"%016x"\r\n'
+Fields = dict[str, NDArray[np.float32]]
 
 
 class Detectors:
@@ -39,9 +39,8 @@ class Detectors:
 
 
 class Layout(ABC):
-    """`entries` is keyed by percent-encoded detector id."""
-
-    entries: dict[bytes, bytes]
+    content_type: bytes
+    entries: dict[bytes, bytes]  # by percent-encoded detector id
 
     def __init__(self, forecast: Forecast, detectors: Detectors, variant: Variant) -> None:
         context = {
@@ -52,32 +51,35 @@ class Layout(ABC):
             "horizons_min": variant.horizons,
         }
         self._context = b",%b," % orjson.dumps(context)[1:-1]
-        # An ETag covers everything in a response but the numbers of the steps.
-        neighbors = [*forecast.neighbor_steps, forecast.mode, *forecast.missing_neighbors]
-        self._hash_seed = xxh3_64_intdigest(self._context + orjson.dumps(neighbors))
         self._flags: dict[str, list[str]] = {}  # by detector id
         for flag, flagged_ids in forecast.detector_flags.items():
             for detector_id in flagged_ids:
                 self._flags.setdefault(detector_id, []).append(flag)
-        self._encode_entries(forecast, detectors, variant)
+        fields = _select_fields(forecast, variant)
+        # The ETag covers everything that a response can contain, but the numbers of the steps.
+        neighbors = [*forecast.neighbor_steps, forecast.mode, *forecast.missing_neighbors]
+        digest = xxh3_64(orjson.dumps([context, neighbors, self._flags, detectors.ids]))
+        for values in fields.values():
+            digest.update(values.tobytes())
+        header = b'ETag: W/"%b"\r\n' % digest.hexdigest().encode()
+        self._template = build_response_template(content_type=self.content_type, headers=header)
+        self._encode_entries(fields, detectors, variant)
 
     @abstractmethod
-    def _encode_entries(self, forecast: Forecast, detectors: Detectors, variant: Variant) -> None:
+    def _encode_entries(self, fields: Fields, detectors: Detectors, variant: Variant) -> None:
         """Set `entries`."""
 
     @abstractmethod
-    def encode_response(
-        self, forecast: Forecast, tags: bytes, entries: dict[bytes, bytes]
-    ) -> bytes:
-        """`tags` is an unclosed JSON object, and `entries` a subset of self.entries."""
+    def encode_response(self, forecast: Forecast, tags: bytes, keys: Collection[bytes]) -> bytes:
+        """`tags` is an unclosed JSON object, and `keys` selects from `entries`."""
 
 
 class JsonLayout(Layout):
-    _TEMPLATE = build_response_template(headers=_ENTITY_TAG_HEADER) + b"%b%b"
+    content_type = JSON_CONTENT_TYPE
 
-    def _encode_entries(self, forecast: Forecast, detectors: Detectors, variant: Variant) -> None:
+    def _encode_entries(self, fields: Fields, detectors: Detectors, variant: Variant) -> None:
         self._included = {}
-        for name, values in _select_fields(forecast, variant).items():
+        for name, values in fields.items():
             entries = map(add, detectors.json_prefixes, _format_rows(values))
             self._included[name.encode()] = dict(
                 zip(detectors.quoted_ids.values(), entries, strict=True)
@@ -85,25 +87,15 @@ class JsonLayout(Layout):
         self.entries = self._included.pop(b"forecast")
         self._flagged_ids = {detectors.quoted_ids[each]: each for each in self._flags}
 
-    def encode_response(
-        self, forecast: Forecast, tags: bytes, entries: dict[bytes, bytes]
-    ) -> bytes:
-        flags = self._encode_flags(entries) if self._flagged_ids else b"{}"
-        included = self._encode_included_fields(entries) if self._included else b""
-        text = b'"detector_flags":%b,"forecasts":{%b]}%b}' % (
-            flags,
-            b"],".join(entries.values()),
-            included,
-        )
-        context = self._context
-        length = len(tags) + len(context) + len(text)
-        return self._TEMPLATE % (
-            length,
-            xxh3_64_intdigest(text, self._hash_seed),
+    def encode_response(self, forecast: Forecast, tags: bytes, keys: Collection[bytes]) -> bytes:
+        body = b'%b%b"detector_flags":%b,"forecasts":{%b]}%b}' % (
             tags,
-            context,
-            text,
+            self._context,
+            self._encode_flags(keys) if self._flagged_ids else b"{}",
+            b"],".join(map(self.entries.__getitem__, keys)),
+            self._encode_included_fields(keys) if self._included else b"",
         )
+        return self._template % (len(body), body)
 
     def _encode_flags(self, quoted_ids: Iterable[bytes]) -> bytes:
         flags: dict[str, list[str]] = {}
@@ -122,9 +114,7 @@ class JsonLayout(Layout):
 class CsvLayout(Layout):
     """One row per detector. Every row ends with the tags, so that it can be used alone (P3)."""
 
-    _TEMPLATE = build_response_template(
-        content_type=b"text/csv; charset=utf-8", headers=_ENTITY_TAG_HEADER
-    )
+    content_type = b"text/csv; charset=utf-8"
     _TAG_COLUMNS = (
         "origin",
         "unit",
@@ -135,8 +125,8 @@ class CsvLayout(Layout):
         "missing_neighbors",
     )
 
-    def _encode_entries(self, forecast: Forecast, detectors: Detectors, variant: Variant) -> None:
-        names, values = _build_table(forecast, variant)
+    def _encode_entries(self, fields: Fields, detectors: Detectors, variant: Variant) -> None:
+        names, values = _build_table(fields, variant)
         self._header = b"%b\r\n" % _join_cells(["detector_id", "flags", *names, *self._TAG_COLUMNS])
         self._unit = detectors.unit
         self.entries = {
@@ -147,27 +137,22 @@ class CsvLayout(Layout):
             )
         }
 
-    def encode_response(
-        self, forecast: Forecast, tags: bytes, entries: dict[bytes, bytes]
-    ) -> bytes:
+    def encode_response(self, forecast: Forecast, tags: bytes, keys: Collection[bytes]) -> bytes:
         cells = [_format_time(forecast.origin) or "", self._unit, forecast.site_id]
         cells += [str(forecast.step), forecast.mode]
         cells.append(" ".join(f"{name}={step}" for name, step in forecast.neighbor_steps.items()))
         row_end = b",%b\r\n" % _join_cells([*cells, " ".join(forecast.missing_neighbors)])
-        body = b"".join((self._header, row_end.join(entries.values()), row_end))
-        digest = xxh3_64_intdigest(b"\n".join(entries.values()), self._hash_seed)
-        return self._TEMPLATE % (len(body), digest, body)
+        body = b"".join((self._header, row_end.join(map(self.entries.__getitem__, keys)), row_end))
+        return self._template % (len(body), body)
 
 
 class GeoJsonLayout(Layout):
     """A FeatureCollection (RFC 7946) with flat properties, and the tags as foreign members."""
 
-    _TEMPLATE = build_response_template(
-        content_type=b"application/geo+json", headers=_ENTITY_TAG_HEADER
-    )
+    content_type = b"application/geo+json"
 
-    def _encode_entries(self, forecast: Forecast, detectors: Detectors, variant: Variant) -> None:
-        names, values = _build_table(forecast, variant)
+    def _encode_entries(self, fields: Fields, detectors: Detectors, variant: Variant) -> None:
+        names, values = _build_table(fields, variant)
         self.entries = {}
         values_template = "".join(f',"{name}":%b' for name in names).encode() + b"}}"
         rows = _format_rows(values)
@@ -185,12 +170,12 @@ class GeoJsonLayout(Layout):
             properties = values_template % tuple(row.split(b","))
             self.entries[quoted_id] = orjson.dumps(feature)[:-2] + properties
 
-    def encode_response(
-        self, forecast: Forecast, tags: bytes, entries: dict[bytes, bytes]
-    ) -> bytes:
-        text = b'"type":"FeatureCollection","features":[%b]}' % b",".join(entries.values())
+    def encode_response(self, forecast: Forecast, tags: bytes, keys: Collection[bytes]) -> bytes:
+        text = b'"type":"FeatureCollection","features":[%b]}' % b",".join(
+            map(self.entries.__getitem__, keys)
+        )
         body = tags + self._context + text
-        return self._TEMPLATE % (len(body), xxh3_64_intdigest(text, self._hash_seed), body)
+        return self._template % (len(body), body)
 
 
 LAYOUTS: dict[str, type[Layout]] = {"json": JsonLayout, "csv": CsvLayout, "geojson": GeoJsonLayout}
@@ -200,7 +185,7 @@ def _format_time(timestamp: int | None) -> str | None:
     return None if timestamp is None else strftime("%Y-%m-%dT%H:%M:%SZ", gmtime(timestamp))
 
 
-def _select_fields(forecast: Forecast, variant: Variant) -> dict[str, NDArray[np.float32]]:
+def _select_fields(forecast: Forecast, variant: Variant) -> Fields:
     """Return the rounded [detector, horizon] values of the forecast and of each included field."""
     arrays = {"forecast": forecast.values}
     for inclusion in variant.include:
@@ -214,11 +199,10 @@ def _select_fields(forecast: Forecast, variant: Variant) -> dict[str, NDArray[np
     return arrays
 
 
-def _build_table(forecast: Forecast, variant: Variant) -> tuple[list[str], NDArray[np.float32]]:
+def _build_table(fields: Fields, variant: Variant) -> tuple[list[str], NDArray[np.float32]]:
     """Return column names, such as forecast_15, and the [detector, column] values."""
-    arrays = _select_fields(forecast, variant)
-    names = [f"{name}_{horizon}" for name in arrays for horizon in variant.horizons]
-    return names, np.hstack(list(arrays.values()))
+    names = [f"{name}_{horizon}" for name in fields for horizon in variant.horizons]
+    return names, np.hstack(list(fields.values()))
 
 
 def _format_rows(values: NDArray[np.float32]) -> list[bytes]:

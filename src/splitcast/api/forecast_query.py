@@ -1,16 +1,14 @@
 """The query string of the forecast endpoints. forecast_schema.py documents it."""
 
-from collections.abc import Mapping
+from collections.abc import Container, Iterable
 from dataclasses import dataclass
 from functools import cache
-from typing import TypeVar, get_args
+from typing import get_args
 from urllib.parse import quote, unquote_plus
 
 from splitcast.api.forecast_schema import Format, Inclusion
 from splitcast.errors import InputError
 from splitcast.region.manifest import HORIZONS_MIN
-
-Entry = TypeVar("Entry")
 
 
 @dataclass(frozen=True, eq=False, slots=True)
@@ -36,9 +34,6 @@ def parse_forecast_query(query: bytes) -> tuple[bytes | None, Variant]:
 
     The values of a repeated parameter are concatenated.
     """
-    name, _, value = query.partition(b"=")
-    if name == b"detectors" and 0x26 not in value:  # no "&"
-        return value, DEFAULT_VARIANT
     detectors: bytes | None = None
     choices: dict[bytes, dict[str, None]] = {}
     for parameter in query.split(b"&"):
@@ -59,21 +54,19 @@ def parse_forecast_query(query: bytes) -> tuple[bytes | None, Variant]:
     return detectors, _intern_variant(horizons, tuple(choices.get(b"include", ())), first_format)
 
 
-def select_entries(entries: Mapping[bytes, Entry], detectors: bytes) -> dict[bytes, Entry]:
-    """Return the `entries`, keyed by percent-encoded id, that `detectors` lists, in its order."""
-    selected = {}
-    for component in detectors.split(b","):
-        if component in entries:
-            selected[component] = entries[component]
-            continue
-        # This is another spelling of an id, or a list whose commas the client encoded.
+def resolve_detectors(
+    components: Iterable[bytes], quoted_ids: Container[bytes]
+) -> dict[bytes, None]:
+    """Map other spellings of ids, and lists whose commas the client encoded, to `quoted_ids`."""
+    resolved: dict[bytes, None] = {}
+    for component in components:
         quoted = quote(_decode_component(component)).encode()
-        for quoted_id in [quoted] if quoted in entries else quoted.split(b"%2C"):
-            if quoted_id not in entries:
+        for quoted_id in [quoted] if quoted in quoted_ids else quoted.split(b"%2C"):
+            if quoted_id not in quoted_ids:
                 detector_id = _decode_component(quoted_id)
                 raise InputError(f"unknown detector {detector_id!r:.100} in detectors")
-            selected[quoted_id] = entries[quoted_id]
-    return selected
+            resolved[quoted_id] = None
+    return resolved
 
 
 def _parse_choices(value: bytes, label: str, allowed: tuple[str, ...]) -> dict[str, None]:
