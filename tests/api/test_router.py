@@ -2,11 +2,13 @@ import json
 import re
 import threading
 from unittest.mock import Mock
+from urllib.parse import quote
 
 import pytest
 
 from splitcast.errors import StorageError
 from tests.support.api import (
+    DETECTOR_IDS,
     OPERATOR_TOKEN,
     READ_TOKEN,
     WRITE_TOKEN,
@@ -193,3 +195,30 @@ def test_dashboard_and_its_assets_need_no_token(api):
     assert asset_paths
     for path in asset_paths:
         assert api.send_request(encode_request(f"/{path}", token=None)).status == 200
+
+
+def test_repeated_subsets_equal_those_of_the_parser(api):
+    client, reference = api.connect(), api.connect()
+    queries = [
+        "a",
+        "a",
+        "a",
+        "a,a",
+        "a,b",
+        "a",
+        quote(DETECTOR_IDS[2]) + ",a",
+        "a&horizons=15",
+        "x",
+    ]
+    for step, flags in enumerate([{}, {"stuck": ["b"]}, {"stale": ["a"]}]):
+        api.backend.forecast = build_forecast(step=step, site_id="100%s", detector_flags=flags)
+        for index, query in enumerate(queries * 2):
+            target = f"/v1/forecast?detectors={query}"
+            response = client.send_request(encode_request(target))
+            expected = reference.send_request(
+                encode_request(target, headers=[f"X: {step} {index}"])
+            )
+            assert response.headers.keys() == expected.headers.keys()
+            assert (response.status, response.body) == (expected.status, expected.body)
+    api.backend.forecast = None
+    assert client.send_request(encode_request("/v1/forecast?detectors=a")).status == 503

@@ -6,15 +6,19 @@ caches cold, where each call costs microseconds (journal/serving-fast-path.md).
 """
 
 import json
+from collections.abc import Callable
 
 import orjson
 
-from splitcast.api.forecast_formats import LAYOUTS, Detectors, Layout
+from splitcast.api.forecast_formats import LAYOUTS, Detectors, JsonLayout, Layout
 from splitcast.api.forecast_query import DEFAULT_VARIANT, Variant, resolve_detectors
 from splitcast.engine.forecast import Forecast
 from splitcast.region.manifest import Manifest
 
 MAX_CACHED_VARIANTS = 8
+# A %-format of the body's length and the joined entries; the length without those; and the lookup
+# of an entry, which fails for a flagged detector.
+SubsetTemplate = tuple[bytes, int, Callable[[bytes], bytes]]
 
 
 class ForecastEncoder:
@@ -59,6 +63,21 @@ class ForecastEncoder:
         response = layout.encode_response(forecast, self._tags, layout.entries)
         self._site_responses[variant] = response
         return response
+
+    def build_subset_template(self, dated_headers: bytes) -> SubsetTemplate | None:
+        """Return the default response to the current forecast, with its detectors left open."""
+        layout = self._layouts.get(DEFAULT_VARIANT)
+        if self.forecast is None or not isinstance(layout, JsonLayout):
+            return None
+        response = layout.encode_response(self.forecast, self._tags, ())
+        length = len(response.partition(b"\r\n\r\n")[2])
+        template = response.replace(b"\r\n", dated_headers, 1).replace(b"%", b"%%")
+        template = template.replace(b"Content-Length: %d" % length, b"Content-Length: %d", 1)
+        return (
+            template.removesuffix(b"]}}") + b"%b]}}",
+            length,
+            layout.unflagged_entries.__getitem__,
+        )
 
     def _replace_forecast(self, forecast: Forecast) -> None:
         arrays = forecast.values, forecast.typical, forecast.lower, forecast.upper, forecast.speed

@@ -33,12 +33,7 @@ class ForecastService:
 
     def answer_query(self, query: bytes, known_tags: bytes | None = None) -> bytes | Retry:
         """`known_tags` is the value of If-None-Match."""
-        detectors: bytes | None
-        name, _, detectors = query.partition(b"=")
-        if name == b"detectors" and 0x26 not in detectors:  # the usual query, without "&"
-            variant = DEFAULT_VARIANT
-        else:
-            detectors, variant = parse_forecast_query(query) if query else (None, DEFAULT_VARIANT)
+        detectors, variant = parse_forecast_query(query) if query else (None, DEFAULT_VARIANT)
         if (forecast := self._backend.get_forecast()) is None:
             return self._answer_without_forecast()
         response = self.encoder.encode_response(forecast, detectors, variant)

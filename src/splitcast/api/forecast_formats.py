@@ -86,6 +86,9 @@ class JsonLayout(Layout):
             )
         self.entries = self._included.pop(b"forecast")
         self._flagged_ids = {detectors.quoted_ids[each]: each for each in self._flags}
+        self.unflagged_entries = self.entries.copy() if self._flags else self.entries
+        for quoted_id in self._flagged_ids:
+            del self.unflagged_entries[quoted_id]
 
     def encode_response(self, forecast: Forecast, tags: bytes, keys: Collection[bytes]) -> bytes:
         body = b'%b%b"detector_flags":%b,"forecasts":{%b]}%b}' % (

@@ -11,6 +11,7 @@ from time import time
 from splitcast.api.authentication import Grant
 from splitcast.api.backend import SiteBackend
 from splitcast.api.endpoint import Retry
+from splitcast.api.forecast_encoding import SubsetTemplate
 from splitcast.api.forecast_endpoint import ForecastService
 from splitcast.api.limits import ApiCounters
 from splitcast.api.request_parser import MAX_FEED_BYTES, Request
@@ -28,6 +29,8 @@ class _Head:
     response_headers: bytes
     date_s: float = 0.0
     dated_headers: bytes = b""  # replaces the CRLF after a status line during the second date_s
+    forecast: object = False  # of the template, which also has the Date of date_s
+    template: SubsetTemplate | None = None
 
 
 class HeadCache:
@@ -67,10 +70,31 @@ class HeadCache:
                 self._counters.cached_request_count += 1
                 return previous_response
         line, _, header_block = data.partition(b" HTTP/1.1\r\n")
+        if (head := self._heads.get(header_block)) is None:
+            return None
+        prefix, _, detectors = line.partition(b"=")
+        if (
+            prefix == b"GET /v1/forecast?detectors"
+            and head.template
+            and len(line) <= MAX_FEED_BYTES
+            and 0 <= time() - head.date_s < 1
+            and head.forecast is self._backend.get_forecast()
+        ):
+            template, fixed_length, get_entry = head.template
+            try:  # any other query than a list of percent-encoded ids fails the lookup
+                text = b"],".join(map(get_entry, dict.fromkeys(detectors.split(b","))))
+            except KeyError:
+                pass
+            else:
+                self._counters.cached_request_count += 1
+                return template % (fixed_length + len(text), text)
+        return self._answer_line(data, line, head)
+
+    def _answer_line(self, data: bytes, line: bytes, head: _Head) -> bytes | None:
+        """Answer any query, and prepare what `answer_request` can reuse."""
         prefix, _, query = line.partition(b"?")
         if (
-            (head := self._heads.get(header_block)) is None
-            or prefix != b"GET /v1/forecast"
+            prefix != b"GET /v1/forecast"
             or (query and (len(query) > MAX_FEED_BYTES or query.strip(_QUERY_BYTES)))
             or (head.named_grant and not head.named_grant.take_request())
         ):
@@ -83,11 +107,19 @@ class HeadCache:
             return None
         if not 0 <= (now := time()) - head.date_s < 1:
             head.date_s, head.dated_headers = now // 1, add_headers(b"\r\n", head.response_headers)
+            head.template = None
         response = response.replace(b"\r\n", head.dated_headers, 1)
         if response[9] != 0x32:  # the first digit of 200
             self._counters.responses_by_status[get_status_code(response)] += 1
             return response
         self._counters.cached_request_count += 1
-        if not (query or head.named_grant):
-            self._site_responses[data] = response, self._forecasts.encoder.forecast, head.date_s
+        encoder = self._forecasts.encoder
+        if head.named_grant or head.known_tags:
+            return response
+        if not query:
+            self._site_responses[data] = response, encoder.forecast, head.date_s
+        elif head.forecast is not encoder.forecast:  # one request per step would not repay it
+            head.forecast, head.template = encoder.forecast, None
+        elif head.template is None:
+            head.template = encoder.build_subset_template(head.dated_headers)
         return response
