@@ -42,7 +42,8 @@ def test_true_zeros_are_scored_and_an_empty_slice_is_null(tmp_path):
 
 def test_tables_and_plot(tmp_path):
     plot_path = tmp_path / "report.svg"
-    arguments = ["--variants=Joint, local", f"--plot={plot_path}", "--model=learning_rate=0"]
+    arguments = ["--variants=Joint, local,no_gradient", f"--plot={plot_path}"]
+    arguments.append("--model=learning_rate=0")  # so that joint equals no_gradient
     result = invoke_command(run_evaluation, write_inputs(tmp_path, hours=10), *arguments)
     assert "+0.00 [0.00,0.00]" in result.stdout
     assert "Backtest: 100%" in result.stderr
