@@ -46,6 +46,7 @@ def test_tables_and_plot(tmp_path):
     arguments.append("--model=learning_rate=0")  # so that joint equals no_gradient
     result = invoke_command(run_evaluation, write_inputs(tmp_path, hours=10), *arguments)
     assert result.stdout.count("[0.00,0.00]") == 5  # one per slice
+    assert "…" not in result.stdout
     assert "Backtest: 100%" in result.stderr
     assert "Joint against local, per site" in plot_path.read_text()
 

@@ -20,7 +20,8 @@ def build_tables(report: dict[str, Any]) -> Iterator[Table]:
     yield create_table(
         f"MAE, {report['scored_from']:%Y-%m-%d %H:%M} to {report['scored_to']:%Y-%m-%d %H:%M} UTC "
         "(slices: mean over horizons)",
-        ["variant", *(f"{horizon} min" for horizon in HORIZONS_MIN), *SLICES[1:]],
+        ["variant", *(f"{horizon} min" for horizon in HORIZONS_MIN)]
+        + [name.replace("_", "\n") for name in SLICES[1:]],  # so that 80 columns suffice
         [
             [variant]
             + [format_number(value) for value in slices["all"]]
