@@ -90,11 +90,33 @@ predict the weeks that the publisher had copied, and so won all the weight. Copi
 neither training nor the blend. The cost is that the `all` slice of the PEMS sets, which rewards predicting
 copies, is much worse than 0.3.0's.
 
+## A neighbor at a wrong scale
+
+An independent check doubled every neighbor's feed, which screening cannot tell from traffic. With the
+short pretraining the site's error rose 4-7% above its fallback's; **with the shipped weights it rose from
+12.3 to 29.1.** Longer pretraining had learned that a level shared by all neighbors is more reliable
+than a detector's own noisy reading, and only 1% of its senders were corrupt, all to saturated values.
+
+Pretraining with scaled senders would be the better fix, and remains to be done. For now a forecast drops
+a neighbor whose median slot is far from the site's own mean. `experiments/neighbor_disagreement.py`,
+error relative to the fallback in percent over six networks and layouts, without updates, when only the
+live channels were dropped:
+
+| Limit | Clean, change by the rule | Neighbors x0.5, x1.5, x2 | x0.8, x1.25 |
+|---|---|---|---|
+| None | | +10 to +65 | +3 to +16 |
+| **0.6** | -0.06 to 0.00 | +0.2 to +2.1 | +0.2 to +1.9 |
+| 0.45 | -0.04 to +0.17 | the same | +0.2 to +1.2 |
+| 0.3 | +0.01 to +0.40 | the same | +0.1 to +1.0 |
+
+The shipped rule compares means and drops the whole neighbor: -0.2 to +1.0 with a wrong scale, and at most
+0.04 on clean feeds (four of the cases). A fixed limit failed the test in which a neighbor's traffic differs
+widely and leads the site's by 30 minutes: the gain fell from over 10% to 4%. So the limit is also at least 5
+times that neighbor's mean disagreement in the training rows. A wrong scale under about 20% passes, and so
+does any at a site that sends no live channels.
+
 ## Left
 
 - Sudden changes are no better than in 0.3.0. That slice rewards ignoring the newest reading, and the
   loss that minimizes the overall error does not (model-training-policy.md measured the trade).
-- A neighbor whose whole feed doubles, which screening cannot tell from traffic, raised the error 3.6%
-  above the fallback's for the first 15 minutes (short pretraining). Pretraining corrupts only 1% of the
-  senders, and only to saturated values.
 - A site in an outage follows a region-wide change at its neighbors, but hardly a single incident.

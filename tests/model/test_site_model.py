@@ -262,3 +262,13 @@ def test_live_site_learns_as_much_from_a_batch_as_a_replay_does():
         region.train_steps(step_count)
         remaining_budgets.append(region.models["a"].get_state()["counters"][-2])
     assert remaining_budgets[0] == pytest.approx(remaining_budgets[1])
+
+
+@pytest.mark.parametrize(("factor", "is_used"), [(1, True), (0.5, False), (1.6, False)])
+def test_neighbor_whose_whole_feed_contradicts_the_own_readings_is_not_used(factor, is_used):
+    region = LockstepRegion({"a": 12, "b": 18})
+    for site_id, count in (("a", 12), ("b", 18)):
+        flows = generate_flows(count, 8, seed=count)[-288:-282]
+        add_flows(region.histories[site_id], NOON + 1800, flows * (factor if site_id == "b" else 1))
+    joint, fallback = (region.predict_site("a", NOON + 1800, x) for x in (True, False))
+    assert (joint != fallback).any() == is_used

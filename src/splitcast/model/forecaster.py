@@ -8,6 +8,7 @@ from splitcast.history.arrays import Booleans, Floats
 from splitcast.history.history import History
 from splitcast.model import network
 from splitcast.model.blend import BlendWeights, MemberForecasts
+from splitcast.model.disagreement import compute_disagreements
 from splitcast.model.disclosure import Pooling
 from splitcast.model.features import Inputs
 from splitcast.model.network import MemberInputs, Pairs, Slots, Weights
@@ -98,6 +99,7 @@ class Forecaster:
         weights: Weights,
         pairs: Pairs,
         blend: BlendWeights,
+        disagreement_limits: Floats,
         cache: LiveInputCache,
     ) -> None:
         self._network = split_network
@@ -107,6 +109,7 @@ class Forecaster:
             for member in (split_network.frozen_weights, select_member(weights, "online"))
         ]
         self._blend = blend
+        self._disagreement_limits = disagreement_limits
         self._cache = cache
         self._encoding: LiveEncoding | None = None
         self._predictions: list[tuple[object, Prediction]] = []
@@ -129,7 +132,9 @@ class Forecaster:
         entries = self._predictions
         prediction = next((item for item_key, item in entries if item_key == key), None)
         if prediction is None:
-            embeddings = arrange_slots(neighbor_embeddings[:, None], neighbor_mask[:, None])
+            disagreements = compute_disagreements(encoding.embeddings, neighbor_embeddings)
+            is_used = neighbor_mask & ~(disagreements > self._disagreement_limits)
+            embeddings = arrange_slots(neighbor_embeddings[:, None], is_used[:, None])
             prediction = self._compute_prediction(encoding.live, embeddings)
             self._predictions = [(key, prediction), *entries][:CACHED_PREDICTION_COUNT]
         return prediction

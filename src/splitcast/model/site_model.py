@@ -15,6 +15,7 @@ from splitcast.model.batches import Batch, BatchCache
 from splitcast.model.blend import Blend
 from splitcast.model.config import ModelConfig
 from splitcast.model.correlations import CorrelationMeter, build_pairs
+from splitcast.model.disagreement import DisagreementMeter
 from splitcast.model.forecaster import Forecaster, LiveInputCache, Prediction
 from splitcast.model.online_member import OnlineMember
 from splitcast.model.optimizer import Optimizer
@@ -76,7 +77,11 @@ class SiteModel:
         )
         self._batches = BatchCache(site, seed, config)
         self._budget = UpdateBudget(2, config)
-        self._correlations = CorrelationMeter(site.empty_sums)
+        self._empty_meter_sums = {
+            "correlation_sums": site.empty_sums,
+            "disagreement_sums": np.zeros((2, len(manifest.sites[site_id].neighbors)), np.float32),
+        }
+        self._load_meters(self._empty_meter_sums)
         self._blend = Blend()
         self._live_inputs = LiveInputCache(site)
         self._history: History | None = None
@@ -111,6 +116,8 @@ class SiteModel:
             embeddings = arrange_slots(neighbor_embeddings, neighbor_mask)
             if batch.is_first_use:
                 self._correlations.add_rows(*batch.samples.signals, embeddings)
+                sent = batch.embeddings.swapaxes(0, 1)
+                self._disagreements.add_rows(sent, embeddings.reshape(sent.shape))
             result = TrainResult(*self._member.backpropagate_labels(batch.samples, embeddings))
             member_rate = self._budget.spend_update(MEMBER, self._cycle_count)
         if self._backpropagate_returned(returned_gradients):
@@ -120,6 +127,7 @@ class SiteModel:
         rates = encoder_rate, member_rate, self._config.detector_rate_factor * member_rate
         if self._optimizer.apply_gradient(self._gradient, rates):
             self._correlations.sum_rows()
+            self._disagreements.sum_rows()
             if self._history:
                 self._blend.score_forecasts(self._history)
             self._reset_serving_state()
@@ -140,6 +148,7 @@ class SiteModel:
                 weights,
                 self._member.pairs,
                 self._blend.get_weights(),
+                self._disagreements.get_limits(),
                 self._live_inputs,
             )
         return self._forecaster
@@ -152,6 +161,7 @@ class SiteModel:
             "weights": self._optimizer.weights,
             "serving_weights": self._optimizer.average,
             "correlation_sums": self._correlations.sums,
+            "disagreement_sums": self._disagreements.sums,
             "blend": self._blend.state,
             "counters": np.array(counters),
         }
@@ -175,17 +185,19 @@ class SiteModel:
         self._optimizer.resume(weights, average, int(update_count))
         self._budget.load_state(budget_state)
         self._credited_version = -1
-        has_same_layout = saved == trainable.description
-        sums = state["correlation_sums"] if has_same_layout else self._network.empty_sums
-        self._correlations = CorrelationMeter(sums)
+        self._load_meters(state if saved == trainable.description else self._empty_meter_sums)
         self._blend.state[:] = state["blend"]
         self._reset_serving_state()
+
+    def _load_meters(self, state: dict[str, Floats]) -> None:
+        self._correlations = CorrelationMeter(state["correlation_sums"])
+        self._disagreements = DisagreementMeter(state["disagreement_sums"])
 
     def _reset_training(self) -> None:
         initial = self._trainable.initial
         self._optimizer.resume(initial, initial, 0)
         self._budget, self._credited_version = UpdateBudget(2, self._config), -1
-        self._correlations = CorrelationMeter(self._network.empty_sums)
+        self._load_meters(self._empty_meter_sums)
         self._blend = Blend()
         self._reset_serving_state()
 
