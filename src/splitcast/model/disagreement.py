@@ -21,7 +21,8 @@ def compute_disagreements(sent: Floats, received: Floats) -> Floats:
     deviations = np.array([sent[..., ::CHANNEL_COUNT], received[..., ::CHANNEL_COUNT]])
     with np.errstate(invalid="ignore", over="ignore"):
         own, other = deviations.sum(axis=-1) / (deviations != 0).sum(axis=-1, dtype=np.float32)
-    return np.abs(np.asarray(own - other))
+    disagreements: Floats = np.abs(own - other)
+    return disagreements
 
 
 class DisagreementMeter:
