@@ -44,6 +44,9 @@ The ratios are means of 10 to 14 rounds with a fixed forecast, with a standard e
 hashed for each subset, the subset ratio was 1.12-1.15. A wrong guess was that 0.5 us of warm Python costs
 0.5 us: between system calls it costs about 4.
 
+The HelloRetryRequest exposed a fault: at the memory limit, every handshake in progress was aborted before any
+authenticated slow reader (`hot_site --https memory`). Transfers of up to 4 KiB now go last.
+
 ## Admitting handshakes
 *Hub*: half a core, 1,500 requests/s, a fifth on new connections. *Pools*: a sixth of a core, 3,000 requests/s
 while 30 clients open 1,800 connections. Both have a 2 s timeout.

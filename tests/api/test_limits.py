@@ -79,3 +79,13 @@ def test_descriptors_are_reserved_for_peers_and_stores(monkeypatch, hard_limit, 
     monkeypatch.setattr(resource, "setrlimit", lambda _, values: applied_limits.append(values))
     assert limits.reserve_descriptors(10_000) == expected_count
     assert applied_limits == [(min(hard_limit, 10_512), hard_limit)]
+
+
+def test_memory_limit_spares_a_small_unfinished_request(start_api):
+    api = start_api(max_buffered_bytes=100_000)
+    client, request = api.connect(), encode_request()
+    client.socket.sendall(request[:20])
+    for _ in range(30):
+        api.connect().socket.sendall(encode_post(b"x" * 10_000)[:-2])
+    wait_until(lambda: api.server.counters.aborts_by_reason["memory_limit"] >= 20)
+    assert client.send_request(request[20:]).status == 200

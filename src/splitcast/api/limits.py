@@ -14,6 +14,7 @@ MAX_CONNECTIONS = 10_000
 MAX_TLS_CONNECTIONS = 4_000
 RESERVED_DESCRIPTORS = 512  # for peers, stores and connections that were just accepted
 FIRST_REQUEST_GRACE_S = 1.0
+SMALL_TRANSFER_BYTES = 4096  # a handshake or a request head; aborting it would free nothing
 EVICTION_FRACTION = 1 / 64  # evicting in batches amortizes the sort
 
 
@@ -128,10 +129,11 @@ class ConnectionLimiter:
             self._abort_connection(connection, "connection_limit")
 
     def _evict_transfers(self) -> None:
-        """Abort connections that never authenticated first, then those with the most bytes."""
+        """Abort large unauthenticated transfers first, then those with the most bytes."""
 
         def get_priority(connection: LimitedConnection) -> tuple[bool, int]:
-            return connection.is_authenticated, -self._transfers[connection][0]
+            byte_count = self._transfers[connection][0]
+            return connection.is_authenticated or byte_count <= SMALL_TRANSFER_BYTES, -byte_count
 
         for connection in sorted(self._transfers, key=get_priority):
             if self._buffered_bytes <= self._limits.max_buffered_bytes * (1 - EVICTION_FRACTION):
