@@ -25,7 +25,7 @@ class Ring:
         # The extra last row is never written, and is read for every row outside the window.
         self._values = np.full((capacity + 1, width), fill_value, dtype)
 
-    def advance(self, row: int) -> None:
+    def advance_to(self, row: int) -> None:
         """Make row the latest row, unless a later one is."""
         with self._lock:
             if row > self.latest_row:

@@ -64,10 +64,10 @@ class ScreenedReadings:
                 update = np.where(update > MAX_COVARIATE, np.float32(np.nan), update)
             if rows[0] <= ring.latest_row or not is_present.all():
                 update = np.where(is_present, update, ring.read_rows(rows))
-            ring.advance(int(rows[-1]))
+            ring.advance_to(int(rows[-1]))
             ring.write_rows(rows, update)
         for ring in self._readings.values():
-            ring.advance(int(rows[-1]))
+            ring.advance_to(int(rows[-1]))
         self._first_row = min(self._first_row, int(rows[0]))
         self._invalidate_from(int(rows[0]))
         return True
@@ -103,8 +103,8 @@ class ScreenedReadings:
         start = toggled.min(initial=changed_row - self._run_rows)
         stop = latest_row + self.grid.rows_per_bin
         for ring in self.means.values():
-            ring.advance(stop - 1)
-        self.hour_means.advance(latest_row // self.grid.rows_per_bin + self._hour_bins - 1)
+            ring.advance_to(stop - 1)
+        self.hour_means.advance_to(latest_row // self.grid.rows_per_bin + self._hour_bins - 1)
         block_rows = max(2 * self._run_rows, BLOCK_SIZE // self._width)
         for row in range(max(start, latest_row + 1 - self.window_rows), stop, block_rows):
             self._write_means(row, min(row + block_rows, stop))

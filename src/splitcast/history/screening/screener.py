@@ -74,7 +74,7 @@ class Screener:
             for day, summary in self._summaries.items()
             if oldest_row // day_rows - REFERENCE_DAYS <= day < start // day_rows
         }
-        self.causes.advance(stop - 1)
+        self.causes.advance_to(stop - 1)
         confirmations = [period for period in self.periods if period.kind == "confirmed_level"]
         boundaries = {recent_row, stop, *(period.first_row for period in confirmations)}
         boundaries.update(range(start // day_rows * day_rows, stop, day_rows))
@@ -115,7 +115,7 @@ class Screener:
         """
         day_rows, latest_row = self._rows_per_day, self._targets.latest_row
         stop = max((row for row in snapshot.checkpoints if row <= latest_row + 1), default=None)
-        self.causes.advance(latest_row)
+        self.causes.advance_to(latest_row)
         first_day = (latest_row - self._targets.capacity) // day_rows + 1
         for index, number in enumerate(number for number in snapshot.days if number >= first_day):
             day, row = snapshot.days[number], number * day_rows
