@@ -16,6 +16,7 @@ from pathlib import Path
 
 FUNCTIONS = """
 site.site:Site.__init__ site.site:Site.apply_operation site.site:Site._follow_configuration
+site.pacing:StepPacer.admit_step site.runtime:SiteRuntime.shed_step
 site.runtime:SiteRuntime.run_step site.runtime:SiteRuntime._commit_step
 site.runtime:SiteRuntime.record_forecast site.runtime:SiteRuntime.load_readings
 site.history_loader:HistoryLoader.load_changes site.monitor:SiteMonitor.observe_site
@@ -62,7 +63,7 @@ def write_totals(label):
 
 
 def sample_site():
-    for label, duration_s in (("start", 15), ("minute", 60)):
+    for label, duration_s in (("start", float(os.environ.get("SITE_PROFILE_START_S", 15))), ("steady", float(os.environ.get("SITE_PROFILE_S", 60)))):
         Path(os.environ["SITE_PROFILE"], label).mkdir(parents=True, exist_ok=True)
         time.sleep(duration_s)
         write_totals(label)
