@@ -15,7 +15,12 @@ import click
 
 from benchmarks.load_generator.options import add_workload_options
 from benchmarks.load_generator.runner import Workload, build_generator
-from benchmarks.reference_load.deployment import create_region, run_splitcast, wait_until_joint
+from benchmarks.reference_load.deployment import (
+    create_region,
+    move_processes,
+    run_splitcast,
+    wait_until_joint,
+)
 from benchmarks.reference_load.measurement import measure_region
 from benchmarks.reference_load.report import format_summary, format_table, meets_service_level
 from splitcast.cli.cluster import parse_cpu_list
@@ -34,6 +39,9 @@ from splitcast.cli.cluster import parse_cpu_list
 @click.option(
     "--client-cpus", type=parse_cpu_list, metavar="LIST", help="Default: the last quarter."
 )
+@click.option(
+    "--start-cpus", type=parse_cpu_list, metavar="LIST", help="Until all sites are joint."
+)
 @click.option("--warmup", "warmup_s", default=10.0, help="Seconds for the feed to catch up.")
 @click.option("--idle", "idle_s", default=10.0, help="Seconds measured without requests.")
 @click.option("--record", "record_directory", type=Path, help="New directory for the record.")
@@ -48,6 +56,7 @@ def main(
     restart_fraction,
     site_cpus,
     client_cpus,
+    start_cpus,
     warmup_s,
     idle_s,
     record_directory,
@@ -74,11 +83,14 @@ def main(
             options += ["--https"] if https else []
             options += ["--uneven"] if uneven else []
             figures["creation_s"] = create_region(
-                directory, options, site_cpus + client_cpus, log_path
+                directory, options, start_cpus or site_cpus + client_cpus, log_path
             )
         arguments = ["cluster", "up", directory, *([] if restart_fraction else ["--no-restart"])]
-        supervisor = stack.enter_context(run_splitcast(arguments, site_cpus, log_path))
+        supervisor = stack.enter_context(
+            run_splitcast(arguments, start_cpus or site_cpus, log_path)
+        )
         region, figures["all_joint_s"] = wait_until_joint(directory, supervisor, log_path)
+        move_processes(supervisor, site_cpus)
         feed = stack.enter_context(run_splitcast(["feed", directory], client_cpus, log_path))
         time.sleep(warmup_s)
         record_directory = record_directory or temporary_directory / "record"

@@ -10,6 +10,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import click
+import psutil
 
 from verification.client import SiteClient
 from verification.region import Region, Site, load_region
@@ -42,6 +43,13 @@ def create_region(directory: Path, options: list, cpus: list[int], log_path: Pat
         if process.wait():
             raise click.ClickException(f"region create failed: {log_path.read_text()}")
     return time.monotonic() - start
+
+
+def move_processes(supervisor: subprocess.Popen, cpus: list[int]) -> None:
+    parent = psutil.Process(supervisor.pid)
+    for process in (parent, *parent.children(recursive=True)):
+        for thread in process.threads():
+            os.sched_setaffinity(thread.id, cpus)
 
 
 def is_joint(site: Site) -> bool:

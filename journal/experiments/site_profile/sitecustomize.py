@@ -63,7 +63,10 @@ def write_totals(label):
 
 
 def sample_site():
-    for label, duration_s in (("start", float(os.environ.get("SITE_PROFILE_START_S", 15))), ("steady", float(os.environ.get("SITE_PROFILE_S", 60)))):
+    for label, duration_s in (
+        ("start", float(os.environ.get("SITE_PROFILE_START_S", 15))),
+        ("steady", float(os.environ.get("SITE_PROFILE_S", 60))),
+    ):
         Path(os.environ["SITE_PROFILE"], label).mkdir(parents=True, exist_ok=True)
         time.sleep(duration_s)
         write_totals(label)

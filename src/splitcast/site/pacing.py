@@ -15,7 +15,7 @@ from splitcast.transport.system_clock import read_monotonic
 
 IDLE_LATENCY_S = 0.0005  # of a wake-up on an idle CPU
 MAX_LATENCY_S = 0.01  # the limit at the first deadline
-PROBE_COUNT = 6  # on average, until the deadline
+PROBE_COUNT = 4  # on average, until the deadline
 MIN_PROBE_S = 0.001
 POLL_TIMER_ERROR_S = 0.0015  # epoll rounds its timeout up to 1 ms, and adds 0.1% of slack
 MAX_STEP_DELAY = 0.5  # of a slot; the step's messages then still arrive before they are due
@@ -25,7 +25,7 @@ INGEST_DEADLINE_RANGE_S = (1.0, 4.0)
 
 
 def wait_for_cpu(age_s: float, timeout_s: float, scale_s: float, latency_s: float) -> bool:
-    """Return True once a wake-up is timely, or False after `timeout_s` and one more probe.
+    """Return True once the wake-ups are timely, or False after `timeout_s` and one more probe.
 
     The work has been due for `age_s`, and the limit grows by MAX_LATENCY_S in each `scale_s`.
     `latency_s` is that of the caller's own wake-up.
@@ -38,7 +38,8 @@ def wait_for_cpu(age_s: float, timeout_s: float, scale_s: float, latency_s: floa
         backoff_s = random.uniform(0, 2 * scale_s / PROBE_COUNT) if latency_s < math.inf else 0.0
         sleep(backoff_s := max(min(backoff_s, remaining_s), MIN_PROBE_S))
         wake_time, now = now + backoff_s, read_monotonic()
-        latency_s = now - wake_time
+        # A mean, because the kernel compensates a thread for a long wait with a short one.
+        latency_s = (latency_s + now - wake_time) / 2 if latency_s < math.inf else now - wake_time
     return True
 
 
@@ -46,11 +47,12 @@ class StepPacer:
     def __init__(self) -> None:
         self._shed_count = 0  # consecutive
 
-    def admit_step(self, step_period_s: float, overdue_s: float) -> bool:
-        """Return False if the step, which has been due for `overdue_s`, must be shed."""
+    def admit_step(self, step_period_s: float, overdue_s: float, latency_s: float) -> bool:
+        """Return False to shed the step. `latency_s` is the part of `overdue_s` spent waking up."""
         delay_s = MAX_STEP_DELAY * step_period_s
         age_s = self._shed_count * step_period_s + overdue_s
-        latency_s = overdue_s - POLL_TIMER_ERROR_S
+        # After a pause of the process, the caller's wake-up says nothing about the CPUs.
+        latency_s = latency_s - POLL_TIMER_ERROR_S if latency_s < delay_s else math.inf
         is_admitted = wait_for_cpu(age_s, delay_s - overdue_s, delay_s, latency_s)
         self._shed_count = 0 if is_admitted else self._shed_count + 1
         return is_admitted

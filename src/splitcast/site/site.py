@@ -160,12 +160,15 @@ class Site:
                 self._follow_configuration(on_reconfigured)
                 continue
             step_time = self._runtime.engine.get_next_step_time()
+            wake_time = max(step_time, read_monotonic())
             self._runtime.network.poll_connections(min(step_time, deadline))
             if (overdue_s := read_monotonic() - step_time) < 0:
                 continue
             # A starting site serves no forecast until it has saved a step.
             if self._runtime.engine.publisher.snapshot and not pacer.admit_step(
-                self._runtime.engine.parameters.step_period_s, overdue_s
+                self._runtime.engine.parameters.step_period_s,
+                overdue_s,
+                overdue_s + step_time - wake_time,
             ):
                 self._runtime.shed_step()
                 continue
