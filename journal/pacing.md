@@ -127,3 +127,53 @@ machine's noise (`experiments/cold_step/`).
 None was kept. Separate cores save 6%, but would cap the peak request rate. Since warming the data
 changes nothing, the likely cost is cold instruction caches and branch predictors, and only running
 less code helps.
+
+## Shedding steps (0.4.0)
+
+The aim was one rule in place of the two deferrals, with serving the last thing to give way. **It is not
+reached.** All runs used a 32-vCPU EPYC VM with two to four regions at once, which raises the cost of each.
+
+**First sensor: the previous step's run-queue delay** (`experiments/pacing_run_delay.patch`). 200 sites on 3
+cores with the old model, one run per cell, at two thresholds:
+
+| Variant | Errors, % | Updates/s of 400 |
+|---|---|---|
+| Deferral only, as in 0.3.0 | 26, 15 | 336, 382 |
+| Shedding only | 2.4, 0 | 196, 204 |
+| Both | 7.2, 0.1 | 181, 210 |
+
+It protected requests best, but halved training with 0.4 cores idle, and p99 stayed near 1 s. The likely cause is
+that a sensor one slot old makes all sites shed the same slots. At the lower threshold it would also have shed on a
+merely busy machine, where the ratio of wait to run time had a median of 1.1.
+
+**Second sensor, shipped: the latency of the step's own wake-ups,** against a limit that grows with its wait. With
+the last probe alone, 160 sites on 2 cores had 17 to 23% errors at limits from 1 to 10 ms; the mean of the probes is
+used now. `experiments/reference_rows.sh`, alternating with 5a15989; the host was slow in the first pair:
+
+| Row | 0.3.0 | 0.4.0 | Target |
+|---|---|---|---|
+| 8 cores: p99, ms | 2,223, 3.9, 3.2 | **2,179, 134, 456** | |
+| 8 cores: cores used | 6.5, 5.2, 5.1 | 5.8, 5.4, 5.5 | |
+| CPU per update, ms | 6.2, 4.0, 4.5 | 5.0, 4.3, 3.9 | 2.5 |
+| 4 cores: errors, % | timeout, 37, 36 | 34, 37, 36 | service level |
+| 3 cores: errors, % | timeout, timeout, 38 | 45, 44, 43 | 0.01 |
+| Restarting 10% on 5: errors, % | 42, 29, 17 | 13, 15, 21 | 0.01 |
+| Uneven on 6: errors, % | 31, 6.9, 0 | 0.7, 1.5, 4.9 | 0.01 |
+| All restarted on 16: serving, s | 10.7, 8.3, 7.5 | 13.3, 9.1, 9.5 | 5 |
+| The same: joint, s | 11.0, 9.8, 8.0 | 13.9, 11.2, 10.3 | 10 |
+
+The rows on 3 to 6 cores lasted 30 s, on tmpfs. On 5 cores, not every killed site served within 20 s, in either version.
+One freshness probe on 8 cores timed out. With 40 sites on a busy machine, an update took 10.3 and 9.6 ms at `baseline`
+(a third run failed), 5.1, 4.9, 5.1 at 0.3.0 and 4.8, 5.3, 5.2 now: a ratio of about 2.
+
+- **On 3 cores the sites still ran two thirds of their steps while 44% of the requests failed.** Each site is its own
+  scheduler group, and a group that mostly sleeps is woken promptly, so wake-up latency understates the overload.
+  The next thing to try is the first sensor with a shedding probability per site, which breaks the lockstep.
+- **The tail on 8 cores is worse than in 0.3.0, and the cause is not established.** Waiting for an idle CPU as 0.3.0 did
+  (`experiments/pacing_idle_only.patch`) did not help: p99 1,685 ms against 5.0, in one run. Untested suspects: the ingest
+  deadline now counts from the start of the interval, a POST costs more with screening (11 ms cold), and all
+  sites may prepare batches or change their serving weights in the same slot.
+- A new origin now waits 2 to 5 s for its readings, to save one of two recomputations. Its gain alone was not measured.
+
+A cold step of the new model, before its batches were reused (`experiments/site_profile`): 6.0 ms, of which the model
+took 3.2, sockets and TLS 1.1, the engine 0.8, the commit 0.65 and the configuration check 0.15.

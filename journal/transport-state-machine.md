@@ -26,7 +26,7 @@ actions on each edge, which would be a round trip through the driver.
 
 | Hub | 0.3.0: gradients at share of budget | Now |
 |---|---|---|
-| 30 neighbors | 50% at 72% | HUB30 |
+| 30 neighbors | 50% at 72% | 89% at 86%, with the new model's smaller messages |
 | 24 neighbors, 2 s steps | 58% at 19% | 100% at 21% |
 | 6 neighbors, 2 s steps, 5 KB/s | 12.5% at 18% | 100% at 52% |
 
@@ -60,7 +60,9 @@ restore take over a live site. The copy holds each edge once, for up to 6 s.
 |---|---|
 | 3,000 schedules; in the second 1,500, P7 is checked at every packet | no violation |
 | 88 schedules of 7 or 27 sites, all at 5 KB/s | no violation |
-HARNESS
+| 3,000 more with shed steps, 40 with the real model, one of 400 sites | no violation |
+| Fault harness, 30 uneven sites at 5 KB/s: spikes of 2.5 to 8 s, partitions, a slow network | at most 7,384 B in 1 s and 46,568 in 10 s |
+| The same with 28 sites at the default budget | at most 71,988 and 416,856 |
 
 The simulator had counted each acknowledgment twice. With exact bytes, the `refill_budget` mutant sent 49,762 of
 50,000 bytes and was legal, so its burst is now 20% too large instead of 10%. The unit tests of the stall rule and of
