@@ -72,3 +72,10 @@ Python processes fell behind before the first fault, and requests waited up to 1
 sent, while direct polls of the replicas took 4 to 7 ms. It caught up after 200 s. Run 2 repeated those
 faults at the same rate from four machines, so its step order allows 100 ms of clock skew; that of run 1
 is exact. The longest serving gap of run 1 was 0.88 s, after a SIGKILL of the trainer.
+
+## Null forecasts
+
+The `empty-disk` scenario of a single process failed P3 with 305 responses: a detector without readings
+now has the documented forecast `null`, which the generator refused. A `null` with the flag `no_readings`
+now has its own defect bit, which the checker excuses only after that site's empty disk. Any other `null`
+is still a violation.

@@ -70,6 +70,7 @@ class Defect(IntFlag):
     STALE_NEIGHBOR = 32
     WRONG_MODE = 64
     STEP_BACKWARD = 128
+    NO_READINGS = 256  # null for a detector with that flag; correct only after an empty disk
 
 
 class StatusPoll(msgspec.Struct, frozen=True):

@@ -51,6 +51,7 @@ class ForecastCheck {
   }
 
   void read_field(JsonReader& reader, std::string_view key) {
+    if (key == "detector_flags") return read_flags(reader);
     size_t field_index = find_index(FIELDS, key);
     if (field_index == std::size(FIELDS)) return reader.skip_value();
     seen_fields |= 1u << field_index;
@@ -68,6 +69,13 @@ class ForecastCheck {
       reader.read_array([&] { set_tag(reader.read_string(), MISSING); });
     else
       reader.read_object([&](std::string_view id) { set_tag(id, reader.read_number<int32_t>()); });
+  }
+
+  void read_flags(JsonReader& reader) {
+    reader.read_object([&](std::string_view flag) {
+      if (flag != "no_readings") return reader.skip_value();
+      reader.read_array([&] { detectors_without_readings.emplace_back(reader.read_string()); });
+    });
   }
 
   void read_horizons(JsonReader& reader) {
@@ -89,9 +97,14 @@ class ForecastCheck {
       if (index < expected.size() && expected[index]) expected[index++] = false;
       else record.defects |= WRONG_DETECTORS;
       size_t value_count = 0;
+      bool has_readings = !std::ranges::count(detectors_without_readings, detector_id);
       reader.read_array([&] {
-        double value = reader.accept_literal("null") ? NAN : reader.read_number<double>();
-        flag_unless(std::isfinite(value) && value >= 0, INVALID_VALUE);
+        if (reader.accept_literal("null")) {
+          record.defects |= has_readings ? INVALID_VALUE : NO_READINGS;
+        } else {
+          double value = reader.read_number<double>();
+          flag_unless(std::isfinite(value) && value >= 0, INVALID_VALUE);
+        }
         ++value_count;
       });
       flag_unless(value_count == std::size(HORIZONS_MIN), MALFORMED);
@@ -127,5 +140,6 @@ class ForecastCheck {
   const Request& request;
   RequestRecord& record;
   std::vector<int64_t> tags;
+  std::vector<std::string> detectors_without_readings;
   unsigned seen_fields = 0;
 };

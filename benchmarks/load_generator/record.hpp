@@ -25,6 +25,7 @@ enum Defect : uint16_t {
   STALE_NEIGHBOR = 32,
   WRONG_MODE = 64,
   STEP_BACKWARD = 128,
+  NO_READINGS = 256,
 };
 
 struct RequestRecord {

@@ -243,3 +243,13 @@ def test_fault_report_has_recovery_times_and_the_tail(tmp_path):
     assert report["healthy_requests"]["p99_ms"] == pytest.approx(1.0, rel=0.02)
     assert result["missed_targets"] == ["a restarted site serves within 5 s"]
     assert "serving 6.0 s" in format_result(result)
+
+
+@pytest.mark.parametrize(("fault_step", "is_violated"), [(40, False), (60, True)])
+def test_null_forecast_is_allowed_only_after_an_empty_disk(tmp_path, fault_step, is_violated):
+    def serve_null(site):
+        site.requests["defects"][50] = record.Defect.NO_READINGS
+
+    fault = Fault("erase", "empty_disk", ["a"], get_time(fault_step), get_time(fault_step + 1))
+    result = check_changed_record(tmp_path, serve_null, [fault])
+    assert ("P3" in result["violated_promises"]) == is_violated

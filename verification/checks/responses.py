@@ -10,7 +10,13 @@ from verification.record import NEIGHBOR_UNUSED, Defect
 from verification.region import Region
 
 MAX_STALENESS = 3
-SHAPE_DEFECTS = Defect.MALFORMED | Defect.WRONG_SITE | Defect.WRONG_DETECTORS | Defect.INVALID_VALUE
+SHAPE_DEFECTS = (
+    Defect.MALFORMED
+    | Defect.WRONG_SITE
+    | Defect.WRONG_DETECTORS
+    | Defect.INVALID_VALUE
+    | Defect.NO_READINGS
+)
 DEFECT_CHECKS = (
     ("P3", "response has its tags and finite values for the requested detectors", SHAPE_DEFECTS),
     ("P3", "each neighbor is either tagged or named as missing", Defect.WRONG_NEIGHBORS),

@@ -113,9 +113,20 @@ def recheck_neighbors(requests: np.ndarray, region: Region, removal: Restriction
     requests["defects"][indexes[is_correct]] &= ~cleared_bits
 
 
+def allow_null_forecasts(requests: np.ndarray, region: Region, fault: Fault) -> None:
+    """A site that lost all readings has no forecast for a detector until that reports again."""
+    indexes = [index for index, site in enumerate(region.sites) if site.site_id in fault.site_ids]
+    is_later = requests["scheduled_us"] + requests["latency_us"] > fault.start * 1e6
+    is_affected = is_later & np.isin(requests["site_index"], indexes)
+    requests["defects"][is_affected] &= ~np.uint16(Defect.NO_READINGS)
+
+
 def load_timeline(directory: Path) -> Timeline:
     region, requests = record.read_region(directory), record.read_requests(directory)
     faults = sorted(record.read_events(directory, Fault), key=lambda fault: fault.start)
+    for fault in faults:
+        if fault.kind == "empty_disk":
+            allow_null_forecasts(requests, region, fault)
     restrictions = record.read_events(directory, Restriction)
     for restriction in restrictions:
         if restriction.kind == "removed":
