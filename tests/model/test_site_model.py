@@ -5,6 +5,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 from splitcast.errors import InputError, StorageError
 from splitcast.history.baselines import predict_persistence
+from splitcast.model.batches import BatchCache
 from splitcast.model.config import ModelConfig
 from splitcast.model.parameters import ParameterLayout, load_pretrained_weights
 from splitcast.model.trainable import Description
@@ -272,3 +273,17 @@ def test_neighbor_whose_whole_feed_contradicts_the_own_readings_is_not_used(fact
         add_flows(region.histories[site_id], NOON + 1800, flows * (factor if site_id == "b" else 1))
     joint, fallback = (region.predict_site("a", NOON + 1800, x) for x in (True, False))
     assert (joint != fallback).any() == is_used
+
+
+def test_live_sites_prepare_their_next_batches_at_different_steps(monkeypatch):
+    region, steps = LockstepRegion(dict.fromkeys("abcdef", 3), replay=False), []
+    region.train_steps(64)
+    prepare = BatchCache._prepare_batches
+    monkeypatch.setattr(
+        BatchCache, "_prepare_batches", lambda *x: steps.append(step) or prepare(*x)
+    )
+    for step in range(64, 128):
+        for site_id in region.models:
+            region.encode_batch(site_id, step)
+    assert len(steps) == 6
+    assert len(set(steps)) >= 4

@@ -17,7 +17,12 @@ from splitcast.model.features import RELATIVE_UNIT
 from splitcast.model.network import MemberInputs, learn_profiles, split_blocks
 from splitcast.model.samples import SampleReader
 from splitcast.model.split_network import SplitNetwork
-from splitcast.protocol.batch_schedule import CYCLE_LENGTH, get_batch_number, get_batch_origins
+from splitcast.protocol.batch_schedule import (
+    CYCLE_LENGTH,
+    get_batch_number,
+    get_batch_origins,
+    get_cycle_count,
+)
 from splitcast.protocol.messages import BATCH_SIZE
 
 PREPARED_SAMPLE_COUNT = 800  # rows times detectors; more no longer fit the processor's cache
@@ -44,21 +49,37 @@ class BatchCache:
         self._network, self._seed, self._config = split_network, seed, config
         sample_count = BATCH_SIZE * len(split_network.layout.detector_indices)
         self._step_count = max(PREPARED_SAMPLE_COUNT // sample_count, 1)
-        self._batches: dict[int, Batch] = {}  # of one cycle, by batch number
+        self._batches: dict[int, Batch] = {}  # of this set and the next, by batch number
 
     def get_batch(self, reader: SampleReader, step: int, origin: int) -> Batch:
-        """The batch may lack the corrections that arrived since its cycle began."""
+        """The batch may lack the corrections of the last two sets of cycles."""
         parameters = reader.history.parameters
         number, position = get_batch_number(parameters, step), step % CYCLE_LENGTH
-        batch = self._batches.get(number)
-        if batch is None or (batch.origins != get_batch_origins(parameters, step, origin)).any():
-            count = 1 if batch else min(self._step_count, CYCLE_LENGTH - position)
-            origins = [get_batch_origins(parameters, step + x, origin) for x in range(count)]
-            numbers = range(number, number + count)
-            prepared = self._prepare_batches(reader, numbers, np.concatenate(origins))
-            kept = {x: item for x, item in self._batches.items() if x >= number - position}
-            self._batches = kept | dict(zip(numbers, prepared, strict=True))
+        if (batch := self._batches.get(number)) is None:
+            self._add_batches(reader, range(step, step - position + CYCLE_LENGTH), origin)
+        elif (batch.origins != get_batch_origins(parameters, step, origin)).any():
+            self._add_batches(reader, range(step, step + 1), origin)
+        elif (set_length := CYCLE_LENGTH * get_cycle_count(parameters)) > CYCLE_LENGTH:
+            # All sites change sets in the same step, so each prepares the next at its own time.
+            next_step = step - step % set_length + set_length
+            ready_count = sum(key >= number - position + CYCLE_LENGTH for key in self._batches)
+            is_due = step % set_length >= self._seed % (set_length - CYCLE_LENGTH)
+            if is_due and ready_count < CYCLE_LENGTH:
+                steps = range(next_step + ready_count, next_step + CYCLE_LENGTH)
+                self._add_batches(reader, steps, origin)
+        if min(self._batches) < number - position:
+            self._batches = {x: y for x, y in self._batches.items() if x >= number - position}
         return self._batches[number]
+
+    def _add_batches(self, reader: SampleReader, steps: range, origin: int) -> None:
+        """Prepare as many of `steps`, which lie in one cycle, as fit the processor's cache."""
+        parameters, steps = reader.history.parameters, steps[: self._step_count]
+        origins = np.concatenate([get_batch_origins(parameters, step, origin) for step in steps])
+        first = get_batch_number(parameters, steps[0])
+        numbers = range(first, first + len(steps))
+        self._batches.update(
+            zip(numbers, self._prepare_batches(reader, numbers, origins), strict=True)
+        )
 
     def _prepare_batches(
         self, reader: SampleReader, numbers: range, origins: Integers

@@ -17,7 +17,11 @@ AVERAGE_WARM_UP = 8  # early on, the average spans the last eighth of the update
 class Optimizer:
     """The weights decay toward `initial`, so that what the data does not need stays pretrained."""
 
-    def __init__(self, initial: Floats, spans: Sequence[slice], config: ModelConfig) -> None:
+    def __init__(
+        self, initial: Floats, spans: Sequence[slice], config: ModelConfig, phase: int = 0
+    ) -> None:
+        """`phase` shifts the changes of the average, so that colocated sites' do not coincide."""
+        self._phase = phase
         self._initial, self._spans, self._config = initial, spans, config
         self.weights, self.average, self._momentum, self._variance = (
             np.empty_like(initial) for _ in range(4)
@@ -61,7 +65,7 @@ class Optimizer:
             self._rate_sums[index] += rate
         self.weights -= step
         count = self.update_count
-        if count % config.average_interval:
+        if (count + self._phase) % config.average_interval:
             return False
         for index, span in enumerate(self._spans):
             share = 1 - math.exp(-config.weight_decay * self._rate_sums[index])

@@ -64,7 +64,7 @@ class SiteModel:
         self._network = site = SplitNetwork(manifest, site_id, config)
         self._trainable = trainable = TrainableWeights(site)
         self._description = np.frombuffer(msgspec.json.encode(trainable.description), np.uint8)
-        self._optimizer = Optimizer(trainable.initial, trainable.spans, config)
+        self._optimizer = Optimizer(trainable.initial, trainable.spans, config, seed >> 32)
         self._gradient = np.zeros_like(trainable.initial)
         weights, self._gradients = map(
             trainable.layout.create_views, (self._optimizer.weights, self._gradient)
