@@ -6,6 +6,7 @@ import os
 import subprocess
 import sys
 from concurrent.futures import ProcessPoolExecutor
+from dataclasses import replace
 from datetime import UTC, datetime
 from functools import partial
 from multiprocessing import get_context
@@ -39,7 +40,8 @@ def read_saved_steps(site: Site) -> list[SavedStep]:
 
 def export_readings(site: Site, timestamps: range) -> list[tuple[str, int, float]]:
     by_text = {f"{datetime.fromtimestamp(value, UTC):%FT%TZ}": value for value in timestamps}
-    command = [*SITE_COMMAND, "export", site.directory]
+    command = [*SITE_COMMAND, "export", site.directory, "--start", min(by_text)]
+    command += ["--end", f"{datetime.fromtimestamp(max(timestamps) + 1, UTC):%FT%TZ}"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         lines = [line for line in process.stdout if line.partition(",")[0] in by_text]
     if process.returncode:
@@ -78,8 +80,10 @@ def collect_evidence(region: Region, record_directory: Path, host: str | None = 
 @click.argument("record_directory", type=Path)
 @click.option("--cluster-file", "cluster_files", type=Path, multiple=True)
 @click.option("--host", help="Only the sites and replicas of this host.")
-def main(region_directory, record_directory, cluster_files, host) -> None:
-    collect_evidence(load_region(region_directory, cluster_files), record_directory, host)
+@click.option("--probe-age", "probe_age_s", default=Region.probe_age_s, help="The observer's.")
+def main(region_directory, record_directory, cluster_files, host, probe_age_s) -> None:
+    region = replace(load_region(region_directory, cluster_files), probe_age_s=probe_age_s)
+    collect_evidence(region, record_directory, host)
 
 
 if __name__ == "__main__":

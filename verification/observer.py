@@ -11,6 +11,7 @@ import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 from itertools import product
 from pathlib import Path
 
@@ -27,7 +28,7 @@ STEP_POLL_PERIOD_S = 0.05
 
 def get_probe_timestamps(region: Region) -> range:
     """Return the timestamps that probe readings may use, newest first."""
-    newest = (region.created_at - 2 * 3600) // region.interval_s * region.interval_s
+    newest = (region.created_at - region.probe_age_s) // region.interval_s * region.interval_s
     return range(newest, newest - 6 * 3600, -region.interval_s)
 
 
@@ -103,8 +104,13 @@ def observe_region(
 @click.option("--cluster-file", "cluster_files", type=Path, multiple=True)
 @click.option("--duration", "duration_s", default=60.0, show_default=True)
 @click.option("--period", "period_s", default=1.0, show_default=True)
-def main(region_directory, record_directory, cluster_files, duration_s, period_s) -> None:
-    with observe_region(load_region(region_directory, cluster_files), record_directory, period_s):
+@click.option("--probe-age", "probe_age_s", default=Region.probe_age_s, help="In seconds.")
+@click.option("--name", default="0", help="Name of this observer in the record.")
+def main(
+    region_directory, record_directory, cluster_files, duration_s, period_s, probe_age_s, name
+) -> None:
+    region = replace(load_region(region_directory, cluster_files), probe_age_s=probe_age_s)
+    with observe_region(region, record_directory, period_s, name):
         time.sleep(duration_s)
 
 

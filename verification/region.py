@@ -58,6 +58,7 @@ class Region:
     created_at: int
     step_period_s: float
     interval_s: int
+    probe_age_s: int = 2 * 3600  # of the newest probe reading, at created_at
 
 
 def list_replicas(sites: Iterable[Site]) -> list[Site]:

@@ -39,6 +39,12 @@ def parse_scenario(text: str) -> tuple[str, float]:
 @click.option("--replicas", "is_replicated", is_flag=True, help="Three replicas for each site.")
 @click.option("--rate", default=1000.0, help="Forecast requests per second.")
 @click.option("--uneven", is_flag=True, help="Hubs, leaves and sites of 1 to 300 detectors.")
+@click.option(
+    "--values",
+    "checks_values",
+    is_flag=True,
+    help="Send a dirty feed, and recompute responses from the disks; not for faults of disks.",
+)
 @click.option("--peer-budget", default=50_000, help="Bytes per second and site.")
 @click.option("--history-days", default=28)
 @click.option("--base-port", default=7100)

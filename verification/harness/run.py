@@ -7,13 +7,14 @@ import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
 import msgspec
 import numpy as np
 
 from benchmarks.load_generator.runner import RunningLoad, Workload, generate_load
+from verification import dirty_feed
 from verification.checker import check_record
 from verification.checks.faults import RECOVERY_WINDOW_S
 from verification.checks.findings import Finding
@@ -33,6 +34,8 @@ from verification.harness.volume import Volume
 from verification.observer import observe_region
 from verification.record import Fault, read_events, write_region
 from verification.region import Region, list_replicas
+from verification.values.check import check_values
+from verification.values.samples import PROBE_AGE_S, record_values
 
 SERVING_TIMEOUT_S = 120.0
 GENERATOR_COUNT = 2
@@ -55,6 +58,7 @@ class RunOptions:
     source: Path | None
     has_namespaces: bool
     is_supervised: bool
+    checks_values: bool
 
 
 def create_synthetic_region(options: RunOptions) -> Region:
@@ -66,7 +70,8 @@ def create_synthetic_region(options: RunOptions) -> Region:
     if options.has_namespaces:
         addresses = list_site_addresses(options.site_count * replica_count)
         arguments += ["--plain-http", "--hosts", ",".join(addresses)]
-    return create_region(options.directory / "region", *arguments)
+    region = create_region(options.directory / "region", *arguments)
+    return replace(region, probe_age_s=PROBE_AGE_S) if options.checks_values else region
 
 
 @contextmanager
@@ -127,7 +132,14 @@ def run_clients(deployment: Deployment, options: RunOptions) -> Iterator[Running
     )
     with ExitStack() as stack:
         log = stack.enter_context((record / "feed.log").open("wb"))
-        feed = start_process(*SPLITCAST, "feed", options.directory / "region", stderr=log)
+        command = [*SPLITCAST, "feed"]
+        if options.checks_values:
+            command, replicas = (
+                [sys.executable, "-m", dirty_feed.__name__],
+                list_replicas(region.sites),
+            )
+            stack.enter_context(record_values(replicas, replicas, record))
+        feed = start_process(*command, options.directory / "region", stderr=log)
         stack.callback(stack.enter_context(feed).kill)
         period_s = max(1.0, options.site_count / PROBE_RATE)
         stack.enter_context(observe_region(region, record, period_s))
@@ -172,6 +184,8 @@ def build_result(record: Path, findings: list[Finding], options: RunOptions) -> 
             )
         findings = findings + bandwidth_findings
         result["findings"] += msgspec.json.decode((record / capture.FINDINGS_FILE).read_bytes())
+    if options.checks_values:
+        findings = [*findings, *check_values(options.directory / "region", record)]
     result["findings"] += map(asdict, findings)
     result["findings"].sort(key=lambda finding: finding["promise"])
     failed = [finding for finding in result["findings"] if finding["violation_count"]]
