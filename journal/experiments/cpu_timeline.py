@@ -1,6 +1,6 @@
 """CPU time per site in each second of the minute, by thread, under a command's descendants.
 
-    python cpu_timeline.py python -m benchmarks.reference_load --sites 30 --rate 1500 ...
+python cpu_timeline.py python -m benchmarks.reference_load --sites 30 --rate 1500 ...
 """
 
 import sys

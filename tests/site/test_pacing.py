@@ -30,7 +30,7 @@ def test_idle_cpu_delays_nothing(scheduler):
     assert pacing.StepPacer().admit_step(0.5, 0.0015, 0.0015)
     assert scheduler.now == 0
     pacing.defer_ingest(interval_age_s=0.5, phase=1.0)
-    assert scheduler.now <= 0.001
+    assert scheduler.now <= 0.0041
 
 
 @pytest.mark.parametrize(("overdue_s", "latency_s"), [(0.24, 0.0), (0.3, 0.0), (60.0, 60.0)])
@@ -59,7 +59,7 @@ def test_longer_wait_for_a_cpu_sheds_more_steps_until_it_ends(scheduler, latency
 def test_posts_to_one_site_after_another_share_one_bounded_delay(scheduler):
     scheduler.latency_s = 0.05
     pacing.defer_ingest(scheduler.now, phase=0.0)
-    assert 1.0 <= scheduler.now <= 1.1
+    assert 0.3 <= scheduler.now <= 0.4
     for index in range(400):
         pacing.defer_ingest(scheduler.now, phase=index / 400)
     assert scheduler.now <= 4.1

@@ -3,8 +3,8 @@
 The kernel shares a CPU equally among its runnable threads, so a backlog of colocated sites' steps
 and readings starves the serving threads. Here the backlog sleeps instead. The sites do not
 coordinate: each measures how late it wakes up, and backs off at random if that exceeds a limit.
-The limit grows with the time that the work has been due. At its deadline a step is shed, and
-posted readings are stored anyway. journal/pacing.md has the measurements.
+The limit grows with the time that a step has been due, and at its deadline the step is shed. Posted
+readings are only spread over the start of the interval. journal/pacing.md has the measurements.
 """
 
 import math
@@ -21,7 +21,7 @@ POLL_TIMER_ERROR_S = 0.0015  # epoll rounds its timeout up to 1 ms, and adds 0.1
 MAX_STEP_DELAY = 0.5  # of a slot; the step's messages then still arrive before they are due
 # From the start of an interval, when feeds post to all sites. Counting from there bounds the total
 # delay of a feed that posts to one site after another.
-INGEST_DEADLINE_RANGE_S = (1.0, 4.0)
+INGEST_DEADLINE_RANGE_S = (0.3, 4.0)
 
 
 def wait_for_cpu(age_s: float, timeout_s: float, scale_s: float, latency_s: float) -> bool:
@@ -59,8 +59,16 @@ class StepPacer:
 
 
 def defer_ingest(interval_age_s: float, phase: float) -> None:
-    """`phase`, from 0 to 1, spreads the deadlines of colocated sites."""
+    """On a busy CPU, wait for the site's own time. `phase`, from 0 to 1, spreads colocated sites.
+
+    A reading costs its site and its neighbors several steps' time. Retrying until a probe succeeds
+    would admit the sites as fast as they saturate the CPUs.
+    """
     earliest_s, latest_s = INGEST_DEADLINE_RANGE_S
-    deadline_s = earliest_s + phase * (latest_s - earliest_s)
-    if interval_age_s < deadline_s:
-        wait_for_cpu(interval_age_s, deadline_s - interval_age_s, latest_s, math.inf)
+    deadline = read_monotonic() - interval_age_s + earliest_s + phase * (latest_s - earliest_s)
+    for _ in range(PROBE_COUNT):
+        if (start := read_monotonic()) >= deadline:
+            return
+        sleep(MIN_PROBE_S)
+        if read_monotonic() - start > MIN_PROBE_S + IDLE_LATENCY_S:
+            sleep(max(deadline - read_monotonic(), 0))
