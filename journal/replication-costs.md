@@ -49,3 +49,52 @@ core; the machines' user-space network and steal time had the rest.
 
 Eight replicas have a worse tail at the same load per machine. The likely cause is the switch, which waits for the
 slowest of seven followers; that was not isolated.
+
+## 400 sites on 100 machines
+
+One-core machines, HTTPS, 40 generator machines, 4,000 connections, at 47c2e49. The busiest site had 8 replicas, the
+next 5, and the next 18 had 3. Placement was `region create`'s even stride, which knows nothing of load. nginx served
+whole-site responses under uniform load on the same machines. In run order:
+
+| Run | s | Feed | Errors | p99, ms |
+|---|---|---|---|---|
+| nginx, 20,000 | 20 | | 0 | 12.7 |
+| No replicas, 20,000 Zipf | 20 | no | 0 | 60.5 |
+| No replicas, 20,000 uniform | 20 | no | 0 | 10.8 |
+| Replicas, 20,000 Zipf | 20 | no | 0 | 11.7 |
+| nginx | 20 | | 0 | 9.4 |
+| Replicas, 30,000 | 20 | no | 0 | 18.4 |
+| Replicas, 50,000 | 20 | no | 0 | 83.0 |
+| Replicas, 20,000 | 20 | no | 0 | 12.9 |
+| nginx | 20 | | 0 | 11.5 |
+| Replicas, 20,000 | 20 | no | 0 | 11.9 |
+| Replicas, 20,000 | 60 | yes | 0 | 11.5 |
+| nginx | 20 | | 0 | 9.2 |
+| Replicas, 50,000 | 30 | yes | 0 | 46.8 |
+| Replicas, 20,000; 10 machines cut off and powered down after 26 s; the 364 sites with a majority | 60 | yes | 0 of 1,158,816 | 13.7 |
+
+The first runs had no feed by mistake: the feeder's inventory named certificates under another path. Update rates and
+gradients were not recorded. No answer was wrong, and no trainer lost its lease without a fault, also at 50,000.
+
+- At 20,000 the ratios to the adjacent nginx run are 1.24, 1.13, 1.04 and 1.24: within the target of 1.25, narrowly.
+- **The power loss misses it:** 1.28 times nginx's mean. It took four trainers, among them those of the two busiest
+  sites, and hit 12 replicated sites with 41% of the traffic. p99 was 10.8 ms before, and 11.7 ms from 3 s after. In
+  between, a request to a silent machine waits 250 ms for its retry, and followers hold requests during an election.
+- **50,000 requests/s within that p99 is missed.** The limit lies between 20,000 and 30,000. The worst machine was 94%
+  busy, with 17% for its two busiest serving threads and most of the rest for the user-space network and steal time.
+  The unreplicated sites alone had a p99 of 28 ms. Not tried: more replicas, placement by load, and nginx at that rate.
+
+## An idle follower
+
+`benchmarks.replica_costs`, on a machine with a load average of 20 to 50, in ms of CPU per second:
+
+| | Trainer | Followers | No replicas | Follower / trainer |
+|---|---|---|---|---|
+| The old model | 17.9 | 5.8, 6.2 | 10.5 | 0.34 |
+| The new model: twice the bytes | 22.0 | 7.4, 8.0 | 11.0 | 0.35 |
+| About 10 LMDB calls per step instead of cursor scans; one heartbeat per step; a 10 s file scan | 21.3 | 7.4, 7.7 | 10.5 | 0.35 |
+| A protocol instead of streams; a 5 s poll of the readings | 24.5 | 8.3, 8.4 | 12.3 | 0.34 |
+
+The target of a third is missed narrowly, and neither change gained more than the noise. A follower wakes about 40
+times a second, half of them around its two durable writes, and the new model's step is itself only 2 ms. After the
+third row the kernel counted 750 KB/s of writes instead of 450; the cause was not found.
