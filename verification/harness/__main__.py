@@ -43,7 +43,7 @@ def parse_scenario(text: str) -> tuple[str, float]:
     "--values",
     "checks_values",
     is_flag=True,
-    help="Send a dirty feed, and recompute responses from the disks; not for faults of disks.",
+    help="Send a dirty feed, and recompute responses from the disks.",
 )
 @click.option("--peer-budget", default=50_000, help="Bytes per second and site.")
 @click.option("--history-days", default=28)

@@ -32,7 +32,7 @@ TAG_AGE_S = 2.0
 ORIGIN_DELAY_S = 5.0
 CLOCK_TOLERANCE_S = 0.1
 MAX_COMBINATION_COUNT = 1000
-MAX_DIFFERENCE = 0.052  # responses have one decimal
+MAX_DIFFERENCE = 0.006  # responses have two decimals
 
 
 class ResponseChecker:

@@ -59,6 +59,7 @@ class DiskSampler:
         """Open the stores for each sample, as the commands do, since a site may replace them."""
         directory = self._configuration.state_directory
         parameters = self._configuration.manifest.parameters
+        window_s = (parameters.history_days + 1) * DAY_S
         if len(list(directory.glob("*/data.mdb"))) < 2:  # opening a store would create it
             return None
         with closing(CheckpointStore(directory)) as checkpoints:
@@ -67,7 +68,7 @@ class DiskSampler:
         with closing(ReadingStore(directory, parameters.interval_s)) as store:
             sampled_at, version = get_time(), store.get_version()
             changed_after = self._version if version >= self._version else 0
-            start = int(sampled_at) - (parameters.history_days + 1) * DAY_S
+            start = max((store.get_latest_timestamp() or 0) - window_s, 0)
             blocks = [
                 (block.detector_ids, pack_arrays({"time": block.timestamps, **block.values}))
                 for block in store.read_blocks(start, changed_after)
