@@ -37,10 +37,14 @@ class SavedSite:
         self._manifest, self._site_id, self._samples = manifest, site_id, samples
         self._weights: list[tuple[int, int]] = []  # step, index
         self._readings: dict[int, list[tuple[float, int]]] = defaultdict(list)  # by replica
-        weights_index = readings_index = 0
+        self._newest_times: dict[int, int] = {}  # of the readings, by their index
+        weights_index = readings_index = newest_time = 0
         for index, sample in enumerate(samples):
             weights_index = index if sample.model_state else weights_index
             readings_index = index if sample.blocks or sample.replaces_readings else readings_index
+            times = (unpack_arrays(arrays)["time"].max() for _, arrays in sample.blocks)
+            newest_time = max([0 if sample.replaces_readings else newest_time, *times])
+            self._newest_times[readings_index] = newest_time
             self._weights.append((sample.step, weights_index))
             self._readings[sample.replica_number].append((sample.time, readings_index))
         self._weights.sort()
@@ -58,13 +62,18 @@ class SavedSite:
         return sorted({first, last}) if last_step - first_step <= MAX_STEP_GAP else []
 
     def list_readings(self, start: float, end: float) -> list[int]:
-        """Return the readings from start to end, newest first; none unless samples cover that."""
+        """Return the readings from start to end, newest first; none unless samples cover that.
+
+        Those of the replica with the newest reading count, since a cut-off one lags.
+        """
+        candidates = []
         for entries in self._readings.values():
             first, last = bisect_right(entries, (start,)) - 1, bisect_left(entries, (end,))
             times = [time for time, _ in entries[first : last + 1]]
             if first >= 0 and last < len(entries) and np.diff(times).max() <= MAX_SAMPLE_GAP_S:
-                return sorted({index for _, index in entries[first : last + 1]}, reverse=True)
-        return []
+                indexes = {index for _, index in entries[first : last + 1]}
+                candidates.append(sorted(indexes, reverse=True))
+        return max(candidates, key=lambda indexes: self._newest_times[indexes[0]], default=[])
 
     def _build_history(self, readings_index: int) -> History:
         """Merge the readings first, so that the order of their arrival has no effect."""
