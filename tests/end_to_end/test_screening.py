@@ -61,7 +61,7 @@ def test_wrong_unit_is_masked_across_a_restart_until_the_operator_confirms_it(tm
         assert flags["implausible"] == DETECTOR_IDS
         run_command("site", "confirm-level", directory)
         forecast = wait_for_flags(cluster, {})
-        assert forecast["forecasts"]["d0"][0] == pytest.approx(1200, rel=0.1)
+        assert forecast["forecasts"]["d0"] == pytest.approx([1200] * 3, rel=0.1)
 
         site = cluster.sites["a"]
         closure = {"kind": "closure", "detectors": ["d1"], "start": format_timestamp(end + 1200)}
