@@ -21,6 +21,7 @@ from verification.client import SiteClient
 from verification.clock import get_time
 from verification.record import ReadingWrite, append_events, write_region
 from verification.region import Region, Site, list_replicas, load_region
+from verification.threads import run_threads
 
 REPLICA_WRITE_PERIOD_S = 0.25
 STEP_POLL_PERIOD_S = 0.05
@@ -88,14 +89,8 @@ def observe_region(
         for site in list_replicas(region.sites)
         for target in (poll_site, poll_steps, write_readings)
     ]
-    for thread in threads:
-        thread.start()
-    try:
+    with run_threads(threads, stopped):
         yield
-    finally:
-        stopped.set()
-        for thread in threads:
-            thread.join()
 
 
 @click.command(help=__doc__)

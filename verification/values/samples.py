@@ -19,6 +19,7 @@ from verification.client import SiteClient
 from verification.clock import get_time
 from verification.record import append_events
 from verification.region import Site
+from verification.threads import run_threads
 
 SAMPLE_PERIOD_S = 0.4
 DAY_S = 86_400
@@ -115,11 +116,5 @@ def record_values(
     start_time = int(time.time())
     threads = [threading.Thread(target=sample_disks, daemon=True)]
     threads += [threading.Thread(target=request_forecasts, args=(site,)) for site in requested]
-    for thread in threads:
-        thread.start()
-    try:
+    with run_threads(threads, stopped):
         yield
-    finally:
-        stopped.set()
-        for thread in threads:
-            thread.join()
