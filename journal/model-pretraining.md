@@ -88,7 +88,7 @@ We expected the blend's learned weight to matter more. It is within 0.1 of the p
 0.2 to 0.4 better on METR-LA. In the first version it lost 0.3 on PEMS08: the online member learned to
 predict the weeks that the publisher had copied, and so won all the weight. Copied labels now reach
 neither training nor the blend. The cost is that the `all` slice of the PEMS sets, which rewards predicting
-copies, is much worse than 0.3.0's.
+copies, is worse than 0.3.0's: 12.79 against 12.13 on PEMS08's last span.
 
 ## A neighbor at a wrong scale
 
