@@ -177,3 +177,28 @@ One freshness probe on 8 cores timed out. With 40 sites on a busy machine, an up
 
 A cold step of the new model, before its batches were reused (`experiments/site_profile`): 6.0 ms, of which the model
 took 3.2, sockets and TLS 1.1, the engine 0.8, the commit 0.65 and the configuration check 0.15.
+
+## Spreading the bursts did not cure the tail
+
+Three bursts were then spread: each site prepares its next batches and changes its serving weights at its own step,
+and on a busy CPU a POST waits for the site's own time instead of retrying. Their gains were not measured one by one.
+`experiments/cpu_timeline.py` on 24 sites had shown 14 ms of extra CPU per site at the start of a minute, against 6.
+
+`python -m benchmarks.reference_load --site-cpus 24-31 --client-cpus 20-23 --idle 3 --warmup 5`, alternating. Other work
+shared the machine until the fifth run:
+
+| Run | Version | Cores | p99, ms | Errors of 1.2 M | CPU per update, ms |
+|---|---|---|---|---|---|
+| 1 | 0.4.0 | 6.8 | 1,718 | 15,126 | 5.5 |
+| 2 | 0.3.0 | 6.4 | 191 | 0 | 4.3 |
+| 3 | 0.4.0 | 7.9 | 2,657 | 312,385 | 7.3 |
+| 4 | 0.3.0 | 6.8 | 1,252 | 5,813 | 6.6 |
+| 5 | 0.4.0 | 6.9 | 1,860 | 25,031 | 7.8 |
+| 6 | 0.3.0 | 5.6 | **2.4** | 0 | 5.3 |
+| 7, with the timeline's sampler | 0.4.0 | 7.2 | 1,974 | 13,310 | 6.5 |
+
+**0.4.0 misses the service level where 0.3.0 holds it.** Our guess that bursts at an equal mean were the cause was at
+best incomplete: here the mean is higher too. In run 7 the background threads used 10 to 14 ms per site and second
+throughout, with no peak at the minute, although the model alone is cheaper than before (model-framework.md). The next
+step is a profile of those threads at 400 sites. Untested suspects are the checkpoint's 350 KB, which is copied and
+compared in every step, the dearer forecast after each neighbor's change, and the archive and monitor.
