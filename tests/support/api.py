@@ -17,7 +17,6 @@ from splitcast.api.server import ApiServer
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import NeighborStatus, SiteStatus
 from splitcast.history.history import History
-from splitcast.ingest.undeclared_parts import RecentSamples
 from splitcast.region.certificates import generate_api_identity
 from splitcast.region.manifest import Manifest, RegionParameters, SiteEntry
 from splitcast.region.site_configuration import SiteConfiguration, SiteSettings
@@ -103,8 +102,6 @@ def encode_post(
 
 
 class FakeBackend:
-    recent_samples = RecentSamples()
-
     def __init__(self, directory, https):
         with socket.create_server(("127.0.0.1", 0)) as listener:
             port = listener.getsockname()[1]

@@ -11,7 +11,6 @@ from splitcast.ingest.files import parse_files
 from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.request import parse_readings_request
 from splitcast.ingest.source import SourceDescription
-from splitcast.ingest.undeclared_parts import RecentSamples
 from splitcast.region.manifest import Manifest, RegionParameters, SiteEntry
 from splitcast.region.readings import ReadingBlock
 from splitcast.region.site_configuration import SiteConfiguration
@@ -40,7 +39,6 @@ def parse_body(body, content_type="text/csv", parameters=None, detector_ids=("a"
         query,
         create_configuration(parameters, detector_ids),
         NOW,
-        RecentSamples(),
     )
 
 

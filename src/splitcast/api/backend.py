@@ -7,15 +7,12 @@ from typing import Protocol
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
 from splitcast.history.history import History
-from splitcast.ingest.undeclared_parts import RecentSamples
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.storage.operations import Operation, OperationResult
 
 
 class SiteBackend(Protocol):
     """The getters run on the event loop and must not block."""
-
-    recent_samples: RecentSamples  # of POST /v1/readings
 
     @property
     def configuration(self) -> SiteConfiguration:

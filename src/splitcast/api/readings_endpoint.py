@@ -1,8 +1,7 @@
 """POST /v1/readings."""
 
 from collections.abc import Iterator
-from functools import partial
-from itertools import chain
+from itertools import chain, starmap
 from time import time
 from typing import Annotated, Any
 
@@ -19,7 +18,7 @@ from splitcast.ingest.request import ReadingsQuery, parse_readings_request
 from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.storage.changes import plan_post, run_operations
 from splitcast.storage.chunks import select_rows
-from splitcast.storage.operations import StoreReadings
+from splitcast.storage.operations import StoreReadings, encode_operation
 
 MAX_OPERATION_ROW_COUNT = 2880  # between two operations, the live feed can write
 IMPOSSIBLE_VALUE = np.float32(1e15)  # absorbs any reading that is added to it
@@ -61,21 +60,20 @@ class IngestReply(Struct):
 
 
 def post_readings(call: Call) -> bytes:
-    configuration, request_id = call.backend.configuration, _compute_request_id(call)
     readings = parse_readings_request(
         call.open_body(),
         call.request.headers.get(b"content-type", b"").decode("latin-1"),
         call.get_parameters(),
-        configuration,
+        call.backend.configuration,
         time(),
-        call.backend.recent_samples,
     )
-    operations = _plan_operations(readings, request_id)
+    operations = _plan_operations(readings)
     if readings.dry_run:
         result = run_operations(call.backend.preview_operation, map(_hide_values, operations))
     else:
+        if key := call.request.headers.get(b"idempotency-key"):
+            operations = (_assign_request_id(operation, key) for operation in operations)
         result = run_operations(call.backend.apply_operation, operations)
-        call.backend.recent_samples = readings.recent_samples or call.backend.recent_samples
         call.backend.count_posted_rows(readings.accepted_count, readings.rejection_counts)
     reply = {
         **readings.get_reply(),
@@ -86,14 +84,14 @@ def post_readings(call: Call) -> bytes:
     return encode_response(orjson.dumps(reply))
 
 
-def _plan_operations(readings: ParsedReadings, request_id: str) -> Iterator[StoreReadings]:
+def _plan_operations(readings: ParsedReadings) -> Iterator[StoreReadings]:
     """Yield one operation for a live request, and several of bounded size for a long history."""
     row_count = sum(entry.row_count for entry in readings.blocks)
     if (
         row_count + sum(len(parts.block.timestamps) for parts in readings.parts)
         <= MAX_OPERATION_ROW_COUNT
     ):
-        yield plan_post(readings.merge_blocks(), readings.parts, request_id)
+        yield plan_post(readings.merge_blocks(), readings.parts)
         return
     empty_block = ReadingBlock(np.empty(0, np.int64), (), {})
     contents = chain(
@@ -104,8 +102,7 @@ def _plan_operations(readings: ParsedReadings, request_id: str) -> Iterator[Stor
             for rows in _split_rows(parts.block)
         ),
     )
-    for index, (block, parts) in enumerate(contents):
-        yield plan_post(block, parts, request_id and f"{request_id}-{index}")
+    yield from starmap(plan_post, contents)
 
 
 def _hide_values(operation: StoreReadings) -> StoreReadings:
@@ -124,14 +121,10 @@ def _split_rows(block: ReadingBlock) -> Iterator[ReadingBlock]:
         yield select_rows(block, slice(start, start + MAX_OPERATION_ROW_COUNT))
 
 
-def _compute_request_id(call: Call) -> str:
-    """The content is part of the id, so that a key which is used twice loses no readings."""
-    if not (key := call.request.headers.get(b"idempotency-key")):
-        return ""
-    digest = xxhash.xxh3_128(b"%b %b " % (key, call.request.query))
-    for block in iter(partial(call.open_body().read, 1 << 16), b""):
-        digest.update(block)
-    return digest.hexdigest()
+def _assign_request_id(operation: StoreReadings, key: bytes) -> StoreReadings:
+    """Derive the id from the accepted readings, which can differ between repeats of one body."""
+    content = encode_operation(replace(operation, time=0, imported=False))
+    return replace(operation, request_id=xxhash.xxh3_128_hexdigest(key + content))
 
 
 ENDPOINTS = [

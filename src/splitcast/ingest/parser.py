@@ -20,11 +20,10 @@ from splitcast.ingest.json_format import read_json
 from splitcast.ingest.periods import Spacing
 from splitcast.ingest.report import ParsedReadings
 from splitcast.ingest.sample_set import ReadContext, SampleSet
-from splitcast.ingest.samples import Findings, Samples
+from splitcast.ingest.samples import Samples
 from splitcast.ingest.source import SourceDescription, format_option
 from splitcast.ingest.spool import Spool
 from splitcast.ingest.timestamps import format_timestamp
-from splitcast.ingest.undeclared_parts import RecentSamples, assign_part_periods
 from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingParts, sum_parts
 from splitcast.region.site_configuration import SiteConfiguration
@@ -39,8 +38,8 @@ WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 class ReadingsParser:
     """Parses the inputs of one import or request. Call sum_remaining_parts after the last.
 
-    In a request, finer readings whose period is stated, or proven together with recent_samples,
-    are left for the store to sum with those of other requests.
+    In a request, finer readings whose period is stated are left for the store to sum with those
+    of other requests.
     """
 
     def __init__(
@@ -53,7 +52,6 @@ class ReadingsParser:
         self._site_table: SiteTable = {}
         self._spool = Spool()
         self._incomplete: list[tuple[ParsedReadings, Samples]] = []
-        self.recent_samples: RecentSamples | None = None  # set for a request
 
     def load_site_table(self, stream: IO[bytes], source: str) -> bool:
         """If `stream` is a DATEX II site table, keep it for later inputs and return True."""
@@ -132,35 +130,19 @@ class ReadingsParser:
         )
         duplicates, interval_count = aggregation.Duplicates(target), 0
 
-        def validate_samples(samples: Samples, findings: Findings) -> Samples:
+        for samples in sample_set.iterate_windows():
+            row_periods = samples["period_s"]
+            is_stated = bool(stated_period_s or row_periods.all())
+            if row_periods.any():
+                row_periods = validation.round_inclusive_periods(row_periods, interval_s)
+            samples["period_s"] = np.where(row_periods, row_periods, periods[samples["detector"]])
             samples = validation.align_samples(
                 samples, findings, interval_s, sample_set.is_end_time, description.source_interval
             )
             samples = validation.reject_unfinished(samples, findings, self._context.now, interval_s)
-            return validation.clean_values(
+            samples = validation.clean_values(
                 samples, findings, facts, target, description, self._stored_units
             )
-
-        for samples in sample_set.iterate_windows():
-            row_periods = samples["period_s"]
-            is_stated = bool(stated_period_s or row_periods.all())
-            recent = result.recent_samples or self.recent_samples
-            if recent and not (
-                stated_period_s or row_periods.any() or (periods < interval_s).any()
-            ):
-                layout = (description, repr(facts), detectors.known_ids)
-                earlier, result.recent_samples = assign_part_periods(
-                    samples, recent, layout, interval_s
-                )
-                if len(earlier) and len(earlier := validate_samples(earlier, Findings())):
-                    self._add_blocks(
-                        result, aggregation.Duplicates(target).merge_samples(earlier), True
-                    )
-                is_stated = bool(row_periods.any())
-            if row_periods.any():
-                row_periods = validation.round_inclusive_periods(row_periods, interval_s)
-            samples["period_s"] = np.where(row_periods, row_periods, periods[samples["detector"]])
-            samples = validate_samples(samples, findings)
             result.accepted_count += len(samples)
             interval_count += int(np.maximum(samples["period_s"] // interval_s, 1).sum())
             if interval_count > (self._context.max_cell_count or interval_count):

@@ -10,7 +10,6 @@ from splitcast.ingest.cells import MAX_QUOTED_LENGTH, TextIndex
 from splitcast.ingest.samples import MAX_EXAMPLES_PER_CAUSE, QUANTITIES, Findings
 from splitcast.ingest.spool import SpooledBlocks
 from splitcast.ingest.timestamps import format_timestamp
-from splitcast.ingest.undeclared_parts import RecentSamples
 from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingBlock, ReadingParts
 
@@ -27,7 +26,6 @@ class ParsedReadings:
     accepted_count: int = 0
     duplicate_count: int = 0
     dry_run: bool = False
-    recent_samples: RecentSamples | None = None  # for the next request, once this one is stored
 
     @property
     def rejection_counts(self) -> dict[str, int]:

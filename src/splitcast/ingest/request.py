@@ -10,7 +10,6 @@ from splitcast.errors import InputError
 from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.report import ParsedReadings
 from splitcast.ingest.source import SourceDescription, create_description, find_description
-from splitcast.ingest.undeclared_parts import RecentSamples
 from splitcast.region.site_configuration import SiteConfiguration
 
 SOURCE = "the request body"
@@ -32,7 +31,6 @@ def parse_readings_request(
     query: Mapping[str, str],
     configuration: SiteConfiguration,
     now: float,
-    recent_samples: RecentSamples,
 ) -> ParsedReadings:
     """Parse JSON, CSV, XML or a multipart form. Raises InputError if it is unusable as a whole."""
     fields = dict(query)
@@ -47,7 +45,6 @@ def parse_readings_request(
     parser = create_site_parser(
         create_description(fields, saved), configuration, now, MAX_CELL_COUNT
     )
-    parser.recent_samples = recent_samples
     media_type = content_type.partition(";")[0].strip().lower()
     parts = _split_form(body, content_type) if media_type == "multipart/form-data" else [body]
     parts = [part for part in parts if not parser.load_site_table(part, SOURCE)]

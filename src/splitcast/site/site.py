@@ -17,7 +17,6 @@ from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import InputError, SplitcastError, StoreRemovedError
 from splitcast.history.history import History
-from splitcast.ingest.undeclared_parts import RecentSamples
 from splitcast.problems import Problem, ProblemSource
 from splitcast.protocol.clock import compute_phase
 from splitcast.region.parameters import validate_parameter_change
@@ -86,7 +85,6 @@ class Site:
         self.problem_sources: list[ProblemSource] = [lambda: list(self._failures.values())]
         self.recorder = self._runtime.recorder
         self.problem_sources.append(self.recorder.list_problems)
-        self.recent_samples = RecentSamples()
         self.is_stopping = False
 
     def attach_process(self, loop: asyncio.AbstractEventLoop, start_thread: "StartThread") -> None:

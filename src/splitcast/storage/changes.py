@@ -46,14 +46,10 @@ def is_past_undo_period(change: Change, now: float) -> bool:
     return now - change.updated_at > UNDO_PERIOD_DAYS * 86_400
 
 
-def plan_post(
-    block: ReadingBlock, parts: Iterable[ReadingParts] = (), request_id: str = ""
-) -> StoreReadings:
+def plan_post(block: ReadingBlock, parts: Iterable[ReadingParts] = ()) -> StoreReadings:
     now = time.time()
     is_history = bool((block.timestamps < now - MAX_LIVE_READING_AGE_S).any())
-    return StoreReadings(
-        time=now, request_id=request_id, block=block, parts=tuple(parts), imported=is_history
-    )
+    return StoreReadings(time=now, block=block, parts=tuple(parts), imported=is_history)
 
 
 class ChangePlanner:

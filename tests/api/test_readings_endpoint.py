@@ -1,0 +1,74 @@
+"""The reply to POST /v1/readings agrees with what a real store then holds."""
+
+import json
+from contextlib import closing
+from io import BytesIO
+from types import SimpleNamespace
+
+import pytest
+
+from splitcast.api import readings_endpoint
+from splitcast.storage.readings import ReadingStore
+from tests.support.readings import START, create_configuration, create_parameters, get_cells
+
+
+class Feed:
+    """Calls the handler of a site with 300 s intervals, at a clock that the test sets."""
+
+    def __init__(self, store):
+        self.store, self.now = store, START + 3600
+        self.backend = SimpleNamespace(
+            configuration=create_configuration(create_parameters(interval_s=300)),
+            apply_operation=store.apply_operation,
+            count_posted_rows=lambda *_: None,
+        )
+
+    def post_rows(self, rows, key=None, **query):
+        """Each row is (minutes after START, flow)."""
+        body = "timestamp,detector_id,flow\n"
+        body += "".join(f"{START + 60 * minute},a,{flow}\n" for minute, flow in rows)
+        call = SimpleNamespace(
+            backend=self.backend,
+            request=SimpleNamespace(headers={b"idempotency-key": key}),
+            open_body=lambda: BytesIO(body.encode()),
+            get_parameters=lambda: query,
+        )
+        return json.loads(readings_endpoint.post_readings(call).partition(b"\r\n\r\n")[2])
+
+    def read_flows(self):
+        return {minute: flow for (minute, _), flow in get_cells(*self.store.read_blocks()).items()}
+
+
+@pytest.fixture
+def feed(tmp_path, monkeypatch):
+    with closing(ReadingStore(tmp_path, 300)) as store:
+        feed = Feed(store)
+        monkeypatch.setattr(readings_endpoint, "time", lambda: feed.now)
+        yield feed
+
+
+def test_repeated_request_stores_the_row_that_was_in_the_future(feed):
+    rows = [(55, 1), (65, 2)]
+    assert feed.post_rows(rows, b"key")["rejected_by_cause"] == {"future": 1}
+    feed.now += 600
+    assert feed.post_rows(rows, b"key")["accepted"] == 2
+    assert feed.read_flows() == {55: 1, 65: 2}
+
+
+def test_repeated_request_does_not_overwrite_a_correction(feed):
+    feed.post_rows([(0, 1)], b"first")
+    feed.post_rows([(0, 2)], b"second")
+    feed.post_rows([(0, 1)], b"first")
+    assert feed.read_flows() == {0: 2}
+
+
+def test_rejected_rows_are_never_summed_with_later_ones(feed):
+    counts = [feed.post_rows([(minute, 100)])["accepted"] for minute in range(10, 16)]
+    assert counts == [1, 0, 0, 0, 0, 1]
+    assert feed.read_flows() == {10: 100, 15: 100}
+
+
+def test_parts_with_a_stated_period_are_summed_across_requests(feed):
+    for minute in range(10, 15):
+        assert feed.post_rows([(minute, 20)], source_interval="60")["accepted"] == 1
+    assert feed.read_flows() == {10: 100}
