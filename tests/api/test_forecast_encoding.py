@@ -4,8 +4,9 @@ from urllib.parse import quote, urlencode
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from splitcast.api.forecast_encoding import ForecastEncoder
+from splitcast.api.forecast_encoding import ForecastEncoder, get_entity_tag
 from splitcast.api.forecast_query import parse_forecast_query
 from splitcast.errors import InputError
 from splitcast.region.manifest import Manifest, RegionParameters
@@ -31,6 +32,23 @@ def encode_document(query, forecast=None, encoder=None):
 def build_unique_dict(pairs):
     assert len(dict(pairs)) == len(pairs)
     return dict(pairs)
+
+
+def test_entity_tag_changes_when_a_detector_moves():
+    query = parse_forecast_query(b"format=geojson")
+    tags = {
+        get_entity_tag(ForecastEncoder(manifest).encode_response(build_forecast(), *query))
+        for manifest in (MANIFEST, replace(MANIFEST, coordinates={"a": (48.0, 8.3)}))
+    }
+    assert len(tags) == 2
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"), [({}, "km/h"), ({"target": "speed", "unit": "mph"}, "mph")]
+)
+def test_speed_has_a_unit(fields, expected):
+    encoder = ForecastEncoder(replace(MANIFEST, parameters=replace(MANIFEST.parameters, **fields)))
+    assert encode_document("include=speed", encoder=encoder)["speed_unit"] == expected
 
 
 def test_whole_site_document():
@@ -142,6 +160,7 @@ def test_included_fields_are_shaped_like_the_forecasts():
     plain = encode_document(query, forecast)
     assert plain.keys() == encode_document("").keys()
     assert encode_document(f"{query}&include=typical,interval,speed", forecast) == plain | {
+        "speed_unit": "km/h",
         "typical": {"b": [None, None], "a": [19.8, 21.4]},
         "lower": {"b": [-1, 6.12], "a": [18.8, 20.4]},
         "upper": {"b": [1, 8.12], "a": [20.8, 22.4]},

@@ -49,6 +49,7 @@ def test_every_documented_response_occurs_and_matches_its_schema(api, document, 
     ):
         check_response(encode_request(f"/v1/{target}", token=OPERATOR_TOKEN))
     check_response(encode_post(b"timestamp,detector_id,flow\n1704699000,a,1\n1704699000,x,1\n"))
+    check_response(encode_request(headers=['If-Match: "x"']))
     check_response(encode_post(query="?dry_run=true"))
     check_response(encode_post(b""))
     check_response(encode_post(b"", headers=["Content-Length: 99999999"]))

@@ -99,6 +99,18 @@ def test_validator_matches_only_while_all_but_the_steps_is_unchanged(api, query)
     assert client.send_request(request).status == 503
 
 
+def test_validator_survives_a_suffix_from_a_compressing_proxy(api):
+    entity_tag = api.send_request(encode_request("/v1/forecast")).headers["ETag"]
+    request = encode_request("/v1/forecast", headers=[f'If-None-Match: {entity_tag[:-1]}-gzip"'])
+    assert api.send_request(request).status == 304
+
+
+@pytest.mark.parametrize(("value", "expected"), [("*", 200), ('"other"', 412)])
+def test_if_match_is_evaluated_on_every_request(api, value, expected):
+    client, request = api.connect(), encode_request("/v1/forecast", headers=[f"If-Match: {value}"])
+    assert [client.send_request(request).status for _ in range(3)] == [expected] * 3
+
+
 def test_stream_sends_each_change_of_the_selected_values(start_api, https):
     api = start_api(https)
     client = open_stream(api, "?detectors=a&horizons=15&min_interval_s=0")

@@ -56,7 +56,7 @@ def get_certificate(site_id):
 def three_sites(tmp_path, monkeypatch):
     """Sites a and b are joined neighbors; c is listed and has no neighbor."""
     monkeypatch.chdir(tmp_path)
-    invoke(region.initialize_region, str(MANIFEST))
+    invoke(region.initialize_region, f"{MANIFEST} --time-zone UTC")
     for site_id in "abc":
         initialize_site(site_id)
         publish_card(site_id)
@@ -64,6 +64,20 @@ def three_sites(tmp_path, monkeypatch):
     invoke(membership.add_sites, f"{MANIFEST} --links links.csv")
     for site_id in "ab":
         join_region(site_id, "--yes")
+
+
+def test_region_has_no_default_time_zone():
+    result = CliRunner().invoke(region.initialize_region, "other.toml")
+    assert "pass --time-zone" in result.output
+    assert not Path("other.toml").exists()
+
+
+def test_only_a_removal_advances_the_removal_revision():
+    assert read_manifest(MANIFEST).removal_revision == 0
+    invoke(membership.disconnect_sites, f"{MANIFEST} a b")
+    revision = read_manifest(MANIFEST).revision
+    invoke(membership.connect_sites, f"{MANIFEST} a c")
+    assert read_manifest(MANIFEST).removal_revision == revision
 
 
 def test_secrets_are_only_in_private_files():
@@ -229,7 +243,7 @@ def test_both_listeners_cannot_have_the_same_address():
 
 
 def test_a_manifest_is_created_with_its_directory():
-    invoke(region.initialize_region, "new/region.toml")
+    invoke(region.initialize_region, "new/region.toml --time-zone UTC")
     assert read_manifest(Path("new/region.toml")).sites == {}
 
 

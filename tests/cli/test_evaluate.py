@@ -40,6 +40,15 @@ def test_true_zeros_are_scored_and_an_empty_slice_is_null(tmp_path):
     assert slices["boundary"] == [None] * 3
 
 
+def test_sites_without_neighbors_have_no_gain(tmp_path):
+    path = write_inputs(tmp_path, interval_s=300, hours=10)
+    (tmp_path / "links.csv").write_text("from_detector,to_detector\na0,a1\n")
+    result = invoke_command(run_evaluation, path, "--json", "--variants=joint,local")
+    report = json.loads(result.stdout)
+    assert report["gains"] == {}
+    assert {site["joint_vs_local"]["percent"] for site in report["sites"].values()} == {None}
+
+
 def test_tables_and_plot(tmp_path):
     plot_path = tmp_path / "report.svg"
     arguments = ["--variants=Joint, local,no_gradient", f"--plot={plot_path}"]

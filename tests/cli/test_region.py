@@ -143,3 +143,10 @@ def test_workers_exit_with_a_killed_parent():
         workers = wait_until(psutil.Process(process.pid).children)
         process.kill()
         wait_until(lambda: all(map(has_exited, workers)))
+
+
+def test_assumed_time_zone_and_speed_unit_are_not_silent():
+    Path("speeds.csv").write_text("timestamp,detector_id,flow,speed\n1700000100,a1,5,62\n")
+    assert "time zone is UTC" in invoke(create_region, "--topology . --readings speeds.csv")
+    parameters = load_site_configuration(REGION / "sites/a").manifest.parameters
+    assert parameters.get_speed_unit() == "unspecified"

@@ -111,6 +111,7 @@ def test_operators_form_extend_and_restore_a_region(tmp_path):
         toll.join_region(manifest_path, harbor)
         harbor.wait_for_neighbors(toll)
         toll.wait_for_neighbors(ring, harbor)
+        assert "ok    note: manifest_outdated" in ring.run("doctor").stdout
 
         # One operator loses its disk.
         readings = toll.run("export").stdout.splitlines()
@@ -134,3 +135,11 @@ def test_operators_form_extend_and_restore_a_region(tmp_path):
         assert toll.run("export").stdout.splitlines() == readings
         toll.wait_for_neighbors(ring, harbor)
         ring.wait_for_neighbors(city, toll)
+
+        # A site that has not joined a removal learns of it from its other neighbor.
+        run_command("region", "remove", manifest_path, "city")
+        toll.join_region(manifest_path)
+        wait_until(lambda: "removes a recipient" in str(get_json(ring.api, "/v1/status")))
+        assert "FAIL  problem: manifest_outdated" in ring.run("doctor", check=False).stdout
+        ring.join_region(manifest_path)
+        wait_until(lambda: "manifest_outdated" not in str(get_json(ring.api, "/v1/status")))

@@ -67,11 +67,11 @@ def test_invalid_header_names_the_cause(index, cause):
 
 
 def test_hello_round_trips_and_carries_the_version():
-    hello = Hello(2**64 - 1, 5, 6, 7, 12, 13, PeerRecord(8, 9, 10, -11))
+    hello = Hello(2**64 - 1, 5, 6, 7, 12, 13, 14, 15, PeerRecord(8, 9, 10, -11))
     data = encode_hello(hello)
     assert decode_hello(data) == hello
     assert decode_hello(data[:-1]) is None
-    with pytest.raises(VersionError, match="version 1 and this site version 2"):
+    with pytest.raises(VersionError, match="version 1 and this site version 3"):
         decode_hello(b"\x01" + bytes(9))  # the shorter record of release 0.3.0
 
 

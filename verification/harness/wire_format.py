@@ -8,10 +8,10 @@ import struct
 from splitcast.protocol.messages import BATCH_SIZE, EMBEDDING_SIZE
 from verification.harness.tls_stream import StreamError
 
-WIRE_VERSION = 2
-# Version, digest, frame interval, incarnation, epoch, refused incarnation, layout digest; then the
-# receiver's epoch, incarnation, saved step and the wall time of that step.
-HELLO_SIZE = struct.calcsize("<BQBQQQQQQQq")
+WIRE_VERSION = 3
+# Version, digest, frame interval, incarnation, epoch, refused incarnation, layout digest, two
+# manifest revisions; then the receiver's epoch, incarnation, saved step and its wall time.
+HELLO_SIZE = struct.calcsize("<BQBQQQQIIQQQq")
 # Version, flags, incarnation, model id; then three times, the receiver's incarnation and its step.
 FRAME_HEADER = struct.Struct("<BBQQ40x")
 MESSAGE_HEADER_SIZE = 24  # step, origin, incarnation

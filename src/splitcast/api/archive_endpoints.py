@@ -56,6 +56,7 @@ class GainQuery(Struct):
 class ArchivePage(Struct):
     site_id: Annotated[str, describe("The site that made the forecasts")]
     unit: Annotated[str, describe("The unit of the forecasts")]
+    speed_unit: Annotated[str, describe("The unit of speed")]
     interval_s: Annotated[int, describe("The reading interval, and the time between origins")]
     horizons_min: Annotated[tuple[int, ...], describe("The horizon of each value in a list")]
     oldest_origin: Annotated[datetime | None, describe("Where the archive begins")]
@@ -94,6 +95,7 @@ def get_archive_page(call: Call) -> ArchivePage:
     return ArchivePage(
         configuration.site_id,
         configuration.manifest.parameters.unit,
+        configuration.manifest.parameters.get_speed_unit(),
         configuration.manifest.parameters.interval_s,
         HORIZONS_MIN,
         None if oldest is None else datetime.fromtimestamp(oldest, UTC),

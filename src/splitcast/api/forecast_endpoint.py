@@ -37,11 +37,17 @@ class ForecastService:
         if (forecast := self._backend.get_forecast()) is None:
             return self._answer_without_forecast()
         response = self.encoder.encode_response(forecast, detectors, variant)
-        if known_tags and ((tag := get_entity_tag(response)) in known_tags or known_tags == b"*"):
+        # Without its closing quote, the tag also matches one to which a proxy has appended -gzip.
+        if known_tags and (
+            (tag := get_entity_tag(response))[:-1] in known_tags or known_tags == b"*"
+        ):
             return encode_not_modified(forecast, tag)
         return response
 
     def get_forecast(self, call: Call) -> bytes | Retry:
+        if call.request.headers.get(b"if-match", b"*") != b"*":  # RFC 9110, 13.1.1
+            message = "If-Match cannot match the weak ETag of a forecast; use If-None-Match"
+            raise HttpError(HTTPStatus.PRECONDITION_FAILED, message)
         return self.answer_query(call.request.query, call.request.headers.get(b"if-none-match"))
 
     def stream_forecasts(self, call: Call) -> EventStream:
@@ -69,6 +75,7 @@ class ForecastService:
                     304: "If-None-Match lists the ETag, so only the steps have changed. "
                     "They are in the headers Splitcast-Step and Splitcast-Neighbor-Steps",
                     400: _INVALID_QUERY,
+                    412: "If-Match is not *, and a weak ETag matches nothing else",
                     503: _NOT_SERVING,
                 },
             ),

@@ -15,7 +15,7 @@ from urllib.parse import quote
 import numpy as np
 import orjson
 from numpy.typing import NDArray
-from xxhash import xxh3_64
+from xxhash import xxh3_64, xxh3_64_intdigest
 
 from splitcast.api.forecast_query import Variant
 from splitcast.api.forecast_schema import INCLUDED_FIELDS
@@ -33,7 +33,11 @@ class Detectors:
     def __init__(self, manifest: Manifest, detector_ids: tuple[str, ...]) -> None:
         self.ids = detector_ids
         self.unit = manifest.parameters.unit
+        self.speed_unit = manifest.parameters.get_speed_unit()
         self.coordinates = manifest.coordinates
+        self.digest = xxh3_64_intdigest(
+            orjson.dumps([(each, manifest.coordinates.get(each)) for each in detector_ids])
+        )
         self.quoted_ids = {each: quote(each).encode() for each in detector_ids}
         self.json_prefixes = [orjson.dumps(each) + b":[" for each in detector_ids]
 
@@ -50,6 +54,10 @@ class Layout(ABC):
             "interval_s": forecast.interval_s,
             "horizons_min": variant.horizons,
         }
+        self._speed_unit = (
+            {"speed_unit": detectors.speed_unit} if "speed" in variant.include else {}
+        )
+        context |= self._speed_unit
         self._context = b",%b," % orjson.dumps(context)[1:-1]
         self._flags: dict[str, list[str]] = {}  # by detector id
         for flag, flagged_ids in forecast.detector_flags.items():
@@ -58,7 +66,7 @@ class Layout(ABC):
         fields = _select_fields(forecast, variant)
         # The ETag covers everything that a response can contain, but the numbers of the steps.
         neighbors = [*forecast.neighbor_steps, forecast.mode, *forecast.missing_neighbors]
-        digest = xxh3_64(orjson.dumps([context, neighbors, self._flags, detectors.ids]))
+        digest = xxh3_64(orjson.dumps([context, neighbors, self._flags]), detectors.digest)
         for values in fields.values():
             digest.update(values.tobytes())
         header = b'ETag: W/"%b"\r\n' % digest.hexdigest().encode()
@@ -130,7 +138,8 @@ class CsvLayout(Layout):
 
     def _encode_entries(self, fields: Fields, detectors: Detectors, variant: Variant) -> None:
         names, values = _build_table(fields, variant)
-        self._header = b"%b\r\n" % _join_cells(["detector_id", "flags", *names, *self._TAG_COLUMNS])
+        columns = ["detector_id", "flags", *names, *self._TAG_COLUMNS, *self._speed_unit]
+        self._header = b"%b\r\n" % _join_cells(columns)
         self._unit = detectors.unit
         self.entries = {
             quoted_id: b"%b,%b"
@@ -144,7 +153,8 @@ class CsvLayout(Layout):
         cells = [_format_time(forecast.origin) or "", self._unit, forecast.site_id]
         cells += [str(forecast.step), forecast.mode]
         cells.append(" ".join(f"{name}={step}" for name, step in forecast.neighbor_steps.items()))
-        row_end = b",%b\r\n" % _join_cells([*cells, " ".join(forecast.missing_neighbors)])
+        cells += [" ".join(forecast.missing_neighbors), *self._speed_unit.values()]
+        row_end = b",%b\r\n" % _join_cells(cells)
         body = b"".join((self._header, row_end.join(map(self.entries.__getitem__, keys)), row_end))
         return self._template % (len(body), body)
 

@@ -58,3 +58,4 @@ class Forecast(Struct):
     lower: Annotated[Values, describe("With include=interval: the start of an 80% interval")] = {}
     upper: Annotated[Values, describe("With include=interval: the end of an 80% interval")] = {}
     speed: Annotated[Values, describe("With include=speed: the forecast of the mean speed")] = {}
+    speed_unit: Annotated[str, describe("With include=speed: the unit of speed")] = ""

@@ -52,6 +52,8 @@ class HeadCache:
 
     def add_request(self, request: Request, response_headers: bytes) -> None:
         """Remember the header block of an authorized request for /v1/forecast."""
+        if b"if-match" in request.headers:
+            return
         request_line = b"GET %b HTTP/1.1\r\n" % request.target
         if request.grant and request.keep_alive and request.raw_bytes.startswith(request_line):
             if len(self._heads) >= MAX_CACHED_HEADS:

@@ -21,7 +21,7 @@ REQUEST_OVERHEAD_BYTES = 512  # memory of a parsed request without its variable-
 
 _RETAINED_HEADERS = frozenset(
     b"authorization connection content-encoding content-length content-type expect "
-    b"host idempotency-key if-none-match origin transfer-encoding upgrade".split()
+    b"host idempotency-key if-match if-none-match origin transfer-encoding upgrade".split()
 )
 _SINGLETON_HEADERS = frozenset(b"authorization content-type host".split())
 _HOST_PATTERN = re.compile(rb"(\[[\w:.%~-]+\]|[\w.~%!$&'()*+,;=-]*)(:\d*)?")  # RFC 3986, 3.2.2

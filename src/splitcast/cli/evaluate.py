@@ -24,7 +24,7 @@ from splitcast.evaluation.backtest import (
 )
 from splitcast.evaluation.cases import CASES, Backtest, split_case
 from splitcast.evaluation.parallel import ProgressCallback
-from splitcast.evaluation.report import build_report
+from splitcast.evaluation.report import build_report, remove_gains_without_neighbors
 from splitcast.evaluation.schedule import (
     DEFAULT_INITIAL_UPDATES,
     DEFAULT_UPDATES_PER_HOUR,
@@ -186,6 +186,7 @@ def run_evaluation(
     with show_progress("Backtest") as report_progress:
         backtest = Backtest(manifest, dataset, schedule, model)
         report = build_report(run_backtest(backtest, variants, report_progress, case=case))
+    remove_gains_without_neighbors(report, manifest)
     first = split_case(backtest, case)[0]
     report["settings"] = {
         "target": manifest.parameters.target,

@@ -5,13 +5,12 @@ import sys
 from pathlib import Path
 
 import click
-from msgspec.structs import replace
 
 from splitcast.cli.options import EXISTING_FILE
 from splitcast.errors import InputError
 from splitcast.region import membership
 from splitcast.region.link_suggestions import suggest_links
-from splitcast.region.manifest import Manifest
+from splitcast.region.manifest import Manifest, compute_manifest_digest
 from splitcast.region.manifest_file import read_manifest, write_manifest
 from splitcast.region.table import escape_formula
 from splitcast.region.topology import extract_site_manifests
@@ -141,18 +140,21 @@ def disconnect_sites(manifest_path: Path, edge: tuple[str, str]) -> None:
 
 
 def _save_change(path: Path, previous: Manifest, manifest: Manifest) -> None:
-    manifest = replace(manifest, revision=previous.revision + (manifest != previous))
+    manifest = membership.advance_revision(previous, manifest)
     write_manifest(path, manifest)
     link_count, previous_count = len(manifest.links), len(previous.links)
     click.echo(f"Revision {manifest.revision}: {link_count:,} links, {previous_count:,} before")
-    previous_excerpts = extract_site_manifests(replace(previous, revision=manifest.revision))
+    previous_excerpts = extract_site_manifests(previous)
     affected_ids = [
         site_id
         for site_id, excerpt in extract_site_manifests(manifest).items()
-        if excerpt != previous_excerpts.get(site_id)
+        if site_id not in previous_excerpts
+        or compute_manifest_digest(excerpt) != compute_manifest_digest(previous_excerpts[site_id])
     ]
     click.echo(
         f"Sites that need `splitcast site join` with {path}: {', '.join(affected_ids) or 'none'}"
     )
+    if manifest.removal_revision > previous.removal_revision:
+        click.echo("It removes a recipient, so other sites will be asked to join it too.")
     if isolated_ids := [key for key, site in manifest.sites.items() if not site.neighbors]:
         click.echo(f"Sites without neighbors (see `region connect`): {', '.join(isolated_ids)}")

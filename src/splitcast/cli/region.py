@@ -44,6 +44,9 @@ from splitcast.region.readings import ReadingBlock
 from splitcast.region.topology import build_manifest, read_topology
 from splitcast.simulation.topology import generate_topology
 
+TIME_ZONE_REASON = (
+    "traffic follows local time, so in another zone forecasts are an hour off after a clock change"
+)
 REPLICA_COUNT = click.IntRange(1, 32)
 PARAMETER_OPTIONS = (
     click.Option(["--seed"], default=0, help="Seed of weights, batches and synthetic data."),
@@ -52,7 +55,7 @@ PARAMETER_OPTIONS = (
         type=int,
         help="Seconds per reading.  [default: 60, or that of the readings]",
     ),
-    click.Option(["--time-zone"], help="IANA name, such as Europe/Amsterdam.  [default: UTC]"),
+    click.Option(["--time-zone"], help="IANA name of the roads' local time: Europe/Amsterdam."),
     click.Option(
         ["--holidays"],
         type=list_public_holidays,
@@ -155,6 +158,8 @@ def create_region(directory: Path, **options: Any) -> None:
             topology.list_detectors(),
             options["interval_s"],
         )
+        if "speed" in block.values and not description.speed_unit:
+            fields["speed_unit"] = UNSPECIFIED_UNIT
         parameters = create_parameters(**fields | {"interval_s": interval_s})
     manifest = build_manifest(topology, parameters)
     if block is not None:
@@ -170,6 +175,12 @@ def create_region(directory: Path, **options: Any) -> None:
                 import_site_history(site_directory, block)
         elif parameters.synthetic and not options["no_history"]:
             _generate_with_progress(site_directories)
+    if fields["time_zone"] is None and not parameters.synthetic:
+        click.echo(
+            f"Warning: the region's time zone is UTC, and cannot change. Unless the roads are in "
+            f"UTC, create it with --time-zone: {TIME_ZONE_REASON}.",
+            err=True,
+        )
     start_command = f"splitcast cluster up {shlex.quote(str(directory))}"
     click.echo(f"Created {len(manifest.sites)} sites. Start them: {start_command}")
 
@@ -188,6 +199,8 @@ def initialize_region(manifest_path: Path, **fields: Any) -> None:
     """Write an empty manifest for independent operators to join."""
     if manifest_path.exists():
         raise InputError(f"{manifest_path} already exists; choose a new file")
+    if fields["time_zone"] is None:
+        raise click.UsageError(f"pass --time-zone, such as Europe/Amsterdam: {TIME_ZONE_REASON}")
     manifest = Manifest(parameters=create_parameters(**fields), sites={}, links=())
     manifest_path.parent.mkdir(parents=True, exist_ok=True)
     write_manifest(manifest_path, manifest)

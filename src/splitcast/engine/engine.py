@@ -76,6 +76,7 @@ class Engine:
         now: Instant,
     ) -> None:
         """`incarnation` is a random nonzero 64-bit id that differs on every start."""
+        self.manifest = manifest
         self.parameters = parameters = manifest.parameters
         self.site_id = site_id
         self.history = history

@@ -25,6 +25,8 @@ def create_hello(engine: Engine, neighbor_id: str | None = None) -> Hello:
     return replace(
         hello,
         layout_digest=engine.layout_digests[neighbor_id],
+        manifest_revision=engine.manifest.revision,
+        removal_revision=engine.manifest.removal_revision,
         receiver_record=engine.neighbors[neighbor_id].record,
     )
 
@@ -46,6 +48,8 @@ def accept_hello(engine: Engine, neighbor_id: str, hello: Hello) -> None:
         if 0 < epoch < newest_epoch:
             raise EpochError(f"{subject} is in epoch {epoch}, but has been in epoch {newest_epoch}")
     neighbor.record = replace(neighbor.record, epoch=hello.epoch)
+    neighbor.manifest_revision = hello.manifest_revision
+    neighbor.removal_revision = hello.removal_revision
     # The edge stays open with another layout, because recovery needs its clocks and steps (P5).
     neighbor.has_other_layout = hello.layout_digest != engine.layout_digests[neighbor_id]
     if neighbor.has_other_layout:

@@ -18,6 +18,7 @@ class Neighbor:
         self.is_clock_ignored = False
         self.has_duplicate = False  # two processes use its identity
         self.has_other_layout = False  # its manifest gives the embeddings another meaning
+        self.manifest_revision = self.removal_revision = 0  # of the manifest that it has joined
         # Highest region time minus local monotonic time: overall, and before its newest start.
         self.clock_offset = self.previous_clock_offset = clock_offset
         self.live_message: Message | None = None

@@ -23,6 +23,8 @@ def build_status(engine: Engine, now: Instant) -> SiteStatus:
             staleness=clock_step - message.step if message else None,
             wall_clock_skew_s=round(neighbor.wall_clock_skew_s, 1) if neighbor.frame else None,
             gradients_applied=checkpoint.gradient_counts.get(neighbor_id, 0),
+            manifest_revision=neighbor.manifest_revision,
+            removal_revision=neighbor.removal_revision,
         )
     status = SiteStatus(
         site_id=engine.site_id,

@@ -48,6 +48,10 @@ class NeighborStatus(Struct, kw_only=True):
         None
     )
     bytes_sent: Annotated[int, Meta(description="Wire bytes sent to it since the start")] = 0
+    manifest_revision: Annotated[int, Meta(description="The revision that it has joined")] = 0
+    removal_revision: Annotated[
+        int, Meta(description="The last revision in its manifest that removed a recipient")
+    ] = 0
 
 
 class SiteStatus(Struct, kw_only=True):

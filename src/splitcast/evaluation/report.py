@@ -1,5 +1,6 @@
 """Builds the backtest's JSON document."""
 
+import math
 from datetime import UTC, datetime
 from typing import Any
 
@@ -8,6 +9,7 @@ import numpy as np
 from splitcast.evaluation.metrics import (
     CONFIDENCE_LEVEL,
     ErrorTotals,
+    Gain,
     compute_gain,
     compute_interval,
 )
@@ -19,7 +21,7 @@ from splitcast.evaluation.scores import (
     SPEED_KEY,
     Scores,
 )
-from splitcast.region.manifest import HORIZONS_MIN
+from splitcast.region.manifest import HORIZONS_MIN, Manifest
 
 REPORT_VERSION = 1
 COMPARISONS = (  # (variant, control)
@@ -122,3 +124,13 @@ def _describe_site(scores: Scores, site_id: str) -> dict[str, Any]:
     if "joint" in totals and "local" in totals:
         entry["joint_vs_local"] = compute_gain(totals["joint"], totals["local"])
     return entry
+
+
+def remove_gains_without_neighbors(report: dict[str, Any], manifest: Manifest) -> None:
+    """Without a neighbor, `joint` and its controls differ only by the noise of training."""
+    for site_id, entry in report["sites"].items():
+        if "joint_vs_local" in entry and not manifest.sites[site_id].neighbors:
+            entry["joint_vs_local"] = Gain(math.nan, [math.nan] * 2, [math.nan] * len(HORIZONS_MIN))
+    if not any(site.neighbors for site in manifest.sites.values()):
+        for control in ("local", "best_local", "no_gradient"):
+            report["gains"].pop(f"joint_vs_{control}", None)

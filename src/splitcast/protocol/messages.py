@@ -10,11 +10,11 @@ from enum import IntEnum
 
 import xxhash
 from msgspec import Struct
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from splitcast.region.manifest import RegionParameters
 
-WIRE_VERSION = 2
+WIRE_VERSION = 3
 BATCH_SIZE = 2
 EMBEDDING_SIZE = 96
 ROW_SIZE = EMBEDDING_SIZE + 2  # int8 values, then a bfloat16 scale
@@ -75,10 +75,12 @@ class Hello(Struct, frozen=True):
     epoch: int = 0  # in which the sender's replicas elected it; 0 without replicas
     refused_incarnation: int = 0  # of a second process that uses the receiver's identity
     layout_digest: int = 0
+    manifest_revision: int = 0
+    removal_revision: int = 0  # see Manifest
     receiver_record: PeerRecord = PeerRecord()
 
 
-_HELLO = struct.Struct("<BQBQQQQQQQq")
+_HELLO = struct.Struct("<BQBQQQQIIQQQq")
 _HEADER = struct.Struct("<BBQQqqqQQ")
 _MESSAGE_HEADER = struct.Struct("<QQQ")
 _SERVING_FLAG = 1 << len(MessageKind)
@@ -127,8 +129,8 @@ def decode_hello(data: bytes) -> Hello | None:
         )
     if len(data) < HELLO_SIZE:
         return None
-    _, edge, frame_interval, incarnation, epoch, refused, layout, *record = _HELLO.unpack_from(data)
-    return Hello(edge, frame_interval, incarnation, epoch, refused, layout, PeerRecord(*record))
+    _, *fields, epoch, incarnation, saved_step, wall = _HELLO.unpack_from(data)
+    return replace(Hello(*fields), receiver_record=PeerRecord(epoch, incarnation, saved_step, wall))
 
 
 def encode_frame(frame: Frame) -> bytes:

@@ -1,15 +1,16 @@
 """The public manifest: protocol parameters, sites and the detector road graph."""
 
 import hashlib
-from typing import Literal
+from typing import Annotated, Literal
 
-from msgspec import Struct, json
+from msgspec import Meta, Struct, json
 from msgspec.structs import force_setattr, replace
 
 MANIFEST_VERSION = 1
 HORIZONS_MIN = (15, 30, 60)
 
 Quantity = Literal["flow", "speed", "occupancy"]
+Revision = Annotated[int, Meta(ge=0, lt=2**32)]
 
 UNSPECIFIED_UNIT = "unspecified"  # whatever unit the readings have
 # The first unit of a quantity is its default.
@@ -30,6 +31,7 @@ class RegionParameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     holidays: tuple[str, ...] = ()  # ISO dates in time_zone
     target: Quantity = "flow"
     unit: str = ""  # of the target, as stored and served; "" selects its default
+    speed_unit: Literal["km/h", "unspecified"] = "km/h"  # unless speed is the target
     replay: bool = False
     synthetic: bool = False  # generated topology and readings
     step_period_s: float = 0.5
@@ -37,6 +39,9 @@ class RegionParameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
     def __post_init__(self) -> None:
         force_setattr(self, "unit", self.unit or UNITS[self.target][0])
+
+    def get_speed_unit(self) -> str:
+        return self.unit if self.target == "speed" else self.speed_unit
 
 
 def get_default_history_days(interval_s: int) -> int:
@@ -63,7 +68,8 @@ class Link(Struct, frozen=True, array_like=True):
 
 class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     format_version: int = MANIFEST_VERSION
-    revision: int = 0  # each change by a `region` command increases it
+    revision: Revision = 0  # each change by a `region` command increases it
+    removal_revision: Revision = 0  # the last one that removed a site, an edge or an identity
     parameters: RegionParameters
     sites: dict[str, SiteEntry]
     links: tuple[Link, ...]
@@ -71,6 +77,6 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 
 def compute_manifest_digest(manifest: Manifest) -> str:
-    """Identify the content apart from the revision, which also counts changes to other sites."""
-    content = json.encode(replace(manifest, revision=0), order="sorted")
+    """Identify the content apart from the revisions, which also count changes to other sites."""
+    content = json.encode(replace(manifest, revision=0, removal_revision=0), order="sorted")
     return hashlib.sha256(content).hexdigest()[:16]

@@ -157,3 +157,16 @@ def _replace_sites(manifest: Manifest, sites: dict[str, SiteEntry]) -> Manifest:
     )
     coordinates = {key: value for key, value in manifest.coordinates.items() if key in owners}
     return replace(manifest, sites=sites, links=links, coordinates=coordinates)
+
+
+def advance_revision(previous: Manifest, manifest: Manifest) -> Manifest:
+    """Return `manifest` with the revisions that its difference from `previous` calls for."""
+    revision = previous.revision + (manifest != previous)
+    has_removal = any(
+        (site := manifest.sites.get(site_id)) is None
+        or not set(entry.neighbors) <= set(site.neighbors)
+        or (entry.certificates and set(entry.certificates).isdisjoint(site.certificates))
+        for site_id, entry in previous.sites.items()
+    )
+    removal_revision = revision if has_removal else previous.removal_revision
+    return replace(manifest, revision=revision, removal_revision=removal_revision)

@@ -13,7 +13,8 @@ from splitcast.region.manifest_file import validate_parameters
 
 FIRST_HOLIDAY_YEAR = 2000  # recorded readings may be replayed
 HOLIDAY_YEARS_AHEAD = 20
-MUTABLE_PARAMETERS = {"holidays", "history_days"}  # the others define saved steps and readings
+# The others define saved steps and readings.
+MUTABLE_PARAMETERS = {"holidays", "history_days", "speed_unit"}
 
 
 def validate_parameter_change(current: RegionParameters, changed: RegionParameters) -> None:
@@ -47,6 +48,8 @@ def list_public_holidays(code: str) -> tuple[str, ...]:
     import holidays  # slow to import, and most commands do not need it
 
     country, _, subdivision = code.upper().partition("-")
+    subdivisions = holidays.list_supported_countries().get(country, ())
+    subdivision = {name.upper(): name for name in subdivisions}.get(subdivision, subdivision)
     years = range(FIRST_HOLIDAY_YEAR, date.today().year + HOLIDAY_YEARS_AHEAD + 1)
     try:
         calendar = holidays.country_holidays(country, subdiv=subdivision or None, years=years)

@@ -75,6 +75,7 @@ def extract_site_manifests(manifest: Manifest) -> dict[str, Manifest]:
         links = (manifest.links[index] for index in link_indices)
         excerpts[site_id] = Manifest(
             revision=manifest.revision,
+            removal_revision=manifest.removal_revision,
             parameters=manifest.parameters,
             sites={
                 member_id: replace(

@@ -11,7 +11,7 @@ from splitcast.engine.status import SiteStatus
 from splitcast.problems import Problem
 from splitcast.site.feed_monitor import FeedMonitor, list_detector_problems
 from splitcast.site.loss_monitor import LossMonitor, list_loss_problems
-from splitcast.site.neighbor_problems import list_neighbor_problems
+from splitcast.site.neighbor_problems import list_manifest_problems, list_neighbor_problems
 from splitcast.site.runtime import SiteRuntime
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.readings import ReadingStore
@@ -72,6 +72,7 @@ class SiteMonitor:
             # A slow site reads its neighbors' frames late, so all of them look stale.
             if not (training_problems and problem.code == "neighbor_stale")
         )
+        status.add_problems(list_manifest_problems(status))
         status.add_problems(
             [*training_problems, *self._space_problems, *list_loss_problems(self._losses.loss)]
         )

@@ -84,3 +84,23 @@ def list_neighbor_problems(status: SiteStatus) -> Iterator[Problem]:
                 f"neighbor {neighbor_id} {condition.format(skew_s=neighbor.wall_clock_skew_s)}"
             )
             yield Problem(f"neighbor_{cause}", severity, message, remedy, neighbor_id)
+
+
+def list_manifest_problems(status: SiteStatus) -> Iterator[Problem]:
+    """Only a removal is a warning: most revisions concern a few sites, which fail to connect."""
+    own_revision = status.manifest_revision
+    newer = {
+        key: item for key, item in status.neighbors.items() if item.manifest_revision > own_revision
+    }
+    if not newer:
+        return
+    neighbor_id = max(newer, key=lambda key: newer[key].manifest_revision)
+    message = (
+        f"neighbor {neighbor_id} has joined manifest revision "
+        f"{newer[neighbor_id].manifest_revision}, and this site revision {own_revision}"
+    )
+    has_removal = newer[neighbor_id].removal_revision > own_revision
+    if has_removal:
+        message += "; the newer one removes a recipient, which may still get this site's embeddings"
+    remedy = "get the current manifest from its maintainer, and run `splitcast site join`"
+    yield Problem("manifest_outdated", "warning" if has_removal else "info", message, remedy)

@@ -32,6 +32,7 @@ def _get_engine_settings(configuration: SiteConfiguration) -> tuple[object, ...]
     """Return the parts of `configuration` whose change requires a new engine."""
     manifest, settings = configuration.manifest, configuration.settings
     return (
+        manifest.revision,  # neighbors learn it from the Hello
         manifest.parameters,
         manifest.links,
         manifest.sites[configuration.site_id].neighbors,
