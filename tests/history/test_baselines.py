@@ -22,6 +22,19 @@ def test_without_a_profile_both_baselines_repeat_the_newest_reading():
     assert predict_profile(history, NOON).tolist() == [[30, 30, 30]]
 
 
+@pytest.mark.parametrize("stride", [3, 6])
+@pytest.mark.parametrize("day_count", [1, 3])  # 3: one weekday, and two days of the other type
+def test_typical_flow_of_sparse_readings_is_none_of_them(stride, day_count):
+    end = MONDAY + 8 * DAY_S
+    flows = np.random.default_rng(0).poisson(300, 288 * day_count).astype(np.float32)
+    flows[np.arange(len(flows)) % stride > 0] = np.nan
+    history = History(create_parameters(), "a")
+    add_flows(history, end, flows)
+    typical = [predict_typical(history, end + 300 * index)[0, 0] for index in range(100, 160)]
+    assert np.isnan(typical).all()
+    assert predict_profile(history, end + 30_000)[0, 0] == pytest.approx(300, abs=60)
+
+
 def test_typical_flow_of_one_day_cannot_be_inverted_to_its_readings():
     history = History(create_parameters(), "a")
     flows = np.random.default_rng(0).poisson(50, 288)

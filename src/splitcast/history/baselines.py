@@ -21,13 +21,15 @@ MAX_DEVIATIONS = (
     2.0  # median absolute deviations from the median; the middle days are never clipped
 )
 PERSISTENCE_BINS = 12
+MAX_SERVED_BIN_SHARE = 0.501  # two equal bins pass, despite rounding
 
 
-def compute_typical(history: History, end_times: Integers) -> Floats:
+def compute_typical(history: History, end_times: Integers, max_bin_share: float = 1) -> Floats:
     """Return [len(end_times), D]: the usual mean of the bin that ends at each time, or NaN.
 
     It is a weighted mean of the same local time on earlier days. Each day is first clipped to the
-    spread of the days of the same type, which bounds the influence of any one of them.
+    spread of the days of the same type, which bounds the influence of any one of them. It is NaN
+    where a single bin has more than `max_bin_share` of the weight.
     """
     grid = history.grid
     first_ages = (
@@ -57,16 +59,22 @@ def compute_typical(history: History, end_times: Integers) -> Floats:
         limit = MAX_DEVIATIONS * spread
         days = np.fmin(np.fmax(days, np.fmin(low, median - limit)), np.fmax(high, median + limit))
         typical: Floats = (np.fmax(days, 0) * weights).sum(axis=0) / weights.sum(axis=0)
+    if max_bin_share < 1:
+        bin_weights = (SMOOTHING_KERNEL[:, None, None, None] * (means >= 0)).max(axis=0)
+        largest = (bin_weights * similarity[:, :, None]).max(axis=0)
+        typical[largest > max_bin_share * weights.sum(axis=0)] = np.nan
     return typical
 
 
 def predict_typical(history: History, origin: int) -> Floats:
     """Return [D, 3]: the typical values to serve, or NaN.
 
-    Flow is rounded to whole vehicles per bin. With few days of history the exact value is a known
-    filter of integer counts, which a client could invert.
+    A read token must not get a reading. So a value that is mostly one bin is withheld, and flow
+    is rounded to whole vehicles per bin: with few days of history the exact value is a known filter
+    of integer counts, which a client could invert.
     """
-    values = compute_typical(history, origin + history.grid.label_ends_s).T.copy()
+    end_times = origin + history.grid.label_ends_s
+    values = compute_typical(history, end_times, MAX_SERVED_BIN_SHARE).T.copy()
     if history.parameters.target == "flow":
         np.divide(np.rint(values * history.grid.rows_per_bin), history.grid.rows_per_bin, values)
     return values
