@@ -1,3 +1,4 @@
+import shutil
 import sqlite3
 import threading
 from contextlib import closing
@@ -190,6 +191,36 @@ def test_corrupt_database_is_set_aside(site, database_path):
     site.record_forecast(START + 600)
     assert site.list_origins() == [START + 300, START + 600]
     assert (database_path.parents[1] / "archive.corrupt/archive.sqlite").read_bytes() == b"x" * 8192
+
+
+def flip_layout_bit(database_path, offset, copy_count):
+    """The file has a copy of a layout in the table, and another in its index."""
+    with closing(sqlite3.connect(database_path)) as connection:
+        (blob,) = connection.execute("SELECT record FROM layouts").fetchone()
+    damaged = blob[:offset] + bytes([blob[offset] ^ 1]) + blob[offset + 1 :]
+    database_path.write_bytes(database_path.read_bytes().replace(blob, damaged, copy_count))
+
+
+@pytest.mark.parametrize(("offset", "copy_count"), [(0, 1), (30, 1), (30, 2)])
+def test_corrupt_layout_is_repaired(site, database_path, offset, copy_count):
+    site.record_forecast(START)
+    site.recorder.close_store()
+    flip_layout_bit(database_path, offset, copy_count)
+    with site.open_store() as store:
+        assert store.count_corrupt_records() == 3
+        assert store.read_detector_ids() == set()
+    site.record_forecast(START + 300)
+    assert site.list_origins() == [START, START + 300]
+    with site.open_store() as store:
+        assert store.count_corrupt_records() == 0
+
+
+def test_archiving_continues_after_a_deletion_and_reports_it(site, database_path):
+    site.record_forecast(START)
+    shutil.rmtree(database_path.parent)
+    site.record_forecast(START + 300)
+    assert site.list_origins() == [START + 300]
+    assert [problem.code for problem in site.recorder.list_problems()] == ["archive_lost"]
 
 
 def test_damaged_record_is_skipped(site, database_path):

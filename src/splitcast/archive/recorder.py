@@ -3,6 +3,7 @@
 import logging
 import shutil
 import threading
+import time
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -32,6 +33,7 @@ from splitcast.region.site_configuration import SiteConfiguration
 RECENT_ORIGIN_COUNT = 180
 MAX_PENDING_ORIGINS = 32  # while the disk is stalled or full; the oldest are dropped
 TOTALS_RETENTION_S = 400 * DAY_S
+LOSS_REPORT_DURATION_S = DAY_S
 LIVE_WRITE_PERIOD_S, REPLAY_WRITE_PERIOD_S = 10.0, 0.5  # minimum time between transactions
 
 logger = logging.getLogger(__name__)
@@ -55,6 +57,7 @@ class ForecastRecorder:
         self._store: ArchiveStore | None = None
         self._scored_bin: int | None = None
         self._failure: str | None = None
+        self._loss: tuple[float, str] | None = None  # the monotonic time, and the cause
         self.running_errors: RunningErrors = {
             name: [None] * len(HORIZONS_MIN) for name in PREDICTORS
         }
@@ -90,10 +93,16 @@ class ForecastRecorder:
                 del self._pending[next(iter(self._pending))]
 
     def list_problems(self) -> list[Problem]:
-        if self._failure is None:
-            return []
-        message = f"forecasts are not being archived: {self._failure}"
-        return [Problem("archive_failed", "warning", message, "check the disk and its free space")]
+        problems = []
+        if self._failure:
+            message = f"forecasts are not being archived: {self._failure}"
+            remedy = "check the disk and its free space"
+            problems.append(Problem("archive_failed", "warning", message, remedy))
+        if (loss := self._loss) and time.monotonic() < loss[0] + LOSS_REPORT_DURATION_S:
+            message = f"the forecast archive has started anew, because {loss[1]}"
+            remedy = "find the cause; the problem clears after a day or a restart"
+            problems.append(Problem("archive_lost", "warning", message, remedy))
+        return problems
 
     def run_writer(self) -> None:
         """Write queued forecasts until `stop_writer` is called, and once more after that."""
@@ -147,6 +156,9 @@ class ForecastRecorder:
     ) -> None:
         newest, _, history = entries[-1]
         unit, bin_s = history.parameters.unit, history.grid.bin_s
+        if self._store and self._store.is_removed():
+            self.close_store()
+            self._loss = time.monotonic(), "its file was deleted or replaced"
         if self._store is None or self._store.unit != unit:
             self.close_store()
             self._store = ArchiveStore(configuration.state_directory, unit, is_writer=True)
@@ -174,6 +186,7 @@ class ForecastRecorder:
         shutil.rmtree(destination, ignore_errors=True)
         try:
             directory.rename(destination)
+            self._loss = time.monotonic(), f"it was corrupt; the old one is in {destination}"
         except OSError as error:
             self._failure = f"{self._failure}; cannot move it to {destination}: {error.strerror}"
 

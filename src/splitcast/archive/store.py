@@ -6,17 +6,18 @@ Readers never block the writer. journal/forecast-archive.md compares this with t
 
 import logging
 import sqlite3
+from collections import deque
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from time import monotonic, sleep
-from typing import Generic, NamedTuple, TypeVar
+from typing import Any, Generic, NamedTuple, TypeVar
 
 from msgspec import msgpack
 
 from splitcast.archive.records import ComparisonRecord, ForecastRecord, Layout
 from splitcast.errors import CorruptStoreError, StorageError
-from splitcast.storage.checksums import add_checksum, verify_checksum
+from splitcast.storage.checksums import CHECKSUM_SIZE, add_checksum, verify_checksum
 
 FORMAT_VERSION = 1
 ARCHIVE_DIRECTORY = "archive"
@@ -43,15 +44,18 @@ RECENT_COMPARISONS = Table("recent_comparisons", msgpack.Decoder(ComparisonRecor
 SAMPLED_COMPARISONS = Table("sampled_comparisons", msgpack.Decoder(ComparisonRecord))  # one per bin
 HOURLY_TOTALS = Table("hourly_totals", msgpack.Decoder(bytes))  # see scoring.py
 
+TABLES: tuple[Table[Any], ...] = (FORECASTS, RECENT_COMPARISONS, SAMPLED_COMPARISONS, HOURLY_TOTALS)
+
+_CREATE_LAYOUTS = "CREATE TABLE IF NOT EXISTS layouts (id INTEGER PRIMARY KEY, record BLOB UNIQUE)"
+_CREATE_TABLE = (
+    "CREATE TABLE IF NOT EXISTS {} (time INTEGER PRIMARY KEY, layout_id INTEGER, record BLOB);"
+)
 _SCHEMA = f"""
     PRAGMA auto_vacuum = FULL;
     PRAGMA journal_mode = WAL;
     BEGIN;
-    CREATE TABLE layouts (id INTEGER PRIMARY KEY, record BLOB UNIQUE);
-    CREATE TABLE forecasts (time INTEGER PRIMARY KEY, layout_id INTEGER, record BLOB);
-    CREATE TABLE recent_comparisons (time INTEGER PRIMARY KEY, layout_id INTEGER, record BLOB);
-    CREATE TABLE sampled_comparisons (time INTEGER PRIMARY KEY, layout_id INTEGER, record BLOB);
-    CREATE TABLE hourly_totals (time INTEGER PRIMARY KEY, layout_id INTEGER, record BLOB);
+    {_CREATE_LAYOUTS};
+    {"".join(_CREATE_TABLE.format(table.name) for table in TABLES)}
     PRAGMA user_version = {FORMAT_VERSION};
     COMMIT;
 """
@@ -75,11 +79,13 @@ class ArchiveStore:
         self.unit = unit
         self._layouts: dict[int, Layout | None] = {}
         self._layout_ids: dict[Layout, int] = {}
-        path = self._directory / DATABASE_FILE
+        self._skipped_count = 0  # of corrupt records
+        self._path = path = self._directory / DATABASE_FILE
         with self._translate_errors():
             if is_writer:
                 self._directory.mkdir(mode=0o700, exist_ok=True)
             self._connection = sqlite3.connect(path if is_writer or path.exists() else ":memory:")
+            self._inode = path.stat().st_ino if is_writer else 0
         try:
             self._prepare_database(is_writer)
         except StorageError:
@@ -88,6 +94,13 @@ class ArchiveStore:
 
     def close(self) -> None:
         self._connection.close()
+
+    def is_removed(self) -> bool:
+        """Return whether the writer's file was deleted or replaced, so that no reader sees it."""
+        try:
+            return self._path.stat().st_ino != self._inode
+        except FileNotFoundError:
+            return True
 
     @contextmanager
     def begin_write(self) -> Iterator[None]:
@@ -100,10 +113,7 @@ class ArchiveStore:
 
     def put_record(self, table: Table[Record], time: int, layout: Layout, record: Record) -> None:
         if layout not in self._layout_ids:
-            blob = [add_checksum(msgpack.encode(layout))]
-            self._connection.execute("INSERT OR IGNORE INTO layouts (record) VALUES (?)", blob)
-            cursor = self._connection.execute("SELECT id FROM layouts WHERE record = ?", blob)
-            self._layout_ids[layout] = cursor.fetchone()[0]
+            self._layout_ids[layout] = self._store_layout(add_checksum(msgpack.encode(layout)))
         row = time, self._layout_ids[layout], add_checksum(msgpack.encode(record))
         self._connection.execute(f"REPLACE INTO {table.name} VALUES (?, ?, ?)", row)
 
@@ -122,7 +132,9 @@ class ArchiveStore:
                     layout = self._read_layout(layout_id)
                     record = table.decoder.decode(verify_checksum(blob, self._directory))
                 except CorruptStoreError:
-                    logger.warning("skipped a corrupt archive record", extra={"origin": time})
+                    if not self._skipped_count:
+                        logger.warning("skipping corrupt archive records", extra={"origin": time})
+                    self._skipped_count += 1
                     continue
                 if layout:
                     yield time, layout, record
@@ -132,9 +144,17 @@ class ArchiveStore:
         detector_ids: set[str] = set()
         with self._translate_errors():
             for (layout_id,) in self._connection.execute("SELECT id FROM layouts").fetchall():
-                if layout := self._read_layout(layout_id):
-                    detector_ids.update(layout.detector_ids)
+                with suppress(CorruptStoreError):
+                    if layout := self._read_layout(layout_id):
+                        detector_ids.update(layout.detector_ids)
         return detector_ids
+
+    def count_corrupt_records(self) -> int:
+        """Read every record. Raises CorruptStoreError if the database itself is corrupt."""
+        self._skipped_count = 0
+        for table in TABLES:
+            deque(self.read_records(table), maxlen=0)
+        return self._skipped_count
 
     def find_time(self, table: Table[Record], end: int, offset: int = 0) -> int | None:
         """Return the time of the newest row before `end`, or of the `offset`-th row before that."""
@@ -165,6 +185,26 @@ class ArchiveStore:
                     f"expected {FORMAT_VERSION}"
                 )
             self._connection.executescript(_SETTINGS)
+
+    def _store_layout(self, blob: bytes) -> int:
+        """Return the id of a layout. If a row has only its checksum or its content, repair it."""
+        execute = self._connection.execute
+        rows = dict(execute("SELECT id, CAST(record AS BLOB) FROM layouts NOT INDEXED"))
+        for layout_id, stored in rows.items():
+            if stored == blob:
+                return int(layout_id)
+        for layout_id, stored in rows.items():
+            if stored.startswith(blob[:CHECKSUM_SIZE]) or stored.endswith(blob[CHECKSUM_SIZE:]):
+                logger.warning("repaired a corrupt archive layout")
+                # An update would fail if the index has an intact copy of the row.
+                execute("SAVEPOINT repair")  # sqlite3 begins no transaction before DROP
+                execute("DROP TABLE layouts")
+                execute(_CREATE_LAYOUTS)
+                rows[layout_id] = blob
+                self._connection.executemany("INSERT INTO layouts VALUES (?, ?)", rows.items())
+                self._layouts.clear()
+                return int(layout_id)
+        return execute("INSERT INTO layouts (record) VALUES (?)", [blob]).lastrowid or 0
 
     def _read_integer(self, query: str, *parameters: int) -> int | None:
         with self._translate_errors():

@@ -9,6 +9,7 @@ from functools import partial
 
 import msgspec
 
+from splitcast.archive.store import ARCHIVE_DIRECTORY, ArchiveStore
 from splitcast.cluster.api_client import send_request
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import CorruptStoreError, InputError, StorageError
@@ -59,6 +60,7 @@ def diagnose_site(configuration: SiteConfiguration) -> list[Finding]:
         detail = f"{url}: {error}; is `splitcast site run` running?"
         findings.append(Finding("site", False, "unreachable", detail))
     findings += _check_stores(configuration, is_running=status is not None)
+    findings += _check_archive(configuration)
     neighbor_ids = configuration.manifest.sites[configuration.site_id].neighbors
     with ThreadPoolExecutor(len(neighbor_ids) or 1) as executor:
         findings += executor.map(partial(diagnose_neighbor, configuration, status), neighbor_ids)
@@ -138,6 +140,18 @@ def _check_stores(configuration: SiteConfiguration, is_running: bool) -> Iterato
         if latest_timestamp >= get_loadable_end():
             problems.append(describe_future_readings(latest_timestamp))
         yield from map(_convert_problem, problems)
+
+
+def _check_archive(configuration: SiteConfiguration) -> Iterator[Finding]:
+    directory, unit = configuration.state_directory, configuration.manifest.parameters.unit
+    remedy = f"to start it anew, delete {directory / ARCHIVE_DIRECTORY}"
+    try:
+        with closing(ArchiveStore(directory, unit)) as store:
+            if count := store.count_corrupt_records():
+                detail = f"{count:,} records are skipped until they expire; {remedy}"
+                yield Finding("archive", False, "corrupt", detail)
+    except StorageError as error:
+        yield Finding("archive", False, "unreadable", f"{error}; {remedy}")
 
 
 def _check_status(status: SiteStatus, url: str) -> Iterator[Finding]:
