@@ -122,7 +122,8 @@ def main(detector_count, day_count):
             time_command("undo", *feed, "undo", site, change_id)
             assert compute_digest(store, end) == expected
             time_command("redo", *feed, "redo", site, change_id)
-            time_command("restore readings", *feed, "restore", site, backup, "--readings-only")
+            options = ("--readings-only", "--overwrite")
+            time_command("restore readings", *feed, "restore", site, backup, *options)
             assert compute_digest(store, end) == expected
             for label, first in (("delete a day", end - DAY_S), ("delete all", start)):
                 times = [f"{np.datetime64(moment, 's')}Z" for moment in (first, end)]
@@ -132,7 +133,7 @@ def main(detector_count, day_count):
                     f"undo {label}", *feed, "undo", site, store.list_changes()[-1].change_id
                 )
                 assert compute_digest(store, end) == expected
-        time_command("restore", None, (), "restore", site, backup)
+        time_command("restore", None, (), "restore", site, backup, "--overwrite")
 
 
 if __name__ == "__main__":

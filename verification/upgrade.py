@@ -140,7 +140,7 @@ def check_operators(checks: Checks, old_checkout: Path, directory: Path) -> None
             stored = new.export_readings(client.directory)
             stop_site(client.site_id)
             new.run_command(f"site restore {target} {client.site_id}-old.zip --dry-run")
-            new.run_command(f"site restore {target} {client.site_id}-old.zip")
+            new.run_command(f"site restore {target} {client.site_id}-old.zip --restore-access")
             client.directory = directory / target
             restored = new.export_readings(client.directory)
             minimum = stored if target == client.site_id else client.backed_up

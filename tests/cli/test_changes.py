@@ -85,7 +85,13 @@ def test_restore_reverses_a_wrong_import_and_keeps_later_readings(site, tmp_path
         store.write_block(create_block([200], flow=7), imported=False)
     (tmp_path / "later.csv").write_text("timestamp,detector_id,flow\n2024-03-14T11:21:00Z,a,8\n")
     invoke_command("import", site, tmp_path / "later.csv")
-    assert "Undid import" in invoke_command("restore", site, tmp_path / "backup.zip")
+    stored, arguments = export_readings(site), ("restore", site, tmp_path / "backup.zip")
+    for options in (["--dry-run"], ["--dry-run", "--overwrite"], []):
+        assert "--overwrite undoes import" in invoke_command(*arguments, *options)
+    with pytest.raises(InputError, match="pass --overwrite"):
+        invoke_command(*arguments, "--readings-only")
+    assert export_readings(site) == stored
+    assert "Undid import" in invoke_command(*arguments, "--overwrite")
     assert export_readings(site) == expected
 
 
@@ -93,7 +99,7 @@ def test_restore_over_an_older_store_does_not_bring_back_deleted_readings(site, 
     old_site = shutil.copytree(site, tmp_path / "old")
     invoke_command("delete", site, "--detectors", "b", "--yes")
     invoke_command("backup", site, tmp_path / "backup.zip")
-    invoke_command("restore", old_site, tmp_path / "backup.zip")
+    invoke_command("restore", old_site, tmp_path / "backup.zip", "--overwrite")
     assert export_readings(old_site) == export_readings(site)
     assert [change["kind"] for change in list_changes(old_site)] == ["import", "delete"]
 

@@ -72,7 +72,7 @@ def test_reading_store_of_version_1_is_migrated_by_its_first_change(site, tmp_pa
 def test_site_resumes_with_all_of_its_data(site, tmp_path, source):
     if source == "backup":
         shutil.rmtree(site)
-        run_command("site", "restore", site, tmp_path / "backup.zip")
+        run_command("site", "restore", site, tmp_path / "backup.zip", "--restore-access")
         run_command("site", "force-recovery", site)
     expected = json.loads((tmp_path / "expected.json").read_text())
     assert run_command("site", "export", site).stdout == expected["export"]

@@ -126,7 +126,7 @@ def test_operators_form_extend_and_restore_a_region(tmp_path):
         diagnosis = ring.run("doctor", check=False)
         assert diagnosis.returncode == 1
         assert "neighbor toll: unreachable" in diagnosis.stdout
-        toll.run("restore", "toll.backup")
+        toll.run("restore", "toll.backup", "--restore-access")
         toll.start_site(stack)
         assert wait_until(lambda: get_json(toll.api, "/v1/forecast"))["step"] > served_step
         status = get_json(toll.api, "/v1/status")

@@ -51,7 +51,7 @@ def test_online_import_and_backup_then_restore_of_a_lost_disk(tmp_path):
         last_step = cluster.get_forecast("north")["step"]
         cluster.send_signal("north", signal.SIGKILL)
         shutil.rmtree(site)
-        run_command("site", "restore", site, tmp_path / "north.zip")
+        run_command("site", "restore", site, tmp_path / "north.zip", "--restore-access")
         with start_command("site", "run", site):
             assert wait_until(lambda: cluster.get_forecast("north"))["step"] > last_step
             exported = run_command("site", "export", site).stdout

@@ -9,7 +9,12 @@ from msgspec.structs import replace
 
 from splitcast.engine.checkpoint import Provenance
 from splitcast.errors import CorruptStoreError, InputError, StorageError
-from splitcast.region.site_configuration import read_settings, write_settings
+from splitcast.region.api_access import NamedToken
+from splitcast.region.site_configuration import (
+    load_site_configuration,
+    read_settings,
+    write_settings,
+)
 from splitcast.storage.backup import create_backup, open_backup, restore_backup
 from splitcast.storage.changes import ChangePlanner, run_operations
 from splitcast.storage.checkpoints import CheckpointStore
@@ -58,13 +63,45 @@ def corrupt_flow(site, flow):
 def test_restore_after_losing_the_whole_directory(site, backup_path):
     expected_files = read_files(site, "*")
     shutil.rmtree(site)
-    result = restore_backup(backup_path, site)
+    result = restore_backup(backup_path, site, restore_access=True)
     assert (result.previous_state, result.index.interval_count) == (None, 2)
     assert read_files(site, "*") == expected_files
     assert read_flows(site / "state") == {0: 5, 1: 5}
     with closing(CheckpointStore(site / "state")) as checkpoints:
         assert checkpoints.load().provenance is Provenance.RESTORED
     assert backup_path.stat().st_mode & 0o777 == 0o600
+
+
+def test_restore_into_a_new_directory_reopens_no_access(site, tmp_path):
+    token = NamedToken(sha256="0" * 64, requests_per_s=1)
+    saved = replace(read_settings(site), named_tokens={"partner": token})
+    write_settings(site, saved)
+    restore_backup(create_backup(site, tmp_path)[0], tmp_path / "new")
+    restored = load_site_configuration(tmp_path / "new")
+    assert (restored.peers, restored.settings.named_tokens) == ({}, {})
+    for name in ("read_tokens", "write_tokens", "operator_tokens"):
+        assert len({*getattr(saved, name), *getattr(restored.settings, name)}) == 2
+
+
+@pytest.mark.parametrize("is_corrupt", [False, True])
+def test_restore_keeps_an_imported_correction(site, backup_path, is_corrupt):
+    with closing(ReadingStore(site / "state", 60)) as store:
+        operations = ChangePlanner(store, 1).plan_import([create_block([1], flow=7)], "")
+        run_operations(store.apply_operation, operations)
+    if is_corrupt:
+        write_flow(site, [100], 123.456)
+        corrupt_flow(site, 123.456)
+    restore_backup(backup_path, site)
+    assert read_flows(site / "state") == {0: 5, 1: 7}
+
+
+def test_restore_fills_the_gaps_of_a_store_that_was_created_anew(site, backup_path):
+    shutil.rmtree(site / "state")
+    (site / "state").mkdir()
+    for minute in (1, 2, 3):
+        write_flow(site, [minute], 7)
+    restore_backup(backup_path, site)
+    assert read_flows(site / "state") == {0: 5, 1: 7, 2: 7, 3: 7}
 
 
 def test_restore_keeps_newer_readings_and_configuration(site, backup_path):
@@ -79,7 +116,11 @@ def test_restore_keeps_newer_readings_and_configuration(site, backup_path):
 def test_older_state_does_not_undo_a_correction_in_the_backup(site, tmp_path):
     old_site = shutil.copytree(site, tmp_path / "old")
     write_flow(site, [1, 2], 7)
-    restore_backup(create_backup(site, tmp_path)[0], old_site)
+    backup_path = create_backup(site, tmp_path)[0]
+    with pytest.raises(InputError, match="would replace 1 stored readings"):
+        restore_backup(backup_path, old_site)
+    assert read_flows(old_site / "state") == {0: 5, 1: 5}
+    restore_backup(backup_path, old_site, overwrite=True)
     assert read_flows(old_site / "state") == {0: 5, 1: 7, 2: 7}
 
 
@@ -104,7 +145,7 @@ def test_backup_wins_over_an_overwrite_that_is_no_longer_listed(site, backup_pat
     with closing(ReadingStore(site / "state", 60)) as store:
         operations = ChangePlanner(store, 1).plan_retention(0, time.time() + 100 * 86_400)
         run_operations(store.apply_operation, operations)
-    assert restore_backup(backup_path, site).readings.result.overwritten == 1
+    assert restore_backup(backup_path, site, overwrite=True).readings.result.overwritten == 1
     assert read_flows(site / "state") == {0: 5, 1: 5, 2: 7}
 
 

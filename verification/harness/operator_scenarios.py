@@ -129,7 +129,7 @@ def restore_backups(deployment: Deployment, duration_s: float, keeps_directory: 
     for site, backup in zip(sites, backups, strict=True):
         if not keeps_directory:
             shutil.rmtree(site.directory)
-        run_command(*SPLITCAST, "site", "restore", site.directory, backup)
+        run_command(*SPLITCAST, "site", "restore", site.directory, backup, "--restore-access")
         backup.unlink()
     start_without_neighbors(deployment, sites, duration_s)
     deployment.append_fault("restore" if keeps_directory else "old_disk", sites, start, snapshot_at)

@@ -5,11 +5,17 @@ from pathlib import Path
 
 import click
 
-from splitcast.cli.changes import describe_counts, open_editor
+from splitcast.cli.changes import describe_counts, open_editor, require_consent
 from splitcast.cli.options import EXISTING_FILE, NEW_DIRECTORY, directory_argument
 from splitcast.cli.signals import interrupt_on_termination
 from splitcast.region.site_configuration import SETTINGS_FILE, load_site_configuration
-from splitcast.storage.backup import BackupIndex, create_backup, open_backup, restore_backup
+from splitcast.storage.backup import (
+    BackupIndex,
+    create_backup,
+    open_backup,
+    preview_restore,
+    restore_backup,
+)
 from splitcast.storage.restoration import RestoredReadings, restore_readings
 
 
@@ -30,60 +36,107 @@ def back_up_site(directory: Path, destination: Path) -> None:
 @click.command()
 @click.argument("directory", type=NEW_DIRECTORY)
 @click.argument("backup", type=EXISTING_FILE)
-@click.option("--dry-run", is_flag=True, help="Only verify the backup.")
+@click.option("--dry-run", is_flag=True, help="Verify the backup and print what would change.")
 @click.option(
     "--readings-only", is_flag=True, help="Keep the model. This works while the site is running."
 )
+@click.option(
+    "--overwrite", is_flag=True, help="Undo later deletions, and imports that changed values."
+)
+@click.option(
+    "--restore-access",
+    is_flag=True,
+    help="In a new directory, accept the backup's tokens and approved neighbors again.",
+)
 @interrupt_on_termination()
-def restore_site(directory: Path, backup: Path, dry_run: bool, readings_only: bool) -> None:
+def restore_site(
+    directory: Path,
+    backup: Path,
+    dry_run: bool,
+    readings_only: bool,
+    overwrite: bool,
+    restore_access: bool,
+) -> None:
     """Verify a backup and restore it into a stopped site or a new directory.
 
-    Later deletions, and imports that overwrote readings, are undone. Other later readings and the
-    existing configuration are kept.
+    Stored readings and existing configuration are kept. A new directory gets new tokens, and its
+    neighbors must be approved again.
     """
-    if dry_run:
-        with open_backup(backup) as (index, _):
-            click.echo(f"Verified {_describe_backup(index)}")
-        return
     if readings_only:
-        configuration = load_site_configuration(directory)
-        with open_backup(backup, directory) as (index, store), open_editor(configuration) as editor:
-            readings = restore_readings(editor.planner, editor.writer, store, backup)
-        click.echo(f"Restored the readings of {_describe_backup(index)}")
-        _print_restored_readings(readings)
+        _restore_readings_only(directory, backup, dry_run, overwrite)
         return
-    result = restore_backup(backup, directory)
-    click.echo(f"Restored {_describe_backup(result.index)}")
+    if dry_run:
+        result = preview_restore(backup, directory, overwrite)
+    else:
+        result = restore_backup(backup, directory, overwrite, restore_access)
+    click.echo(f"{'Verified' if dry_run else 'Restored'} {_describe_backup(result.index)}")
     if result.readings:
-        _print_restored_readings(result.readings)
+        _print_readings(result.readings, is_done=overwrite and not dry_run)
+    if result.filled.added:
+        click.echo(f"Gaps that the backup fills: {result.filled.added:,} readings.")
+    if result.replaced_count:
+        click.echo(f"With --overwrite, it replaces {result.replaced_count:,} stored readings.")
     if result.previous_state:
         click.echo(f"The previous state is in {result.previous_state}.")
     if result.merge_problem:
-        click.echo(f"Not all of its readings could be merged: {result.merge_problem}")
+        click.echo(f"Not all stored readings can be merged: {result.merge_problem}")
     if result.restored_files:
         click.echo(f"Configuration from the backup: {', '.join(result.restored_files)}")
-    if SETTINGS_FILE in result.restored_files:
-        click.echo("Repeat any token rotation or neighbor block that is newer than the backup.")
-    click.echo(
-        f"Start it with `splitcast site run {shlex.quote(str(directory))}`. "
-        "It serves once it has caught up with a serving neighbor; if there is none, see "
-        "`splitcast site force-recovery --help`."
-    )
+    quoted_directory = shlex.quote(str(directory))
+    if SETTINGS_FILE in result.restored_files and not restore_access:
+        click.echo(
+            "The backup's tokens and approvals are not restored, since some may have been revoked. "
+            "`splitcast site token` prints the new tokens; approve the neighbors with `splitcast "
+            f"site join {quoted_directory} MANIFEST`. If nothing was revoked, restore with "
+            f"--restore-access into a directory without {SETTINGS_FILE}."
+        )
+    if not dry_run:
+        click.echo(
+            f"Start it with `splitcast site run {quoted_directory}`. "
+            "It serves once it has caught up with a serving neighbor; if there is none, see "
+            "`splitcast site force-recovery --help`."
+        )
 
 
-def _print_restored_readings(readings: RestoredReadings) -> None:
+def _restore_readings_only(directory: Path, backup: Path, dry_run: bool, overwrite: bool) -> None:
+    configuration = load_site_configuration(directory)
+    with open_backup(backup, directory) as (index, store), open_editor(configuration) as editor:
+        if dry_run or not overwrite:
+            preview = restore_readings(
+                editor.planner, editor.store.preview_operation, store, backup
+            )
+            click.echo(f"Verified {_describe_backup(index)}")
+            _print_readings(preview, is_done=False)
+            if dry_run:
+                return
+            require_consent(
+                "change stored values", "--overwrite", not preview.changes_stored_values
+            )
+        readings = restore_readings(editor.planner, editor.writer, store, backup)
+    click.echo(f"Restored the readings of {_describe_backup(index)}")
+    _print_readings(readings, is_done=True)
+
+
+def _print_readings(readings: RestoredReadings, is_done: bool) -> None:
+    undo, redo = ("Undid", "Redid") if is_done else ("--overwrite undoes", "--overwrite redoes")
     for change in readings.reverted_changes:
         click.echo(
-            f"{'Redid' if change.is_undone else 'Undid'} {change.kind} {change.change_id} "
+            f"{redo if change.is_undone else undo} {change.kind} {change.change_id} "
             f"({describe_counts(change)})."
         )
     for change in readings.kept_changes:
         click.echo(
-            f"Kept later posts ({describe_counts(change)}). Unless they are corrections, "
+            f"Later posts stay ({describe_counts(change)}). Unless they are corrections, "
             f"pass {change.change_id} to `splitcast site undo`."
         )
-    if change_id := readings.result.change_id:
-        click.echo(f"From the backup, as change {change_id}: {describe_counts(readings.result)}.")
+    result = readings.result
+    if is_done and result.change_id:
+        click.echo(f"From the backup, as change {result.change_id}: {describe_counts(result)}.")
+    elif result.overwritten:
+        click.echo(
+            f"{result.overwritten:,} stored readings differ from the backup, and stay unless you "
+            "pass --overwrite."
+        )
 
 
 def _describe_backup(index: BackupIndex) -> str:

@@ -14,6 +14,7 @@ from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import (
     API_CERTIFICATE_FILE,
     compute_fingerprint,
+    generate_token,
     read_settings,
     write_settings,
 )
@@ -43,7 +44,7 @@ def rotate_token(directory: Path, scope: str, keep_old: bool, finish: bool) -> N
         raise click.UsageError("--keep-old and --finish are mutually exclusive")
     settings = read_settings(directory)
     old_tokens = getattr(settings, f"{scope}_tokens")
-    token = old_tokens[0] if finish and old_tokens else site_directory.generate_token()
+    token = old_tokens[0] if finish and old_tokens else generate_token()
     tokens = (token, *old_tokens) if keep_old else (token,)
     write_settings(directory, replace(settings, **{f"{scope}_tokens": tokens}))
     click.echo(token)

@@ -9,10 +9,9 @@ import msgspec
 from msgspec.structs import replace
 
 from splitcast.cli.options import directory_argument
-from splitcast.cluster.site_directory import generate_token
 from splitcast.errors import InputError
 from splitcast.region.api_access import DEFAULT_REQUESTS_PER_S, NamedToken, TokenName
-from splitcast.region.site_configuration import read_settings, write_settings
+from splitcast.region.site_configuration import generate_token, read_settings, write_settings
 
 
 @click.command()

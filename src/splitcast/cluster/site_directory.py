@@ -1,6 +1,5 @@
 """Creation of a site directory, and rotation of the credentials in it."""
 
-import secrets
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
@@ -24,16 +23,13 @@ from splitcast.region.site_configuration import (
     SETTINGS_FILE,
     STATE_DIRECTORY,
     SiteSettings,
+    generate_token,
     load_site_configuration,
     write_settings,
 )
 from splitcast.storage.checkpoints import initialize_checkpoints
 
 NEXT_IDENTITY_FILE = "identity-next.pem"
-
-
-def generate_token() -> str:
-    return secrets.token_hex(16)
 
 
 def create_settings(**fields: Any) -> SiteSettings:

@@ -4,6 +4,7 @@ import hashlib
 import hmac
 import ipaddress
 import os
+import secrets
 import ssl
 from collections.abc import Hashable
 from dataclasses import dataclass
@@ -157,6 +158,16 @@ def _derive_operator_tokens(directory: Path) -> tuple[str, ...]:
 
 def write_settings(directory: Path, settings: SiteSettings) -> None:
     write_toml(directory / SETTINGS_FILE, settings, PRIVATE_MODE)
+
+
+def generate_token() -> str:
+    return secrets.token_hex(16)
+
+
+def reset_access(settings: SiteSettings) -> SiteSettings:
+    """Return `settings` with new tokens, no named token and no approved neighbor."""
+    tokens = {f"{kind}_tokens": (generate_token(),) for kind in ("read", "write", "operator")}
+    return replace(settings, **tokens, named_tokens={}, approved_fingerprints={})
 
 
 def select_peers(manifest: Manifest, settings: SiteSettings) -> dict[str, SiteEntry]:

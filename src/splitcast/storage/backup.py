@@ -10,7 +10,7 @@ import zipfile
 import zlib
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -27,13 +27,18 @@ from splitcast.region.site_configuration import (
     STATE_DIRECTORY,
     SiteConfiguration,
     load_site_configuration,
+    reset_access,
+    write_settings,
 )
 from splitcast.storage.changes import ChangePlanner
 from splitcast.storage.checkpoints import CheckpointStore, ReadingsMark
 from splitcast.storage.lock import lock_site_directory
+from splitcast.storage.operations import OperationResult
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.restoration import (
+    IntactChunks,
     RestoredReadings,
+    fill_gaps,
     has_all_changes,
     restore_readings,
     salvage_readings,
@@ -61,13 +66,17 @@ class BackupIndex(msgspec.Struct):
     members: dict[str, Member]  # by path relative to the site directory
 
 
-@dataclass(frozen=True)
+@dataclass
 class RestoreResult:
     index: BackupIndex
     restored_files: list[str]  # the configuration files that the directory did not have
-    previous_state: Path | None  # where the replaced stores are now
-    readings: RestoredReadings | None  # None if the backup's store replaced the site's
-    merge_problem: str | None  # why not all readings of a replaced store were merged
+    # For an intact store: what `overwrite` does or would do, and what is added without it.
+    readings: RestoredReadings | None = None
+    filled: OperationResult = field(default_factory=OperationResult)
+    # For a store that the backup's replaces:
+    previous_state: Path | None = None  # where it is now
+    replaced_count: int = 0  # its readings that the restored store lacks or has with another value
+    merge_problem: str | None = None  # why not all of its readings were merged
 
 
 def create_backup(site_directory: Path, destination: Path) -> tuple[Path, BackupIndex]:
@@ -125,10 +134,21 @@ def open_backup(
             yield index, store
 
 
-def restore_backup(backup_path: Path, site_directory: Path) -> RestoreResult:
+def preview_restore(backup_path: Path, site_directory: Path, overwrite: bool) -> RestoreResult:
+    """Verify a backup and return what `restore_backup` would do. The site may be running."""
+    with tempfile.TemporaryDirectory(prefix="splitcast-backup-") as temporary_name:
+        staging = Path(temporary_name)
+        return _stage_restore(backup_path, site_directory, staging, overwrite, dry_run=True)
+
+
+def restore_backup(
+    backup_path: Path, site_directory: Path, overwrite: bool = False, restore_access: bool = False
+) -> RestoreResult:
     """Restore into a stopped site's directory, or a new one. Nothing in it is lost.
 
-    Existing configuration stays, since it may revoke tokens or neighbors that the backup allows.
+    Stored readings get the backup's values only with `overwrite`. Existing configuration stays.
+    Settings from the backup keep their tokens and approvals only with `restore_access`, since
+    those may have been revoked later.
     """
     if (site_directory / REPLICA_FILE).exists():
         raise InputError(
@@ -144,24 +164,28 @@ def restore_backup(backup_path: Path, site_directory: Path) -> RestoreResult:
         tempfile.TemporaryDirectory(prefix=".restore-", dir=staging_parent) as temporary_name,
     ):
         staging = Path(temporary_name)
-        index = _extract_backup(backup_path, staging)
-        configuration = _check_same_site(staging, site_directory)
-        readings, merge_problem = _combine_readings(state_directory, configuration, backup_path)
-        with closing(CheckpointStore(configuration.state_directory)) as checkpoints:
-            checkpoints.readings_mark = ReadingsMark(0, time.time()) if readings else None
+        result = _stage_restore(backup_path, site_directory, staging, overwrite, dry_run=False)
+        if result.replaced_count and not overwrite:
+            raise InputError(
+                f"nothing was changed, because the backup would replace {result.replaced_count:,} "
+                "stored readings that have other values; pass --overwrite to agree"
+            )
+        if SETTINGS_FILE in result.restored_files and not restore_access:
+            write_settings(staging, reset_access(load_site_configuration(staging).settings))
+        with closing(CheckpointStore(staging / STATE_DIRECTORY)) as checkpoints:
+            checkpoints.readings_mark = ReadingsMark(0, time.time()) if result.readings else None
             checkpoints.mark_restored()
         _sync_tree(staging, owner=site_directory.stat())
 
         # The stores move first: until the configuration is complete, a new site cannot start.
-        names = ("checkpoints",) if readings else STORE_NAMES
-        previous_state = _replace_stores(configuration.state_directory, state_directory, names)
-        restored_files = [name for name in index.members if not (site_directory / name).exists()]
-        for name in restored_files:
-            mode = index.members[name].mode & 0o666
+        names = ("checkpoints",) if result.readings else STORE_NAMES
+        result.previous_state = _replace_stores(staging / STATE_DIRECTORY, state_directory, names)
+        for name in result.restored_files:
+            mode = result.index.members[name].mode & 0o666
             replace_file(site_directory / name, (staging / name).read_bytes(), mode)
         for path in (state_directory, site_directory, site_directory.resolve().parent):
             sync_directory(path)
-    return RestoreResult(index, restored_files, previous_state, readings, merge_problem)
+    return result
 
 
 def _open_readings(configuration: SiteConfiguration) -> ReadingStore:
@@ -249,27 +273,45 @@ def _check_same_site(staging: Path, site_directory: Path) -> SiteConfiguration:
     return configuration
 
 
-def _combine_readings(
-    state_directory: Path, restored: SiteConfiguration, backup_path: Path
-) -> tuple[RestoredReadings | None, str | None]:
-    """Restore an intact store in place. Otherwise add what it alone has to the backup's copy."""
+def _stage_restore(
+    backup_path: Path, site_directory: Path, staging: Path, overwrite: bool, dry_run: bool
+) -> RestoreResult:
+    """Extract a backup. Restore an intact store in place, or merge it into the backup's copy."""
+    index = _extract_backup(backup_path, staging)
+    restored = _check_same_site(staging, site_directory)
+    store_files = {f"{STATE_DIRECTORY}/{name}/data.mdb" for name in STORE_NAMES}
+    names = [name for name in index.members if name not in store_files]
+    result = RestoreResult(index, [name for name in names if not (site_directory / name).exists()])
+    state_directory = site_directory / STATE_DIRECTORY
     if not (state_directory / "readings").exists():
-        return None, None
+        return result
     detector_count = len(restored.manifest.sites[restored.site_id].detectors)
     try:
         existing = ReadingStore(state_directory, restored.manifest.parameters.interval_s)
     except (StorageError, OSError) as error:
-        return None, str(error)
+        result.merge_problem = str(error)
+        return result
     with closing(existing), closing(_open_readings(restored)) as backup:
         with suppress(CorruptStoreError):
             existing.verify_content()
             if has_all_changes(existing, backup):
-                planner = ChangePlanner(existing, detector_count)
-                return restore_readings(
-                    planner, existing.apply_operation, backup, backup_path
-                ), None
-        corrupt_count = salvage_readings(existing, ChangePlanner(backup, detector_count))
-    return None, f"{corrupt_count} chunks are corrupt" if corrupt_count else None
+                planner, preview = (
+                    ChangePlanner(existing, detector_count),
+                    existing.preview_operation,
+                )
+                writer = preview if dry_run else existing.apply_operation
+                if not overwrite:
+                    result.filled = fill_gaps(planner, writer, backup, backup_path)
+                result.readings = restore_readings(
+                    planner, writer if overwrite else preview, backup, backup_path
+                )
+                return result
+        chunks = IntactChunks(existing)
+        replaced = salvage_readings(chunks, ChangePlanner(backup, detector_count), overwrite)
+    result.replaced_count = replaced.added + replaced.overwritten
+    if chunks.corrupt_indexes:
+        result.merge_problem = f"{len(chunks.corrupt_indexes)} chunks are corrupt"
+    return result
 
 
 def _replace_stores(source: Path, state_directory: Path, names: tuple[str, ...]) -> Path | None:

@@ -1,13 +1,15 @@
 """Combines the readings of a backup with those of a site.
 
-The backup's values win, except over readings that were posted and acknowledged after it (P9).
+By default the backup only fills gaps. With the operator's consent its values win, except over
+readings that were posted and acknowledged after it (P9).
 """
 
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
@@ -20,7 +22,7 @@ from splitcast.storage.changes import (
     run_operations,
 )
 from splitcast.storage.chunks import expand_block, find_readings, remove_empty_rows, unite_axes
-from splitcast.storage.operations import OperationResult
+from splitcast.storage.operations import Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.records import CHUNK_PREFIX, LAYERS_PREFIX, Change, Records
 
@@ -30,6 +32,44 @@ class RestoredReadings:
     reverted_changes: list[Change]  # as they were before the restore
     kept_changes: list[Change]  # later posts that overwrote readings
     result: OperationResult  # of importing the values that still differed
+
+    @property
+    def changes_stored_values(self) -> bool:
+        return bool(self.reverted_changes or self.result.overwritten)
+
+
+class IntactChunk(NamedTuple):
+    chunk_index: int
+    block: ReadingBlock
+    posted: list[ReadingBlock]  # see _read_posts
+
+
+class IntactChunks:
+    """Iterates over the readable chunks of a store that may be corrupt."""
+
+    def __init__(self, store: ReadingStore) -> None:
+        self._store = store
+        self._post_ids: set[str] = set()
+        self.corrupt_indexes: set[int] = set()
+        self.version = 0
+        with suppress(CorruptStoreError), store.open_records() as records:
+            self.version = records.metadata.version
+            changes = records.list_changes()
+            self._post_ids = {change.change_id for change in changes if change.kind == "post"}
+
+    def __iter__(self) -> Iterator[IntactChunk]:
+        with self._store.open_records() as records:
+            indexes = records.list_indexes(CHUNK_PREFIX, None, None)
+        for index in indexes:
+            try:
+                with self._store.open_records() as records:
+                    chunk = records.read_chunk(index)
+                    posted = _read_posts(records, index, self._post_ids)
+            except CorruptStoreError:
+                self.corrupt_indexes.add(index)
+                continue
+            if chunk:
+                yield IntactChunk(index, chunk.get_block(), posted)
 
 
 def has_all_changes(store: ReadingStore, backup: ReadingStore) -> bool:
@@ -73,45 +113,61 @@ def restore_readings(
                 ]
             yield _remove_readings(block, posted)
 
-    differing = (
-        operation
-        for operation in planner.plan_import(read_restored_blocks(), f"restore {backup_path.name}")
-        if planner.store.preview_operation(operation) != OperationResult()
-    )
+    differing = _plan_differences(planner, read_restored_blocks(), f"restore {backup_path.name}")
     kept = [item for item in posts if not (item.is_undone or item.change_id in saved_changes)]
     return RestoredReadings(reverted, kept, run_operations(writer, differing))
 
 
-def salvage_readings(damaged: ReadingStore, planner: ChangePlanner) -> int:
-    """Import from intact chunks what the planner's store never held. Count the corrupt chunks."""
-    corrupt_count, post_ids, is_newer = 0, set(), False
-    with suppress(CorruptStoreError), damaged.open_records() as records:
-        is_newer = records.metadata.version > planner.store.get_version()
-        post_ids = {change.change_id for change in records.list_changes() if change.kind == "post"}
+def fill_gaps(
+    planner: ChangePlanner, writer: OperationWriter, backup: ReadingStore, backup_path: Path
+) -> OperationResult:
+    """Import the readings of `backup` that the planner's store never held."""
+    blocks = (
+        _remove_readings(chunk.block, _read_known_blocks(planner.store, chunk.chunk_index))
+        for chunk in IntactChunks(backup)
+    )
+    return run_operations(writer, planner.plan_import(blocks, f"restore {backup_path.name}"))
+
+
+def salvage_readings(
+    chunks: IntactChunks, planner: ChangePlanner, overwrite: bool
+) -> OperationResult:
+    """Add the `chunks` of a store that is being replaced to the planner's copy of a backup.
+
+    Their values win if their store is the newer one; with `overwrite`, only the posted ones do.
+    Return the counts of the readings that the copy still lacks, or has with another value.
+    """
+    store = planner.store
+    is_newer = chunks.version > store.get_version()
 
     def read_new_blocks() -> Iterator[ReadingBlock]:
-        nonlocal corrupt_count
-        with damaged.open_records() as records:
-            indexes = records.list_indexes(CHUNK_PREFIX, None, None)
-        for index in indexes:
-            try:
-                with damaged.open_records() as records:
-                    chunk = records.read_chunk(index)
-                    posted = _read_posts(records, index, post_ids) if is_newer else []
-            except CorruptStoreError:
-                corrupt_count += 1
-                continue
-            with planner.store.open_records() as records:
-                layers = records.read_layers(index, records.read_chunk(index))
-            if chunk:
-                known = [layer.content.get_block() for layer in layers]
-                if posted:
-                    known = [_remove_readings(block, posted) for block in known]
-                yield _remove_readings(chunk.get_block(), known)
+        for index, block, posted in chunks:
+            known = [] if is_newer and not overwrite else _read_known_blocks(store, index)
+            yield _remove_readings(
+                block, [_remove_readings(item, posted if is_newer else []) for item in known]
+            )
 
-    operations = planner.plan_import(read_new_blocks(), "readings of the replaced store")
-    run_operations(planner.store.apply_operation, operations)
-    return corrupt_count
+    description = "readings of the replaced store"
+    run_operations(
+        store.apply_operation, _plan_differences(planner, read_new_blocks(), description)
+    )
+    operations = planner.plan_import((chunk.block for chunk in chunks), "")
+    return run_operations(store.preview_operation, operations)
+
+
+def _plan_differences(
+    planner: ChangePlanner, blocks: Iterable[ReadingBlock], description: str
+) -> Iterator[Operation]:
+    for operation in planner.plan_import(blocks, description):
+        if planner.store.preview_operation(operation) != OperationResult():
+            yield operation
+
+
+def _read_known_blocks(store: ReadingStore, index: int) -> list[ReadingBlock]:
+    """Return all that a chunk has held, including deleted readings and undone imports."""
+    with store.open_records() as records:
+        layers = records.read_layers(index, records.read_chunk(index))
+    return [layer.content.get_block() for layer in layers]
 
 
 def _read_posts(records: Records, index: int, post_ids: set[str]) -> list[ReadingBlock]:
