@@ -20,6 +20,7 @@ from benchmarks.reference_load.deployment import create_region, run_splitcast
 from splitcast.cluster.api_client import request_json
 from splitcast.cluster.inventory import ClusterSite, read_inventory
 from splitcast.errors import InputError
+from verification.signals import signal_site
 
 SITE_ID = "s004"
 POLL_PERIOD_S = 0.005
@@ -104,13 +105,13 @@ def measure_fault(region: Path, role: str, signal_number: signal.Signals) -> Non
         thread.start()
     time.sleep(0.5 + 0.5 * os.urandom(1)[0] / 255)
     step = request_json(target, "/v1/forecast")["step"]
-    os.kill(target.pid, signal_number)
+    signal_site(target.pid, signal_number)
     joint_s = wait_until(lambda: all(is_joint(replica, step + 2) for replica in replicas))
     is_done.set()
     for thread in threads:
         thread.join()
     if signal_number == signal.SIGSTOP:
-        os.kill(target.pid, signal.SIGCONT)
+        signal_site(target.pid, signal.SIGCONT)
     answer_times.sort()
     gap_s = max(map(float.__sub__, answer_times[1:], answer_times))
     print(f"{signal_number.name} of the {role}: gap {gap_s:.3f} s, new joint steps {joint_s:.1f} s")
@@ -120,7 +121,7 @@ def measure_catch_up(region: Path) -> None:
     follower = sort_by_role(region)[1]
     state = Path(follower.directory) / "state"
     size = (state / "readings" / "data.mdb").stat().st_size
-    os.kill(follower.pid, signal.SIGSTOP)
+    signal_site(follower.pid, signal.SIGSTOP)
     shutil.rmtree(state)
     os.kill(follower.pid, signal.SIGKILL)
     duration_s = wait_until(lambda: is_joint(follower))

@@ -6,6 +6,10 @@ from pathlib import Path
 class SplitcastError(Exception):
     """Base class. The command line prints the message without a traceback."""
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """Unpickle without `__init__`, whose arguments differ from `args` in subclasses."""
+        return type(self).__new__, (type(self), *self.args), vars(self)
+
 
 class InputError(SplitcastError):
     """A file, request or setting is invalid or ambiguous."""
@@ -32,3 +36,13 @@ class StoreRemovedError(SplitcastError):
 
 class NoMajorityError(StorageError):
     """Too few of the site's replicas answered. The change may still take effect."""
+
+
+class WorkerUnavailableError(StorageError):
+    """The site's worker ended before it answered. A change may still have taken effect."""
+
+    def __init__(self) -> None:
+        super().__init__(
+            "the site's worker process is restarting; "
+            "the request is not confirmed and can be repeated safely"
+        )

@@ -4,7 +4,7 @@ Status, doctor, metrics, alerts and the dashboard all show one list of these. Re
 so no field may contain a reading.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from typing import Annotated, Literal, get_args
 
 from msgspec import Meta, Struct
@@ -22,10 +22,6 @@ class Problem(Struct, frozen=True):
     message: Annotated[str, Meta(description="What is wrong")]
     remedy: Annotated[str, Meta(description="What the operator can do")]
     subject: Annotated[str, Meta(description="The neighbor or replica concerned, if any")] = ""
-
-
-# Runs on the event loop for each status request, so it must not block.
-ProblemSource = Callable[[], Iterable[Problem]]
 
 
 def sort_problems(problems: Iterable[Problem]) -> list[Problem]:

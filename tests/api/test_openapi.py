@@ -57,7 +57,7 @@ def test_every_documented_response_occurs_and_matches_its_schema(api, document, 
     api.backend.forecast, api.backend.storage_error = None, StorageError("disk full")
     for request in (encode_request(), encode_request("/readyz"), encode_post()):
         check_response(request)
-    monkeypatch.setattr("splitcast.api.worker.MAX_QUEUED_JOBS", 0)
+    monkeypatch.setattr("splitcast.api.job_queue.MAX_QUEUED_JOBS", 0)
     check_response(encode_post())
     assert observed == {
         (path, status)

@@ -1,7 +1,5 @@
 import json
 import re
-import threading
-from unittest.mock import Mock
 from urllib.parse import quote
 
 import pytest
@@ -125,18 +123,6 @@ def test_invalid_row_does_not_reject_valid_rows(api):
     (block,) = api.backend.stored_blocks
     assert block.timestamps.tolist() == [1704699000]
     assert block.values["flow"][0, block.detector_ids.index("a")] == 7
-
-
-def test_deferred_posts_do_not_block_forecasts(api, monkeypatch):
-    cpu_idle = threading.Event()
-    monkeypatch.setattr(api.backend, "defer_ingest", defer_ingest := Mock(wraps=cpu_idle.wait))
-    clients = [api.connect() for _ in range(5)]
-    for client in clients:
-        client.socket.sendall(encode_post())
-    assert api.send_request(encode_request()).status == 200  # answered after the posts are queued
-    cpu_idle.set()
-    assert [client.read_response().status for client in clients] == [200] * 5
-    assert defer_ingest.call_count == 5
 
 
 def test_dry_run_stores_nothing(api):

@@ -21,7 +21,7 @@ def test_the_process_title_names_the_site_directory(directory):
 def test_each_launched_site_reports_its_own_exit_status_and_log(tmp_path):
     log_paths = [tmp_path / "a.log", tmp_path / "missing" / "b.log", tmp_path / "c.log"]
     processes = [SiteProcess(tmp_path / path.stem, path) for path in log_paths]
-    start_processes(processes)
+    start_processes(processes, len(processes))
     assert len({process.pid for process in processes}) == 3
     assert [wait_until(process.poll_exit) for process in processes] == ["2", "1", "2"]
     assert f"'{tmp_path / 'c'}' does not exist" in processes[2].read_last_log_line()
@@ -35,7 +35,7 @@ def test_pids_of_several_workers_are_assigned_to_the_right_sites(tmp_path):
         SiteProcess(tmp_path / "site", tmp_path / ("log" if status == "2" else "missing/log"))
         for status in expected_statuses
     ]
-    start_processes(processes)
+    start_processes(processes, len(processes))
     assert [wait_until(process.poll_exit) for process in processes] == expected_statuses
 
 
@@ -47,6 +47,6 @@ def test_sites_that_were_forked_before_a_failed_fork_are_supervised(tmp_path, mo
     monkeypatch.setattr(site_process, "LAUNCHER_COMMAND", (sys.executable, "-c", script))
     processes = [SiteProcess(tmp_path / name, tmp_path / "log") for name in ("a", "b")]
     with pytest.raises(OSError, match="status 1"):
-        start_processes(processes)
+        start_processes(processes, len(processes))
     assert processes[1].pid is None
     assert wait_until(processes[0].poll_exit) == "2"

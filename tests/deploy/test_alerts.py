@@ -88,7 +88,7 @@ def scrape_site(apply_fault, minute):
     status.update_count, status.peer_bytes_sent = 120 * minute, 60 * minute * 10_000
     status.errors = {"served": [1.0] * 3, "profile": [2.0] * 3}
     apply_fault(status, counters, minute)
-    text = encode_metrics_response(status, counters).partition(b"\r\n\r\n")[2].decode()
+    text = encode_metrics_response(status, counters, None).partition(b"\r\n\r\n")[2].decode()
     samples = [item for family in text_string_to_metric_families(text) for item in family.samples]
     values = {format_series(item.name, item.labels): item.value for item in samples}
     return {format_series("up", {}): 1} | {k: v for k, v in values.items() if "process_" not in k}

@@ -24,6 +24,7 @@ from tests.support.cluster import (
     wait_until,
 )
 from tests.support.replicas import export_readings, list_replicas, post_reading, wait_for_roles
+from verification.signals import signal_site
 
 HAPROXY = shutil.which("haproxy", path=f"{os.environ['PATH']}:/usr/sbin")
 HAPROXY_CONFIGURATION = Path(__file__).parents[2] / "deploy" / "haproxy.cfg"
@@ -48,12 +49,12 @@ def create_client(cluster, token_name="read_token"):
 def signal_trainer(cluster, signal_number):
     wait_for_roles(list_replicas(cluster, "a"))
     trainer, followers = wait_for_roles(list_replicas(cluster, "a"))  # with the current pids
-    os.kill(trainer.pid, signal_number)
+    signal_site(trainer.pid, signal_number)
     try:
         yield followers
     finally:
         if signal_number == signal.SIGSTOP:
-            os.kill(trainer.pid, signal.SIGCONT)
+            signal_site(trainer.pid, signal.SIGCONT)
 
 
 def test_client_selects_forecasts_and_reports_refusals(cluster):

@@ -78,7 +78,13 @@ def test_site_restarts_after_its_state_is_deleted(tmp_path):
         previous = cluster.get_status("north")
         shutil.rmtree(site / "state")
         wait_until(lambda: cluster.get_status("north")["model_id"] != previous["model_id"])
-        assert wait_until(lambda: cluster.get_forecast("north"))["step"] > previous["step"]
+
+        def has_later_step():  # the server serves its last step until the new worker has one
+            step = cluster.get_forecast("north")["step"]
+            assert step >= previous["step"]
+            return step > previous["step"] + 2
+
+        wait_until(has_later_step)
 
 
 def test_corrupt_store_is_reported_with_a_remedy(tmp_path):

@@ -30,6 +30,7 @@ from tests.support.replicas import (
     post_reading,
     wait_for_roles,
 )
+from verification.signals import signal_site
 
 
 @pytest.fixture
@@ -83,13 +84,13 @@ def test_minority_answers_503_and_settings_replicate(tmp_path, timestamp):
         trainer, followers = wait_for_roles(list_replicas(cluster, "a"))
         with observe_steps([trainer, *followers]):
             for follower in followers:
-                os.kill(follower.pid, signal.SIGSTOP)
+                signal_site(follower.pid, signal.SIGSTOP)
             wait_until(lambda: send_request(trainer, "/v1/forecast").status == 503)
             assert post_reading(trainer, timestamp, 1).status == 503
             assert "no majority" in get_json(trainer, "/v1/status")["problems"][0]
             wait_until_mode(cluster.sites["b"], "local_only")
             for follower in followers:
-                os.kill(follower.pid, signal.SIGCONT)
+                signal_site(follower.pid, signal.SIGCONT)
             trainer, followers = wait_for_roles([trainer, *followers])
 
         doctor_output = run_command("site", "doctor", followers[0].directory, check=False).stdout

@@ -70,7 +70,7 @@ def test_a_site_that_another_launcher_forked_later_is_adopted(tmp_path):
         cluster.supervisor.send_signal(signal.SIGSTOP)
         cluster.send_signal("a", signal.SIGKILL)
         orphan = SiteProcess(Path(site.directory), tmp_path / "orphan.log")
-        start_processes([orphan])
+        start_processes([orphan], 1)
         wait_until(lambda: cluster.get_status("a"))
         cluster.supervisor.send_signal(signal.SIGCONT)
         wait_until(lambda: cluster.sites["a"].pid == orphan.pid)

@@ -11,6 +11,7 @@ from splitcast.history.history import History
 from splitcast.site.feed_monitor import FeedMonitor, list_detector_problems
 from splitcast.site.history_loader import HistoryLoader
 from splitcast.site.monitor import SiteMonitor
+from splitcast.site.post_monitor import PostMonitor
 from splitcast.storage.changes import ChangePlanner, run_operations
 from splitcast.storage.readings import ReadingStore
 from tests.support.api import build_status
@@ -48,7 +49,7 @@ def test_stopped_feed_is_reported_relative_to_its_usual_delay(delays_min, batch_
 
 
 def test_rejections_are_a_warning_only_while_nothing_is_accepted():
-    monitor, severities = FeedMonitor(60), []
+    monitor, severities = PostMonitor(), []
     for accepted_count in (0, 1):
         monitor.count_rows(accepted_count, {"future": 3})
         monitor.add_post_counters(status := build_status())

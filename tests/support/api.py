@@ -3,6 +3,7 @@
 import asyncio
 import http.client
 import json
+import pickle
 import socket
 import ssl
 import threading
@@ -14,6 +15,7 @@ import numpy as np
 import uvloop
 
 from splitcast.api.server import ApiServer
+from splitcast.api.worker_endpoints import answer_worker_request
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import NeighborStatus, SiteStatus
 from splitcast.history.history import History
@@ -125,6 +127,7 @@ class FakeBackend:
         self.history = History(manifest.parameters, DETECTOR_IDS)
         self.forecast_call_count = 0
         self.forecast_future = None
+        self.is_outdated = False
         self.store_call_count = 0
         self.stored_blocks = []
         self.storage_error = None
@@ -160,8 +163,15 @@ class FakeBackend:
     def get_origin(self):
         return self.status.origin
 
-    def defer_ingest(self):
-        pass
+    def is_forecast_outdated(self):
+        return self.is_outdated
+
+    def get_worker_pid(self):
+        return None
+
+    def forward_request(self, request):
+        copy = pickle.loads(pickle.dumps(request))
+        return asyncio.get_running_loop().run_in_executor(None, answer_worker_request, self, copy)
 
     def preview_operation(self, operation):
         return OperationResult()

@@ -7,7 +7,6 @@ with run_cluster(create_region(tmp_path / "region", site_count=3)) as cluster:
 
 import http.client
 import json
-import os
 import random
 import signal
 import socket
@@ -24,6 +23,7 @@ import numpy as np
 
 from splitcast.cluster.inventory import INVENTORY_FILE, ClusterSite, read_inventory
 from splitcast.cluster.site_process import find_site_processes
+from verification.signals import signal_site
 
 COMMAND = [sys.executable, "-m", "splitcast"]
 PORT_BLOCK_SIZE = 64
@@ -185,7 +185,7 @@ class Cluster:
     def send_signal(self, site_id, signal_number):
         """Signal the site's process and return its pid."""
         pid = wait_until(lambda: self.sites[site_id].pid)
-        os.kill(pid, signal_number)
+        signal_site(pid, signal_number)
         return pid
 
     def read_log(self, site_id):

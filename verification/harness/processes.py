@@ -10,6 +10,7 @@ from pathlib import Path
 from verification.harness.commands import SPLITCAST, start_process
 from verification.harness.network import Network
 from verification.region import Site, list_replicas
+from verification.signals import signal_site
 
 KEY_LOG_FILE = "tls-keys.log"
 
@@ -67,12 +68,12 @@ class SiteProcesses:
 @contextmanager
 def pause_processes(pids: list[int]) -> Iterator[None]:
     for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+        signal_site(pid, signal.SIGSTOP)
     try:
         yield
     finally:
         for pid in pids:
-            os.kill(pid, signal.SIGCONT)
+            signal_site(pid, signal.SIGCONT)
 
 
 def kill_processes(processes: list[subprocess.Popen]) -> None:

@@ -1,9 +1,10 @@
-"""The interface between the HTTP API and the site process."""
+"""What the HTTP API needs of a site's two processes."""
 
 import asyncio
 from collections.abc import Callable, Mapping
 from typing import Protocol
 
+from splitcast.api.request_parser import Request
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
 from splitcast.history.history import History
@@ -11,8 +12,8 @@ from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.storage.operations import Operation, OperationResult
 
 
-class SiteBackend(Protocol):
-    """The getters run on the event loop and must not block."""
+class ServingBackend(Protocol):
+    """The server's. The methods run on the event loop and must not block."""
 
     @property
     def configuration(self) -> SiteConfiguration:
@@ -24,8 +25,25 @@ class SiteBackend(Protocol):
     def wait_for_forecast(self) -> asyncio.Future[None] | None:
         """Without a forecast, requests wait for the returned future. With None they get 503."""
 
+    def is_forecast_outdated(self) -> bool:
+        """Return whether no worker has renewed the forecast, and its origin is 2 intervals old."""
+
     def get_status(self) -> SiteStatus:
         """Return the site's current state and counters."""
+
+    def get_worker_pid(self) -> int | None:
+        """Return None while the site has no worker."""
+
+    def forward_request(self, request: Request) -> asyncio.Future[bytes]:
+        """Return a future of the result of `answer_worker_request` in the worker."""
+
+
+class SiteBackend(Protocol):
+    """The worker's. Several threads call the methods."""
+
+    @property
+    def configuration(self) -> SiteConfiguration:
+        """The current configuration."""
 
     def get_history(self) -> History:
         """Return the readings from which the served forecasts are made."""
@@ -35,9 +53,6 @@ class SiteBackend(Protocol):
 
     def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
         """Durably change a file of the site directory. transform may be called more than once."""
-
-    def defer_ingest(self) -> None:
-        """Block for a bounded time while parsing and storing readings would delay forecasts."""
 
     def preview_operation(self, operation: Operation) -> OperationResult:
         """Return the counts that `apply_operation` would return, and change nothing."""

@@ -1,6 +1,6 @@
 """The declaration of an endpoint. Routing, authorization and the OpenAPI document derive from it.
 
-To add one, define `ENDPOINTS` in a module and list the module in `router.ENDPOINT_MODULES`.
+To add one, define `ENDPOINTS` in a module and list the module in `worker_endpoints.py`.
 """
 
 import asyncio
@@ -15,15 +15,15 @@ from msgspec.inspect import CollectionType, StructType, type_info
 
 from splitcast.api.authentication import Permission
 from splitcast.api.backend import SiteBackend
-from splitcast.api.limits import ApiCounters
 from splitcast.api.request_parser import Request
 from splitcast.errors import InputError
 
 Query = TypeVar("Query", bound=msgspec.Struct)
 Body = TypeVar("Body")
-# loop: the handler must not block. query: it may read the disk. ingest: it writes, and runs in
-# order with posted readings. Each of the last two is one thread with a bounded queue and a timeout.
-Thread = Literal["loop", "query", "ingest"]
+# The server passes a ServerCall. loop: the handler must not block. server: it returns a future.
+# The worker passes a Call. query: the handler may read the disk. ingest: it writes.
+# Each but the first has a bounded queue and a timeout.
+Thread = Literal["loop", "server", "query", "ingest"]
 
 
 def describe(description: str) -> msgspec.Meta:
@@ -32,12 +32,10 @@ def describe(description: str) -> msgspec.Meta:
 
 
 @dataclass(frozen=True, slots=True)
-class Call:
-    """An authorized request, and the site that answers it."""
+class ServerCall:
+    """An authorized request."""
 
     request: Request
-    backend: SiteBackend
-    counters: ApiCounters
 
     def get_parameters(self) -> dict[str, str]:
         return dict(parse_qsl(self.request.query.decode(errors="replace"), keep_blank_values=True))
@@ -73,6 +71,13 @@ class Call:
 
 
 @dataclass(frozen=True, slots=True)
+class Call(ServerCall):
+    """An authorized request, and the worker that answers it."""
+
+    backend: SiteBackend
+
+
+@dataclass(frozen=True, slots=True)
 class Retry:
     """A handler's result: call the handler again once `future` is done."""
 
@@ -90,7 +95,7 @@ class Endpoint:
     path: str
     method: Literal["GET", "POST", "PUT", "DELETE"] = "GET"  # GET includes HEAD
     permission: Permission | None  # "operator" if the response can contain a reading
-    handler: Callable[[Call], object]
+    handler: Callable[[Any], object]
     thread: Thread = "loop"
     summary: str
     query: type[msgspec.Struct] | None = None

@@ -7,8 +7,8 @@ from time import monotonic
 
 from splitcast.api import forecast_schema
 from splitcast.api.authentication import Grant
-from splitcast.api.backend import SiteBackend
-from splitcast.api.endpoint import Call, Endpoint, Retry
+from splitcast.api.backend import ServingBackend
+from splitcast.api.endpoint import Endpoint, Retry, ServerCall
 from splitcast.api.forecast_encoding import ForecastEncoder, encode_not_modified, get_entity_tag
 from splitcast.api.forecast_query import DEFAULT_VARIANT, parse_forecast_query
 from splitcast.api.forecast_stream import EventStream
@@ -22,7 +22,7 @@ _NOT_SERVING = "The site is recovering and serves no forecasts"
 
 
 class ForecastService:
-    def __init__(self, backend: SiteBackend, authorize: Callable[[Request], Grant]) -> None:
+    def __init__(self, backend: ServingBackend, authorize: Callable[[Request], Grant]) -> None:
         self._backend = backend
         self._authorize = authorize
         self._unavailable_response, self._unavailable_expiry = b"", 0.0
@@ -44,13 +44,13 @@ class ForecastService:
             return encode_not_modified(forecast, tag)
         return response
 
-    def get_forecast(self, call: Call) -> bytes | Retry:
+    def get_forecast(self, call: ServerCall) -> bytes | Retry:
         if call.request.headers.get(b"if-match", b"*") != b"*":  # RFC 9110, 13.1.1
             message = "If-Match cannot match the weak ETag of a forecast; use If-None-Match"
             raise HttpError(HTTPStatus.PRECONDITION_FAILED, message)
         return self.answer_query(call.request.query, call.request.headers.get(b"if-none-match"))
 
-    def stream_forecasts(self, call: Call) -> EventStream:
+    def stream_forecasts(self, call: ServerCall) -> EventStream:
         min_interval_s = call.parse_query(forecast_schema.StreamQuery).min_interval_s
         parameters = call.request.query.split(b"&")
         query = b"&".join(each for each in parameters if not each.startswith(b"min_interval_s="))
@@ -58,8 +58,13 @@ class ForecastService:
         authorize = partial(self._authorize, call.request)
         return EventStream(authorize, partial(self.answer_query, query), min_interval_s)
 
-    def get_readiness(self, call: Call) -> object:
-        return Probe("ready") if self._backend.get_forecast() else self._answer_without_forecast()
+    def get_readiness(self, call: ServerCall) -> object:
+        if self._backend.get_forecast() is None:
+            return self._answer_without_forecast()
+        if self._backend.is_forecast_outdated():
+            message = "the forecast's origin is two intervals old, because no worker renews it"
+            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
+        return Probe("ready")
 
     def build_endpoints(self) -> list[Endpoint]:
         return [
@@ -94,7 +99,7 @@ class ForecastService:
                 handler=self.get_readiness,
                 summary="The site serves forecasts",
                 response=Probe,
-                other_statuses={503: _NOT_SERVING},
+                other_statuses={503: f"{_NOT_SERVING}, or its forecast is outdated"},
             ),
         ]
 

@@ -12,7 +12,7 @@ from time import monotonic
 from typing import Protocol
 
 from splitcast.api.authentication import Grant
-from splitcast.api.backend import SiteBackend
+from splitcast.api.backend import ServingBackend
 from splitcast.api.forecast_encoding import get_entity_tag
 from splitcast.api.responses import encode_error_response, get_status_code
 
@@ -68,7 +68,7 @@ class EventStream:
 
 
 class StreamHub:
-    def __init__(self, backend: SiteBackend) -> None:
+    def __init__(self, backend: ServingBackend) -> None:
         self._backend = backend
         self._streams: dict[EventSink, EventStream] = {}
         self._timer: asyncio.TimerHandle | None = None

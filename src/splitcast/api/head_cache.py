@@ -9,7 +9,7 @@ from string import ascii_letters, digits
 from time import time
 
 from splitcast.api.authentication import Grant
-from splitcast.api.backend import SiteBackend
+from splitcast.api.backend import ServingBackend
 from splitcast.api.endpoint import Retry
 from splitcast.api.forecast_encoding import SubsetTemplate
 from splitcast.api.forecast_endpoint import ForecastService
@@ -37,7 +37,7 @@ class HeadCache:
     __slots__ = ("_backend", "_counters", "_forecasts", "_heads", "_site_responses")
 
     def __init__(
-        self, backend: SiteBackend, forecasts: ForecastService, counters: ApiCounters
+        self, backend: ServingBackend, forecasts: ForecastService, counters: ApiCounters
     ) -> None:
         self._forecasts = forecasts
         self._counters = counters

@@ -26,10 +26,14 @@ _NEIGHBOR_METRICS: dict[str, tuple[str, Callable[[NeighborStatus], float | None]
 _Labels = TypeVar("_Labels", bound=tuple[str, ...])
 
 
-def encode_metrics_response(status: SiteStatus, counters: ApiCounters) -> bytes:
+def encode_metrics_response(
+    status: SiteStatus, counters: ApiCounters, worker_pid: int | None
+) -> bytes:
     registry = CollectorRegistry()
     registry.register(_StatusCollector(status, counters))
     ProcessCollector(registry=registry)
+    if worker_pid:
+        ProcessCollector("splitcast_worker", lambda: worker_pid, registry=registry)
     return encode_response(generate_latest(registry), content_type=_CONTENT_TYPE)
 
 

@@ -1,5 +1,7 @@
 """A request's body: in memory while it is small, and in an unnamed file in TMPDIR otherwise."""
 
+import io
+import os
 import tempfile
 import weakref
 from http import HTTPStatus
@@ -19,9 +21,16 @@ class RequestBody:
     def __len__(self) -> int:
         return self._byte_count
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """The worker reads a large body from the server's file, while this object exists."""
+        if self._byte_count <= MAX_MEMORY_BYTES:
+            return _ForwardedBody, (self.open_stream().read(),)
+        return _ForwardedBody, (f"/proc/{os.getpid()}/fd/{self._file.fileno()}",)
+
     def append_bytes(self, fragment: bytes) -> None:
         try:
             self._byte_count += self._file.write(fragment)
+            self._file.flush()
         except OSError as error:
             message = f"cannot buffer the request body in TMPDIR: {error.strerror}"
             raise HttpError(HTTPStatus.INSUFFICIENT_STORAGE, message) from error
@@ -30,3 +39,16 @@ class RequestBody:
         """Return the content from its start. The stream is valid while this object exists."""
         self._file.seek(0)
         return self._file
+
+
+class _ForwardedBody:
+    def __init__(self, source: bytes | str) -> None:
+        """`source` is the content or its path."""
+        self._source = source
+
+    def open_stream(self) -> IO[bytes]:
+        if isinstance(self._source, bytes):
+            return io.BytesIO(self._source)
+        file = open(self._source, "rb")  # noqa: SIM115
+        weakref.finalize(self, file.close)
+        return file

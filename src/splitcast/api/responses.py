@@ -7,12 +7,15 @@ from http import HTTPStatus
 from time import time
 from wsgiref.handlers import format_date_time
 
+import msgspec
+
 from splitcast.errors import (
     InputError,
     NoMajorityError,
     SplitcastError,
     StorageError,
     StoreRemovedError,
+    WorkerUnavailableError,
 )
 
 JSON_CONTENT_TYPE = b"application/json"
@@ -51,6 +54,11 @@ def encode_response(
     return build_response_template(status, content_type, headers) % (len(body), body)
 
 
+def encode_result(result: object) -> bytes:
+    """Return the response for a handler's result, which is a response or a value for JSON."""
+    return result if isinstance(result, bytes) else encode_response(msgspec.json.encode(result))
+
+
 def encode_error_response(error: BaseException) -> bytes:
     """Map an exception to a JSON response. Unexpected exceptions are logged, not disclosed."""
     message, headers = str(error), b""
@@ -58,7 +66,7 @@ def encode_error_response(error: BaseException) -> bytes:
         status, headers = error.status, error.headers
     elif isinstance(error, InputError):
         status = HTTPStatus.BAD_REQUEST
-    elif isinstance(error, NoMajorityError):
+    elif isinstance(error, NoMajorityError | WorkerUnavailableError):
         status, headers = HTTPStatus.SERVICE_UNAVAILABLE, RETRY_HEADER
     elif isinstance(error, StorageError | StoreRemovedError):
         status, headers = HTTPStatus.INSUFFICIENT_STORAGE, RETRY_HEADER

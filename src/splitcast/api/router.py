@@ -1,19 +1,21 @@
-"""Routes a request to its endpoint, authorizes it, and runs the handler on the right thread."""
+"""Routes a request to its endpoint, authorizes it, and runs the handler in the right process."""
 
 import asyncio
+from collections.abc import Callable
 from functools import partial
 from http import HTTPStatus
-from importlib import import_module
+from typing import cast
 
 import msgspec
 
 from splitcast.api.authentication import Grant, Permission, TokenVerifier
-from splitcast.api.backend import SiteBackend
+from splitcast.api.backend import ServingBackend
 from splitcast.api.cors import encode_cors_headers, encode_options_response
-from splitcast.api.endpoint import Call, Endpoint, Retry
+from splitcast.api.endpoint import Endpoint, Retry, ServerCall
 from splitcast.api.forecast_endpoint import ForecastService
 from splitcast.api.forecast_stream import EventStream, StreamHub
 from splitcast.api.head_cache import HeadCache
+from splitcast.api.job_queue import JobQueue, StartJob
 from splitcast.api.limits import ApiCounters
 from splitcast.api.openapi import build_openapi_document
 from splitcast.api.request_parser import Request
@@ -21,38 +23,37 @@ from splitcast.api.responses import (
     HttpError,
     encode_error_response,
     encode_response,
+    encode_result,
 )
+from splitcast.api.site_endpoints import build_site_endpoints
 from splitcast.api.static_files import build_not_found_error, read_static_response
-from splitcast.api.worker import BackgroundWorker
+from splitcast.api.worker_endpoints import WORKER_ENDPOINTS
 
-# Each module of this package that is listed here defines ENDPOINTS.
-ENDPOINT_MODULES = (
-    "annotation_endpoints",
-    "archive_endpoints",
-    "detector_endpoints",
-    "readings_endpoint",
-    "site_endpoints",
-)
-MAX_LIVE_BODY_BYTES = 1 << 20  # a larger body has its own thread, so that the live feed never waits
+MAX_LIVE_BODY_BYTES = 1 << 20  # a larger body has its own queue, so that the live feed never waits
 BULK_TIMEOUT_FACTOR = 12
+MAX_CONCURRENT_POSTS = 8  # on a replicated site, each waits for a round trip
 RATE_ERROR_DELAY_S = 0.25  # a 429 costs as much as a forecast, so a prompt one would limit nothing
 
 Response = bytes | asyncio.Future[bytes] | Retry | EventStream
 
 
 class Router:
-    def __init__(self, backend: SiteBackend, counters: ApiCounters, job_timeout_s: float) -> None:
+    def __init__(
+        self, backend: ServingBackend, counters: ApiCounters, job_timeout_s: float
+    ) -> None:
         self.counters = counters
         self._backend = backend
-        self._ingest_worker = BackgroundWorker("ingest", job_timeout_s)
-        self._bulk_worker = BackgroundWorker("bulk ingest", BULK_TIMEOUT_FACTOR * job_timeout_s)
-        self._query_worker = BackgroundWorker("query", job_timeout_s)
+        self._queues = {
+            "server": JobQueue("server", job_timeout_s),
+            "query": JobQueue("query", job_timeout_s),
+            "ingest": JobQueue("ingest", job_timeout_s, MAX_CONCURRENT_POSTS),
+            "bulk": JobQueue("bulk ingest", BULK_TIMEOUT_FACTOR * job_timeout_s),
+        }
         self.streams = StreamHub(backend)
         self._forecasts = ForecastService(backend, partial(self._verify_token, "read"))
         self.head_cache = HeadCache(backend, self._forecasts, counters)
         self.endpoints = self._forecasts.build_endpoints()
-        for name in ENDPOINT_MODULES:
-            self.endpoints += import_module(f"splitcast.api.{name}").ENDPOINTS
+        self.endpoints += [*WORKER_ENDPOINTS, *build_site_endpoints(backend, counters)]
         self._routes: dict[bytes, dict[bytes, Endpoint]] = {}  # by path and method
         for endpoint in (*self.endpoints, *self._build_file_endpoints()):
             methods = self._routes.setdefault(endpoint.path.encode(), {})
@@ -74,10 +75,9 @@ class Router:
         self._forecasts.reload_manifest()
         self.head_cache.clear()
 
-    def stop_workers(self) -> None:
-        self._ingest_worker.stop()
-        self._bulk_worker.stop()
-        self._query_worker.stop()
+    def discard_jobs(self) -> None:
+        for queue in self._queues.values():
+            queue.discard_jobs()
 
     def get_response_headers(self, request: Request) -> bytes:
         origin = request.headers.get(b"origin")
@@ -92,18 +92,10 @@ class Router:
                 return _delay_response(encode_error_response(request.grant.build_rate_error()))
             if request.path == b"/v1/forecast":
                 self.head_cache.add_request(request, self.get_response_headers(request))
-            call = Call(request, self._backend, self.counters)
-            if endpoint.thread == "loop":
-                result = endpoint.handler(call)
-                return result if isinstance(result, Retry | EventStream) else _encode_result(result)
-            if endpoint.thread == "query":
-                worker, job = self._query_worker, partial(_run_handler, endpoint, call)
-            elif len(request.body or b"") > MAX_LIVE_BODY_BYTES:
-                worker, job = self._bulk_worker, partial(_run_handler, endpoint, call)
-            else:
-                worker = self._ingest_worker
-                job = partial(self._run_ingest_handler, endpoint, call)
-            return worker.submit_job(job, request.get_memory_bytes())
+            if endpoint.thread != "loop":
+                return self._submit_job(endpoint, request)
+            result = endpoint.handler(ServerCall(request))
+            return result if isinstance(result, Retry | EventStream) else encode_result(result)
         except Exception as error:
             return encode_error_response(error)
 
@@ -135,34 +127,40 @@ class Router:
     def _verify_token(self, permission: Permission, request: Request) -> Grant:
         return self._verifier.verify_header(request.headers.get(b"authorization", b""), permission)
 
-    def _run_ingest_handler(self, endpoint: Endpoint, call: Call) -> bytes:
-        self._backend.defer_ingest()
-        return _run_handler(endpoint, call)
+    def _submit_job(self, endpoint: Endpoint, request: Request) -> asyncio.Future[bytes]:
+        start_job: StartJob = partial(self._backend.forward_request, request)
+        if endpoint.thread == "server":
+            start_job = cast(StartJob, partial(endpoint.handler, ServerCall(request)))
+        request.raw_bytes = b""
+        is_bulk = len(request.body or b"") > MAX_LIVE_BODY_BYTES
+        queue = self._queues["bulk" if is_bulk else endpoint.thread]
+        client = request.headers.get(b"authorization") if request.grant else None
+        return queue.submit_job(start_job, request.get_memory_bytes(), client)
 
     def _build_file_endpoints(self) -> list[Endpoint]:
-        handlers = {"/": _get_static_file, "/openapi.json": self._get_openapi_document}
+        readers = {"/": read_static_response, "/openapi.json": self._get_openapi_document}
         return [
-            Endpoint(path=path, permission=None, handler=handler, thread="query", summary="")
-            for path, handler in handlers.items()
+            Endpoint(
+                path=path,
+                permission=None,
+                handler=partial(_start_reading, read_response),
+                thread="server",
+                summary="",
+            )
+            for path, read_response in readers.items()
         ]
 
-    def _get_openapi_document(self, call: Call) -> bytes:
+    def _get_openapi_document(self, path: bytes) -> bytes:
         if not self._openapi_response:
             document = build_openapi_document(self.endpoints)
             self._openapi_response = encode_response(msgspec.json.encode(document))
         return self._openapi_response
 
 
-def _get_static_file(call: Call) -> bytes:
-    return read_static_response(call.request.path)
-
-
-def _run_handler(endpoint: Endpoint, call: Call) -> bytes:
-    return _encode_result(endpoint.handler(call))
-
-
-def _encode_result(result: object) -> bytes:
-    return result if isinstance(result, bytes) else encode_response(msgspec.json.encode(result))
+def _start_reading(
+    read_response: Callable[[bytes], bytes], call: ServerCall
+) -> asyncio.Future[bytes]:
+    return asyncio.get_running_loop().run_in_executor(None, read_response, call.request.path)
 
 
 def _delay_response(response: bytes) -> asyncio.Future[bytes]:

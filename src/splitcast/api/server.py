@@ -2,7 +2,7 @@
 
 import logging
 
-from splitcast.api.backend import SiteBackend
+from splitcast.api.backend import ServingBackend
 from splitcast.api.connection import HttpConnection
 from splitcast.api.https_connection import HttpsConnection
 from splitcast.api.limits import ApiCounters, ApiLimits, ConnectionLimiter
@@ -17,7 +17,7 @@ logger = logging.getLogger(__name__)
 class ApiServer:
     """Serves one site's API. All methods must be called on the event loop."""
 
-    def __init__(self, backend: SiteBackend, limits: ApiLimits | None = None) -> None:
+    def __init__(self, backend: ServingBackend, limits: ApiLimits | None = None) -> None:
         limits = limits or ApiLimits()
         self.counters = ApiCounters()
         self._backend = backend
@@ -55,7 +55,7 @@ class ApiServer:
         if self._listener is not None:
             await self._listener.close()
         self._limiter.abort_connections()
-        self._router.stop_workers()
+        self._router.discard_jobs()
 
     def _create_connection(self) -> HttpConnection:
         if self._tls_contexts is None:

@@ -1,10 +1,13 @@
 """The site's status, metrics and liveness."""
 
+import asyncio
 from typing import Annotated
 
 from msgspec import Struct
 
-from splitcast.api.endpoint import Call, Endpoint, describe
+from splitcast.api.backend import ServingBackend
+from splitcast.api.endpoint import Endpoint, ServerCall, describe
+from splitcast.api.limits import ApiCounters
 from splitcast.engine.status import SiteStatus
 
 
@@ -12,42 +15,38 @@ class Probe(Struct):
     status: Annotated[str, describe("ok or ready")]
 
 
-def get_status(call: Call) -> SiteStatus:
-    return call.backend.get_status()
+def build_site_endpoints(backend: ServingBackend, counters: ApiCounters) -> list[Endpoint]:
+    def encode_metrics(status: SiteStatus) -> bytes:
+        # prometheus_client costs 48 ms and 4.5 MB, so it is imported on first use, off the loop.
+        from splitcast.api.metrics import encode_metrics_response
 
+        return encode_metrics_response(status, counters, backend.get_worker_pid())
 
-def get_health(call: Call) -> Probe:
-    return Probe("ok")
+    def get_metrics(call: ServerCall) -> asyncio.Future[bytes]:
+        loop = asyncio.get_running_loop()
+        return loop.run_in_executor(None, encode_metrics, backend.get_status())
 
-
-def get_metrics(call: Call) -> bytes:
-    # prometheus_client costs 48 ms and 4.5 MB, so it is imported on first use, off the loop.
-    from splitcast.api.metrics import encode_metrics_response
-
-    return encode_metrics_response(call.backend.get_status(), call.counters)
-
-
-ENDPOINTS = [
-    Endpoint(
-        path="/v1/status",
-        permission="read",
-        handler=get_status,
-        summary="Training and neighbor state",
-        response=SiteStatus,
-    ),
-    Endpoint(
-        path="/metrics",
-        permission="read",
-        handler=get_metrics,
-        thread="query",
-        summary="Prometheus metrics",
-        other_response_types=("text/plain",),
-    ),
-    Endpoint(
-        path="/healthz",
-        permission=None,
-        handler=get_health,
-        summary="The process is responsive",
-        response=Probe,
-    ),
-]
+    return [
+        Endpoint(
+            path="/v1/status",
+            permission="read",
+            handler=lambda call: backend.get_status(),
+            summary="Training and neighbor state",
+            response=SiteStatus,
+        ),
+        Endpoint(
+            path="/metrics",
+            permission="read",
+            handler=get_metrics,
+            thread="server",
+            summary="Prometheus metrics",
+            other_response_types=("text/plain",),
+        ),
+        Endpoint(
+            path="/healthz",
+            permission=None,
+            handler=lambda call: Probe("ok"),
+            summary="The process is responsive",
+            response=Probe,
+        ),
+    ]

@@ -1,13 +1,15 @@
 """Starts `site run` for many sites at the cost of one interpreter start.
 
-The arguments are pairs of a site directory and a log file. This process imports the site's modules,
-forks once per pair through up to one worker per CPU, prints each pid on its own line (0 after a
-failed fork) and exits. It reads no site's files, so the sites share only code.
+The arguments are the number of sites that the supervisor runs, and then pairs of a site directory
+and a log file. This process imports the site's modules, forks once per pair through up to one
+worker per CPU, prints each pid on its own line (0 after a failed fork) and exits. It reads no
+site's files, so the sites share only code.
 """
 
 import math
 import mmap
 import os
+import signal
 import sys
 from typing import NoReturn
 
@@ -42,14 +44,18 @@ def _fork_site(directory: str, log_path: str, exit_reader: int, exit_writer: int
     _detach_process(directory, log_path)
     os.read(exit_reader, 1)  # waits for the launcher to exit, which starting sites would delay
     os.close(exit_reader)
-    sys.argv[1:] = [*SITE_ARGUMENTS, directory]
+    sys.argv[1:] = [*SITE_ARGUMENTS, directory, "--colocated-count", sys.argv[1]]
     main()
     sys.exit()
 
 
 def _detach_process(directory: str, log_path: str) -> None:
-    """Leave the session and the pipes of the supervisor, so that the site can outlive it."""
-    os.setsid()
+    """Leave the process group and the pipes of the supervisor, so that the site can outlive it.
+
+    The sites keep its session, in which the scheduler puts every server before every worker.
+    """
+    os.setpgid(0, 0)
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)  # sent to a paused group whose parent ends
     setproctitle(format_process_title(directory))
     with open(log_path, "ab") as log_file:
         for stream in (sys.stdout, sys.stderr):
@@ -57,4 +63,4 @@ def _detach_process(directory: str, log_path: str) -> None:
 
 
 if __name__ == "__main__":
-    launch_sites(sys.argv[1::2], sys.argv[2::2])
+    launch_sites(sys.argv[2::2], sys.argv[3::2])

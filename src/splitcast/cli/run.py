@@ -16,10 +16,11 @@ from splitcast.storage.lock import lock_site_directory
 
 @click.command()
 @click.argument("site_directory", type=EXISTING_DIRECTORY)
-def run_site(site_directory: Path) -> None:
+@click.option("--colocated-count", type=int, hidden=True)  # the sites of its supervisor
+def run_site(site_directory: Path, colocated_count: int | None) -> None:
     """Run one site in the foreground until SIGINT or SIGTERM."""
     try:
-        run_site_process(site_directory)
+        run_site_process(site_directory, colocated_count)
     except CorruptStoreError as error:
         raise click.ClickException(f"{error}; {error.remedy}") from error
 

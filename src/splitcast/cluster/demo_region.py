@@ -115,11 +115,13 @@ def run_demo_region(site_count: int, seed: int) -> Iterator[DemoRegion]:
         stop_requested = threading.Event()
         clock = FeedClock(feed_start, time.time(), FEED_SPEED)
         feeder = Feeder(clock, parameters.interval_s, stop_requested)
-        sites = [DemoSite(entry, stop_requested) for entry in inventory]
+        sites = [DemoSite(entry, stop_requested, len(inventory)) for entry in inventory]
         try:
             # On the main thread, a KeyboardInterrupt would lose the pids of the forked sites.
             with create_worker_pool(1) as executor:
-                executor.submit(start_processes, [site.process for site in sites]).result()
+                executor.submit(
+                    start_processes, [site.process for site in sites], len(sites)
+                ).result()
             excerpts = extract_site_manifests(manifest)
             traffic = {
                 key: scenario.create_traffic(excerpts[key], key, time.time())

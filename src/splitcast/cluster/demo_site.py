@@ -32,7 +32,9 @@ class SiteSummary(Struct, frozen=True):
 
 
 class DemoSite(threading.Thread):
-    def __init__(self, entry: ClusterSite, stop_requested: threading.Event) -> None:
+    def __init__(
+        self, entry: ClusterSite, stop_requested: threading.Event, site_count: int
+    ) -> None:
         super().__init__(name=entry.site_id)
         directory = Path(entry.directory)
         self.entry = entry
@@ -41,13 +43,14 @@ class DemoSite(threading.Thread):
         self.outage_gain: dict[str, Any] = {}  # the period "outages" of its gain report
         self._gain_time = time.monotonic()
         self._stop_requested = stop_requested
+        self._site_count = site_count
         self._byte_counts: deque[tuple[float, int]] = deque(maxlen=RATE_SAMPLE_COUNT)
 
     def run(self) -> None:
         while not self._stop_requested.is_set():
             if self.process.pid is None:
                 self._byte_counts.clear()
-                start_processes([self.process])
+                start_processes([self.process], self._site_count)
             if (exit_status := self.process.poll_exit()) is None:
                 self.summary = self._fetch_summary()
                 self._stop_requested.wait(POLL_PERIOD_S)

@@ -27,7 +27,7 @@ from splitcast.region.site_configuration import (
 from splitcast.replication.log import Base, VoteRecord, build_first_base
 from splitcast.replication.messages import Group, Member, Standing
 from splitcast.site.replica.shared_files import list_shared_files, record_digests
-from splitcast.site.replica.stores import ReplicaStores
+from splitcast.site.replica.stores import ReplicaStores, StoreAccess
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
@@ -106,8 +106,13 @@ def recover_replica(directory: Path, settings: ReplicaSettings) -> None:
         ) as readings,
         closing(ReplicaLogStore(state_directory)) as log_store,
     ):
-        stores = ReplicaStores(state_directory, log_store, checkpoints, readings)
-        log = stores.load_log()
+        access = StoreAccess(checkpoints, readings, lambda: None)
+        stores = ReplicaStores(
+            state_directory,
+            log_store,
+            lambda method, /, *args, **kwargs: method(access, *args, **kwargs),
+        )
+        log = stores.load_log(*access.get_store_versions())
         indexes = range(stores.applied.index + 1, log.last_index + 1)
         stores.apply_entries(indexes.start, [log.get_entry(index) for index in indexes])
         index = max(log.last_index, readings.get_applied_index())

@@ -64,9 +64,12 @@ class SiteProcess:
         return exit_status
 
     def send_signal(self, signal_number: signal.Signals) -> None:
+        """SIGSTOP and SIGCONT reach the worker too. Any other signal is the server's to handle."""
         if self._process:
-            with suppress(psutil.NoSuchProcess):
+            with suppress(psutil.NoSuchProcess, ProcessLookupError):
                 self._process.send_signal(signal_number)
+                if signal_number in (signal.SIGSTOP, signal.SIGCONT):
+                    os.killpg(self._process.pid, signal_number)
 
     def rotate_log(self) -> None:
         """Copy and truncate, since the site keeps its descriptor. One old file is kept."""
@@ -79,16 +82,16 @@ class SiteProcess:
         return self.log_path.read_text(errors="replace").rstrip().rpartition("\n")[2]
 
 
-def start_processes(processes: Sequence[SiteProcess]) -> None:
+def start_processes(processes: Sequence[SiteProcess], colocated_count: int) -> None:
     """Start the sites as children of this process. Raises OSError unless all were started."""
     # The launcher's children become children of this process when it exits.
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
     paths = [path for process in processes for path in (process.directory, process.log_path)]
     launcher = subprocess.run(
-        [*LAUNCHER_COMMAND, *paths],
+        [*LAUNCHER_COMMAND, str(colocated_count), *paths],
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
-        start_new_session=True,
+        process_group=0,
     )
     for process, pid in zip(processes, launcher.stdout.split(), strict=False):
         process.attach_pid(int(pid))

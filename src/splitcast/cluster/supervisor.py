@@ -158,7 +158,7 @@ class Supervisor:
         try:
             (self._directory / LOG_DIRECTORY).mkdir(exist_ok=True)
             if absent_processes := [site.process for site in sites if not site.process.pid]:
-                start_processes(absent_processes)
+                start_processes(absent_processes, len(self._sites))
         except OSError as error:
             logger.warning("cannot start all of %d sites: %s", len(sites), error)
         for site in sites:

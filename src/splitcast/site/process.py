@@ -1,79 +1,114 @@
-"""The site process: the API on the main thread's event loop, and background threads."""
+"""The life cycle of a site: the server process, which forks and supervises the worker."""
 
 import asyncio
 import gc
 import logging
 import signal
-import threading
-import time
-from collections.abc import Callable
-from functools import partial
+from collections.abc import Hashable
+from contextlib import suppress
 from pathlib import Path
 
 import uvloop
 
 from splitcast.api.server import ApiServer
 from splitcast.errors import SplitcastError
+from splitcast.region.site_configuration import (
+    SiteConfiguration,
+    get_configuration_version,
+    load_site_configuration,
+)
 from splitcast.site.logs import configure_logging
-from splitcast.site.site import Site
-from splitcast.site.tuning import configure_allocator, disable_huge_pages, prioritize_serving_thread
+from splitcast.site.priority import prioritize_serving_thread, select_worker_priority
+from splitcast.site.reconfiguration import watch_directory
+from splitcast.site.server import SiteServer
+from splitcast.site.tuning import configure_process
+from splitcast.site.worker_supervisor import WorkerSupervisor
 from splitcast.storage.lock import lock_site_directory
+from splitcast.transport.system_clock import read_monotonic
 
-# Stopping is always safe, so a thread that a stalled disk blocks is not awaited for long.
-STOP_TIMEOUT_S = 2.0
+LOCK_TIMEOUT_S = 2.0  # the worker of a killed server needs a CPU to end
+CHECK_PERIOD_S = 1.0
+CONFIGURATION_POLL_PERIOD_S = 5.0  # for changes that the kernel does not report
 
 logger = logging.getLogger(__name__)
 
 
-def run_site_process(directory: Path) -> None:
+def run_site_process(directory: Path, colocated_count: int | None = None) -> None:
     """Run the site in `directory` until SIGINT or SIGTERM."""
-    configure_allocator()
-    disable_huge_pages()
-    configure_logging()
-    with lock_site_directory(directory):
-        site = Site(directory)
-        gc.freeze()  # a full collection of the imported modules would pause serving
-        uvloop.run(_serve_site(site))
+    configure_process()
+    with lock_site_directory(directory, LOCK_TIMEOUT_S) as lock_descriptor:
+        start_time, version = read_monotonic(), get_configuration_version(directory)
+        configuration = load_site_configuration(directory)
+        gc.freeze()  # a full collection would pause serving, and copy the shared pages
+        priority = select_worker_priority(colocated_count)
+        supervisor = WorkerSupervisor(directory, priority, lock_descriptor)
+        configure_logging()
+        uvloop.run(_serve_site(configuration, version, supervisor, start_time))
 
 
-async def _serve_site(site: Site) -> None:
-    loop = asyncio.get_running_loop()
-    stop_requested = asyncio.Event()
+async def _serve_site(
+    configuration: SiteConfiguration,
+    configuration_version: Hashable,
+    supervisor: WorkerSupervisor,
+    start_time: float,
+) -> None:
+    site = SiteServer(configuration, configuration_version, supervisor, start_time)
     for signal_number in (signal.SIGINT, signal.SIGTERM):
-        loop.add_signal_handler(signal_number, stop_requested.set)
-    failures: list[str] = []
-
-    def start_thread(name: str, function: Callable[[], None]) -> threading.Thread:
-        def run_function() -> None:
-            try:
-                function()
-            except Exception as error:
-                logger.exception("%s thread failed", name)
-                failures.append(f"{name} thread failed: {error!r}")
-                loop.call_soon_threadsafe(stop_requested.set)
-
-        thread = threading.Thread(target=run_function, name=name, daemon=True)
-        thread.start()
-        return thread
-
-    site.attach_process(loop, start_thread)
-    server = ApiServer(site)
-    await server.start()
-    reload_server = partial(loop.call_soon_threadsafe, server.reload)
-    trainer = start_thread("trainer", partial(site.run_trainer, reload_server))
-    start_thread("readings", site.maintain_readings)
-    archiver = start_thread("archive", site.recorder.run_writer)
+        site.channel.loop.add_signal_handler(signal_number, site.stop_requested.set)
+    api = ApiServer(site)
     prioritize_serving_thread()
-    logger.info("site started", extra={"site_id": site.configuration.site_id})
-    await stop_requested.wait()
-    site.is_stopping = True
-    site.recorder.stop_writer()
-    await server.stop()
+    tasks = [
+        asyncio.create_task(coroutine)
+        for coroutine in (
+            site.stop_requested.wait(),
+            _keep_worker_running(site, supervisor),
+            _check_worker(site, supervisor),
+            _run_api(site, api),
+        )
+    ]
+    finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    await api.stop()
     if site.replica:
         await site.replica.stop_replica()
-    deadline = time.monotonic() + STOP_TIMEOUT_S
-    for thread in (trainer, archiver):
-        thread.join(deadline - time.monotonic())
-    if failures:
-        raise SplitcastError(failures[0])
+    for task in tasks:
+        task.cancel()
+    await supervisor.stop_worker()
+    for task in finished_tasks:
+        task.result()
+    if site.thread_error:
+        raise site.thread_error
     logger.info("site stopped")
+
+
+async def _keep_worker_running(site: SiteServer, supervisor: WorkerSupervisor) -> None:
+    """If the first worker cannot start, the site fails with its error."""
+    exit_status = await supervisor.wait_for_exit(site.channel)
+    if not site.worker_started.is_set() and (site.worker_error or exit_status > 0):
+        raise site.worker_error or SplitcastError("the worker failed; see the log above")
+    await supervisor.run_successors(site.channel, exit_status)
+
+
+async def _check_worker(site: SiteServer, supervisor: WorkerSupervisor) -> None:
+    while True:
+        await asyncio.sleep(CHECK_PERIOD_S)
+        supervisor.check_progress()
+        site.observe_progress()
+
+
+async def _run_api(site: SiteServer, api: ApiServer) -> None:
+    """Listen once the worker has loaded the stores, and then follow the configuration."""
+    files_changed = asyncio.Event()
+    site.channel.loop.add_signal_handler(signal.SIGIO, files_changed.set)
+    watch_directory(site.configuration.directory)
+    await site.worker_started.wait()
+    if await site.reload_configuration():
+        api.reload()
+    await api.start()
+    logger.info("site started", extra={"site_id": site.configuration.site_id})
+    while True:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(CONFIGURATION_POLL_PERIOD_S):
+                await files_changed.wait()
+        files_changed.clear()
+        if await site.reload_configuration():
+            api.reload()

@@ -2,11 +2,14 @@
 
 import fcntl
 import os
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 from splitcast.errors import StorageError
+
+POLL_PERIOD_S = 0.02
 
 
 def is_site_running(directory: Path) -> bool:
@@ -18,14 +21,20 @@ def is_site_running(directory: Path) -> bool:
 
 
 @contextmanager
-def lock_site_directory(directory: Path) -> Iterator[None]:
-    """Hold an advisory lock that the kernel releases when the process ends."""
+def lock_site_directory(directory: Path, timeout_s: float = 0.0) -> Iterator[int]:
+    """Hold an advisory lock until every process that has the yielded descriptor closes it."""
+    deadline = time.monotonic() + timeout_s
     descriptor = os.open(directory, os.O_RDONLY)
     try:
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise StorageError(f"site directory {directory} is locked by a running site") from None
-        yield
+        while True:
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            except BlockingIOError:
+                if time.monotonic() >= deadline:
+                    message = f"site directory {directory} is locked by a running site"
+                    raise StorageError(message) from None
+                time.sleep(POLL_PERIOD_S)
+        yield descriptor
     finally:
         os.close(descriptor)

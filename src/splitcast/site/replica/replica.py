@@ -1,12 +1,15 @@
-"""What a site does differently when it is one of several replicas."""
+"""What a site's server does differently when it is one of several replicas."""
 
 import asyncio
 import secrets
+import struct
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
+from math import inf
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from splitcast.engine.forecast import Forecast
@@ -15,20 +18,20 @@ from splitcast.errors import SplitcastError
 from splitcast.problems import Problem
 from splitcast.region.replica_settings import ReplicaSettings
 from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.replication import leases
+from splitcast.replication.messages import Step
 from splitcast.replication.status import MemberStatus, ReplicationStatus, Role, describe_members
+from splitcast.site.channel import Channel
+from splitcast.site.publication import ForecastDecoder, Publication, decode_publication
 from splitcast.site.replica.commands import ChangeFile, ChangeReadings
-from splitcast.site.replica.control import answer_request, build_readings_command
-from splitcast.site.replica.forecasts import PublishedStep
+from splitcast.site.replica.control import answer_request
 from splitcast.site.replica.link import open_replication_listener
 from splitcast.site.replica.service import NO_MAJORITY_MESSAGE, ReplicaService
 from splitcast.site.replica.shared_files import SharedFiles
 from splitcast.site.replica.stores import CommandResult, ReplicaStores
-from splitcast.site.replica.training import Training
 from splitcast.site.replica.writer import take_queued_commands
-from splitcast.site.runtime import SiteRuntime
-from splitcast.storage.checkpoints import CheckpointStore
-from splitcast.storage.operations import Operation, OperationResult
-from splitcast.storage.readings import ReadingStore
+from splitcast.site.shared_record import SharedRecord
+from splitcast.site.threads import StartThread
 from splitcast.storage.replica_log import ReplicaLogStore
 from splitcast.transport.system_clock import read_monotonic
 
@@ -38,57 +41,67 @@ POLL_PERIOD_S = 1.0
 FILE_SCAN_PERIOD_S = 10.0  # for shared files whose edits the site does not report
 SNAPSHOT_PROBLEM_DURATION_S = 60.0
 FLUSH_TIMEOUT_S = 1.0
+TRAINER_LEASE = struct.Struct("Qd")  # its epoch and expiry, in the record that the worker reads
 
-StartThread = Callable[[str, Callable[[], None]], object]
+
+class RoleListener:
+    """The worker's. It reads the lease itself, and is told only that the epoch has changed."""
+
+    def __init__(self) -> None:
+        self.role_changed = threading.Event()
+
+    def notice_role_change(self) -> None:
+        self.role_changed.set()
 
 
 class Replica:
+    """The worker calls the public methods too, through the channel."""
+
     def __init__(
         self,
         configuration: SiteConfiguration,
         settings: ReplicaSettings,
-        runtime: SiteRuntime,
-        checkpoints: CheckpointStore,
-        readings: ReadingStore,
-        loop: asyncio.AbstractEventLoop,
+        channel: Channel,
+        lease_record: SharedRecord,
         started_at: float,
-        get_local_status: Callable[[], SiteStatus],
-        on_applied: Callable[[], object],
+        store_versions: tuple[int, int],
     ) -> None:
-        """`on_applied` is called on the event loop after the stores have changed."""
+        """`store_versions` is the version of the reading store and the last saved step."""
         self._listener = open_replication_listener(configuration.settings.peer_host, settings.port)
         self._state_directory = state_directory = configuration.state_directory
-        log_store = ReplicaLogStore(state_directory)
-        stores = ReplicaStores(state_directory, log_store, checkpoints, readings)
-        self._runtime = runtime
-        self._get_local_status = get_local_status
-        self._on_applied = on_applied
+        stores = ReplicaStores(
+            state_directory, ReplicaLogStore(state_directory), channel.call_method
+        )
+        self._channel, self._lease_record, self._trainer_epoch = channel, lease_record, 0
         self.files_changed = threading.Event()
         self._service = service = ReplicaService(
-            configuration.directory, settings, stores, loop, started_at, self._notify_threads
+            configuration.directory,
+            settings,
+            stores,
+            stores.load_log(*store_versions),
+            channel.loop,
+            started_at,
+            self.files_changed.set,
+            self._share_trainer_lease,
         )
         service.links.services["request"] = partial(
             answer_request, service, self._describe_replicas
         )
-        self._training = Training(service, runtime, stores.checkpoints, self.get_status)
-        self.files = SharedFiles(
+        self._files = SharedFiles(
             configuration.directory, lambda: stores.applied.files, self._commit_file
         )
         self._file_error: str | None = None
-        self._published = PublishedStep(b"")
-
-    @property
-    def is_trainer(self) -> bool:
-        return 0 < self._training.epoch == self._training.get_lease()[0]
+        self._published = b"", Publication()
+        self._decoder = ForecastDecoder()
 
     def start_threads(self, start_thread: StartThread) -> None:
+        start_thread("replica-log", self._service.log_storage.run_jobs)
         start_thread("replica-storage", self._service.storage.run_jobs)
         start_thread("replica-files", self._synchronize_files)
-        self._service.loop.call_soon_threadsafe(self._service.start_protocol, self._listener)
+        self._service.loop.call_soon(self._service.start_protocol, self._listener)
 
     async def stop_replica(self) -> None:
         """Bring the checkpoint store up to date for commands that read a stopped replica."""
-        self._service.role_changed.set()
         with suppress(TimeoutError):
             await asyncio.wait_for(self._service.flush_stores(), FLUSH_TIMEOUT_S)
 
@@ -97,57 +110,68 @@ class Replica:
         if lease is None or now >= lease.expiry:
             return None
         _, data, input_expiry = lease.publication
-        published = self._get_published(data)
-        return published.forecast if now < input_expiry else published.fallback
+        if data is not self._published[0]:
+            self._published = data, decode_publication(data)
+        return self._decoder.get_forecast(self._published[1], now >= input_expiry)
+
+    def get_publication_data(self) -> bytes:
+        """Return the newest publication, whether or not it may be served now."""
+        return self._service.recent_forecasts[0]
+
+    def get_served_publication(self) -> tuple[bytes, bool] | None:
+        """Return what `get_forecast` serves, and whether its inputs have expired."""
+        lease, now = self._service.lease, read_monotonic()
+        if lease is None or now >= lease.expiry:
+            return None
+        return lease.publication[1], now >= lease.publication[2]
 
     def wait_for_forecast(self) -> asyncio.Future[None] | None:
         return self._service.wait_for_lease()
 
-    def get_status(self) -> SiteStatus:
+    def build_status(self, local_status: SiteStatus) -> SiteStatus:
         """Return the trainer's status, with this replica's role and problems."""
-        forecast = self.get_forecast()
-        status = None if self.is_trainer else self._decode_trainer_status()
-        if status is None:
-            status = self._get_local_status()
-        if not self.is_trainer:
-            is_known = forecast is not None and status.replication is not None
-            details = status.problem_details if is_known else []
-            status.problem_details = [
-                item for item in details if not item.code.startswith("replica")
-            ]
-            status.serving, status.mode = forecast is not None, forecast.mode if forecast else None
-            if data := self._service.recent_forecasts[0]:
-                PublishedStep(data).update_counters(status)
+        status, lease = local_status, self._service.trainer_lease
+        if not (lease and read_monotonic() < lease[1]):
+            status = self._decode_trainer_status() or local_status
+            if self.get_forecast() is None or status is local_status:
+                status.problem_details = []
+        if data := self._service.recent_forecasts[0]:
+            decode_publication(data).update_counters(status)
         status.replication = self._describe_replicas()
         status.add_problems(self._list_problems(status.replication))
         return status
 
-    def apply_operation(self, operation: Operation) -> OperationResult:
-        result = self._commit_command(build_readings_command(operation))
-        assert isinstance(result, OperationResult)
-        return result
+    def find_last_step(self) -> Step | None:
+        return self._service.node.log.find_last_step()
 
-    def wait_for_training(self, configuration: SiteConfiguration) -> float | None:
-        """Return when the trainer must call again. A follower sleeps, and gets None."""
-        self._service.role_changed.clear()
-        deadline = self._training.follow_lease(configuration)
-        if deadline is None:
-            self._service.role_changed.wait(POLL_PERIOD_S)
-            if lease := self._service.lease:
-                published = self._get_published(lease.publication.forecast)
-                self._runtime.record_forecast(self.get_forecast, lambda: published.fallback.values)
-        return deadline
+    def commit_step(self, epoch: int, step: Step, command: bytes) -> asyncio.Future[bool]:
+        return self._service.submit_step(epoch, step, command)
 
-    def _get_published(self, data: bytes) -> PublishedStep:
-        published = self._published
-        if published.data is not data:
-            published = self._published = PublishedStep(data)
-        return published
+    def publish_forecast(self, epoch: int, data: bytes) -> None:
+        publication = decode_publication(data)
+        # Each replica has its own clock, so the lease carries the expiry.
+        shared = replace(publication, expiry_time=inf, replication=self._describe_replicas())
+        self._service.publish_forecast(
+            epoch,
+            leases.Publication(publication.step, msgpack.encode(shared), publication.expiry_time),
+        )
+
+    async def commit_command(self, command: ChangeReadings | ChangeFile) -> CommandResult:
+        return await self._service.commit_command(command, COMMAND_TIMEOUT_S, ELECTION_TIMEOUT_S)
+
+    async def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
+        await asyncio.to_thread(self._files.update_file, name, transform)
+
+    def _share_trainer_lease(self, epoch: int, expiry: float) -> None:
+        self._lease_record.write_record(TRAINER_LEASE.pack(epoch, expiry))
+        if epoch != self._trainer_epoch:
+            self._trainer_epoch = epoch
+            self._channel.send_notification(RoleListener.notice_role_change)
 
     def _decode_trainer_status(self) -> SiteStatus | None:
         """A new trainer publishes no status before its first step."""
         for data in self._service.recent_forecasts:
-            if data and (status := PublishedStep(data).decode_status()):
+            if data and (status := decode_publication(data).decode_status()):
                 return status
         return None
 
@@ -180,7 +204,7 @@ class Replica:
         )
 
     def _list_problems(self, status: ReplicationStatus) -> Iterator[Problem]:
-        if error := self._service.storage.error:
+        if error := self._service.log_storage.error or self._service.storage.error:
             message = f"replica {status.name} cannot write to its disk: {error}"
             yield Problem(
                 "replica_disk_failed", "critical", message, "repair the disk", status.name
@@ -207,16 +231,12 @@ class Replica:
             yield Problem("replica_catching_up", "warning", message, "wait", status.name)
 
     def _commit_command(self, command: ChangeReadings | ChangeFile) -> CommandResult:
-        coroutine = self._service.commit_command(command, COMMAND_TIMEOUT_S, ELECTION_TIMEOUT_S)
+        coroutine = self.commit_command(command)
         return asyncio.run_coroutine_threadsafe(coroutine, self._service.loop).result()
 
     def _commit_file(self, name: str, expected_version: int, content: bytes) -> bool:
         command = ChangeFile(secrets.token_hex(12), name, expected_version, content)
         return self._commit_command(command) is True
-
-    def _notify_threads(self) -> None:
-        self.files_changed.set()
-        self._on_applied()
 
     def _synchronize_files(self) -> None:
         has_queue, timeout_s = True, POLL_PERIOD_S  # only a stopped replica's queue grows
@@ -230,8 +250,7 @@ class Replica:
                 for command in take_queued_commands(self._state_directory) if has_queue else ():
                     self._commit_command(command)
                 has_queue = False
-                if self.files.synchronize_files(self._service.trainer_lease is not None):
-                    self._service.role_changed.set()  # a follower reloads them at once
+                self._files.synchronize_files(self._service.trainer_lease is not None)
                 self._file_error, timeout_s = None, FILE_SCAN_PERIOD_S
             except (SplitcastError, OSError) as error:
                 self._file_error = str(error)

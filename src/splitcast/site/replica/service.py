@@ -6,9 +6,7 @@ import math
 import os
 import secrets
 import socket
-import threading
 from collections.abc import Callable
-from concurrent.futures import Future
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -20,6 +18,7 @@ from splitcast.errors import NoMajorityError, StorageError
 from splitcast.region.replica_settings import ReplicaSettings
 from splitcast.replication.follower import Follower
 from splitcast.replication.leases import Publication, ReadLease
+from splitcast.replication.log import Log
 from splitcast.replication.messages import Group, Message, Step
 from splitcast.replication.node import Node
 from splitcast.replication.timing import Timing
@@ -53,29 +52,33 @@ class ReplicaService:
         directory: Path,
         settings: ReplicaSettings,
         stores: ReplicaStores,
+        log: Log,
         loop: asyncio.AbstractEventLoop,
         started_at: float,
         on_applied: Callable[[], object],
+        on_trainer_lease: Callable[[int, float], object],
     ) -> None:
-        self.loop, log = loop, stores.load_log()
+        """`on_trainer_lease` gets each new epoch and expiry, and zeros when the lease ends."""
+        self.loop = loop
         self.node = Node(settings.name, log, Timing(), secrets.randbits(63) + 1, started_at)
         self.links = ReplicaLinks(directory, settings, self._receive_message)
         self.links.services["snapshot"] = self._serve_snapshot
-        self.storage = StorageThread(self.loop)
+        self.storage = StorageThread(self.loop)  # its jobs wait for the worker
+        self.log_storage = StorageThread(self.loop)
         self.lease: ReadLease | None = None
         self.recent_forecasts = b"", b""  # of the last two publications, newest first
-        self.role_changed = threading.Event()
         self.trainer_lease: tuple[int, float] | None = None  # (epoch, expiry) while it may train
         self.snapshot_failure: tuple[float, str] | None = None  # the last one's time and cause
         self._stores = stores
         self._on_applied = on_applied
+        self._on_trainer_lease = on_trainer_lease
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
         # A running site that becomes replicated holds its requests until its first lease.
         self._served_until = read_monotonic() if started_at == -math.inf else -math.inf
         self._led_until = read_monotonic()  # when this replica last knew of a leader
         self._lease_waiter: asyncio.Future[None] | None = None
-        self._step_waiter: tuple[int, int, Future[bool]] | None = None
+        self._step_waiter: tuple[int, int, asyncio.Future[bool]] | None = None
         self._result_waiters: dict[str, asyncio.Future[CommandResult]] = {}
         self._submitted_index = self._scanned_index = log.commit_index
         self._unflushed_bytes = self._apply_job_count = 0
@@ -110,9 +113,9 @@ class ReplicaService:
             waiter.add_done_callback(lambda _: timer.cancel())
         return self._lease_waiter
 
-    def submit_step(self, epoch: int, step: Step, command: bytes) -> Future[bool]:
-        """Thread-safe. The result is whether the step was committed within `epoch`."""
-        future: Future[bool] = Future()
+    def submit_step(self, epoch: int, step: Step, command: bytes) -> asyncio.Future[bool]:
+        """The result is whether the step was committed within `epoch`."""
+        future: asyncio.Future[bool] = self.loop.create_future()
 
         def propose_step(now: float) -> None:
             if (index := self.node.propose_step(epoch, step, command, now)) is None:
@@ -120,7 +123,7 @@ class ReplicaService:
             else:
                 self._step_waiter = epoch, index, future
 
-        self.loop.call_soon_threadsafe(self._run_node, propose_step)
+        self._run_node(propose_step)
         return future
 
     def publish_forecast(self, epoch: int, publication: Publication) -> None:
@@ -175,7 +178,8 @@ class ReplicaService:
             self.links.send_message(recipient, node.log.group.members.get(recipient), message)
         node.outbox.clear()
         if write := node.take_write(now):
-            self.storage.submit_job(partial(self._stores.write_log, write), self._confirm_write)
+            storage = self.storage if write.snapshot else self.log_storage
+            storage.submit_job(partial(self._stores.write_log, write), self._confirm_write)
         self._apply_entries(now)
         if node.follower and node.follower.needs_snapshot and not self._is_fetching:
             self._is_fetching = True
@@ -207,14 +211,14 @@ class ReplicaService:
         else:
             self._served_until = min(self._served_until, now)
             self.lease = None
-        previous_epoch = self.trainer_lease and self.trainer_lease[0]
+        previous_lease = self.trainer_lease
         is_trainer = leader is not None and leader.is_ready
         self.trainer_lease = (leader.epoch, leader.lease_expiry) if leader and is_trainer else None
         epoch = self.trainer_lease and self.trainer_lease[0]
         if self.is_current:
             self._led_until = max(self._led_until, now)
-        if epoch != previous_epoch:
-            self.role_changed.set()
+        if self.trainer_lease != previous_lease:
+            self._on_trainer_lease(*self.trainer_lease or (0, 0.0))
         if self._step_waiter:
             step_epoch, index, future = self._step_waiter
             if step_epoch != epoch or self.node.log.commit_index >= index:

@@ -9,7 +9,7 @@ from pathlib import Path
 from msgspec import msgpack
 
 from splitcast.site.replica.link import Link
-from splitcast.site.replica.stores import ReplicaStores, Snapshot, SnapshotHeader
+from splitcast.site.replica.stores import ReplicaStores, Snapshot, SnapshotHeader, StoreAccess
 from splitcast.storage.environment import DATA_FILE
 
 BLOCK_SIZE = 1 << 18
@@ -21,7 +21,7 @@ async def send_snapshot(link: Link, header: SnapshotHeader, stores: ReplicaStore
     """Return the number of bytes sent."""
     directory = stores.transfer_directory / secrets.token_hex(8)
     copy = asyncio.create_task(
-        asyncio.to_thread(stores.readings.environment.copy_snapshot, directory)
+        asyncio.to_thread(stores.call_worker, StoreAccess.copy_readings, directory)
     )
     try:
         while not (await asyncio.wait([copy], timeout=KEEPALIVE_PERIOD_S))[0]:

@@ -8,9 +8,10 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, TypeVar
 
-from splitcast.errors import StorageError
+from splitcast.errors import StorageError, WorkerUnavailableError
 
 RETRY_DELAY_S = 1.0
+WORKER_RETRY_DELAY_S = 0.1
 
 Result = TypeVar("Result")
 
@@ -43,6 +44,8 @@ class StorageThread:
             try:
                 result = job()
                 break
+            except WorkerUnavailableError:
+                time.sleep(WORKER_RETRY_DELAY_S)
             except (StorageError, OSError) as error:
                 if self.error is None:
                     logger.error("replica storage failed", extra={"cause": str(error)})

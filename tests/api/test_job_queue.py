@@ -1,9 +1,10 @@
-from splitcast.api import worker
+from splitcast.api import job_queue, router
 from tests.support.api import READINGS_CSV, encode_post, encode_request
 from tests.support.cluster import wait_until
 
 
-def test_stalled_disk_fails_ingest_and_not_forecasts(start_api):
+def test_stalled_disk_fails_ingest_and_not_forecasts(start_api, monkeypatch):
+    monkeypatch.setattr(router, "MAX_CONCURRENT_POSTS", 1)
     api = start_api(job_timeout_s=0.3)
     client = api.connect()
     api.backend.disk_ready.clear()
@@ -18,8 +19,10 @@ def test_stalled_disk_fails_ingest_and_not_forecasts(start_api):
     assert {block.values["flow"][0, 0] for block in api.backend.stored_blocks} == {12}
 
 
-def test_full_queue_rejects_immediately(api, monkeypatch):
-    monkeypatch.setattr(worker, "MAX_QUEUED_BYTES", 1000)
+def test_full_queue_rejects_immediately(start_api, monkeypatch):
+    monkeypatch.setattr(router, "MAX_CONCURRENT_POSTS", 1)
+    api = start_api()
+    monkeypatch.setattr(job_queue, "MAX_QUEUED_BYTES", 1000)
     api.backend.disk_ready.clear()
     clients = [api.connect() for _ in range(3)]
     for client in clients:

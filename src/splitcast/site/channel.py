@@ -1,0 +1,171 @@
+"""Method calls between a site's server and its worker, over a socket pair.
+
+A caller names an unbound method, and the other process calls it on the target that it has
+registered for that class. Both processes run the same code, so messages are pickled.
+"""
+
+import asyncio
+import inspect
+import logging
+import pickle
+from collections.abc import Awaitable, Callable
+from concurrent.futures import Executor
+from functools import partial
+from itertools import count
+from typing import Any, Concatenate, ParamSpec, Protocol, TypeVar, cast, overload
+
+from splitcast.errors import SplitcastError, WorkerUnavailableError
+
+LENGTH_BYTES = 4
+NO_REPLY = 0  # the call id of a notification
+
+Parameters = ParamSpec("Parameters")
+Result = TypeVar("Result")
+
+logger = logging.getLogger(__name__)
+
+
+class CallMethod(Protocol):
+    """`Channel.call_method`, or a direct call where no second process runs."""
+
+    def __call__(
+        self,
+        method: Callable[Concatenate[Any, Parameters], Result],
+        /,
+        *args: Parameters.args,
+        **kwargs: Parameters.kwargs,
+    ) -> Result: ...
+
+
+class Channel(asyncio.Protocol):
+    """Outlives its connections, of which the server has one per worker."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop, executor: Executor | None = None) -> None:
+        """Received calls run on `executor`, or in their order on `loop` without one."""
+        self.loop = loop
+        self.disconnected = asyncio.Event()
+        self._executor = executor
+        self._targets: dict[str, object] = {}  # by class name
+        self._transport: asyncio.Transport | None = None
+        self._input = bytearray()
+        self._call_ids = count(NO_REPLY + 1)
+        self._pending_calls: dict[int, asyncio.Future[Any]] = {}
+        self._running_calls: set[asyncio.Future[Any]] = set()
+
+    def add_target(self, target: object) -> None:
+        self._targets |= {base.__name__: target for base in type(target).__mro__}
+
+    def start_call(
+        self,
+        method: Callable[Concatenate[Any, Parameters], Any],
+        *args: Parameters.args,
+        **kwargs: Parameters.kwargs,
+    ) -> asyncio.Future[Any]:
+        """Call it on the loop. The future raises WorkerUnavailableError if the worker ends."""
+        future: asyncio.Future[Any] = self.loop.create_future()
+        if self._transport is None:
+            future.set_exception(WorkerUnavailableError())
+        else:
+            call_id = next(self._call_ids)
+            self._send_message(call_id, method.__qualname__, (args, kwargs))
+            self._pending_calls[call_id] = future
+        return future
+
+    @overload
+    def call_method(
+        self,
+        method: Callable[Concatenate[Any, Parameters], Awaitable[Result]],
+        /,
+        *args: Parameters.args,
+        **kwargs: Parameters.kwargs,
+    ) -> Result: ...
+
+    @overload
+    def call_method(
+        self,
+        method: Callable[Concatenate[Any, Parameters], Result],
+        /,
+        *args: Parameters.args,
+        **kwargs: Parameters.kwargs,
+    ) -> Result: ...
+
+    def call_method(self, method: Any, /, *args: Any, **kwargs: Any) -> Any:
+        """Like `start_call`, but block the calling thread, which must not be the loop's."""
+
+        async def wait_for_result() -> Any:
+            return await self.start_call(method, *args, **kwargs)
+
+        return asyncio.run_coroutine_threadsafe(wait_for_result(), self.loop).result()
+
+    def send_notification(
+        self,
+        method: Callable[Concatenate[Any, Parameters], object],
+        *args: Parameters.args,
+        **kwargs: Parameters.kwargs,
+    ) -> None:
+        """Call `method` without a reply, from any thread. Without a connection, do nothing."""
+        message = NO_REPLY, method.__qualname__, (args, kwargs)
+        self.loop.call_soon_threadsafe(self._send_message, *message)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self.disconnected.clear()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._transport = None
+        self._input.clear()
+        pending_calls, self._pending_calls = self._pending_calls, {}
+        for future in pending_calls.values():
+            if not future.done():
+                future.set_exception(WorkerUnavailableError())
+        self.disconnected.set()
+
+    def data_received(self, data: bytes) -> None:
+        buffer = self._input
+        buffer += data
+        while (end := LENGTH_BYTES + int.from_bytes(buffer[:LENGTH_BYTES])) <= len(buffer):
+            call_id, method_name, payload = pickle.loads(memoryview(buffer)[LENGTH_BYTES:end])
+            del buffer[:end]
+            if method_name:
+                self._run_call(call_id, method_name, *payload)
+            elif not (future := self._pending_calls.pop(call_id)).done():
+                is_error = isinstance(payload, Exception)
+                (future.set_exception if is_error else future.set_result)(payload)
+
+    def _send_message(self, call_id: int, method_name: str, payload: object) -> None:
+        """A reply has no `method_name`."""
+        if self._transport and not self._transport.is_closing():
+            data = pickle.dumps((call_id, method_name, payload), pickle.HIGHEST_PROTOCOL)
+            self._transport.writelines((len(data).to_bytes(LENGTH_BYTES), data))
+
+    def _run_call(
+        self, call_id: int, method_name: str, args: tuple[Any, ...], kwargs: dict[str, Any]
+    ) -> None:
+        class_name, _, name = method_name.rpartition(".")
+        try:
+            if (target := self._targets.get(class_name)) is None:
+                raise WorkerUnavailableError  # it is still starting
+            call = partial(getattr(target, name), *args, **kwargs)
+            result = self.loop.run_in_executor(self._executor, call) if self._executor else call()
+        except Exception as error:
+            result = error
+        if inspect.isawaitable(result):
+            future = asyncio.ensure_future(result)
+            self._running_calls.add(future)
+            future.add_done_callback(partial(self._finish_call, call_id, self._transport))
+        else:
+            self._send_reply(call_id, result)
+
+    def _finish_call(self, call_id: int, transport: object, future: asyncio.Future[Any]) -> None:
+        self._running_calls.remove(future)
+        if not future.cancelled():
+            result = future.exception() or future.result()
+            if transport is self._transport:  # and not that of the caller's successor
+                self._send_reply(call_id, result)
+
+    def _send_reply(self, call_id: int, result: object) -> None:
+        if isinstance(result, Exception) and not isinstance(result, SplitcastError | OSError):
+            logger.error("a call of the site's other process failed", exc_info=result)
+            result = RuntimeError(repr(result))
+        if call_id != NO_REPLY:
+            self._send_message(call_id, "", result)

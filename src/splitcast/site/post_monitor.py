@@ -1,0 +1,63 @@
+"""The counters and problems of the readings that were posted to this server."""
+
+import logging
+import time
+from collections import Counter
+from collections.abc import Iterator, Mapping
+
+from msgspec.structs import replace
+
+from splitcast.engine.status import SiteStatus
+from splitcast.problems import Problem
+from splitcast.storage.operations import OperationResult
+
+REPORT_DURATION_S = 900  # of a rejection or an overwrite
+
+logger = logging.getLogger(__name__)
+
+
+class PostMonitor:
+    def __init__(self) -> None:
+        self._accepted_count = self._overwritten_count = 0
+        self._rejection_counts: Counter[str] = Counter()
+        self._last_rejection: tuple[float, Problem] | None = None  # with its monotonic time
+        self._last_overwrite: tuple[float, Problem] | None = None
+        self._last_acceptance_time = -float("inf")
+
+    def count_rows(self, accepted_count: int, rejection_counts: Mapping[str, int]) -> None:
+        now = time.monotonic()
+        self._accepted_count += accepted_count
+        if accepted_count:
+            self._last_acceptance_time = now
+        if rejection_counts:
+            self._rejection_counts = self._rejection_counts + Counter(rejection_counts)
+            causes = ", ".join(f"{count:,} as {cause}" for cause, count in rejection_counts.items())
+            remedy = "the reply to the feed's POST names the rows and what is wrong with them"
+            message = f"rows of a recent POST were rejected: {causes}"
+            self._last_rejection = now, Problem("rows_rejected", "info", message, remedy)
+
+    def count_overwrites(self, result: OperationResult) -> None:
+        if result.overwritten:
+            self._overwritten_count += result.overwritten
+            fields = {"count": result.overwritten, "change_id": result.change_id}
+            logger.warning("readings overwritten", extra=fields)
+            message = (
+                f"the feed has recently overwritten stored readings (change {result.change_id})"
+            )
+            remedy = "unless they are corrections, see `splitcast site changes` and `site undo`"
+            problem = Problem("readings_overwritten", "info", message, remedy)
+            self._last_overwrite = time.monotonic(), problem
+
+    def add_post_counters(self, status: SiteStatus) -> None:
+        status.accepted_rows = self._accepted_count
+        status.rejected_rows = dict(self._rejection_counts)
+        status.overwritten_readings = self._overwritten_count
+        status.add_problems(self._list_post_problems())
+
+    def _list_post_problems(self) -> Iterator[Problem]:
+        since = time.monotonic() - REPORT_DURATION_S
+        if (overwrite := self._last_overwrite) and overwrite[0] > since:
+            yield overwrite[1]
+        if (rejection := self._last_rejection) and rejection[0] > since:
+            is_refused = self._last_acceptance_time < since
+            yield replace(rejection[1], severity="warning" if is_refused else "info")

@@ -1,0 +1,203 @@
+"""A site's server: the API's backend. It runs no model and never waits for its worker."""
+
+import asyncio
+import logging
+import math
+import time
+from collections.abc import Hashable
+from functools import partial
+from typing import TYPE_CHECKING
+
+from splitcast.api.request_parser import Request
+from splitcast.engine.forecast import Forecast
+from splitcast.engine.status import SiteStatus
+from splitcast.errors import InputError, SplitcastError
+from splitcast.problems import Problem
+from splitcast.region.replica_settings import read_replica_settings
+from splitcast.region.site_configuration import (
+    SiteConfiguration,
+    get_configuration_version,
+    load_site_configuration,
+)
+from splitcast.site.channel import Channel
+from splitcast.site.post_monitor import PostMonitor
+from splitcast.site.publication import PublicationReader
+from splitcast.site.reconfiguration import (
+    CONFIGURATION_REJECTED,
+    apply_access_settings,
+    report_failure,
+    validate_change,
+)
+from splitcast.site.threads import start_thread
+from splitcast.site.worker import ServerInterface, Worker
+from splitcast.site.worker_supervisor import WorkerSupervisor
+from splitcast.transport.system_clock import read_monotonic
+
+if TYPE_CHECKING:
+    from splitcast.site.replica.replica import Replica
+
+MAX_SILENCE_S = 3.0  # of a worker, before it is a problem
+MAX_ORIGIN_AGE = 2  # in intervals
+
+logger = logging.getLogger(__name__)
+
+
+class SiteServer(ServerInterface):
+    def __init__(
+        self,
+        configuration: SiteConfiguration,
+        configuration_version: Hashable,
+        supervisor: WorkerSupervisor,
+        start_time: float,
+    ) -> None:
+        self.configuration = configuration
+        self.channel = Channel(asyncio.get_running_loop())
+        self.replica: Replica | None = None
+        self.worker_started = asyncio.Event()
+        self.worker_error: SplitcastError | OSError | None = None  # that ended the last worker
+        self.stop_requested = asyncio.Event()
+        self.thread_error: SplitcastError | None = None
+        self._configuration_version = configuration_version
+        self._supervisor = supervisor
+        self._start_time = start_time
+        self._worker_configuration = configuration
+        self._reader = PublicationReader(supervisor.publication_record)
+        self._posts = PostMonitor()
+        self._posted_reading: tuple[int | None, int] = None, -1  # valid up to that version
+        self._failures: dict[str, Problem] = {}  # by code
+        self._worker_progress = _Progress()
+        self._forecast_progress = _Progress()
+        self.channel.add_target(self)
+        self.channel.add_target(self._posts)
+
+    def get_forecast(self) -> Forecast | None:
+        return (self.replica or self._reader).get_forecast()
+
+    def wait_for_forecast(self) -> asyncio.Future[None] | None:
+        return self.replica.wait_for_forecast() if self.replica else None
+
+    def is_forecast_outdated(self) -> bool:
+        self.observe_progress()
+        forecast, age_s = self.get_forecast(), self._forecast_progress.get_silence_s()
+        if forecast is None or age_s < MAX_SILENCE_S:
+            return False
+        if not self.configuration.manifest.parameters.replay:
+            age_s = time.time() - forecast.origin
+        return age_s >= MAX_ORIGIN_AGE * forecast.interval_s
+
+    def get_status(self) -> SiteStatus:
+        self.observe_progress()
+        is_post_newer = self._supervisor.publication_record.version[0] <= self._posted_reading[1]
+        status = self._reader.decode_status()
+        if is_post_newer:
+            status.latest_reading = self._posted_reading[0]
+        if self.replica:
+            status = self.replica.build_status(status)
+        forecast = self.get_forecast()
+        status.serving, status.mode = forecast is not None, forecast.mode if forecast else None
+        if forecast:
+            status.step = max(status.step, forecast.step)
+            status.clock_step = max(status.clock_step, forecast.step)
+        if self._forecast_progress.get_silence_s() >= MAX_SILENCE_S:
+            for neighbor in status.neighbors.values():
+                neighbor.state = "stale" if neighbor.state == "fresh" else neighbor.state
+        self._posts.add_post_counters(status)
+        status.add_problems([*self._failures.values(), *self._list_worker_problems()])
+        return status
+
+    def get_worker_pid(self) -> int | None:
+        return self._supervisor.pid
+
+    def forward_request(self, request: Request) -> asyncio.Future[bytes]:
+        return self.channel.start_call(Worker.answer_request, request)
+
+    def observe_progress(self) -> None:
+        """Call it once a second."""
+        version = self._supervisor.publication_record.version[0]
+        self._worker_progress.observe_value(version)
+        self._forecast_progress.observe_value(
+            self.replica.get_publication_data() if self.replica else self._reader.get_publication()
+        )
+
+    def get_configuration(self) -> SiteConfiguration:
+        self._worker_configuration = self.configuration
+        return self.configuration
+
+    def start_replica(self, store_versions: tuple[int, int]) -> None:
+        from splitcast.site.replica.replica import Replica  # a site without replicas pays nothing
+
+        if self.replica:
+            return
+        if (settings := read_replica_settings(self.configuration.directory)) is None:
+            raise InputError("replica.toml was deleted while the replica started")
+        # A running site that gets its first replica has promised nothing.
+        started_at = -math.inf if self.worker_started.is_set() else self._start_time
+        lease_record = self._supervisor.lease_record
+        self.replica = Replica(
+            self.configuration, settings, self.channel, lease_record, started_at, store_versions
+        )
+        self.channel.add_target(self.replica)
+        self.replica.start_threads(partial(start_thread, self._stop_after_failure))
+
+    def report_start(self) -> None:
+        self.worker_error = None
+        self.worker_started.set()
+        if self._worker_configuration is not self.configuration:
+            self.channel.send_notification(Worker.set_configuration, self.configuration)
+
+    def report_latest_reading(self, timestamp: int | None) -> None:
+        """The status shows a post at once. The next publication may have been built before it."""
+        self._posted_reading = timestamp, self._supervisor.publication_record.version[0] + 1
+
+    def report_failure(self, error: SplitcastError | OSError) -> None:
+        self.worker_error = error
+        if self.worker_started.is_set():
+            logger.error("the worker failed", extra={"cause": str(error)})
+
+    async def reload_configuration(self) -> bool:
+        """Apply the files if they have changed, and return whether they had."""
+        directory = self.configuration.directory
+        if (version := get_configuration_version(directory)) == self._configuration_version:
+            return False
+        self._configuration_version = version
+        with report_failure(self._failures, CONFIGURATION_REJECTED):
+            edited = await asyncio.to_thread(load_site_configuration, directory)
+            try:
+                validate_change(self.configuration, edited)
+            except SplitcastError:
+                self.configuration = apply_access_settings(self.configuration, edited.settings)
+                raise
+            self.configuration = edited
+            logger.info("configuration reloaded")
+        if self.replica:
+            self.replica.files_changed.set()
+        self.channel.send_notification(Worker.set_configuration, self.configuration)
+        return True
+
+    def _list_worker_problems(self) -> list[Problem]:
+        is_silent = self._worker_progress.get_silence_s() >= MAX_SILENCE_S
+        if not (is_silent or self.worker_error):
+            return []
+        cause = self.worker_error or "it is restarting, or waits for a CPU or for the disk"
+        message = f"the site's worker makes no progress, so readings are not stored: {cause}"
+        remedy = "the server replaces a worker that has failed; if this lasts, see the site's log"
+        return [Problem("worker_stalled", "critical", message, remedy)]
+
+    def _stop_after_failure(self, error: SplitcastError) -> None:
+        self.thread_error = self.thread_error or error
+        self.channel.loop.call_soon_threadsafe(self.stop_requested.set)
+
+
+class _Progress:
+    """The time since an observed value last changed."""
+
+    def __init__(self) -> None:
+        self._value: object = None
+        self._change_time = read_monotonic()
+
+    def observe_value(self, value: object) -> None:
+        if value != self._value:
+            self._value, self._change_time = value, read_monotonic()
+
+    def get_silence_s(self) -> float:
+        return read_monotonic() - self._change_time

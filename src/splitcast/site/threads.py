@@ -1,0 +1,28 @@
+"""The threads of a site's process. The failure of one ends the process."""
+
+import logging
+import threading
+from collections.abc import Callable
+
+from splitcast.errors import SplitcastError
+
+StartThread = Callable[[str, Callable[[], object]], threading.Thread]
+
+logger = logging.getLogger(__name__)
+
+
+def start_thread(
+    on_failure: Callable[[SplitcastError], object], name: str, function: Callable[[], object]
+) -> threading.Thread:
+    """It is a daemon, because a stalled disk must not keep the process from ending."""
+
+    def run_function() -> None:
+        try:
+            function()
+        except Exception as error:
+            logger.exception("%s thread failed", name)
+            on_failure(SplitcastError(f"{name} thread failed: {error!r}"))
+
+    thread = threading.Thread(target=run_function, name=name, daemon=True)
+    thread.start()
+    return thread

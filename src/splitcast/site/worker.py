@@ -1,0 +1,253 @@
+"""A site's worker: it runs the steps, stores the readings, and publishes what the server serves."""
+
+import logging
+import math
+import threading
+import time
+from collections.abc import Callable, Mapping
+from contextlib import suppress
+from typing import TYPE_CHECKING, Protocol
+
+from msgspec import msgpack
+
+from splitcast.api.request_parser import Request
+from splitcast.api.worker_endpoints import answer_worker_request
+from splitcast.engine.status import SiteStatus
+from splitcast.errors import SplitcastError
+from splitcast.history.history import History
+from splitcast.problems import Problem
+from splitcast.region.replica_settings import read_replica_settings
+from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.region.site_files import update_site_file
+from splitcast.site.channel import Channel
+from splitcast.site.monitor import SiteMonitor
+from splitcast.site.post_monitor import PostMonitor
+from splitcast.site.publication import Publication, PublicationEncoder
+from splitcast.site.reconfiguration import (
+    CONFIGURATION_REJECTED,
+    apply_access_settings,
+    report_failure,
+)
+from splitcast.site.runtime import SiteRuntime, TrainingEndedError
+from splitcast.site.screening_file import ScreeningFile
+from splitcast.site.screening_monitor import ScreeningMonitor
+from splitcast.site.shared_record import SharedRecord
+from splitcast.storage.changes import run_operations
+from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.operations import Operation, OperationResult
+from splitcast.storage.readings import ReadingStore
+from splitcast.transport.network import open_listener
+from splitcast.transport.system_clock import read_monotonic
+
+if TYPE_CHECKING:
+    from splitcast.site.replica.training import Training
+
+READING_POLL_INTERVAL_S = 1.0
+FOLLOWER_POLL_INTERVAL_S = 5.0  # only its log changes its store, and that reports each change
+RETENTION_PERIOD_S = 3600
+# A forecast drops an input this early, so that it is published before the server falls back.
+EXPIRY_LEAD_S = 0.05
+READING_STORE_FAILED = Problem(
+    "reading_store_failed", "critical", "reading store failed", "run `splitcast site doctor`"
+)
+
+logger = logging.getLogger(__name__)
+
+
+class ServerInterface(Protocol):
+    """What a worker calls in its server."""
+
+    def get_configuration(self) -> SiteConfiguration: ...
+
+    def start_replica(self, store_versions: tuple[int, int]) -> None: ...
+
+    def report_start(self) -> None: ...
+
+    def report_latest_reading(self, timestamp: int | None) -> None: ...
+
+    def report_failure(self, error: SplitcastError | OSError) -> None: ...
+
+
+class Worker:
+    def __init__(
+        self,
+        configuration: SiteConfiguration,
+        channel: Channel,
+        publication_record: SharedRecord,
+        lease_record: SharedRecord,
+    ) -> None:
+        self.configuration = self._next_configuration = self._applied_configuration = configuration
+        self._channel = channel
+        self._publication_record, self._lease_record = publication_record, lease_record
+        self._checkpoints = checkpoints = CheckpointStore(configuration.state_directory)
+        self._readings = ReadingStore(
+            configuration.state_directory,
+            configuration.manifest.parameters.interval_s,
+            exclusive_reads=True,
+        )
+        is_replica = read_replica_settings(configuration.directory) is not None
+        self._training: Training | None = None
+        self._write_lock = threading.Lock()  # no local write is in progress when replication starts
+        self._readings_changed = threading.Event()
+        listener = None if is_replica else open_listener(configuration.settings)
+        self._runtime = SiteRuntime(configuration, checkpoints, self._readings, listener)
+        self._monitor = SiteMonitor(self._runtime, checkpoints, self._readings)
+        screening_file = ScreeningFile(configuration.state_directory, self._readings)
+        self._screening = ScreeningMonitor(
+            configuration.directory, screening_file, self.get_history
+        )
+        self._failures: dict[str, Problem] = {}  # by code
+        self._encoder = PublicationEncoder()
+        self._refresh_time = math.inf  # when the published forecast is about to lose an input
+        self.recorder = self._runtime.recorder
+        self.is_stopping = False
+        if is_replica:
+            self._start_replica()
+        self._publish_forecast()
+
+    def answer_request(self, request: Request) -> bytes:
+        return answer_worker_request(self, request)
+
+    def set_configuration(self, configuration: SiteConfiguration) -> None:
+        """It applies before the next step."""
+        self._next_configuration = configuration
+        if self._training:
+            self._training.role_changed.set()
+
+    def get_history(self) -> History:
+        return self._runtime.loader.history
+
+    def get_origin(self) -> int:
+        return self._runtime.engine.serving_publisher.get_origin(time.time())
+
+    def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
+        if self._training:
+            self._training.update_file(name, transform)
+        else:
+            update_site_file(self.configuration.directory, name, transform)
+        self._screening.apply_annotations()
+
+    def preview_operation(self, operation: Operation) -> OperationResult:
+        return self._readings.preview_operation(operation)
+
+    def count_posted_rows(self, accepted_count: int, rejection_counts: Mapping[str, int]) -> None:
+        self._channel.send_notification(PostMonitor.count_rows, accepted_count, rejection_counts)
+        latest_reading = self.get_history().latest_timestamp
+        self._channel.send_notification(ServerInterface.report_latest_reading, latest_reading)
+
+    def apply_operation(self, operation: Operation) -> OperationResult:
+        """Every change that this process makes to the reading store passes through here."""
+        with self._write_lock:
+            training = self._training
+            result = None if training else self._readings.apply_operation(operation)
+        if result is None:
+            assert training is not None
+            result = training.apply_operation(operation)
+        self._runtime.load_readings()
+        if result.overwritten:
+            self._channel.send_notification(PostMonitor.count_overwrites, result)
+        return result
+
+    def run_steps(self) -> None:
+        """Run until `is_stopping` is set. Only this thread uses the engine."""
+        while not self.is_stopping:
+            self._follow_configuration()
+            deadline: float | None = math.inf
+            if self._training:
+                deadline = self._training.wait_for_training(
+                    self.configuration, self._encode_publication
+                )
+            if deadline is None or self._runtime.network is None:
+                self._publish_forecast()
+                continue
+            step_time = self._runtime.engine.get_next_step_time()
+            self._runtime.network.poll_connections(min(step_time, deadline, self._refresh_time))
+            if (now := read_monotonic()) >= step_time:
+                self._follow_configuration()
+                if self._training is None or self._training.is_trainer:
+                    with suppress(TrainingEndedError):
+                        self._runtime.run_step()
+            if now >= min(step_time, self._refresh_time):
+                self._publish_forecast()
+
+    def maintain_readings(self) -> None:
+        """Load imported readings and delete expired ones. Both can wait for an import's lock."""
+        retention_time = time.monotonic() + RETENTION_PERIOD_S
+        while True:
+            is_follower = self._runtime.network is None
+            self._readings_changed.wait(
+                FOLLOWER_POLL_INTERVAL_S if is_follower else READING_POLL_INTERVAL_S
+            )
+            self._readings_changed.clear()
+            with report_failure(self._failures, READING_STORE_FAILED):
+                self._runtime.load_readings()
+                self._runtime.loader.rebuild_if_outdated()
+                self._screening.observe_history(self.get_origin())
+                if self._runtime.network is None:
+                    continue
+                self._monitor.observe_site()
+                if time.monotonic() >= retention_time:
+                    retention_time = time.monotonic() + RETENTION_PERIOD_S
+                    retention_days = self.configuration.settings.retention_days
+                    operations = self._runtime.loader.plan_retention(retention_days)
+                    run_operations(self.apply_operation, operations)
+
+    def _publish_forecast(self) -> None:
+        """Each publication also tells the server that this thread is not hung."""
+        data = self._encode_publication()
+        self._publication_record.write_record(data)
+        training = self._training
+        if training and training.epoch and self._runtime.engine.serving_publisher.snapshot:
+            training.publish_forecast(training.epoch, data)
+
+    def _encode_publication(self) -> bytes:
+        publisher, forecast = self._runtime.engine.serving_publisher, None
+        if self._runtime.network:
+            forecast = publisher.get_forecast(read_monotonic() + EXPIRY_LEAD_S, time.time())
+        if forecast is None:
+            self._refresh_time = math.inf
+            return msgpack.encode(Publication(status=msgpack.encode(self._build_status())))
+        fallback, expiry_time = publisher.get_fallback_forecast(), publisher.get_expiry_time()
+        self._refresh_time = expiry_time - EXPIRY_LEAD_S
+        status = msgpack.encode(self._build_status())
+        return self._encoder.encode_publication(fallback, forecast, expiry_time, status)
+
+    def _build_status(self) -> SiteStatus:
+        status = self._runtime.get_status()
+        status.manifest_revision = self.configuration.manifest.revision
+        status.manifest_digest = self.configuration.manifest_digest
+        self._monitor.extend_status(status)
+        self._screening.extend_status(status)
+        status.add_problems([*self._failures.values(), *self.recorder.list_problems()])
+        return status
+
+    def _follow_configuration(self) -> None:
+        if (configuration := self._next_configuration) is self._applied_configuration:
+            return
+        self._applied_configuration = configuration
+        with report_failure(self._failures, CONFIGURATION_REJECTED):
+            if self._training is None and read_replica_settings(configuration.directory):
+                self._start_replica()
+            try:
+                self._runtime.reconfigure_peers(configuration)
+                self._runtime.reconfigure(configuration)
+            except SplitcastError:
+                configuration = apply_access_settings(self.configuration, configuration.settings)
+                self._runtime.reconfigure_peers(configuration)
+                raise
+            finally:
+                self.configuration = configuration
+
+    def _start_replica(self) -> None:
+        # A site without replicas does not pay for these modules.
+        from splitcast.site.replica.stores import StoreAccess
+        from splitcast.site.replica.training import Training
+
+        checkpoints, readings, channel = self._checkpoints, self._readings, self._channel
+        training = Training(channel, self._lease_record, self._runtime, checkpoints)
+        channel.add_target(training)
+        access = StoreAccess(checkpoints, readings, self._readings_changed.set)
+        channel.add_target(access)
+        with self._write_lock:
+            channel.call_method(ServerInterface.start_replica, access.get_store_versions())
+            self._training = training

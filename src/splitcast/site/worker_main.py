@@ -1,0 +1,99 @@
+"""The worker process. A server forks its first worker, and runs this module for any later one."""
+
+import gc
+import logging
+import os
+import signal
+import socket
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import NamedTuple, NoReturn
+
+import uvloop
+from setproctitle import setproctitle
+
+from splitcast.errors import SplitcastError
+from splitcast.site.channel import Channel
+from splitcast.site.logs import configure_logging
+from splitcast.site.priority import WorkerPriority, end_with_parent, lower_own_priority
+from splitcast.site.shared_record import SharedRecord
+from splitcast.site.threads import start_thread
+from splitcast.site.tuning import configure_process
+from splitcast.site.worker import ServerInterface, Worker
+
+MAX_CONCURRENT_CALLS = 32  # above what the server's queues admit, since one call can await another
+ARCHIVE_STOP_TIMEOUT_S = 1.5
+
+logger = logging.getLogger(__name__)
+
+
+class WorkerArguments(NamedTuple):
+    server_pid: int
+    priority: int  # a WorkerPriority
+    channel_descriptor: int
+    publication_descriptor: int
+    lease_descriptor: int
+
+
+def run_worker_process(arguments: WorkerArguments, directory: str) -> NoReturn:
+    """Run until SIGTERM. Stopping at any point is safe, so no thread is awaited for long."""
+    exit_status = 1
+    try:
+        setproctitle(f"splitcast worker {directory}")
+        end_with_parent(arguments.server_pid)
+        signal.signal(signal.SIGINT, signal.SIG_IGN)  # the server stops its worker
+        lower_own_priority(WorkerPriority(arguments.priority))
+        configure_logging()
+        channel = _open_channel(arguments.channel_descriptor)
+        try:
+            _run_worker(channel, arguments)
+            exit_status = 0
+        except (SplitcastError, OSError) as error:
+            channel.call_method(ServerInterface.report_failure, error)
+    except Exception:
+        logger.exception("the worker failed")
+    finally:
+        logging.shutdown()
+        os._exit(exit_status)
+
+
+def _open_channel(descriptor: int) -> Channel:
+    loop = uvloop.new_event_loop()
+    channel = Channel(loop, ThreadPoolExecutor(MAX_CONCURRENT_CALLS, "call"))
+    connection = socket.socket(fileno=descriptor)
+    loop.run_until_complete(loop.create_unix_connection(lambda: channel, sock=connection))
+    start_thread(lambda _: os._exit(1), "channel", loop.run_forever)
+    return channel
+
+
+def _run_worker(channel: Channel, arguments: WorkerArguments) -> None:
+    configuration = channel.call_method(ServerInterface.get_configuration)
+    records = map(SharedRecord, (arguments.publication_descriptor, arguments.lease_descriptor))
+    worker = Worker(configuration, channel, *records)
+    failures: list[SplitcastError] = []
+
+    def stop_worker(*_: object) -> None:
+        worker.is_stopping = True
+
+    def handle_failure(error: SplitcastError) -> None:
+        failures.append(error)
+        stop_worker()
+
+    signal.signal(signal.SIGTERM, stop_worker)
+    gc.freeze()
+    channel.add_target(worker)
+    channel.send_notification(ServerInterface.report_start)
+    start_worker_thread = partial(start_thread, handle_failure)
+    start_worker_thread("readings", worker.maintain_readings)
+    archiver = start_worker_thread("archive", worker.recorder.run_writer)
+    worker.run_steps()
+    worker.recorder.stop_writer()
+    archiver.join(ARCHIVE_STOP_TIMEOUT_S)
+    if failures:
+        raise failures[0]
+
+
+if __name__ == "__main__":
+    configure_process()
+    run_worker_process(WorkerArguments(*map(int, sys.argv[2:])), sys.argv[1])
