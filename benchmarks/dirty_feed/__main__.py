@@ -10,6 +10,7 @@ the faulty readings. Both are scored against the true values.
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from itertools import chain
 
 import click
 
@@ -102,17 +103,9 @@ def main(
         results = run_live(topology, manifest, dataset, dirty, schedule, base_port)
     else:
         results = run_backtests(manifest, dataset, dirty, schedule, cores, dirty_only)
-    has_failed = False
     levels = checks.check_lasting_levels(manifest, dataset, dataset.row_count * 2 // 3)
-    for group in (checks.check_masks(manifest, recorded, dirty), levels, results):
-        for description, has_passed in group:
-            print(
-                "    " if has_passed is None else "PASS" if has_passed else "FAIL",
-                description,
-                flush=True,
-            )
-            has_failed |= has_passed is not None and not has_passed
-    sys.exit(int(has_failed))
+    masks = checks.check_masks(manifest, recorded, dirty)
+    sys.exit(int(not checks.print_results(chain(masks, levels, results))))
 
 
 if __name__ == "__main__":

@@ -16,6 +16,15 @@ PLAUSIBLE_FACTORS = (0.4, 1.5, 2)
 LEVEL_TOLERANCE = 0.01  # of the readings at a changed level
 
 
+def print_results(results):
+    """Print each (description, passed or None), and return whether none has failed."""
+    labels = []
+    for description, has_passed in results:
+        labels.append("    " if has_passed is None else "PASS" if has_passed else "FAIL")
+        print(labels[-1], description, flush=True)
+    return "FAIL" not in labels
+
+
 def find_masked_readings(manifest, dataset):
     """Return [row, detector]: the suspect readings after all of dataset has arrived."""
     interval_s = dataset.parameters.interval_s
@@ -68,7 +77,9 @@ def compare_errors(description, manifest, truth, runs, first_row, limit):
     all_labels, totals, count = truth.compute_labels(range(truth.row_count)), np.zeros(2), 0
     for site_id, site in manifest.sites.items():
         columns = [truth.detector_ids.index(name) for name in site.detectors]
-        by_origin = [dict(zip(*run[site_id][:2], strict=True)) for run in runs]
+        by_origin = [
+            dict(zip(run[site_id].origin_rows, run[site_id].values, strict=True)) for run in runs
+        ]
         rows = sorted(row for row in by_origin[0].keys() & by_origin[1].keys() if row >= first_row)
         values = np.array([[forecasts[row] for row in rows] for forecasts in by_origin])
         errors = np.abs(np.nan_to_num(values) - all_labels[rows][:, columns])

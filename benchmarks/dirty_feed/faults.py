@@ -1,6 +1,6 @@
 """Seeded faults and road closures in recorded readings."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -34,6 +34,7 @@ class Scenario:
     closures: list[Episode]
     is_late: bool = False
     is_screened: bool = True
+    events: list[tuple[range, list[str]]] = field(default_factory=list)  # rows and detector ids
 
     def drop_faults(self):
         """Return the scenario in which the faulty readings are never sent."""
@@ -67,9 +68,9 @@ def create_corrupt_hour(manifest, dataset, scored_rows):
     first_day = scored_rows[: DAY_S // dataset.parameters.interval_s]
     hours = [
         Episode(site_id, _draw_rows(generator, dataset, first_day, HOUR_S), columns)
-        for site_id, columns in _get_site_columns(manifest, dataset).items()
+        for site_id, columns in get_site_columns(manifest, dataset).items()
     ]
-    sent = _copy_dataset(dataset)
+    sent = copy_dataset(dataset)
     return Scenario(sent, dataset, {"wrong unit": _scale_hours(sent, hours)}, hours, [])
 
 
@@ -77,8 +78,8 @@ def create_dirty_feed(manifest, dataset, scored_rows):
     """Every site has one closure among scored_rows, and one of its weekly hours in a wrong unit."""
     generator = np.random.default_rng(manifest.parameters.seed)
     hour_rows = HOUR_S // dataset.parameters.interval_s
-    truth, closures, hours = _copy_dataset(dataset), [], []
-    for site_id, columns in _get_site_columns(manifest, dataset).items():
+    truth, closures, hours = copy_dataset(dataset), [], []
+    for site_id, columns in get_site_columns(manifest, dataset).items():
         closed_rows = range(0)
         if road := _find_busy_road(manifest, dataset, columns):
             closed_rows = _draw_rows(generator, dataset, scored_rows, CLOSURE_S, road)
@@ -95,7 +96,7 @@ def create_dirty_feed(manifest, dataset, scored_rows):
         for start in range(rows.start % week_rows, dataset.row_count - hour_rows, week_rows):
             hours.append(Episode(site_id, range(start, start + hour_rows), columns))
 
-    sent = _copy_dataset(truth)
+    sent = copy_dataset(truth)
     flows, faults = sent.target_values, {}
     is_present = np.isfinite(flows)
     faults["stuck"], faults["dead"] = np.zeros((2, *flows.shape), np.bool_)
@@ -122,11 +123,11 @@ def create_dirty_feed(manifest, dataset, scored_rows):
     return Scenario(sent, truth, faults, hours, closures, is_late=True)
 
 
-def _copy_dataset(dataset):
+def copy_dataset(dataset):
     return replace(dataset, values={name: array.copy() for name, array in dataset.values.items()})
 
 
-def _get_site_columns(manifest, dataset):
+def get_site_columns(manifest, dataset):
     columns = {name: column for column, name in enumerate(dataset.detector_ids)}
     return {key: [columns[name] for name in site.detectors] for key, site in manifest.sites.items()}
 

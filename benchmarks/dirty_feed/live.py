@@ -19,7 +19,7 @@ def replay_scenario(topology, manifest, scenario, schedule, base_port):
         site_id: Sender(dataset.select_detectors(site.detectors), site_id, scenario.is_late)
         for site_id, site in manifest.sites.items()
     }
-    served = {site_id: Served([], [], []) for site_id in senders}
+    served = {site_id: Served() for site_id in senders}
     problem_codes = {site_id: set() for site_id in senders}
     for sender in senders.values():
         sender.advance_to(rows.start - 1)

@@ -238,3 +238,24 @@ def test_newer_format_is_refused_and_left_alone(site, database_path, tmp_path):
         connection.execute("PRAGMA user_version = 2")
     with pytest.raises(StorageError, match="format_version 2; expected 1"):
         ArchiveStore(tmp_path / "state", "vehicles/interval", is_writer=True)
+
+
+@pytest.mark.parametrize("reading", [np.nan, 1200])
+def test_running_errors_are_unknown_while_readings_are_missing_or_masked(tmp_path, reading):
+    site = ArchivingSite(build_configuration(tmp_path, tuple("abcdefghij"), interval_s=300))
+    errors = []
+    for index, value in enumerate([*[100, 102] * 10, *[reading] * 8, 100]):
+        site.add_readings(START + 300 * index, [value])
+        site.record_forecast(START + 300 * (index + 1), 101)
+        errors.append(site.recorder.running_errors["served"][0])
+    site.recorder.close_store()
+    assert (errors[19], errors[-2], errors[-1]) == (1, None, 1)
+
+
+def test_running_errors_cover_the_last_three_hours(tmp_path):
+    site = ArchivingSite(build_configuration(tmp_path, tuple("abcdefghij"), interval_s=300))
+    for index in range(100):
+        site.add_readings(START + 300 * index, [100 + index % 2])
+        site.record_forecast(START + 300 * (index + 1), 100 if index < 60 else 300.5)
+    site.recorder.close_store()
+    assert site.recorder.running_errors["served"][0] == 200

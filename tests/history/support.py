@@ -5,6 +5,7 @@ from itertools import pairwise
 
 import numpy as np
 
+from splitcast.history.adjustments import Estimates, adjust_forecasts
 from splitcast.history.history import History
 from splitcast.region.annotations import Annotation
 from splitcast.region.manifest import Link, RegionParameters
@@ -74,6 +75,12 @@ class Road:
         """Return the means of the whole window, newest first."""
         ages = np.arange(0, self.history.parameters.history_days * DAY_S, self.interval_s)
         return self.history.read_means(self.now - ages)
+
+    def adjust_constant(self, value):
+        """Return what is served in place of a model's constant forecast."""
+        values = np.full((len(self.ids), 3), value, np.float32)
+        model = Estimates(values, 0.9 * values, 1.1 * values, values + 40)
+        return adjust_forecasts(self.history, self.now, model, is_shared=False).estimates
 
     def get_flags(self):
         return self.history.get_detector_flags(self.now)

@@ -59,7 +59,9 @@ def test_zeros_are_usable_unless_traffic_is_expected(interval_s, mean, is_stuck)
     history = History(create_parameters(interval_s=interval_s), "a")
     add_flows(history, NOON, generate_flows(1, interval_s=interval_s, mean=mean))
     add_flows(history, NOON, [0] * (7200 // interval_s))
-    assert history.get_detector_flags(NOON) == ({"stuck": ["a"]} if is_stuck else {})
+    assert history.get_detector_flags(NOON) == (
+        {"stuck": ["a"], "undecided": ["a"]} if is_stuck else {}
+    )
     means = history.read_means(NOON - 900 * np.arange(8))
     assert np.isnan(means).ravel().tolist() == [is_stuck] * 8
 

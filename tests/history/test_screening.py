@@ -28,7 +28,7 @@ def test_hour_in_a_wrong_unit_is_flagged_at_once_and_equals_an_outage(interval_s
         road.feed(start_s)
         road.feed(interval_s, factor=value)
     assert dirty.get_flags() == {"implausible": dirty.ids}
-    assert dirty.get_report().scale_factor == pytest.approx(factor, rel=0.25)
+    assert dirty.get_report().scale_factors == {"flow": pytest.approx(factor, rel=0.25)}
     for road, value in ((dirty, factor), (missing, np.nan)):
         road.feed(HOUR_S - interval_s, factor=value)
         road.feed(interval_s)
@@ -114,9 +114,9 @@ def test_steady_feed_is_flagged_but_usable():
 @pytest.mark.parametrize("interval_s", [60, 300, 900])
 def test_quiet_detector_that_reads_zero_is_flagged_for_days(interval_s):
     road = Road(interval_s, mean=1.55)
-    for duration_s in (2 * HOUR_S, 3 * DAY_S):
+    for duration_s, flags in ((2 * HOUR_S, ["stuck", "undecided"]), (3 * DAY_S, ["stuck"])):
         road.feed(duration_s, columns=[3], value=0)
-        assert road.get_flags() == {"stuck": ["d3"]}
+        assert road.get_flags() == {flag: ["d3"] for flag in flags}
     assert predict_profile(road.history, road.now)[3].min() > interval_s / 60
 
 
@@ -131,7 +131,7 @@ def test_zeros_of_low_counts_and_of_a_nightly_closure_are_usable():
 @pytest.mark.parametrize("interval_s", [60, 120, 300])
 def test_closure_is_served_while_it_lasts_and_then_leaves_no_trace(interval_s):
     closed, missing = Road(interval_s, mean=77), Road(interval_s, mean=77)
-    columns, model_values = slice(2, 8), np.full((len(closed.ids), 3), 50, np.float32)
+    columns = slice(2, 8)
     for duration_s in (600, 3 * HOUR_S):
         closed.feed(duration_s, columns=columns, value=0)
         missing.feed(duration_s, columns=columns, value=np.nan)
@@ -139,12 +139,12 @@ def test_closure_is_served_while_it_lasts_and_then_leaves_no_trace(interval_s):
         assert_array_equal(
             closed.history.read_means(closed.now - np.array([0, 240]))[:, columns], 0
         )
-        served = closed.history.adjust_forecasts(closed.now, model_values)
+        served = closed.adjust_constant(50).values
         assert served[:, 0].tolist() == [50] * 2 + [0] * 6 + [50] * 8
     for road in (closed, missing):
         road.feed(interval_s)
     assert closed.get_flags() == {}
-    assert_array_equal(closed.history.adjust_forecasts(closed.now, model_values), 50)
+    assert_array_equal(closed.adjust_constant(50).values, 50)
     assert_array_equal(closed.read_all_means(), missing.read_all_means())
     assert_array_equal(closed.history.get_labels(np.array([NOON]))[0, columns], 0)
 
@@ -190,11 +190,11 @@ def test_spike_does_not_reopen_a_closed_road():
     assert road.get_flags() == {"closed": road.ids[2:8]}
 
 
-@pytest.mark.parametrize(("occupancy", "flag"), [(0.0, "stuck"), (0.9, "closed")])
-def test_occupancy_tells_a_blocked_road_from_dead_detectors(occupancy, flag):
+@pytest.mark.parametrize(("occupancy", "flags"), [(0.0, ["stuck", "undecided"]), (0.9, ["closed"])])
+def test_occupancy_tells_a_blocked_road_from_dead_detectors(occupancy, flags):
     road = Road()
     road.feed(600, columns=[4, 5], value=0, occupancy=occupancy)
-    assert road.get_flags() == {flag: ["d4", "d5"]}
+    assert road.get_flags() == {flag: ["d4", "d5"] for flag in flags}
 
 
 @pytest.mark.parametrize("columns", [[0], slice(None)])
@@ -276,7 +276,7 @@ def test_five_minute_totals_at_a_minute_site_are_masked_and_reported():
         road.feed(60, factor=5)
         road.now += 240
     report = road.get_report()
-    assert (report.reading_period_s, round(report.scale_factor)) == (300, 5)
+    assert (report.reading_period_s, round(report.scale_factors["flow"])) == (300, 5)
     assert np.isnan(road.history.read_means(road.now - 60 * np.arange(15))).all()
 
 
@@ -304,21 +304,18 @@ def test_hour_mean_needs_half_of_its_bins(interval_s):
 
 
 def test_detector_without_readings_gets_no_forecast():
-    road, values = Road(day_count=0), np.ones((16, 3), np.float32)
-    assert np.isnan(road.history.adjust_forecasts(NOON, values)).all()
+    road = Road(day_count=0)
+    assert np.isnan(road.adjust_constant(50).values).all()
     road.feed(60, columns=[0], value=np.nan)
-    assert (
-        np.isnan(road.history.adjust_forecasts(NOON, values)[:, 0]).tolist()
-        == [True] + [False] * 15
-    )
+    assert np.isnan(road.adjust_constant(50).values[:, 0]).tolist() == [True] + [False] * 15
     assert road.get_flags()["no_readings"] == ["d0"]
 
 
 def test_planned_closure_is_forecast_ahead_and_stays_out_of_the_history():
-    road, values = Road(), np.full((16, 3), 50, np.float32)
+    road = Road()
     road.annotate("closure", [1], NOON + 1200, NOON + 2700)
     assert road.get_flags() == {"planned": ["d1"]}
-    assert road.history.adjust_forecasts(NOON, values)[:2].tolist() == [[50, 50, 50], [50, 0, 50]]
+    assert road.adjust_constant(50).values[:2].tolist() == [[50, 50, 50], [50, 0, 50]]
     road.feed(1200)
     road.feed(1500, columns=[1], value=0)
     assert road.get_flags() == {}
@@ -331,7 +328,7 @@ def test_event_is_followed_while_it_lasts_and_hidden_afterwards():
     road.feed(HOUR_S - 60, columns=[1], factor=0.5)
     assert road.get_flags() == {"planned": ["d1"]}
     assert not np.isnan(road.read_all_means()[:55]).any()
-    is_planned = road.history.find_planned_bins(NOON + np.array([0, 60, HOUR_S, HOUR_S + 60]))
+    is_planned = road.history.find_unlearned_bins(NOON + np.array([0, 60, HOUR_S, HOUR_S + 60]))
     assert np.argwhere(is_planned).tolist() == [[1, 1], [2, 1]]
     road.feed(120)
     assert np.isnan(road.read_all_means()[1:55, 1]).all()
@@ -349,7 +346,7 @@ def test_result_does_not_depend_on_the_order_or_size_of_blocks(seed, interval_s)
         column, rows = generator.integers(16), slice(start, start + generator.integers(1, 3 * hour))
         columns = [[column], slice(column, column + 5), slice(None)][generator.integers(3)]
         flows[rows, columns] = flows[rows, columns] * generator.choice(
-            [0, 0, 12, np.nan]
+            [0, 0, 12, 0.25, 2, np.nan]
         ) + generator.choice([0, 0, 9])
     flows[-2 * hour :, 3:8] = 0
     flows[generator.random(flows.shape) < 0.01] = 255

@@ -35,6 +35,7 @@ MAX_PENDING_ORIGINS = 32  # while the disk is stalled or full; the oldest are dr
 TOTALS_RETENTION_S = 400 * DAY_S
 LOSS_REPORT_DURATION_S = DAY_S
 LIVE_WRITE_PERIOD_S, REPLAY_WRITE_PERIOD_S = 10.0, 0.5  # minimum time between transactions
+UNKNOWN_ERRORS: RunningErrors = {name: [None] * len(HORIZONS_MIN) for name in PREDICTORS}
 
 logger = logging.getLogger(__name__)
 
@@ -58,9 +59,7 @@ class ForecastRecorder:
         self._scored_bin: int | None = None
         self._failure: str | None = None
         self._loss: tuple[float, str] | None = None  # the monotonic time, and the cause
-        self.running_errors: RunningErrors = {
-            name: [None] * len(HORIZONS_MIN) for name in PREDICTORS
-        }
+        self.running_errors = UNKNOWN_ERRORS
 
     @property
     def has_recorded(self) -> bool:
@@ -136,7 +135,7 @@ class ForecastRecorder:
             self.close_store()
             if self._failure != str(error):
                 logger.exception("archiving failed")
-            self._failure = str(error)
+            self._failure, self.running_errors = str(error), UNKNOWN_ERRORS
             if isinstance(error, CorruptStoreError):
                 self._move_archive_aside(configuration)
             return

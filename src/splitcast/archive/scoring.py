@@ -17,6 +17,10 @@ from splitcast.history.time_grid import HOUR_S
 from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN
 
 MIN_LABEL_COUNT = 100  # the mean error of fewer labels would disclose too much about a reading
+RUNNING_WINDOW_S = (
+    3 * HOUR_S
+)  # of labels; longer at a site that has fewer than MIN_LABEL_COUNT in it
+MAX_LABEL_AGE_S = 1800  # of the newest labels of a running error
 MAX_BATCH_ROWS = 8000  # origins times detectors; bounds the memory and the time of one NumPy call
 # An hour's totals are float64 [condition, total, horizon].
 ALL_FORECASTS, OUTAGE_FORECASTS = range(2)
@@ -34,19 +38,32 @@ class ErrorBatch(NamedTuple):
 
 
 def compute_running_errors(store: ArchiveStore, history: History, end: int) -> RunningErrors:
-    """Return each predictor's MAE per horizon on the same labels, or None with too few labels."""
-    totals = np.zeros((len(PREDICTORS), len(HORIZONS_MIN)))
-    label_counts = np.zeros(len(HORIZONS_MIN))
+    """Return each predictor's MAE per horizon on the same labels, which are the newest ones.
+
+    It is None with too few labels, and if the present ones are mostly missing or masked.
+    """
+    origins, totals, counts = [], [], []
     for batch in _read_errors(store, RECENT_COMPARISONS, history, 0, end):
         is_scored = np.isfinite(batch.errors.sum(axis=1))
-        totals += (np.fmax(batch.errors, 0) * is_scored[:, None]).sum(axis=(0, 3))
-        label_counts += np.count_nonzero(is_scored, axis=(0, 2))
+        origins.append(batch.origins)
+        totals.append((np.fmax(batch.errors, 0) * is_scored[:, None]).sum(axis=3))
+        counts.append(np.count_nonzero(is_scored, axis=2))
+    # From here on newest first, and [origin, horizon].
+    label_counts = np.concatenate(counts)[::-1]
+    ages_s = end - np.concatenate(origins)[::-1, None] - history.grid.label_ends_s
+    is_used = (ages_s <= RUNNING_WINDOW_S) | (
+        label_counts.cumsum(0) - label_counts < MIN_LABEL_COUNT
+    )
+    is_present = ages_s <= max(MAX_LABEL_AGE_S, 2 * history.grid.interval_s) + 1
+    is_used &= 2 * (label_counts * is_present).max(axis=0) > (label_counts * is_used).max(axis=0)
+    error_totals = (np.concatenate(totals)[::-1] * is_used[:, None]).sum(axis=0, dtype=np.float64)
+    label_counts = (label_counts * is_used).sum(axis=0)
     return {
         name: [
             _round_mean_error(total, count, DECIMAL_COUNTS[history.parameters.target])
             for total, count in zip(horizon_totals, label_counts, strict=True)
         ]
-        for name, horizon_totals in zip(PREDICTORS, totals, strict=True)
+        for name, horizon_totals in zip(PREDICTORS, error_totals, strict=True)
     }
 
 

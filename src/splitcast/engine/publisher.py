@@ -142,6 +142,7 @@ class ForecastPublisher:
                 neighbor_steps={},
                 missing_neighbors=self._site.neighbors,
                 values=prediction.values,
+                detector_flags=prediction.detector_flags,
                 lower=prediction.lower,
                 upper=prediction.upper,
                 speed=prediction.speed,
@@ -160,7 +161,7 @@ class ForecastPublisher:
         if previous and previous.history_version == history_version:
             delayed_origin = self.get_origin(now.wall - self._origin_delay_s)
             origin = delayed_origin if previous.forecast.origin == delayed_origin else origin
-        encoding, detector_flags, typical = self._encode_readings(snapshot, origin, history_version)
+        encoding, typical = self._encode_readings(snapshot, origin, history_version)
 
         neighbor_ids = self._site.neighbors
         clock_step = self._clock.get_step(now.monotonic, -EXPIRY_MARGIN)
@@ -188,7 +189,7 @@ class ForecastPublisher:
             interval_s=self._parameters.interval_s,
             detector_ids=self._site.detectors,
             values=prediction.values,
-            detector_flags=detector_flags,
+            detector_flags=prediction.detector_flags,
             typical=typical,
             lower=prediction.lower,
             upper=prediction.upper,
@@ -210,19 +211,18 @@ class ForecastPublisher:
 
     def _encode_readings(
         self, snapshot: Snapshot, origin: int, history_version: int
-    ) -> tuple[LiveEncoding, dict[str, list[str]], NDArray[np.float32] | None]:
-        """Return the encoding, the detector flags and the typical values."""
+    ) -> tuple[LiveEncoding, NDArray[np.float32] | None]:
+        """Return the encoding and the typical values."""
         previous, history = self._publication, self._history
         if (
             previous is None
             or previous.history_version != history_version
             or previous.forecast.origin != origin
         ):
-            detector_flags = history.get_detector_flags(origin)
             typical = predict_typical(history, origin)
-            return snapshot.forecaster.encode_live(history, origin), detector_flags, typical
+            return snapshot.forecaster.encode_live(history, origin), typical
         is_current = previous.snapshot is snapshot
         encoding = (
             previous.encoding if is_current else snapshot.forecaster.encode_live(history, origin)
         )
-        return encoding, previous.forecast.detector_flags, previous.forecast.typical
+        return encoding, previous.forecast.typical

@@ -82,7 +82,8 @@ class SiteStatus(Struct, kw_only=True):
         int, Meta(description="Wire bytes sent to neighbors since the start")
     ] = 0
     errors: Annotated[
-        dict[str, list[float | None]], Meta(description="Running MAE per predictor and horizon")
+        dict[str, list[float | None]],
+        Meta(description="MAE per predictor and horizon of the last 3 hours; null unless current"),
     ] = {}
     commit_time_s: Annotated[float, Meta(description="Time spent saving steps since the start")] = (
         0.0

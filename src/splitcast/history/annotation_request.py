@@ -54,12 +54,16 @@ def plan_annotation(
     if request.kind == "confirmed_level":
         if end is not None:
             raise InputError("a confirmed_level has no end")
-        detectors = detectors or tuple(history.get_detector_flags(data_end).get("implausible", ()))
+        flags = history.get_detector_flags(data_end)
+        shift_start = history.get_health(data_end).get_shift_start()
+        if shift_start is not None:
+            detectors = detectors or history.detector_ids
+        detectors = detectors or tuple(flags.get("implausible", ()))
         if not detectors:
             raise InputError("no detector is flagged implausible; name the detectors to confirm")
         if start is None:
             starts = [_find_level_start(history, name, data_end) for name in detectors]
-            start = datetime.fromtimestamp(min(starts), UTC)
+            start = datetime.fromtimestamp(min(*starts, shift_start or data_end), UTC)
         window_start = max(data_end - parameters.history_days * DAY_S, 0)
         start = max(start, datetime.fromtimestamp(window_start, UTC))
     else:

@@ -10,7 +10,7 @@ from splitcast.history.arrays import (
 )
 from splitcast.history.history import History
 from splitcast.history.time_grid import DAY_S, SATURDAY
-from splitcast.region.manifest import HORIZONS_MIN
+from splitcast.region.manifest import HORIZONS_MIN, Quantity
 
 SMOOTHING_KERNEL = np.array([1, 2, 3, 2, 1], np.float32)
 SAME_WEEKDAY_WEIGHT = 2.0
@@ -24,7 +24,12 @@ PERSISTENCE_BINS = 12
 MAX_SERVED_BIN_SHARE = 0.501  # two equal bins pass, despite rounding
 
 
-def compute_typical(history: History, end_times: Integers, max_bin_share: float = 1) -> Floats:
+def compute_typical(
+    history: History,
+    end_times: Integers,
+    max_bin_share: float = 1,
+    quantity: Quantity | None = None,
+) -> Floats:
     """Return [len(end_times), D]: the usual mean of the bin that ends at each time, or NaN.
 
     It is a weighted mean of the same local time on earlier days. Each day is first clipped to the
@@ -41,7 +46,7 @@ def compute_typical(history: History, end_times: Integers, max_bin_share: float 
     times = end_times - DAY_S * (first_ages + ages)
     times += local_times - grid.convert_to_local(times.ravel()).reshape(times.shape)
     offsets = grid.bin_s * (np.arange(len(SMOOTHING_KERNEL)) - len(SMOOTHING_KERNEL) // 2)
-    means = history.read_means(np.add.outer(offsets, times))  # [bin, day, T, D]
+    means = history.read_means(np.add.outer(offsets, times), quantity)  # [bin, day, T, D]
     coverage = np.tensordot(SMOOTHING_KERNEL, (means >= 0).astype(np.float32), 1)
 
     weekdays = grid.get_weekdays((local_times - 1) // DAY_S)

@@ -1,5 +1,7 @@
-"""What screening tells the operator: flags, counts and spans. None of it contains a reading."""
+"""What screening concludes at an origin: flags, counts and spans, and the ongoing disruptions."""
 
+import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from itertools import pairwise
@@ -7,16 +9,22 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, average_present
-from splitcast.history.periods import mark_periods
+from splitcast.history.arrays import Booleans, Floats, Integers, average_present
+from splitcast.history.periods import find_period_starts, mark_periods
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause
+from splitcast.history.screening.rules import UNKNOWN_NOISE
+from splitcast.history.screening.shifts import LevelState, Shift
 from splitcast.history.time_grid import DAY_S, HOUR_S
+from splitcast.region.manifest import Quantity
 
 STALE_AFTER_S = 900
 WARM_UP_DAYS = 1.5
 MIN_CONSTANT_ROWS = 16
 MIN_PERIOD_ROWS = 4  # rows with readings that prove a period
+UNDECIDED_ZEROS_S = (
+    6 * HOUR_S
+)  # after which an undeclared stop of one detector counts as its failure
 
 
 class Span(NamedTuple):
@@ -28,9 +36,19 @@ class Span(NamedTuple):
 @dataclass(frozen=True, slots=True)
 class ScreeningReport:
     masked_counts: dict[str, int]  # readings of the last 24 hours, by cause
-    scale_factor: float | None  # by which the whole feed is wrong now
+    scale_factors: dict[Quantity, float]  # by which the whole feed is wrong now
     last_wrong_scale_time: int | None  # of the last 24 hours
     reading_period_s: int | None  # the spacing of the newest readings, if above the interval
+
+
+class Disruption(NamedTuple):
+    """An ongoing shift of the site, or declared events, or both."""
+
+    first_rows: Integers  # [D]
+    is_site_wide: bool
+    is_declared: Booleans  # [D]
+    may_be_wrong: Booleans  # [D, 1] a wrong unit would look the same, unless the neighbors share it
+    may_have_ended: Booleans  # [D, 3] the horizon is after the declared end
 
 
 class FeedHealth:
@@ -58,25 +76,110 @@ class FeedHealth:
         )
         is_constant = (run[0] > 0) & (run == run[0]).all(axis=0)
         observed_days = readings.get_observed_days()
-        next_hour = self._stop_row + np.arange(hour_rows)
-        is_planned = np.zeros(len(columns), np.bool_)
-        if screener.periods:
-            for kind in ("closure", "event"):
-                is_planned |= mark_periods(screener.periods, kind, next_hour, len(columns)).any(0)
-        self.flags: dict[str, Booleans] = {
+        is_dead = newest == Cause.DEAD
+        stop_ages_s = origin - screener.state.stop_times
+        self.may_be_closed: Booleans = is_dead & (stop_ages_s < UNDECIDED_ZEROS_S)
+        self._flags: dict[str, Booleans] = {
             "stale": is_present[: max(2, STALE_AFTER_S // interval_s)].sum(axis=0) == 0,
-            "stuck": (newest == Cause.STUCK) | (newest == Cause.DEAD) | is_constant,
+            "stuck": (newest == Cause.STUCK) | is_dead | is_constant,
             "implausible": (newest == Cause.EXCESS) | (newest == Cause.WRONG_SCALE),
+            "undecided": self.may_be_closed,
             "closed": is_closed,
-            "planned": is_planned,
             "warming_up": observed_days < min(WARM_UP_DAYS, readings.window_days / 2),
             "no_readings": observed_days == 0,
         }
-        # The highest forecast of each detector; NaN for none.
-        self.limits: Floats = np.where(observed_days > 0, np.inf, np.nan).astype(np.float32)
-        if is_closed.any():
+        # [D] The hour before the origin has readings of a disruption, which the model does not see.
+        self.is_recovering: Booleans | None = None
+        if (is_unlearned := (causes == Cause.PLANNED) | (causes == Cause.SHIFTED)).any():
+            self.is_recovering = is_unlearned.any(axis=0) & (newest == Cause.NONE)
+        self.readings_end = min(self._stop_row, screened_stop_row) * interval_s
+        self.disruptions: dict[Quantity, Disruption] = {}
+        self.open_shares: Floats | None = None  # [D, 3] of each label, outside declared closures
+        self._is_unexplained: Booleans | None = None  # [D] in a shift without evidence of traffic
+        self._flag_lists: dict[bool, dict[str, list[str]]] = {}
+        shifts = self._get_shifts() if is_present.any() else {}
+        if screener.periods or shifts:
+            self._add_disruptions(shifts, self._stop_row + np.arange(hour_rows))
+        # The highest forecast of each detector, NaN for none; None if no detector is restricted.
+        self.limits: Floats | None = None
+        is_restricted = is_closed | self.may_be_closed | self._flags["no_readings"]
+        if is_restricted.any() or self.open_shares is not None:
+            self.limits = np.where(observed_days > 0, np.inf, np.nan).astype(np.float32)
             levels = average_present(np.where(causes == Cause.CLOSED, values, np.nan))
             np.minimum(self.limits, np.fmax(levels, 0), out=self.limits, where=is_closed)
+        self.has_traffic: Booleans = ~is_closed[:, None]  # [D, 1 or 3]
+        if self.open_shares is not None:
+            self.has_traffic = self.has_traffic & (self.open_shares > 0)
+
+    @property
+    def needs_neighbors(self) -> bool:
+        """Whether only the neighbors can tell if the site's shift is traffic."""
+        return self._is_unexplained is not None
+
+    def get_shift_start(self) -> int | None:
+        """Return the Unix time at which the site's ongoing shift began, or None."""
+        first_rows = [shift.first_row for shift in self._get_shifts().values()]
+        return min(first_rows) * self._readings.grid.interval_s if first_rows else None
+
+    def list_flags(self, detector_ids: Sequence[str], is_shared: bool) -> dict[str, list[str]]:
+        """Return the ids under each flag. is_shared: the neighbors' traffic has shifted too."""
+        if is_shared not in self._flag_lists:
+            masks = dict(self._flags)
+            if self._is_unexplained is not None:
+                flag = "disrupted" if is_shared else "undecided"
+                masks[flag] = masks[flag] | self._is_unexplained
+            self._flag_lists[is_shared] = {
+                flag: [detector_ids[index] for index in indices]
+                for flag, mask in masks.items()
+                if (indices := mask.nonzero()[0].tolist())
+            }
+        return self._flag_lists[is_shared]
+
+    @cached_property
+    def noise(self) -> Floats:
+        """[D]: the usual change between the square roots of consecutive readings of the target."""
+        reference = self._readings.screener.state.reference
+        assert reference is not None
+        noise = reference.noise[self.origin % DAY_S // HOUR_S]
+        return np.where(noise >= 0, noise, np.float32(UNKNOWN_NOISE))
+
+    def _get_shifts(self) -> dict[Quantity, Shift]:
+        state = self._readings.screener.state
+        levels: dict[Quantity, LevelState] = {"speed": state.speed_level}
+        levels[self._readings.target] = state.level
+        return {quantity: level.shift for quantity, level in levels.items() if level.shift}
+
+    def _add_disruptions(self, shifts: dict[Quantity, Shift], next_rows: Integers) -> None:
+        readings, flags, width = self._readings, self._flags, len(self.may_be_closed)
+        periods, grid = readings.screener.periods, readings.grid
+        label_rows = self._stop_row + grid.label_rows
+        is_closure = mark_periods(periods, "closure", next_rows, width)
+        flags["closed"] = flags["closed"] | is_closure[0]
+        is_planned = is_closure | mark_periods(periods, "event", next_rows, width)
+        flags["planned"] = is_planned.sum(axis=0) > 0
+        if is_closure.any():
+            is_open = ~mark_periods(periods, "closure", label_rows, width)
+            self.open_shares = is_open.mean(axis=0, dtype=np.float32).T
+        latest_row = self.readings_end // grid.interval_s - 1
+        event_rows = find_period_starts(periods, "event", latest_row, width)
+        is_declared = (event_rows <= latest_row) & ~flags["stale"]
+        has_ended = ~mark_periods(periods, "event", label_rows[0], width).T & is_declared[:, None]
+        flags["disrupted"] = np.zeros(width, np.bool_)
+        for quantity in {readings.target, "speed"} & readings.means.keys():
+            if (shift := shifts.get(quantity)) and shift.is_wrong:
+                flags["implausible"] = flags["implausible"] | (quantity != readings.target)
+            elif shift:
+                may_be_wrong = ~is_declared[:, None] & (shift.is_unit_sized > shift.is_explained)
+                self.disruptions[quantity] = Disruption(
+                    np.full(width, shift.first_row), True, is_declared, may_be_wrong, has_ended
+                )
+                flags["disrupted"] |= is_declared | shift.is_explained
+            elif is_declared.any():
+                self.disruptions[quantity] = Disruption(
+                    event_rows, False, is_declared, np.zeros_like(has_ended), has_ended
+                )
+        if any(item.is_site_wide for item in self.disruptions.values()):
+            self._is_unexplained = ~flags["disrupted"]
 
     @cached_property
     def report(self) -> ScreeningReport:
@@ -92,7 +195,11 @@ class FeedHealth:
             masked_counts={
                 cause.name.lower(): counts[cause] for cause in Cause if cause >= FIRST_SUSPECT
             },
-            scale_factor=readings.screener.state.scale.get_factor(),
+            scale_factors={
+                quantity: math.exp(shift.get_offset())
+                for quantity, shift in self._get_shifts().items()
+                if shift.is_wrong
+            },
             last_wrong_scale_time=int(wrong_rows[-1]) * interval_s if len(wrong_rows) else None,
             reading_period_s=int(spacings[0]) * interval_s if is_periodic else None,
         )

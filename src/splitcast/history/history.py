@@ -107,7 +107,7 @@ class History:
         """Return [*end_times.shape, D]: the mean usable reading in the bin before each end time.
 
         The result is a new float32 array, NaN without a usable reading. quantity defaults to the
-        target. The readings of a closure or a declared event are usable only while it lasts.
+        target. The readings of a closure, an event or a shift are usable only while it lasts.
         """
         ring = self._readings.means.get(quantity or self.parameters.target)
         if ring is None:
@@ -132,10 +132,17 @@ class History:
         column = None if detector_id is None else self._columns[detector_id]
         return self._readings.read_actual_values(end_times // self.grid.interval_s - 1, column)
 
-    def find_planned_bins(self, end_times: Integers) -> Booleans:
-        """Return [*end_times.shape, D]: the bins in a declared event, which are not trained on."""
-        rows = end_times // self.grid.interval_s - 1
-        return mark_periods(self._readings.screener.periods, "event", rows, len(self.detector_ids))
+    def find_unlearned_bins(self, end_times: Integers) -> Booleans:
+        """Return [*end_times.shape, D]: the bins that read_means shows, but that are no labels.
+
+        They end in a declared event, or in a shift of any quantity.
+        """
+        screener, rows = self._readings.screener, end_times // self.grid.interval_s - 1
+        is_unlearned = mark_periods(screener.periods, "event", rows, len(self.detector_ids))
+        for level in (screener.state.level, screener.state.speed_level):
+            if level.shift:
+                is_unlearned[rows >= level.shift.first_row] = True
+        return is_unlearned
 
     def get_observed_days(self) -> float:
         """Return the days of usable readings of the detector that has the most."""
@@ -145,38 +152,23 @@ class History:
         """Return [D]: the mean usable reading of the window, NaN if there is none."""
         return self._readings.get_mean_values()
 
-    def adjust_forecasts(self, origin: int, values: Floats) -> Floats:
-        """Return the forecasts [D, 3] of the target to serve at origin, given the model's values.
+    def get_detector_flags(self, origin: int, is_shared: bool = False) -> dict[str, list[str]]:
+        """Return the detector ids under each flag that applies at origin. Omits empty lists.
 
-        A closed road stays closed, a planned closure is 0 while it lasts, and a detector without
-        a usable reading is NaN.
+        is_shared is whether the neighbors' traffic has moved like the site's.
         """
-        health = self._get_health(origin)
-        values = np.minimum(values, health.limits[:, None])
-        periods = self._readings.screener.periods
-        if periods and self.parameters.target != "speed":
-            label_rows = origin // self.grid.interval_s + self.grid.label_rows
-            is_open = ~mark_periods(periods, "closure", label_rows, len(self.detector_ids))
-            values *= is_open.mean(axis=0).T
-        return values
-
-    def get_detector_flags(self, origin: int) -> dict[str, list[str]]:
-        """Return the detector ids under each flag that applies at origin. Omits empty lists."""
-        return {
-            flag: [self.detector_ids[index] for index in np.flatnonzero(mask)]
-            for flag, mask in self._get_health(origin).flags.items()
-            if mask.any()
-        }
+        return self.get_health(origin).list_flags(self.detector_ids, is_shared)
 
     def get_screening_report(self, origin: int) -> ScreeningReport:
         """Return what screening found in the day before origin."""
-        return self._get_health(origin).report
+        return self.get_health(origin).report
 
     def get_suspect_spans(self, detector_id: str, start: int, end: int) -> list[Span]:
         """Return the spans of suspect readings between the Unix times start and end."""
         return find_suspect_spans(self._readings, self._columns[detector_id], start, end)
 
-    def _get_health(self, origin: int) -> FeedHealth:
+    def get_health(self, origin: int) -> FeedHealth:
+        """Return the state of each detector at origin."""
         key, entry = (self.version, origin), self._health  # another thread may replace it
         if entry is None or entry[0] != key:
             entry = self._health = key, FeedHealth(self._readings, origin)

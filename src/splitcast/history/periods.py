@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from splitcast.history.arrays import Booleans, Integers
+from splitcast.history.ring import NO_ROW
 from splitcast.region.annotations import Annotation, Kind
 
 
@@ -42,3 +43,12 @@ def mark_periods(periods: frozenset[Period], kind: Kind, rows: Integers, width: 
             indices = np.flatnonzero((rows >= period.first_row) & (rows < period.stop_row))
             mask[indices[:, None], list(period.columns)] = True
     return mask.reshape(*rows.shape, width)
+
+
+def find_period_starts(periods: frozenset[Period], kind: Kind, row: int, width: int) -> Integers:
+    """Return [width]: the first row of the periods of that kind that contain row, or NO_ROW."""
+    first_rows = np.full(width, NO_ROW)
+    for period in periods:
+        if period.kind == kind and period.first_row <= row < period.stop_row:
+            np.minimum.at(first_rows, list(period.columns), period.first_row)
+    return first_rows

@@ -8,6 +8,8 @@ from numpy.typing import DTypeLike, NDArray
 
 from splitcast.history.arrays import Integers
 
+NO_ROW = np.iinfo(np.int64).max  # later than every row
+
 
 class Ring:
     """The capacity rows that end with latest_row. Every other row reads as fill_value.

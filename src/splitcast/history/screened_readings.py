@@ -5,12 +5,11 @@ from collections.abc import Mapping
 import numpy as np
 
 from splitcast.history.arrays import Floats, Integers, average_present, average_trailing_rows
-from splitcast.history.periods import Period
-from splitcast.history.ring import Ring
+from splitcast.history.periods import Period, find_period_starts
+from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
 from splitcast.history.screening.screener import BLOCK_SIZE, Screener
 from splitcast.history.screening.snapshot import Snapshot
-from splitcast.history.screening.state import NOT_CLOSED
 from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
 from splitcast.region.manifest import Quantity, RegionParameters
 
@@ -22,23 +21,27 @@ class ScreenedReadings:
     """Call write_rows, then update_means. Other threads may read meanwhile."""
 
     def __init__(self, parameters: RegionParameters, grid: TimeGrid, nearby: Integers) -> None:
-        self.grid, self._target, self._width = grid, parameters.target, len(nearby)
+        self.grid, self.target, self._width = grid, parameters.target, len(nearby)
         self._rows_per_day = DAY_S // grid.interval_s
         self.window_days = parameters.history_days
         self.window_rows = parameters.history_days * self._rows_per_day
         self._run_rows = max(6, HOUR_S // grid.interval_s)
         # One more day, because screening can resume only at the start of the window's first day.
         self.targets = Ring(self.window_rows + self._rows_per_day, self._width, np.float32)
-        self._readings: dict[Quantity, Ring] = {self._target: self.targets}
+        self._readings: dict[Quantity, Ring] = {self.target: self.targets}
         self.means: dict[Quantity, Ring] = {}  # of the bin that ends with each row
         self._hour_bins = max(1, HOUR_S // grid.bin_s)
         bin_count = self.window_rows // grid.rows_per_bin + self._hour_bins
         self.hour_means = Ring(bin_count, self._width, np.float32)  # that end with each bin
-        self.screener = Screener(grid, self._target, self._readings, nearby)
+        self.screener = Screener(grid, self.target, self._readings, nearby)
         self.snapshot: Snapshot | None = None  # for the first update_means, after all write_rows
         self._changed_row: int | None = None
-        self._first_row = NOT_CLOSED
-        self._ongoing_rows = np.full(self._width, NOT_CLOSED)
+        self._first_row = NO_ROW
+        self._ongoing_rows = np.full(self._width, NO_ROW)
+        self._shift_rows = (
+            NO_ROW,
+            NO_ROW,
+        )  # from which shifts of the target and of speed are visible
 
     def write_rows(self, rows: Integers, values: Mapping[Quantity, Floats]) -> bool:
         """Merge values [len(rows), D] of at most one day. Return false if all have expired."""
@@ -60,7 +63,7 @@ class ScreenedReadings:
             if quantity not in self._readings:
                 continue
             ring = self._readings[quantity]
-            if quantity != self._target:
+            if quantity != self.target:
                 update = np.where(update > MAX_COVARIATE, np.float32(np.nan), update)
             if rows[0] <= ring.latest_row or not is_present.all():
                 update = np.where(is_present, update, ring.read_rows(rows))
@@ -91,16 +94,20 @@ class ScreenedReadings:
             self._restore_snapshot(self.snapshot)
         self.screener.screen_from(self._changed_row)
         self.snapshot = self._changed_row = None
-        # A closure or an event is visible to the model while it lasts, and hidden afterwards.
+        # A closure, an event or a shift is visible while it lasts, and hidden afterwards.
         latest_row = self.targets.latest_row
         ongoing_rows = self.screener.state.closed_rows - self._run_rows
-        for period in self.screener.periods:
-            if period.kind == "event" and period.first_row <= latest_row < period.stop_row:
-                columns = list(period.columns)
-                ongoing_rows[columns] = np.minimum(ongoing_rows[columns], period.first_row)
+        if periods := self.screener.periods:
+            event_rows = find_period_starts(periods, "event", latest_row, self._width)
+            np.minimum(ongoing_rows, event_rows, out=ongoing_rows)
         toggled = np.minimum(ongoing_rows, self._ongoing_rows)[ongoing_rows != self._ongoing_rows]
         self._ongoing_rows = ongoing_rows
-        start = toggled.min(initial=changed_row - self._run_rows)
+        start = int(toggled.min(initial=changed_row - self._run_rows))
+        state = self.screener.state
+        shift_rows = state.level.visible_row, state.speed_level.visible_row
+        for row, previous_row in zip(shift_rows, self._shift_rows, strict=True):
+            start = start if row == previous_row else min(start, row, previous_row)
+        self._shift_rows = shift_rows
         stop = latest_row + self.grid.rows_per_bin
         for ring in self.means.values():
             ring.advance_to(stop - 1)
@@ -108,7 +115,7 @@ class ScreenedReadings:
         block_rows = max(2 * self._run_rows, BLOCK_SIZE // self._width)
         for row in range(max(start, latest_row + 1 - self.window_rows), stop, block_rows):
             self._write_means(row, min(row + block_rows, stop))
-            if self._target in self.means:
+            if self.target in self.means:
                 self._write_hour_means(row, min(row + block_rows, stop))
 
     def read_causes(self, start: int, stop: int, column: int | None = None) -> Causes:
@@ -168,7 +175,7 @@ class ScreenedReadings:
             self._changed_row = row if self._changed_row is None else min(row, self._changed_row)
 
     def _add_quantity(self, quantity: Quantity) -> None:
-        dtype = np.float32 if quantity == self._target else np.float16
+        dtype = np.float32 if quantity == self.target else np.float16
         self._readings.setdefault(quantity, Ring(self.targets.capacity, self._width, dtype))
         self.means[quantity] = Ring(
             self.window_rows + self.grid.rows_per_bin - 1, self._width, dtype
@@ -180,16 +187,23 @@ class ScreenedReadings:
         causes = self.read_causes(start - margin, stop)
         is_hidden = causes != Cause.NONE
         if self._ongoing_rows.min() < stop:
-            is_hidden &= (causes >= FIRST_SUSPECT) | (rows[:, None] < self._ongoing_rows)
+            is_hidden &= (causes >= Cause.SHIFTED) | (rows[:, None] < self._ongoing_rows)
+        if self._shift_rows[0] < stop:
+            is_hidden &= (causes != Cause.SHIFTED) | (rows[:, None] < self._shift_rows[0])
         for quantity, ring in self.means.items():
             values = self._readings[quantity].read_rows(rows).astype(np.float32, copy=False)
             values[is_hidden] = np.nan
+            if quantity == "speed" != self.target:
+                speed_causes = self.screener.speed_causes.read_rows(rows)[:, 0]
+                if speed_causes.any():
+                    is_visible = (speed_causes == Cause.SHIFTED) & (rows >= self._shift_rows[1])
+                    values[(speed_causes != Cause.NONE) & ~is_visible] = np.nan
             ring.write_rows(rows[margin:], average_trailing_rows(values, margin + 1, 1))
 
     def _write_hour_means(self, start: int, stop: int) -> None:
         """Rewrite the hours that contain the means of rows start to stop."""
         rows_per_bin, margin = self.grid.rows_per_bin, self._hour_bins - 1
         bins = np.arange(start // rows_per_bin - margin, (stop - 1) // rows_per_bin + 1 + margin)
-        means = self.means[self._target].read_rows((bins + 1) * rows_per_bin - 1)
+        means = self.means[self.target].read_rows((bins + 1) * rows_per_bin - 1)
         hour_means = average_trailing_rows(means, self._hour_bins, self._hour_bins / 2)
         self.hour_means.write_rows(bins[margin:], hour_means)

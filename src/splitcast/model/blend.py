@@ -48,6 +48,7 @@ class Blend:
         for origin in [origin for origin in self.pending if origin <= newest]:
             _, (frozen, online), (below, above) = self.pending.pop(origin)
             labels, week_earlier = history.read_means(origin + grid.label_ends_s - _LABEL_AGES_S)
+            labels[history.find_unlearned_bins(origin + grid.label_ends_s)] = np.nan
             errors = np.where(find_copied_labels(labels, week_earlier), np.nan, labels - frozen)
             is_known = np.isfinite(errors)
             if not is_known.any():

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from splitcast.history.adjustments import Estimates, adjust_forecasts
 from splitcast.history.arrays import Booleans, Floats
 from splitcast.history.history import History
 from splitcast.model import network
@@ -14,6 +15,7 @@ from splitcast.model.features import Inputs
 from splitcast.model.network import MemberInputs, Pairs, Slots, Weights
 from splitcast.model.parameters import select_member
 from splitcast.model.samples import SampleReader
+from splitcast.model.shared_shift import is_shift_shared
 from splitcast.model.split_network import SplitNetwork, arrange_slots, pack_embeddings
 
 MAX_ROUNDED_COUNT = 10  # vehicles per label
@@ -29,6 +31,7 @@ class Prediction:
     lower: Floats  # the bounds of an 80% interval
     upper: Floats
     speed: Floats | None  # None if the readings have no speed
+    detector_flags: dict[str, list[str]]
     members: MemberForecasts | None = None
 
 
@@ -135,11 +138,17 @@ class Forecaster:
             disagreements = compute_disagreements(encoding.embeddings, neighbor_embeddings)
             is_used = neighbor_mask & ~(disagreements > self._disagreement_limits)
             embeddings = arrange_slots(neighbor_embeddings[:, None], is_used[:, None])
-            prediction = self._compute_prediction(encoding.live, embeddings)
+            live = encoding.live
+            is_shared = live.reader.history.get_health(live.origin).needs_neighbors and (
+                is_shift_shared(encoding.embeddings, neighbor_embeddings * neighbor_mask[:, None])
+            )
+            prediction = self._compute_prediction(live, embeddings, is_shared)
             self._predictions = [(key, prediction), *entries][:CACHED_PREDICTION_COUNT]
         return prediction
 
-    def _compute_prediction(self, live: LiveInputs, embeddings: Floats) -> Prediction:
+    def _compute_prediction(
+        self, live: LiveInputs, embeddings: Floats, is_shared: bool
+    ) -> Prediction:
         slots = Slots(network.mask_slots(embeddings, _ALL_ALLOWED)) if embeddings.any() else None
         (frozen, state), (online, _) = (
             network.forecast_values(weights, live.member_inputs, attention, slots)
@@ -157,14 +166,13 @@ class Forecaster:
             rows_per_bin = history.grid.rows_per_bin
             counts = values * rows_per_bin
             np.divide(np.rint(counts), rows_per_bin, values, where=counts < MAX_ROUNDED_COUNT)
-        values = history.adjust_forecasts(live.origin, np.ascontiguousarray(values.T))
-        return Prediction(
-            values=values,
-            lower=np.maximum(values - sides[0].T, 0),
-            upper=values + sides[1].T,
-            speed=values if self._network.target == "speed" else live.speed,
-            members=MemberForecasts(live.origin, members, sides),
+        values = np.ascontiguousarray(values.T)
+        lower, upper = np.maximum(values - sides[0].T, 0), values + sides[1].T
+        estimates, detector_flags, is_overridden = adjust_forecasts(
+            history, live.origin, Estimates(values, lower, upper, live.speed), is_shared
         )
+        forecasts = None if is_overridden else MemberForecasts(live.origin, members, sides)
+        return Prediction(*estimates, detector_flags, forecasts)
 
 
 def _join_blocks(values: Floats) -> Floats:

@@ -54,8 +54,8 @@ class SampleReader:
         target = self.history.parameters.target
         window = read_window(self, target, origins, self._training_lags, hidden_s)
         window.labels[:, :, ~self._layout.is_scored] = np.nan
-        is_planned = self.history.find_planned_bins(origins[:, None] + self.grid.label_ends_s)
-        window.labels[self._order_columns(is_planned)] = np.nan
+        is_unlearned = self.history.find_unlearned_bins(origins[:, None] + self.grid.label_ends_s)
+        window.labels[self._order_columns(is_unlearned)] = np.nan
         return build_inputs(window, self.means, self._layout.block_count)
 
     def _order_columns(self, values: Floats) -> Floats:

@@ -47,7 +47,7 @@ class DigestForecaster(Forecaster):
         self, encoding: LiveEncoding, neighbor_embeddings: Floats, neighbor_mask: Booleans
     ) -> Prediction:
         values = np.zeros((len(self._site.detectors), len(HORIZONS_MIN)), np.float32)
-        return Prediction(values, values, values, None)
+        return Prediction(values, values, values, None, {})
 
 
 class DigestModel(SiteModel):

@@ -16,8 +16,17 @@ MAX_LISTED_DETECTORS = 5
 FLAG_PROBLEMS = {
     "stuck": ("detectors_stuck", "repeat one value or read zero; their readings are masked"),
     "implausible": ("detectors_implausible", "report implausible values, which are masked"),
+    "undecided": (
+        "detectors_undecided",
+        "show a sudden change that is either traffic or a fault",
+    ),
+    "disrupted": ("traffic_disrupted", "show a sudden change of traffic, which forecasts follow"),
     "stale": ("detectors_silent", "have stopped reporting"),
 }
+SHIFT_REMEDY = (
+    "check the roads and the feed; declare a closure or an event with `splitcast site plan`, or a "
+    "lasting level with `site confirm-level`"
+)
 
 
 class FeedMonitor:
@@ -74,6 +83,11 @@ def list_detector_problems(
             if (omitted_count := len(detector_ids) - MAX_LISTED_DETECTORS) > 0:
                 listed += f" and {omitted_count:,} more"
             remedy = "check those detectors and the feed; /v1/forecast lists all in detector_flags"
-            is_routine = flag != "implausible" and len(detector_ids) < FAILED_SHARE * detector_count
+            is_routine = (
+                flag in ("stuck", "stale") and len(detector_ids) < FAILED_SHARE * detector_count
+            )
+            if flag in ("undecided", "disrupted"):
+                remedy = SHIFT_REMEDY
+                is_routine = flag == "disrupted"
             message = f"detectors {condition}: {listed}"
             yield Problem(code, "info" if is_routine else "warning", message, remedy)

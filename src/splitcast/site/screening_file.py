@@ -15,7 +15,7 @@ from splitcast.region.files import PRIVATE_MODE, replace_file
 from splitcast.storage.readings import ReadingStore
 
 SCREENING_FILE = "screening.msgpack"
-SCREENING_VERSION = 4  # raise it when a rule or the snapshot's layout changes
+SCREENING_VERSION = 5  # raise it when a rule or the snapshot's layout changes
 CHECKSUM_SIZE = 8
 # After midnight UTC, so that late readings are in, and colocated sites do not write together.
 MIN_DELAY_S, DELAY_RANGE_S = 900, 2400

@@ -21,7 +21,7 @@ class ScreeningMonitor:
         self._directory, self._file, self._get_history = directory, screening_file, get_history
         self._applied_version: object = None
         self._annotation_error: str | None = None
-        self._report = ScreeningReport({}, None, None, None)
+        self._report = ScreeningReport({}, {}, None, None)
         self._lock = threading.Lock()
 
     def apply_annotations(self) -> None:
@@ -49,17 +49,17 @@ class ScreeningMonitor:
         status.add_problems(self._list_problems(self._report))
 
     def _list_problems(self, report: ScreeningReport) -> Iterator[Problem]:
-        if (factor := report.scale_factor) is not None:
-            factor = float(f"{factor:.2g}")  # a read token gets this text
+        for quantity, exact_factor in report.scale_factors.items():
+            factor = float(f"{exact_factor:.2g}")  # a read token gets this text
             size = "near zero" if factor < 0.005 else f"about {factor:g} times their usual level"
             yield Problem(
                 "wrong_scale",
                 "warning",
-                f"the readings of the whole site have stepped to {size}, and are masked",
+                f"the {quantity} readings of the whole site have stepped to {size}, and are masked",
                 "check the feed's unit and period; if they are right, use `splitcast site "
                 "confirm-level`",
             )
-        elif report.last_wrong_scale_time is not None:
+        if report.last_wrong_scale_time is not None and not report.scale_factors:
             last_time = format_timestamp(report.last_wrong_scale_time)
             message = f"the whole site's readings were in a wrong unit until {last_time}"
             yield Problem("wrong_scale", "info", message, "send that period again, if you can")

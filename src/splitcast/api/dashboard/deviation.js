@@ -41,6 +41,10 @@ export function computeDeviations(forecast, horizonIndex) {
   for (const [flag, flaggedIds] of Object.entries(forecast.detector_flags ?? {})) {
     for (const id of flaggedIds) deviations.get(id).flags.push(flag);
   }
+  for (const id of forecast.detector_flags?.closed ?? []) {
+    const deviation = deviations.get(id);
+    if (deviation.value === null) Object.assign(deviation, { ratio: -1, level: "below" });
+  }
   return deviations;
 }
 

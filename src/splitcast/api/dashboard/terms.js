@@ -5,6 +5,8 @@ const FLAGS = {
   no_readings: ["No readings", "warning"],
   stuck: ["Stuck detector", "warning"],
   implausible: ["Implausible readings", "warning"],
+  undecided: ["Sudden change: traffic or a fault", "warning"],
+  disrupted: ["Traffic disrupted", "bad"],
   closed: ["Road closed", "bad"],
   planned: ["Planned event", "neutral"],
   warming_up: ["Little history", "neutral"],

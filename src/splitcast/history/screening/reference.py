@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from splitcast.history.arrays import Booleans, Floats, compute_quantiles, replace_nan
-from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
+from splitcast.history.screening.causes import Cause, Causes
 from splitcast.region.manifest import Quantity
 
 HOURS = 24
@@ -18,21 +18,24 @@ MATURE_DAYS = 7  # before a detector has seen each weekday, its peak may be far 
 IMMATURE_CEILING_FACTOR = 3
 MIN_CEILING_HOURS = 20
 MAX_EXCESS_HOURS = 2  # nothing is learned from a day with more of them above the ceiling
+MAX_SHIFT_HOURS = 18
 
 
 class Tolerances(NamedTuple):
     spike_factor: float  # a smaller multiple of the preceding readings is no spike
     level_factor: float  # a larger multiple of the detector's peak needs confirmation
-    scale_up: float  # a larger site-wide step is a wrong unit
-    scale_down: float
+    shift_up: float  # a larger site-wide step is a shift
+    shift_down: float
+    unit_up: float  # a larger shift may be a wrong unit
+    unit_down: float
     min_noise: float  # in square roots of the unit
     is_count: bool
 
 
 TOLERANCES: dict[Quantity, Tolerances] = {
-    "flow": Tolerances(1.5, 2.5, 3.0, 4.0, 0.35, True),
-    "speed": Tolerances(1.5, 1.4, 1.4, 1.45, 0.0, False),
-    "occupancy": Tolerances(12.0, 8.0, 8.0, 8.0, 0.0, False),
+    "flow": Tolerances(1.5, 2.5, 1.6, 1.75, 3.0, 4.0, 0.35, True),
+    "speed": Tolerances(1.5, 1.4, 1.4, 1.25, 1.4, 1.45, 0.0, False),
+    "occupancy": Tolerances(12.0, 8.0, 8.0, 8.0, 8.0, 8.0, 0.0, False),
 }
 
 
@@ -45,6 +48,7 @@ class Statistics(NamedTuple):
     zero_rate: Floats
     floor: Floats  # the day's lowest reading, if it repeats
     is_excessive: Floats  # 1 in each hour of a day with over MAX_EXCESS_HOURS, else 0
+    speed: Floats  # the mean, if speed is present beside another target
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,10 +67,11 @@ class Reference:
     # constant for a failed lane reports it whenever the other lanes are empty, for any duration.
     floor: Floats
     was_excessive: Booleans  # [D] on one of the last three days
+    free_speed: Floats  # [1, D] if speed is present beside another target
 
 
-def summarize_day(values: Floats, causes: Causes, ceiling: Floats) -> Floats:
-    """Return the Statistics [6, hour, D] of a whole day's values and causes [row, D]."""
+def summarize_day(values: Floats, causes: Causes, speeds: Floats, ceiling: Floats) -> Floats:
+    """Return the Statistics [field, hour, D] of a whole day. Arrays are [row, D]."""
     rows_per_hour = len(values) // HOURS
     ones = np.ones(rows_per_hour, np.float32)
 
@@ -75,7 +80,10 @@ def summarize_day(values: Floats, causes: Causes, ceiling: Floats) -> Floats:
         return totals
 
     is_excessive = sum_hours(values > ceiling).sum(axis=0) > MAX_EXCESS_HOURS * rows_per_hour
-    is_learned = (causes < FIRST_SUSPECT) & (causes != Cause.PLANNED) & ~is_excessive
+    # A brief shift that recurs is normal, and the quantiles over the days ignore one that does not.
+    is_learned = causes == Cause.SHIFTED
+    is_learned &= is_learned.sum(axis=0) <= MAX_SHIFT_HOURS * rows_per_hour
+    is_learned = (is_learned | (causes <= Cause.CLOSED)) & ~is_excessive
     usable = np.where(is_learned, values, np.float32(np.nan))
     roots = np.sqrt(usable)
     changes = np.square(roots - np.roll(roots, 1, axis=0))
@@ -91,6 +99,7 @@ def summarize_day(values: Floats, causes: Causes, ceiling: Floats) -> Floats:
             zero_rate=np.where(counts > 0, sum_hours(values == 0) / sum_hours(values >= 0), np.nan),
             floor=np.where(has_floor, lowest, np.nan),
             is_excessive=np.tile(is_excessive.astype(np.float32), (HOURS, 1)),
+            speed=sum_hours(np.fmax(speeds, 0)) / sum_hours(speeds >= 0),
         )
     return np.array(statistics)
 
@@ -105,8 +114,8 @@ def build_reference(
 ) -> Reference:
     """Return the reference for a day.
 
-    summaries [day, 6, hour, D] are those of earlier days. is_same_type [day, hour] compares their
-    day type (weekend or workday) with this day's.
+    summaries [day, field, hour, D] are those of earlier days. is_same_type [day, hour] compares
+    their day type (weekend or workday) with this day's.
     Where they have no reading, previous is carried over, except for the detectors in is_reset [D].
     """
     days = Statistics(*summaries.swapaxes(0, 1))  # each [day, hour, D]
@@ -131,7 +140,9 @@ def build_reference(
         "zero_rate": _combine_adjacent_hours(np.fmax, zero_rate),
     }
     peak = np.where(is_mature, daily_peaks[-2:][0], np.nan)
+    free_speed = compute_quantiles(days.speed.reshape(-1, 1, len(peak)), (0.75,))[0]
     if previous is not None:
+        np.copyto(free_speed, previous.free_speed, where=np.isnan(free_speed) & ~is_reset)
         for name, values in hourly.items():
             np.copyto(values, getattr(previous, name), where=np.isnan(values) & ~is_reset)
         peak = np.where(is_reset, peak, np.fmax(peak, previous.peak))
@@ -154,6 +165,7 @@ def build_reference(
         ceiling=ceiling,
         floor=floor,
         was_excessive=was_excessive,
+        free_speed=free_speed,
     )
 
 

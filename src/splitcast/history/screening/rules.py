@@ -2,6 +2,7 @@
 
 Differences are measured between square roots, where the noise of a count is the same at any level.
 A comparison with NaN is false, so a rule without a reference masks nothing.
+`shares` is the part of its typical traffic that a detector is expected to have, at most 1.
 """
 
 import numpy as np
@@ -19,7 +20,7 @@ from splitcast.history.screening.reference import Reference, Tolerances
 EVIDENCE_PER_NAT = 16  # evidence is a negative log probability, as an integer
 RECENT_ROWS = 2
 SPIKE_DEVIATIONS = 4.5
-ERROR_CODES = (255, 511, 999, 1023, 4095, 9999)  # what overflowing or failed counters report
+ERROR_CODES = np.array([255, 511, 999, 1023, 4095, 9999], np.float32)  # of failed counters
 ERROR_CODE_DEVIATIONS = 2.0  # in either direction
 UNKNOWN_NOISE, UNKNOWN_NOISE_SPIKE_FACTOR = 0.7, 4.0  # before any history: Poisson, and a margin
 EXCESS_JUMP_FACTOR = 2.0  # times level_factor, above the highest level of that hour
@@ -55,17 +56,16 @@ class DetectorRules:
         self._stopped_limits = np.fmax(reference.low * (STOPPED_FRACTION * tolerances.is_count), 0)
         self._repeat_evidence = _convert_to_evidence(-np.log(reference.repeat_rate))
         # Half the Poisson exponent, since traffic is burstier; less where zeros are routine.
-        zero_nats = (
+        self._zero_nats = (
             reference.low / 2 if tolerances.is_count else NONCOUNT_ZERO_NATS * (reference.low > 0)
         )
         routine_nats = -np.log(np.where(reference.zero_rate > 0, reference.zero_rate, np.nan))
         self._max_zero_nats = np.fmin(routine_nats, np.inf)
-        self._zero_evidence = _convert_to_evidence(np.fmin(zero_nats, routine_nats))
 
     def find_spikes(
         self, values: Floats, hours: Integers, typical: Floats
-    ) -> tuple[Booleans, Floats]:
-        """Return is_spike, and each reading's jump away from typical, in units of noise.
+    ) -> tuple[Booleans, Booleans, Floats]:
+        """Return is_spike, is_error_code, and each jump away from typical, in units of noise.
 
         values starts RECENT_ROWS rows before hours.
         After a gap or an unusually low level, any level that is usual for the hour is no spike.
@@ -87,13 +87,11 @@ class DetectorRules:
                 expected * UNKNOWN_NOISE_SPIKE_FACTOR**0.5 + SPIKE_DEVIATIONS * UNKNOWN_NOISE
             )
             np.copyto(limits, default_limits, where=np.isnan(noise) & (expected > 0))
-        is_spike = roots > limits
-        if (is_large := values[RECENT_ROWS:] >= ERROR_CODES[0]).any():
-            is_large[is_large] = np.isin(values[RECENT_ROWS:][is_large], ERROR_CODES)
-            is_spike |= is_large & (
-                np.fmin(jumps, np.abs(roots - expected) / noise) > ERROR_CODE_DEVIATIONS
-            )
-        return is_spike, jumps
+        is_code = values[RECENT_ROWS:] >= ERROR_CODES[0]
+        if is_code.any():
+            is_code[is_code] = (values[RECENT_ROWS:][is_code, None] == ERROR_CODES).any(axis=1)
+            is_code &= np.fmin(jumps, np.abs(roots - expected) / noise) > ERROR_CODE_DEVIATIONS
+        return (roots > limits) | is_code, is_code, jumps
 
     def find_excess(
         self,
@@ -121,7 +119,13 @@ class DetectorRules:
         return is_excess
 
     def sum_repeat_evidence(
-        self, values: Floats, previous: Floats, hours: Integers, jumps: Floats, initial: Integers
+        self,
+        values: Floats,
+        previous: Floats,
+        hours: Integers,
+        jumps: Floats,
+        shares: Floats,
+        initial: Integers,
     ) -> tuple[Booleans, Integers]:
         """Return is_stuck, and the evidence [D] that the last run of equal values is no chance.
 
@@ -132,7 +136,9 @@ class DetectorRules:
         jump_evidence = np.fmin(
             np.fmax(jumps * jumps * (EVIDENCE_PER_NAT / 4), 0), MAX_JUMP_EVIDENCE
         )
-        terms = self._repeat_evidence[hours] * is_repeat
+        # Smaller values repeat more often.
+        terms = np.maximum(self._repeat_evidence[hours] - _convert_to_evidence(-np.log(shares)), 0)
+        terms *= is_repeat
         is_shared = is_repeat.sum(axis=1) > SITE_REPEAT_FRACTION * (values > 0).sum(axis=1)
         terms[is_shared] = np.minimum(terms[is_shared], self._site_repeat_evidence)
         terms += jump_evidence.astype(np.int32) * is_start
@@ -142,23 +148,21 @@ class DetectorRules:
         return is_stuck, np.minimum(evidence[-1], STUCK_EVIDENCE)
 
     def sum_zero_evidence(
-        self, values: Floats, due_counts: Floats, hours: Integers, initial: Integers
+        self, values: Floats, due_counts: Floats, hours: Integers, shares: Floats, initial: Integers
     ) -> tuple[Booleans, Integers]:
         """Return where traffic has stopped against expectation, and the evidence [D] at the end.
 
         due_counts is what the preceding reading suggests, which may be far above the low reference.
         """
-        limits = self._stopped_limits[hours]
+        limits = self._stopped_limits[hours] * shares
         is_zero = values <= limits
         is_stopped, final = np.zeros(values.shape, np.bool_), initial.copy()
         columns = np.flatnonzero(is_zero.any(axis=0) | (initial > 0))
         if len(columns):
-            terms = self._zero_evidence[:, columns][hours]
+            nats = self._zero_nats[:, columns][hours]
             if self._tolerances.is_count:
-                nats = np.minimum(
-                    due_counts[:, columns] / 2, self._max_zero_nats[:, columns][hours]
-                )
-                np.maximum(terms, _convert_to_evidence(nats), out=terms)
+                nats = np.fmax(nats * shares[:, columns], due_counts[:, columns] / 2)
+            terms = _convert_to_evidence(np.minimum(nats, self._max_zero_nats[:, columns][hours]))
             terms *= is_zero[:, columns]
             evidence = sum_runs(terms, (values > limits)[:, columns], initial[columns])
             is_stopped[:, columns] = evidence >= STOPPED_EVIDENCE

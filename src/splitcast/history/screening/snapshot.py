@@ -19,6 +19,7 @@ class Day(msgspec.Struct):
     checksum: int  # of the readings that screening has used
     indices: Integers  # flat, into [row, D]
     causes: Causes  # at indices
+    speed_causes: Causes  # [row, 1]
 
 
 class Snapshot(msgspec.Struct):

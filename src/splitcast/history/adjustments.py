@@ -1,0 +1,122 @@
+"""What is served in place of the model's forecast where the readings show no normal day.
+
+The model has seen few disruptions, and expects a return to the usual level. While one lasts, the
+forecast is the typical course of the day at the level of the newest readings.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from splitcast.history.arrays import Booleans, Floats, replace_nan
+from splitcast.history.baselines import compute_typical
+from splitcast.history.feed_health import Disruption, FeedHealth
+from splitcast.history.history import History
+from splitcast.region.manifest import Quantity
+
+BIN_WEIGHTS = np.array([1, 0.5, 0.25, 0.125], np.float32)  # newest first
+POOLING_COUNT = 15.0  # vehicles, at which a detector's own factor weighs as much as the site's
+MIN_EVENT_DEVIATIONS = 2.0  # of noise; a declared event that shows less is left to the model
+SPEED_ROOT_STEP = 0.1
+RECOVERY_WIDENING = 0.25  # of the interval, in the hour after a disruption
+# Half of an 80% interval, in square roots of the unit: counting noise, and a drift of the level.
+NOISE_FACTOR = 0.9
+DRIFTS = np.array([0.05, 0.07, 0.1], np.float32)  # by horizon, times the root of the forecast
+
+
+class Estimates(NamedTuple):
+    """Each is [D, 3], and NaN where it is unknown."""
+
+    values: Floats
+    lower: Floats  # the bounds of an 80% interval
+    upper: Floats
+    speed: Floats | None  # None if the readings have no speed
+
+
+class Adjusted(NamedTuple):
+    estimates: Estimates
+    detector_flags: dict[str, list[str]]
+    is_overridden: bool  # the values of some detectors are not the model's
+
+
+def adjust_forecasts(history: History, origin: int, model: Estimates, is_shared: bool) -> Adjusted:
+    """Return what to serve at origin. is_shared: the neighbors' traffic has moved like the site's.
+
+    A disruption is followed, a closed road has no flow and no speed, an undecided detector's
+    interval includes both explanations, and a detector without a usable reading is NaN.
+    """
+    health, target = history.get_health(origin), history.parameters.target
+    values, lower, upper, speed = model
+    if health.is_recovering is not None:
+        widening = health.is_recovering[:, None] * np.float32(RECOVERY_WIDENING)
+        lower = np.maximum(lower - widening * (values - lower), 0)
+        upper = upper + widening * (upper - values)
+    for quantity, disruption in health.disruptions.items():
+        followed, typical, is_followed = _follow_readings(history, health, quantity, disruption)
+        if quantity != target:
+            speed = None if speed is None else np.where(is_followed, followed, speed)
+            continue
+        noise = NOISE_FACTOR * health.noise[:, None] / np.float32(history.grid.rows_per_bin**0.5)
+        bounds = _compute_bounds(followed, noise)
+        is_open = disruption.may_have_ended | (disruption.may_be_wrong & (not is_shared))
+        values = np.where(is_followed, followed, values)
+        lower = np.where(is_followed, np.fmin(bounds[0], np.where(is_open, typical, np.nan)), lower)
+        upper = np.where(is_followed, np.fmax(bounds[1], np.where(is_open, typical, np.nan)), upper)
+    if health.limits is not None:
+        limited = np.minimum(values, health.limits[:, None])
+        if health.open_shares is not None:
+            is_open = health.open_shares > 0
+            limited *= np.where(is_open, 1, np.nan) if target == "speed" else health.open_shares
+        lower, upper = np.maximum(lower + (limited - values), 0), upper + (limited - values)
+        values, lower = limited, lower * ~health.may_be_closed[:, None]
+        if speed is not None:
+            speed = np.where(health.has_traffic, speed, np.float32(np.nan))
+    estimates = Estimates(values, lower, upper, values if target == "speed" else speed)
+    return Adjusted(
+        estimates, history.get_detector_flags(origin, is_shared), target in health.disruptions
+    )
+
+
+def _follow_readings(
+    history: History, health: FeedHealth, quantity: Quantity, disruption: Disruption
+) -> tuple[Floats, Floats, Booleans]:
+    """Return the forecasts [D, 3], the typical values [D, 3], and where the former apply [D, 1]."""
+    grid = history.grid
+    end_times = health.readings_end - grid.bin_s * np.arange(len(BIN_WEIGHTS))
+    means = history.read_means(end_times, quantity)
+    is_used = (end_times[:, None] - grid.bin_s) // grid.interval_s >= disruption.first_rows
+    is_used[0] = True
+    weights = BIN_WEIGHTS[:, None] * (is_used & (means >= 0))
+    all_typical = compute_typical(
+        history, np.concatenate([end_times, health.origin + grid.label_ends_s]), quantity=quantity
+    )
+    past, future = np.split(all_typical, [len(end_times)])
+    total_weights = weights.sum(axis=0)
+    with np.errstate(invalid="ignore", divide="ignore"):
+        recent = (np.fmax(means, 0) * weights).sum(axis=0) / total_weights
+        usual = (np.fmax(replace_nan(past, means), 0) * weights).sum(axis=0) / total_weights
+        replace_nan(usual, past[0])
+        future = replace_nan(future, usual).T
+        is_followed = np.abs(np.sqrt(recent) - np.sqrt(usual)) > MIN_EVENT_DEVIATIONS * health.noise
+        is_followed &= disruption.is_declared
+        if disruption.is_site_wide:
+            site_factor = np.nansum(recent) / usual.sum(where=recent >= 0)
+            pooled = site_factor * usual
+            if quantity == "flow":
+                counts = pooled * total_weights * grid.rows_per_bin
+                shares = np.where(is_followed, 1, counts / (counts + POOLING_COUNT))
+                recent = pooled + shares * (recent - pooled)
+            is_followed = replace_nan(recent, pooled) >= 0
+        # A read token gets the forecast, from which an exact level would reveal the readings.
+        is_target = quantity == history.parameters.target
+        step = health.noise / (2 * grid.rows_per_bin) ** 0.5 if is_target else SPEED_ROOT_STEP
+        recent = np.square(np.rint(np.sqrt(recent) / step) * step)
+        # A drop removes a share of the usual traffic, and a surge adds to it.
+        factors, surpluses = np.fmin(recent / usual, 1), np.fmax(recent - usual, 0)
+    followed: Floats = (future * factors[:, None] + surpluses[:, None]).astype(np.float32)
+    return followed, future, is_followed[:, None]
+
+
+def _compute_bounds(values: Floats, noise: Floats) -> tuple[Floats, Floats]:
+    roots, widths = np.sqrt(values), np.sqrt(noise * noise + DRIFTS * DRIFTS * values)
+    return np.square(np.maximum(roots - widths, 0)), np.square(roots + widths)

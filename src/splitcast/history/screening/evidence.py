@@ -1,0 +1,62 @@
+"""What the readings of a shift say about its cause. An offset is the logarithm of its factor."""
+
+import math
+from collections.abc import Mapping
+
+import numpy as np
+
+from splitcast.history.arrays import Floats, average_present
+from splitcast.history.ring import Ring
+from splitcast.region.manifest import Quantity
+
+COUNTING_PERIODS_S = (30, 60, 300, 900, 3600)  # that feeds state counts or rates for
+MAX_FACTOR_ERROR = math.log(2)  # between a shift and the unit factor that explains it
+MIN_MULTIPLE_SHARE = 0.85
+MIN_MULTIPLE_NATS = 12.0  # negative log probability that so many counts are multiples by chance
+# Flow is proportional to occupancy times speed.
+FLOW_EXPONENTS: dict[Quantity, int] = {"flow": 1, "occupancy": -1, "speed": -1}
+
+
+def find_rescaling(
+    flows: Ring, row: int, prior_rows: range, offset: float, interval_s: int
+) -> bool:
+    """Return whether the counts of row are whole counts times a unit factor near the offset."""
+    counts = flows.read_rows(np.array([row]))
+    counts = counts[counts > 0]
+    for factor in (period_s / interval_s for period_s in COUNTING_PERIODS_S):
+        if factor == 1 or abs(math.log(factor) - offset) > MAX_FACTOR_ERROR or not len(counts):
+            continue
+        if _compute_whole_share(counts / factor) < MIN_MULTIPLE_SHARE:
+            continue
+        if factor > 1:
+            if len(counts) * MIN_MULTIPLE_SHARE * math.log(factor) >= MIN_MULTIPLE_NATS:
+                return True
+        elif _compute_whole_share(counts) < 0.7:
+            prior = flows.read_rows(np.array(prior_rows))
+            if (prior > 0).any() and _compute_whole_share(prior[prior > 0]) >= MIN_MULTIPLE_SHARE:
+                return True
+    return False
+
+
+def is_explained_by_others(
+    readings: Mapping[Quantity, Ring],
+    quantity: Quantity,
+    row: int,
+    prior_rows: range,
+    offset: float,
+) -> bool:
+    """Return whether the other quantities have changed since prior_rows as the offset requires."""
+    residual = FLOW_EXPONENTS[quantity] * offset
+    for other, ring in list(readings.items()):
+        if other != quantity:
+            values = ring.read_rows(np.array([row, *prior_rows])).astype(np.float32)
+            present, prior = values[0], average_present(values[1:])
+            is_known = (present >= 0) & (prior >= 0)
+            totals = float(present[is_known].sum()), float(prior[is_known].sum())
+            if min(totals) > 0:
+                residual += FLOW_EXPONENTS[other] * math.log(totals[0] / totals[1])
+    return abs(residual) < abs(offset) / 3
+
+
+def _compute_whole_share(values: Floats) -> float:
+    return float((np.abs(values - np.rint(values)) < 0.01).mean())

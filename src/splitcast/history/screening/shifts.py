@@ -1,0 +1,302 @@
+"""Finds a shift: all detectors of a site step by one factor within minutes.
+
+The site's level is the logarithm of the median ratio of its readings to their typical values, and
+a step of that level starts a shift. A shift is traffic unless there is evidence of a fault:
+
+- the counts have become multiples of a unit factor;
+- nearly every detector reads next to nothing;
+- it is a rise as large as a unit factor, and no other quantity or declared event explains it.
+"""
+
+import math
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from splitcast.history.arrays import Booleans, Floats, compute_quantiles
+from splitcast.history.ring import NO_ROW, Ring
+from splitcast.history.screening.evidence import find_rescaling, is_explained_by_others
+from splitcast.history.screening.reference import TOLERANCES
+from splitcast.history.time_grid import DAY_S, HOUR_S
+from splitcast.region.manifest import Quantity
+
+MIN_DETECTORS = 3
+MIN_DETECTORS_FOR_DEAD_FEED = 12  # fewer may all lie on one closed road
+MIN_TYPICAL_COUNT = 2.0  # the ratio of a smaller count is mostly noise
+# Divided by the root of the expected count: 6 deviations of the step between two Poisson medians.
+NOISE_STEP = 10.0
+MIN_RATIO = 1e-3
+DEAD_LEVEL = math.log(0.04)  # a lower level is that of a dead feed or a closed road
+DROP_QUANTILE = 0.8  # a drop must include this fraction of the detectors
+MIN_BASELINE = -0.6  # times the unit step; a rise from a lower level may be a return to normal
+STEP_S = 600  # time constant of the level that a step is measured from
+MAX_GAP_S = HOUR_S
+EXAMINED_ROWS = 8  # at the start of a shift, for evidence
+BRIEF_S = 12 * HOUR_S
+ACCEPTANCE_S = DAY_S  # after which a shift smaller than a unit factor is the new level
+
+
+class Shift(NamedTuple):
+    first_row: int
+    baseline: float  # the level before it
+    row_count: int = 0
+    level_total: float = 0.0
+    is_unit_sized: bool = False  # as large as a wrong unit would make it
+    is_rescaled: bool = False
+    is_explained: bool = False  # by the other quantities
+    is_wrong: bool = False
+
+    def get_offset(self) -> float:
+        """Return the mean level above the baseline."""
+        return self.level_total / self.row_count - self.baseline
+
+
+class LevelState(NamedTuple):
+    row: int = 0  # of the last level
+    level: float = math.nan
+    recent_level: float = math.nan  # averaged over STEP_S
+    recent_volume: float = 0.0
+    has_reference: bool = False  # if not, levels are relative to 1 instead of the typical values
+    shift: Shift | None = None
+    visible_row: int = NO_ROW  # the first row of an ongoing or accepted shift
+
+
+class Verdicts(NamedTuple):
+    """Each is [row]."""
+
+    is_shifted: Booleans  # and followed
+    is_wrong: Booleans
+    is_drop: Booleans
+    factors: Floats  # of the typical values, that the site's traffic is at
+
+
+class _Sample(NamedTuple):
+    row: int
+    level: float
+    upper_level: float  # that DROP_QUANTILE of the detectors do not exceed
+    detector_count: int
+    volume: float  # logarithm of the mean typical count
+    noise_step: float  # that chance can explain
+    has_reference: bool
+    is_declared: bool
+
+
+class ShiftFinder:
+    """Tracks the level of one quantity. Steps are logarithms, in pairs of down and up."""
+
+    def __init__(self, quantity: Quantity, readings: Mapping[Quantity, Ring], interval_s: int):
+        self._quantity, self._readings, self._interval_s = quantity, readings, interval_s
+        tolerances = TOLERANCES[quantity]
+        self._is_count = tolerances.is_count
+        self._steps = math.log(tolerances.shift_down), math.log(tolerances.shift_up)
+        self._unit_steps = math.log(tolerances.unit_down), math.log(tolerances.unit_up)
+
+    def find_shifts(
+        self,
+        values: Floats,
+        typical: Floats,
+        first_row: int,
+        is_declared: list[bool],
+        state: LevelState,
+        is_confirmed: bool,
+    ) -> tuple[Verdicts, LevelState]:
+        """Return the verdicts on values [row, D], and the state after the last row.
+
+        If is_confirmed, an operator has vouched for the site, so rows without a reference pass.
+        """
+        verdicts = []
+        for sample in self._measure_levels(values, typical, first_row, is_declared, is_confirmed):
+            if sample is not None:
+                state = self._observe_sample(state, sample)
+            if (shift := state.shift) is not None:
+                is_wrong, is_drop = shift.is_wrong, shift.get_offset() < 0
+                has_factor = state.has_reference and not is_wrong
+                factor = math.exp(state.recent_level) if has_factor else 1.0
+                verdicts.append((not is_wrong, is_wrong, is_drop, factor))
+            elif sample and sample.has_reference and DEAD_LEVEL < sample.upper_level < 0:
+                verdicts.append((False, False, False, math.exp(sample.upper_level)))
+            else:
+                verdicts.append((False, False, False, 1.0))
+        columns = np.array(verdicts, np.float32).T
+        is_shifted, is_wrong_scale, is_lower = columns[:3] > 0
+        return Verdicts(is_shifted, is_wrong_scale, is_lower, columns[3]), state
+
+    def _measure_levels(
+        self,
+        values: Floats,
+        typical: Floats,
+        first_row: int,
+        is_declared: list[bool],
+        is_confirmed: bool,
+    ) -> list[_Sample | None]:
+        has_reference = np.asarray((typical >= 0).any(axis=1))
+        minimum = MIN_TYPICAL_COUNT if self._is_count else 1e-6
+        ratios = values / np.where(typical >= minimum, typical, np.float32(np.nan))
+        if not (is_confirmed or has_reference.all()):
+            # Raw medians are comparable only between rows with nearly the same detectors.
+            is_raw = ~has_reference & ((values > 0).mean(axis=1) >= DROP_QUANTILE)
+            ratios[is_raw] = values[is_raw]
+            typical = np.where(is_raw[:, None], values, typical)
+        is_known = ratios >= 0
+        counts = is_known.sum(axis=1).tolist()
+        medians, uppers = (x.tolist() for x in compute_quantiles(ratios.T, (0.5, DROP_QUANTILE)))
+        totals = [math.inf] * len(counts)
+        if self._is_count:
+            totals = typical.sum(axis=1, where=is_known).tolist()
+            if 0 in medians:  # the median of small counts says nothing about their level
+                means = np.minimum(ratios, 1).sum(axis=1, where=is_known) / np.maximum(counts, 1)
+                medians = [x or mean for x, mean in zip(medians, means.tolist(), strict=True)]
+        columns = (medians, uppers, counts, totals, has_reference.tolist(), is_declared)
+        return [
+            _Sample(
+                row,
+                math.log(max(median, MIN_RATIO)),
+                math.log(max(upper, median, MIN_RATIO)),
+                count,
+                math.log(max(total / count, 1)) if self._is_count else 0.0,
+                NOISE_STEP / math.sqrt(max(total, 1)),
+                *flags,
+            )
+            if count >= MIN_DETECTORS
+            else None
+            for row, (median, upper, count, total, *flags) in enumerate(
+                zip(*columns, strict=True), first_row
+            )
+        ]
+
+    def _observe_sample(self, state: LevelState, sample: _Sample) -> LevelState:
+        shift, visible_row = state.shift, state.visible_row
+        elapsed_s = (sample.row - state.row) * self._interval_s
+        is_comparable = elapsed_s <= MAX_GAP_S and sample.has_reference == state.has_reference
+        if shift is not None:
+            age_s = (sample.row - shift.first_row) * self._interval_s
+            is_further_step = sample.level > state.recent_level + self._unit_steps[1]
+            is_further_step &= shift.get_offset() > 0 and not shift.is_wrong
+            if is_further_step or self._has_ended(state, shift, sample):
+                # Without a reference, the step back would look like another shift.
+                shift, visible_row = None, NO_ROW
+                is_comparable &= sample.has_reference
+            elif age_s >= ACCEPTANCE_S and not (shift.is_unit_sized or shift.is_wrong):
+                shift = None
+        if shift is None:
+            shift = self._start_shift(state if is_comparable else None, sample)
+        if shift is not None:
+            shift, visible_row = self._extend_shift(shift, sample), shift.first_row
+        recent_level, recent_volume = sample.level, sample.volume
+        is_same_shift = (shift and shift.first_row) == (state.shift and state.shift.first_row)
+        if is_comparable and is_same_shift and sample.has_reference:
+            decay = math.exp(-elapsed_s / STEP_S)
+            recent_level += (state.recent_level - recent_level) * decay
+            recent_volume += (state.recent_volume - recent_volume) * decay
+        return LevelState(
+            sample.row,
+            sample.level,
+            recent_level,
+            recent_volume,
+            sample.has_reference,
+            shift,
+            visible_row,
+        )
+
+    def _start_shift(self, state: LevelState | None, sample: _Sample) -> Shift | None:
+        """state is None after a gap."""
+        level, (down, up), unit_up = sample.level, self._steps, self._unit_steps[1]
+        if not sample.has_reference:
+            if state is None:
+                return None
+            (down, up), before, baseline = self._unit_steps, state.level, state.level
+        elif state is None:  # the day may be a holiday
+            down, up, before, baseline = 2 * self._unit_steps[0], unit_up, 0.0, 0.0
+        else:
+            # Readings that only fail to follow the typical values have not stepped.
+            before, trend = state.recent_level, sample.volume - state.recent_volume
+            down, up = down + max(trend, 0), min(up + max(-trend, 0), unit_up)
+            baseline = min(max(before, MIN_BASELINE * unit_up), 0) if before > -2 * unit_up else 0.0
+        down, up = max(down, sample.noise_step), max(up, sample.noise_step)
+        is_rise = level > max(before, baseline) + up and level > 0.75 * self._steps[1]
+        is_drop = (
+            level < min(before, baseline) - down
+            and sample.upper_level < before - down / 2
+            and (level > baseline + DEAD_LEVEL or self._is_dead(sample, baseline))
+        )
+        if is_rise or is_drop:
+            return Shift(sample.row, baseline)
+        # Noise hides the step of a few vehicles, but not their common factor.
+        is_high = sample.has_reference and level > baseline + self._steps[1]
+        if is_high and self._is_rescaled(sample, None, baseline):
+            return Shift(sample.row, baseline, is_rescaled=True)
+        return None
+
+    def _extend_shift(self, shift: Shift, sample: _Sample) -> Shift:
+        """Return shift with sample added, and with the verdict on it."""
+        first_row, baseline, row_count, level_total, _, is_rescaled, is_explained, _ = shift
+        if sample.has_reference and row_count * self._interval_s >= BRIEF_S:
+            baseline = 0.0  # a long shift is measured from the typical level
+        row_count, level_total = row_count + 1, level_total + sample.level
+        offset, mean_offset = sample.level - baseline, level_total / row_count - baseline
+        unit_step = self._unit_steps[mean_offset > 0]
+        is_unit_sized = shift.is_unit_sized and abs(mean_offset) >= 0.85 * unit_step
+        if (sample.row - first_row) * self._interval_s <= STEP_S:
+            is_unit_sized |= abs(offset) >= unit_step
+        if row_count <= EXAMINED_ROWS and not is_rescaled:
+            is_rescaled = self._is_rescaled(sample, first_row, baseline)
+            is_explained = is_explained or is_explained_by_others(
+                self._readings, self._quantity, sample.row, self._find_prior_rows(first_row), offset
+            )
+        if offset > 0:
+            is_impossible = is_unit_sized and not is_explained
+        else:
+            is_impossible = self._is_dead(sample, baseline) and mean_offset < 0.85 * DEAD_LEVEL
+        is_wrong = is_rescaled or (is_impossible and not sample.is_declared)
+        return Shift(
+            first_row,
+            baseline,
+            row_count,
+            level_total,
+            is_unit_sized,
+            is_rescaled,
+            is_explained,
+            is_wrong,
+        )
+
+    def _has_ended(self, state: LevelState, shift: Shift, sample: _Sample) -> bool:
+        """A shift ends with a step back, or if its mean no longer proves it.
+
+        A brief or followed one also ends at a normal level. A long wrong one does not, as that may
+        be a quiet holiday.
+        """
+        size, is_rise = abs(shift.get_offset()), shift.get_offset() > 0
+        sign, step = 2 * is_rise - 1, self._steps[is_rise]
+        offset = sign * (sample.level - shift.baseline)
+        step_back = sign * (state.level - sample.level)
+        if sample.has_reference != state.has_reference:
+            return True
+        if not shift.is_wrong:
+            is_back = step_back > max(0.6 * size, sample.noise_step) and offset < 1.25 * step
+            recent_offset = sign * (state.recent_level - shift.baseline)
+            highest_offset = min(offset + sample.noise_step / 4, max(offset, recent_offset))
+            return is_back or highest_offset < step / 2 or size < 0.85 * step
+        step = self._unit_steps[is_rise]
+        if shift.row_count * self._interval_s < BRIEF_S:
+            return (step_back > step / 2 and offset < 0.75 * step) or offset < step / 3
+        return step_back > min(0.6 * size, step) and offset < 0.75 * step
+
+    def _is_dead(self, sample: _Sample, baseline: float) -> bool:
+        is_large = sample.detector_count >= MIN_DETECTORS_FOR_DEAD_FEED
+        return is_large and sample.level < baseline + DEAD_LEVEL
+
+    def _is_rescaled(self, sample: _Sample, first_row: int | None, baseline: float) -> bool:
+        prior_rows = self._find_prior_rows(sample.row if first_row is None else first_row)
+        return self._is_count and find_rescaling(
+            self._readings[self._quantity],
+            sample.row,
+            prior_rows,
+            sample.level - baseline,
+            self._interval_s,
+        )
+
+    def _find_prior_rows(self, first_row: int) -> range:
+        """Return rows that precede a step, which may have taken STEP_S."""
+        count = -(-STEP_S // self._interval_s)
+        return range(first_row - 2 * count, first_row - count + 1)
