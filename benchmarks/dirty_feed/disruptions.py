@@ -63,7 +63,7 @@ class Score(NamedTuple):
     absolute_error: float
     coverage: float
     interval_score: float
-    flagged_share: float
+    undecided_share: float  # of the origins, at which most detectors are undecided or implausible
 
 
 def draw_spans(generator, dataset, day_rows, count):
@@ -183,9 +183,8 @@ class Experiment:
             shares = [(score.mean_error / changes).max() for score in (during, after)]
             description = f"error {shares[0]:.0%} of the change, afterwards {shares[1]:.0%}"
             figures = [(description, max(shares) <= MAX_ERROR_SHARE)]
-            if not case.is_shared:
-                flagged = during.flagged_share.min()
-                figures.append((f"flagged {flagged:.0%}", flagged == 1))
+            undecided = during.undecided_share.mean()
+            figures.append((f"undecided {undecided:.0%}", case.is_shared or undecided == 1))
             if case.quantity == case.target:
                 control = self.score_sites(
                     clean_run, self.clean, case.quantity, origins[1], site_columns

@@ -33,13 +33,14 @@ def compute_quantiles(values: Floats, fractions: tuple[float, ...]) -> list[Floa
 def fill_forward(values: NDArray[Any], is_set: Booleans, initial: NDArray[Any]) -> NDArray[Any]:
     """Return [1 + row, D]: initial [D], then for each row the last of values where is_set."""
     filled = np.concatenate([initial[None], values])
+    if is_set.all():
+        return filled
     # The gaps, ordered by column and row, so that each one's first row names its source.
     columns, rows = np.divmod(np.flatnonzero(~is_set.T), len(values))
-    if len(rows):
-        keys = columns * (len(values) + 1) + rows
-        is_first = np.concatenate([[True], keys[1:] != keys[:-1] + 1])
-        sources = rows[is_first][np.cumsum(is_first) - 1]
-        filled[rows + 1, columns] = filled[sources, columns]
+    keys = columns * (len(values) + 1) + rows
+    is_first = np.concatenate([[True], keys[1:] != keys[:-1] + 1])
+    sources = rows[is_first][np.cumsum(is_first) - 1]
+    filled[rows + 1, columns] = filled[sources, columns]
     return filled
 
 

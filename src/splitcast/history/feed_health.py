@@ -12,7 +12,7 @@ import numpy as np
 from splitcast.history.arrays import Booleans, Floats, Integers, average_present
 from splitcast.history.periods import find_period_starts, mark_periods
 from splitcast.history.screened_readings import ScreenedReadings
-from splitcast.history.screening.causes import FIRST_SUSPECT, Cause
+from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
 from splitcast.history.screening.rules import UNKNOWN_NOISE
 from splitcast.history.screening.shifts import LevelState, Shift
 from splitcast.history.time_grid import DAY_S, HOUR_S
@@ -59,21 +59,16 @@ class FeedHealth:
         interval_s, screener = readings.grid.interval_s, readings.screener
         self._stop_row = origin // interval_s
         hour_rows = max(2, HOUR_S // interval_s)
-        rows = self._stop_row - 1 - np.arange(hour_rows)
         screened_stop_row = screener.stop_row
-        values, causes = readings.targets.read_rows(rows), screener.causes.read_rows(rows)
-        is_present = (values >= 0) & (rows < screened_stop_row)[:, None]
-        # A lone spike is counted, but does not change what is known about its detector.
-        is_known = is_present & (causes != Cause.SPIKE)
-        is_excess = causes == Cause.EXCESS
-        is_known[:-1] &= ~is_excess[:-1] | is_excess[1:] | ~is_present[1:]
-        columns = np.arange(values.shape[1])
-        newest = causes[is_known.argmax(axis=0), columns] * is_known.any(axis=0)
+        # From the newest row backward.
+        run_rows = range(self._stop_row - max(MIN_CONSTANT_ROWS, hour_rows), self._stop_row)
+        run = readings.targets.read_rows(run_rows)[::-1]
+        values, causes = run[:hour_rows], screener.causes.read_rows(run_rows[-hour_rows:])[::-1]
+        is_present = values >= 0
+        is_present[: max(self._stop_row - screened_stop_row, 0)] = False
+        newest = _find_newest_causes(causes, is_present)
         is_closed = is_present.any(axis=0) & (screener.state.closed_rows < self._stop_row)
         # A constant that is usual for its detector is not masked, but still deserves a look.
-        run = readings.targets.read_rows(
-            self._stop_row - 1 - np.arange(max(MIN_CONSTANT_ROWS, hour_rows))
-        )
         is_constant = (run[0] > 0) & (run == run[0]).all(axis=0)
         observed_days = readings.get_observed_days()
         is_dead = newest == Cause.DEAD
@@ -90,7 +85,8 @@ class FeedHealth:
         }
         # [D] The hour before the origin has readings of a disruption, which the model does not see.
         self.is_recovering: Booleans | None = None
-        if (is_unlearned := (causes == Cause.PLANNED) | (causes == Cause.SHIFTED)).any():
+        if causes.any():
+            is_unlearned = (causes == Cause.PLANNED) | (causes == Cause.SHIFTED)
             self.is_recovering = is_unlearned.any(axis=0) & (newest == Cause.NONE)
         self.readings_end = min(self._stop_row, screened_stop_row) * interval_s
         self.disruptions: dict[Quantity, Disruption] = {}
@@ -184,11 +180,16 @@ class FeedHealth:
     @cached_property
     def report(self) -> ScreeningReport:
         readings, interval_s = self._readings, self._readings.grid.interval_s
-        rows = np.arange(self._stop_row - DAY_S // interval_s, self._stop_row)
-        causes = readings.read_causes(int(rows[0]), self._stop_row)
-        counts = np.bincount(causes[causes >= FIRST_SUSPECT], minlength=len(Cause)).tolist()
-        wrong_rows = rows[(causes == Cause.WRONG_SCALE).any(axis=1)]
-        present_rows = rows[(readings.targets.read_rows(rows) >= 0).any(axis=1)]
+        start = self._stop_row - DAY_S // interval_s
+        causes = readings.read_causes(start, self._stop_row)
+        indices = (causes.ravel() >= int(FIRST_SUSPECT)).nonzero()[0]
+        suspects = causes.take(indices)
+        counts = np.bincount(suspects, minlength=len(Cause)).tolist()
+        wrong_rows = start + indices[suspects == Cause.WRONG_SCALE] // causes.shape[1]
+        for row_count in (MIN_PERIOD_ROWS, len(causes)):  # the first suffices for most feeds
+            values = readings.targets.read_rows(range(self._stop_row - row_count, self._stop_row))
+            if len(present_rows := np.flatnonzero((values >= 0).any(axis=1))) >= MIN_PERIOD_ROWS:
+                break
         spacings = np.diff(present_rows[-MIN_PERIOD_ROWS:])
         is_periodic = len(spacings) == MIN_PERIOD_ROWS - 1 and 1 < spacings.min() == spacings.max()
         return ScreeningReport(
@@ -203,6 +204,19 @@ class FeedHealth:
             last_wrong_scale_time=int(wrong_rows[-1]) * interval_s if len(wrong_rows) else None,
             reading_period_s=int(spacings[0]) * interval_s if is_periodic else None,
         )
+
+
+def _find_newest_causes(causes: Causes, is_present: Booleans) -> Causes:
+    """[row, D] from the newest row backward -> [D]"""
+    if not causes.any():
+        return np.zeros(causes.shape[1], np.uint8)
+    # A lone spike is counted, but does not change what is known about its detector.
+    is_known = is_present & (causes != Cause.SPIKE)
+    is_excess = causes == Cause.EXCESS
+    is_known[:-1] &= ~is_excess[:-1] | is_excess[1:] | ~is_present[1:]
+    newest: Causes = causes[is_known.argmax(axis=0), np.arange(causes.shape[1])]
+    newest *= is_known.any(axis=0)
+    return newest
 
 
 def find_suspect_spans(readings: ScreenedReadings, column: int, start: int, end: int) -> list[Span]:

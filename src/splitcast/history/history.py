@@ -49,9 +49,8 @@ class History:
         try:
             for block in blocks:
                 rows, values = self._align_block(block)
-                day_starts = np.flatnonzero(
-                    np.diff(rows * self.grid.interval_s // DAY_S, prepend=-1)
-                )
+                days = rows * self.grid.interval_s // DAY_S
+                day_starts = [0, *(days[1:] != days[:-1]).nonzero()[0] + 1] if len(rows) else []
                 for start, stop in pairwise([*day_starts, len(rows)]):
                     day_values = {quantity: item[start:stop] for quantity, item in values.items()}
                     with self._write_lock:

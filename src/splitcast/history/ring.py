@@ -24,30 +24,42 @@ class Ring:
         self.latest_row = -1
         self._fill_value = fill_value
         self._lock = threading.Lock()
-        # The extra last row is never written, and is read for every row outside the window.
+        # The extra last row stands for every row outside the window.
         self._values = np.full((capacity + 1, width), fill_value, dtype)
 
     def advance_to(self, row: int) -> None:
         """Make row the latest row, unless a later one is."""
-        with self._lock:
-            if row > self.latest_row:
-                reused = np.arange(max(self.latest_row, row - self.capacity) + 1, row + 1)
-                self._values[reused % self.capacity] = self._fill_value
+        if row > self.latest_row:
+            with self._lock:
+                reused = range(max(self.latest_row, row - self.capacity) + 1, row + 1)
                 self.latest_row = row
+                self._values[self._find_indices(reused)] = self._fill_value
 
-    def read_rows(self, rows: Integers, column: int | None = None) -> NDArray[Any]:
+    def read_rows(self, rows: Integers | range, column: int | None = None) -> NDArray[Any]:
         """Return a new array [*rows.shape, width], or [*rows.shape, 1] for one column."""
         with self._lock:
-            is_inside = (self.latest_row - rows).view(np.uint64) < self.capacity
-            indices = np.where(is_inside, rows % self.capacity, self.capacity)
+            indices = self._find_indices(rows)
             if column is not None:
-                return self._values[indices, column, None]
+                return self._values[indices, column, None].copy()
+            if isinstance(indices, slice):
+                return self._values[indices].copy()
             return self._values.take(indices, axis=0)
 
-    def write_rows(self, rows: Integers, values: NDArray[Any]) -> None:
+    def write_rows(self, rows: Integers | range, values: NDArray[Any]) -> None:
         """Store values [len(rows), width]. Rows outside the window are ignored."""
-        is_inside = (self.latest_row - rows).view(np.uint64) < self.capacity
-        if not is_inside.all():
-            rows, values = rows[is_inside], values[is_inside]
         with self._lock:
-            self._values[rows % self.capacity] = values
+            self._values[self._find_indices(rows)] = values
+            self._values[self.capacity] = self._fill_value
+
+    def _find_indices(self, rows: Integers | range) -> Integers | slice:
+        """A range of consecutive rows is usually a slice, which is several times faster."""
+        if isinstance(rows, range):
+            start = rows.start % self.capacity
+            is_inside = (
+                self.latest_row - self.capacity < rows.start <= rows.stop <= self.latest_row + 1
+            )
+            if is_inside and start + len(rows) <= self.capacity:
+                return slice(start, start + len(rows))
+            rows = np.arange(rows.start, rows.stop)
+        ages = (self.latest_row - rows).view(np.uint64)
+        return np.where(ages < self.capacity, rows % self.capacity, self.capacity)

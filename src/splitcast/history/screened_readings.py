@@ -56,6 +56,8 @@ class ScreenedReadings:
             # The history is being replaced, so what its expired part taught may be wrong.
             self.screener.discard_checkpoints()
             self._changed_row = window_start
+        first_row, last_row = int(rows[0]), int(rows[-1])
+        span = range(first_row, last_row + 1) if last_row - first_row == len(rows) - 1 else rows
         for quantity, update in values.items():
             is_present = update >= 0
             if quantity not in self.means and is_present.any():
@@ -65,14 +67,14 @@ class ScreenedReadings:
             ring = self._readings[quantity]
             if quantity != self.target:
                 update = np.where(update > MAX_COVARIATE, np.float32(np.nan), update)
-            if rows[0] <= ring.latest_row or not is_present.all():
-                update = np.where(is_present, update, ring.read_rows(rows))
-            ring.advance_to(int(rows[-1]))
-            ring.write_rows(rows, update)
+            if first_row <= ring.latest_row or not is_present.all():
+                update = np.where(is_present, update, ring.read_rows(span))
+            ring.advance_to(last_row)
+            ring.write_rows(span, update)
         for ring in self._readings.values():
-            ring.advance_to(int(rows[-1]))
-        self._first_row = min(self._first_row, int(rows[0]))
-        self._invalidate_from(int(rows[0]))
+            ring.advance_to(last_row)
+        self._first_row = min(self._first_row, first_row)
+        self._invalidate_from(first_row)
         return True
 
     def set_periods(self, periods: frozenset[Period]) -> None:
@@ -89,7 +91,7 @@ class ScreenedReadings:
         """Screen the rows that changed, and recompute the means that depend on them."""
         if self._changed_row is None:
             return
-        changed_row = self._changed_row
+        changed_row, is_appended = self._changed_row, self._changed_row >= self.screener.stop_row
         if self.snapshot is not None:
             self._restore_snapshot(self.snapshot)
         self.screener.screen_from(self._changed_row)
@@ -102,7 +104,10 @@ class ScreenedReadings:
             np.minimum(ongoing_rows, event_rows, out=ongoing_rows)
         toggled = np.minimum(ongoing_rows, self._ongoing_rows)[ongoing_rows != self._ongoing_rows]
         self._ongoing_rows = ongoing_rows
-        start = int(toggled.min(initial=changed_row - self._run_rows))
+        new_rows = range(changed_row, latest_row + 1)
+        if not is_appended or self.screener.causes.read_rows(new_rows).any():
+            changed_row -= self._run_rows  # a run that is proven includes its first rows
+        start = int(toggled.min(initial=changed_row))
         state = self.screener.state
         shift_rows = state.level.visible_row, state.speed_level.visible_row
         for row, previous_row in zip(shift_rows, self._shift_rows, strict=True):
@@ -120,8 +125,10 @@ class ScreenedReadings:
 
     def read_causes(self, start: int, stop: int, column: int | None = None) -> Causes:
         """Return [stop - start, D]. A proven run of one value includes its first rows."""
-        rows = np.arange(start, stop + self._run_rows)
+        rows = range(start, max(stop, min(stop + self._run_rows, self.targets.latest_row + 1)))
         causes: Causes = self.screener.causes.read_rows(rows, column)
+        if not causes.any():
+            return causes[: stop - start]
         is_onset = causes[1:] != causes[:-1]
         onsets, columns = np.divmod(np.flatnonzero(is_onset), causes.shape[1])
         is_run = IS_RUN_CAUSE[causes[onsets + 1, columns]]
@@ -183,22 +190,22 @@ class ScreenedReadings:
 
     def _write_means(self, start: int, stop: int) -> None:
         margin = self.grid.rows_per_bin - 1
-        rows = np.arange(start - margin, stop)
+        span, rows = range(start - margin, stop), np.arange(start - margin, stop)
         causes = self.read_causes(start - margin, stop)
         is_hidden = causes != Cause.NONE
         if self._ongoing_rows.min() < stop:
             is_hidden &= (causes >= Cause.SHIFTED) | (rows[:, None] < self._ongoing_rows)
         if self._shift_rows[0] < stop:
             is_hidden &= (causes != Cause.SHIFTED) | (rows[:, None] < self._shift_rows[0])
-        for quantity, ring in self.means.items():
-            values = self._readings[quantity].read_rows(rows).astype(np.float32, copy=False)
-            values[is_hidden] = np.nan
-            if quantity == "speed" != self.target:
-                speed_causes = self.screener.speed_causes.read_rows(rows)[:, 0]
-                if speed_causes.any():
-                    is_visible = (speed_causes == Cause.SHIFTED) & (rows >= self._shift_rows[1])
-                    values[(speed_causes != Cause.NONE) & ~is_visible] = np.nan
-            ring.write_rows(rows[margin:], average_trailing_rows(values, margin + 1, 1))
+        quantities = list(self.means)
+        values = np.stack([self._readings[x].read_rows(span) for x in quantities], 1, dtype="f4")
+        np.copyto(values, np.nan, where=is_hidden[:, None])
+        if (speed_causes := self.screener.speed_causes.read_rows(span)[:, 0]).any():
+            is_visible = (speed_causes == Cause.SHIFTED) & (rows >= self._shift_rows[1])
+            values[(speed_causes != Cause.NONE) & ~is_visible, quantities.index("speed")] = np.nan
+        means = average_trailing_rows(values, margin + 1, 1)
+        for index, quantity in enumerate(quantities):
+            self.means[quantity].write_rows(span[margin:], means[:, index])
 
     def _write_hour_means(self, start: int, stop: int) -> None:
         """Rewrite the hours that contain the means of rows start to stop."""
@@ -206,4 +213,4 @@ class ScreenedReadings:
         bins = np.arange(start // rows_per_bin - margin, (stop - 1) // rows_per_bin + 1 + margin)
         means = self.means[self.target].read_rows((bins + 1) * rows_per_bin - 1)
         hour_means = average_trailing_rows(means, self._hour_bins, self._hour_bins / 2)
-        self.hour_means.write_rows(bins[margin:], hour_means)
+        self.hour_means.write_rows(range(int(bins[margin]), int(bins[-1]) + 1), hour_means)

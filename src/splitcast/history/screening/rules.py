@@ -137,8 +137,8 @@ class DetectorRules:
             np.fmax(jumps * jumps * (EVIDENCE_PER_NAT / 4), 0), MAX_JUMP_EVIDENCE
         )
         # Smaller values repeat more often.
-        terms = np.maximum(self._repeat_evidence[hours] - _convert_to_evidence(-np.log(shares)), 0)
-        terms *= is_repeat
+        discounts = (np.log(shares) * EVIDENCE_PER_NAT).astype(np.int32)
+        terms = np.maximum(self._repeat_evidence[hours] + discounts, 0) * is_repeat
         is_shared = is_repeat.sum(axis=1) > SITE_REPEAT_FRACTION * (values > 0).sum(axis=1)
         terms[is_shared] = np.minimum(terms[is_shared], self._site_repeat_evidence)
         terms += jump_evidence.astype(np.int32) * is_start

@@ -148,7 +148,7 @@ class Screener:
             digest.update(self._readings[quantity].read_rows(rows).tobytes())
         return digest.intdigest()
 
-    def _read_speeds(self, rows: Integers) -> Floats | None:
+    def _read_speeds(self, rows: Integers | range) -> Floats | None:
         """Return the speeds, if they are present beside another target."""
         ring = None if self._target == "speed" else self._readings.get("speed")
         return None if ring is None else ring.read_rows(rows).astype(np.float32)
@@ -217,7 +217,7 @@ class Screener:
         if self._rules is None or self._rules.reference is not state.reference:
             self._rules = DetectorRules(state.reference, self._tolerances, self._grid.interval_s)
         rules, rows = self._rules, np.arange(start - RECENT_ROWS, stop)
-        extended = self._targets.read_rows(rows)
+        extended = self._targets.read_rows(range(start - RECENT_ROWS, stop))
         is_planned = is_event = None
         if self.periods:
             is_planned = mark_periods(self.periods, "closure", rows, self._width)
@@ -227,7 +227,9 @@ class Screener:
         fractional_hours = (rows % self._rows_per_day + 0.5) * (HOURS / self._rows_per_day)
         hours, is_present = fractional_hours.astype(np.int64), values >= 0
         typical = interpolate_typical(state.reference, fractional_hours)
-        verdicts, level, speed_level = self._find_shifts(rows, values, typical, is_event, state)
+        verdicts, level, speed_level = self._find_shifts(
+            range(start, stop), values, typical, is_event, state
+        )
 
         # Each detector is judged against the traffic that the site has now.
         factors = verdicts.factors[:, None]
@@ -292,7 +294,7 @@ class Screener:
         causes *= is_present
         if is_planned is not None:
             causes[is_planned[RECENT_ROWS:]] = Cause.PLANNED
-        self.causes.write_rows(rows, causes)
+        self.causes.write_rows(range(start, stop), causes)
         is_usable = is_present & (causes < FIRST_SUSPECT)
         return ScreeningState(
             reference=state.reference,
@@ -310,7 +312,7 @@ class Screener:
 
     def _find_shifts(
         self,
-        rows: Integers,
+        rows: range,
         values: Floats,
         typical: Floats,
         is_event: Booleans | None,
@@ -318,7 +320,7 @@ class Screener:
     ) -> tuple[Verdicts, LevelState, LevelState]:
         """Return the verdicts on the target, and the levels after rows. Writes speed_causes."""
         assert state.reference is not None
-        start, is_declared = int(rows[0]), [False] * len(rows)
+        start, is_declared = rows.start, [False] * len(rows)
         if is_event is not None:
             is_declared = (is_event.mean(axis=1) >= MIN_DECLARED_SHARE).tolist()
         is_confirmed = any(

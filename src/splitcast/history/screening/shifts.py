@@ -10,11 +10,11 @@ a step of that level starts a shift. A shift is traffic unless there is evidence
 
 import math
 from collections.abc import Mapping
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, compute_quantiles
+from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.evidence import find_rescaling, is_explained_by_others
 from splitcast.history.screening.reference import TOLERANCES
@@ -30,6 +30,7 @@ MIN_RATIO = 1e-3
 DEAD_LEVEL = math.log(0.04)  # a lower level is that of a dead feed or a closed road
 DROP_QUANTILE = 0.8  # a drop must include this fraction of the detectors
 MIN_BASELINE = -0.6  # times the unit step; a rise from a lower level may be a return to normal
+MIN_RISE = 0.75  # times the step, above the typical level
 STEP_S = 600  # time constant of the level that a step is measured from
 MAX_GAP_S = HOUR_S
 EXAMINED_ROWS = 8  # at the start of a shift, for evidence
@@ -73,13 +74,13 @@ class Verdicts(NamedTuple):
 
 class _Sample(NamedTuple):
     row: int
+    is_declared: bool
     level: float
     upper_level: float  # that DROP_QUANTILE of the detectors do not exceed
     detector_count: int
     volume: float  # logarithm of the mean typical count
     noise_step: float  # that chance can explain
     has_reference: bool
-    is_declared: bool
 
 
 class ShiftFinder:
@@ -105,31 +106,46 @@ class ShiftFinder:
 
         If is_confirmed, an operator has vouched for the site, so rows without a reference pass.
         """
-        verdicts = []
-        for sample in self._measure_levels(values, typical, first_row, is_declared, is_confirmed):
-            if sample is not None:
-                state = self._observe_sample(state, sample)
-            if (shift := state.shift) is not None:
-                is_wrong, is_drop = shift.is_wrong, shift.get_offset() < 0
-                has_factor = state.has_reference and not is_wrong
-                factor = math.exp(state.recent_level) if has_factor else 1.0
-                verdicts.append((not is_wrong, is_wrong, is_drop, factor))
-            elif sample and sample.has_reference and DEAD_LEVEL < sample.upper_level < 0:
-                verdicts.append((False, False, False, math.exp(sample.upper_level)))
-            else:
-                verdicts.append((False, False, False, 1.0))
-        columns = np.array(verdicts, np.float32).T
-        is_shifted, is_wrong_scale, is_lower = columns[:3] > 0
-        return Verdicts(is_shifted, is_wrong_scale, is_lower, columns[3]), state
+        samples = self._measure_levels(values, typical, is_confirmed)
+        levels, upper_levels, counts, volumes, _, has_reference = samples
+        is_sample = counts >= MIN_DETECTORS
+        is_lower = is_sample & has_reference & (upper_levels > DEAD_LEVEL)
+        factors = np.exp(np.minimum(upper_levels, 0), where=is_lower, out=np.ones(len(values)))
+        masks = np.zeros((3, len(values)), np.bool_)
+        verdicts = Verdicts(masks[0], masks[1], masks[2], factors.astype(np.float32))
+        # No shift can start at these rows, which are nearly all.
+        is_normal = is_sample & has_reference & (levels > -self._steps[0])
+        is_normal &= levels < MIN_RISE * self._steps[1]
+        stops = [*(~is_normal).nonzero()[0].tolist(), len(values)]
+        level_list, volume_list, index = levels.tolist(), volumes.tolist(), 0
+        for stop in stops:
+            while index <= stop and index < len(values):
+                row = first_row + index
+                if (
+                    index < stop
+                    and state.row == row - 1
+                    and state.has_reference
+                    and not state.shift
+                ):
+                    state = self._skip_rows(state, level_list[index:stop], volume_list[index:stop])
+                    index = stop
+                    continue
+                if is_sample[index]:
+                    fields: list[Any] = [column.item(index) for column in samples]
+                    state = self._observe_sample(state, _Sample(row, is_declared[index], *fields))
+                if shift := state.shift:
+                    verdicts.is_shifted[index] = not shift.is_wrong
+                    verdicts.is_wrong[index] = shift.is_wrong
+                    verdicts.is_drop[index] = shift.get_offset() < 0
+                    has_factor = state.has_reference and not shift.is_wrong
+                    verdicts.factors[index] = math.exp(state.recent_level * has_factor)
+                index += 1
+        return verdicts, state
 
     def _measure_levels(
-        self,
-        values: Floats,
-        typical: Floats,
-        first_row: int,
-        is_declared: list[bool],
-        is_confirmed: bool,
-    ) -> list[_Sample | None]:
+        self, values: Floats, typical: Floats, is_confirmed: bool
+    ) -> tuple[Floats, Floats, Integers, Floats, Floats, Booleans]:
+        """Return the fields of _Sample from level on, each [row]."""
         has_reference = np.asarray((typical >= 0).any(axis=1))
         minimum = MIN_TYPICAL_COUNT if self._is_count else 1e-6
         ratios = values / np.where(typical >= minimum, typical, np.float32(np.nan))
@@ -139,31 +155,32 @@ class ShiftFinder:
             ratios[is_raw] = values[is_raw]
             typical = np.where(is_raw[:, None], values, typical)
         is_known = ratios >= 0
-        counts = is_known.sum(axis=1).tolist()
-        medians, uppers = (x.tolist() for x in compute_quantiles(ratios.T, (0.5, DROP_QUANTILE)))
-        totals = [math.inf] * len(counts)
+        counts = is_known.sum(axis=1)
+        quantiles = np.array(compute_quantiles(ratios.T, (0.5, DROP_QUANTILE)), np.float64)
+        volumes = noise_steps = np.zeros(len(values))
         if self._is_count:
-            totals = typical.sum(axis=1, where=is_known).tolist()
-            if 0 in medians:  # the median of small counts says nothing about their level
-                means = np.minimum(ratios, 1).sum(axis=1, where=is_known) / np.maximum(counts, 1)
-                medians = [x or mean for x, mean in zip(medians, means.tolist(), strict=True)]
-        columns = (medians, uppers, counts, totals, has_reference.tolist(), is_declared)
-        return [
-            _Sample(
-                row,
-                math.log(max(median, MIN_RATIO)),
-                math.log(max(upper, median, MIN_RATIO)),
-                count,
-                math.log(max(total / count, 1)) if self._is_count else 0.0,
-                NOISE_STEP / math.sqrt(max(total, 1)),
-                *flags,
-            )
-            if count >= MIN_DETECTORS
-            else None
-            for row, (median, upper, count, total, *flags) in enumerate(
-                zip(*columns, strict=True), first_row
-            )
-        ]
+            divisors = np.maximum(counts, 1)
+            totals = np.maximum(np.where(is_known, typical, 0).sum(axis=1), divisors)
+            volumes, noise_steps = np.log(totals / divisors), NOISE_STEP / np.sqrt(totals)
+            if not quantiles[0].all():  # the median of small counts says nothing about their level
+                means = np.where(is_known, np.minimum(ratios, 1), 0).sum(axis=1) / divisors
+                np.copyto(quantiles, means, where=quantiles == 0)
+        levels, upper_levels = np.log(np.maximum(quantiles, MIN_RATIO))
+        return levels, upper_levels, counts, volumes, noise_steps, has_reference
+
+    def _skip_rows(
+        self, state: LevelState, levels: list[float], volumes: list[float]
+    ) -> LevelState:
+        """Return what _observe_sample would after consecutive rows at a normal level."""
+        recent_level, recent_volume = state.recent_level, state.recent_volume
+        decay = math.exp(-self._interval_s / STEP_S)
+        for level, volume in zip(levels, volumes, strict=True):
+            recent_level = level + (recent_level - level) * decay
+            recent_volume = volume + (recent_volume - volume) * decay
+        row = state.row + len(levels)
+        return LevelState(
+            row, levels[-1], recent_level, recent_volume, True, None, state.visible_row
+        )
 
     def _observe_sample(self, state: LevelState, sample: _Sample) -> LevelState:
         shift, visible_row = state.shift, state.visible_row
@@ -214,7 +231,8 @@ class ShiftFinder:
             down, up = down + max(trend, 0), min(up + max(-trend, 0), unit_up)
             baseline = min(max(before, MIN_BASELINE * unit_up), 0) if before > -2 * unit_up else 0.0
         down, up = max(down, sample.noise_step), max(up, sample.noise_step)
-        is_rise = level > max(before, baseline) + up and level > 0.75 * self._steps[1]
+        is_high = level >= MIN_RISE * self._steps[1] or not sample.has_reference
+        is_rise = is_high and level > max(before, baseline) + up
         is_drop = (
             level < min(before, baseline) - down
             and sample.upper_level < before - down / 2
@@ -223,7 +241,7 @@ class ShiftFinder:
         if is_rise or is_drop:
             return Shift(sample.row, baseline)
         # Noise hides the step of a few vehicles, but not their common factor.
-        is_high = sample.has_reference and level > baseline + self._steps[1]
+        is_high &= sample.has_reference and level > baseline + self._steps[1]
         if is_high and self._is_rescaled(sample, None, baseline):
             return Shift(sample.row, baseline, is_rescaled=True)
         return None
