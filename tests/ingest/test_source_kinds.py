@@ -83,6 +83,18 @@ def join_cells(cells):
             {"quality_column": "q", "valid_quality": "1,2"},
         ),
         ("time,id,flow,status / @ 08:00,a,90,x / @ 08:15,a,45,y", {"ignore_columns": "status"}),
+        ("time,a (H Street) / @ 08:00,90 / @ 08:15,45", {}),
+        ("time,a (S) / @ 08:00,90 / @ 08:15,45", {}),
+        ("time,a (100 m north) / @ 08:00,90 / @ 08:15,45", {}),
+        ("time,id,Flow (veh/h) / @ 08:00,a,90 / @ 08:15,a,45", {"flow_unit": "veh/interval"}),
+        ("Time (GMT),id,flow / @ 09:00,a,90 / @ 09:15,a,45", {"time_zone": "Europe/Berlin"}),
+        ("time,id,flow,truck_count / @ 08:00,a,90,9 / @ 08:15,a,45,4", {}),
+        ("time,id,Volume,Speed,Speed limit / @ 08:00,a,90,9,50 / @ 08:15,a,45,4,50", {}),
+        ("time,id,flow,speed,status_speed / @ 08:00,a,90,9,7 / @ 08:15,a,45,4,bad", {}),
+        ("time,a,c,c status / @ 08:00,90,1,bad / @ 08:15,45,1,bad", {}),
+        ("time,a,Valid a / @ 08:00,90,1 / @ 08:15,45,1 / @ 08:30,0,0", {}),
+        ("time,id,flow,completeness / @ 08:00,a,90,100% / @ 08:15,a,45,100 / @ 08:30,a,0,0", {}),
+        ("date,time,id,flow / 140324,08:00,a,90 / 140324,08:15,a,45", {"date_order": "dmy"}),
         ("id,time,a,Sum / 1,@ 08:00,90,90 / 2,@ 08:15,45,45", {}),
         ("Report for @ / Detector,08:00,08:15,Total / a,90,45,135", {}),
         ("date,id,08:00-08:15,08:15-08:30 / @,a,90,45", {}),
@@ -111,6 +123,14 @@ def test_table_gives_the_right_readings(text, options):
         ("time,id,flow,Speed (ft/s) / @ 08:00,a,90,50", "--speed-unit"),
         ("time,id,interval,flow / @ 08:00,a,5,90", "--period-unit"),
         ("time,id,flow,status / @ 08:00,a,90,1", "--valid-quality"),
+        ("time,id,Avg Volume / @ 08:00,a,90", "--flow-column"),
+        ("time,id,Count,Truck Count / @ 08:00,a,90,9", "--flow-column"),
+        ("time,id,flow_h / @ 08:00,a,90", "--flow-unit"),
+        ("time,a (A1/H Street) / @ 08:00,90", "--flow-unit"),
+        ("time,id,flow,coverage / @ 08:00,a,90,50", "--invalid-quality"),
+        ("time,a,status,b,status / @ 08:00,90,ok,0,bad", "--quality-column"),
+        ("date,end time,id,flow / @,00:00,a,90", "--midnight"),
+        ("date,time,id,flow / @,00:00,a,90 / @,24:00,a,90", "--time-position"),
         ("time|id|flow / @ 08:00|a|1.240", "--decimal-mark"),
         (
             "time,id,Richtung,flow / @ 08:00,a,N,1 / @ 08:00,a,S,2 / @ 08:15,a,N,3 / @ 08:15,a,S,4",
@@ -215,3 +235,50 @@ def test_result_is_independent_of_blocks_windows_and_row_order(tmp_path, monkeyp
         if index % 3 == 0
     }
     assert get_causes(parsed) == {104: "unknown_detector", 1205: "incomplete"}
+
+
+@pytest.mark.parametrize("direction", [1, -1])
+@pytest.mark.parametrize("date", ["2024-03-13", DAY])
+def test_adjacent_rows_prove_the_date_of_an_end_time_at_midnight(date, direction):
+    times = ["2024-03-13,23:45", f"{date},00:00"]
+    lines = [f"{time},{key},{index}" for key in "ab" for index, time in enumerate(times)]
+    parsed = parse_table(" / ".join(["date,end time,id,flow", *lines[::direction]]))
+    expected = {(-510 + 15 * index, key): index for key in "ab" for index in range(2)}
+    assert get_cells(parsed.merge_blocks()) == expected
+
+
+def test_doubtful_occupancy_unit_refuses_a_file_but_not_a_request(tmp_path):
+    text = "time,id,flow,occupancy\n" + "".join(
+        f"{START + 60 * minute},a,1,{value}\n" for minute, value in enumerate([0.5, 0.7, 3])
+    )
+    assert parse_body(text).get_reply()["ignored_values"] == {"occupancy": 1}
+    (tmp_path / "night.csv").write_text(text)
+    with pytest.raises(InputError, match="33% of the occupancies exceed 1; set --occupancy-unit"):
+        parse_paths([tmp_path / "night.csv"])
+
+
+@pytest.mark.parametrize("interval_s", [60, 300, 3600])
+@pytest.mark.parametrize("row_count", [1, 3])  # a feed may repeat its latest rows
+def test_live_feed_in_local_time_loses_nothing_in_the_repeated_hour(
+    monkeypatch, interval_s, row_count
+):
+    parameters = create_parameters(interval_s=interval_s, time_zone="Europe/Berlin")
+    timestamps, stored = range(1698526800, 1698552000, interval_s), {}
+    for end in range(row_count, len(timestamps) + 1):
+        sent = timestamps[end - row_count : end]
+        times = [datetime.fromtimestamp(time, ZoneInfo("Europe/Berlin")) for time in sent]
+        lines = [f"{time:%Y-%m-%d %H:%M},a,{time.timestamp() // 60 % 1000}" for time in times]
+        monkeypatch.setattr("tests.support.readings.NOW", sent[-1] + interval_s + 20)
+        parsed = parse_body("\n".join(["time,id,flow", *lines]), parameters=parameters)
+        cells = get_cells(parsed.merge_blocks())
+        assert all(flow == (START / 60 + minute) % 1000 for (minute, _), flow in cells.items())
+        stored |= cells
+    assert len(stored) == len(timestamps)
+
+
+def test_equal_counts_in_both_passes_are_no_duplicate_in_a_file_without_others():
+    lines = [f"2023-10-29 0{hour}:00,a,5" for hour in (0, 1, 2, 2, 3)]
+    parameters = create_parameters(interval_s=3600, time_zone="Europe/Berlin")
+    assert (
+        parse_body("\n".join(["time,id,flow", *lines]), parameters=parameters).accepted_count == 5
+    )

@@ -48,6 +48,9 @@ class IngestReply(Struct):
     rejected_count: Annotated[int, describe("The number of rejected rows")]
     rejected_by_cause: Annotated[dict[str, int], describe("Rejected rows by cause")]
     unknown_detectors: Annotated[list[str], describe("Ids that the site does not own")]
+    read_columns: Annotated[dict[str, list[str]], describe("The columns or keys, by meaning")]
+    ignored_columns: Annotated[list[str], describe("The other columns or keys")]
+    units: Annotated[dict[str, str], describe("The units that the body states or proves")]
     duplicates: Annotated[int, describe("Rows that repeat a detector and interval")]
     overwritten: Annotated[
         int, describe("Stored readings that got another value; in a dry run, even the same one")

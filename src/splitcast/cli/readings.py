@@ -18,7 +18,7 @@ from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.report import ParsedReadings
 from splitcast.region.site_configuration import load_site_configuration
 
-MAX_LISTED_DETECTORS = 10
+MAX_LISTED_NAMES = 10
 
 
 @click.command()
@@ -89,6 +89,11 @@ def import_readings(
 def _format_report(result: ParsedReadings) -> str:
     rejected_count = sum(result.rejection_counts.values())
     lines = [f"{result.source}: {result.accepted_count:,} accepted, {rejected_count:,} rejected"]
+    for role, labels in result.facts.read_columns.items():
+        unit = next((f" in {unit}" for key, unit in result.facts.units.items() if key == role), "")
+        lines.append(f"{role}{unit} from {_format_names(labels)}")
+    if result.facts.ignored_columns:
+        lines.append(f"ignored columns: {_format_names(result.facts.ignored_columns)}")
     if coverage := result.compute_coverage():
         shares = coverage["detectors"]
         lines.append(
@@ -96,9 +101,9 @@ def _format_report(result: ParsedReadings) -> str:
             f"{coverage['interval_count']:,} intervals, {coverage['first']} to {coverage['last']}"
         )
         if absent := [detector_id for detector_id, share in shares.items() if not share]:
-            lines.append(f"detectors without readings: {_format_detectors(absent)}")
+            lines.append(f"detectors without readings: {_format_names(absent)}")
     if unknown_ids := list(result.findings.unknown_detectors):
-        lines.append(f"unknown detectors: {_format_detectors(unknown_ids)}")
+        lines.append(f"unknown detectors: {_format_names(unknown_ids)}")
     if result.duplicate_count:
         lines.append(f"{result.duplicate_count:,} duplicates; the last value of each is used")
     for quantity, count in result.findings.ignored_counts.items():
@@ -106,7 +111,7 @@ def _format_report(result: ParsedReadings) -> str:
     return "\n  ".join(lines + result.describe_rejections())
 
 
-def _format_detectors(detector_ids: list[str]) -> str:
-    listed = ", ".join(map(quote_text, detector_ids[:MAX_LISTED_DETECTORS]))
-    omitted_count = len(detector_ids) - MAX_LISTED_DETECTORS
+def _format_names(names: list[str]) -> str:
+    listed = ", ".join(map(quote_text, names[:MAX_LISTED_NAMES]))
+    omitted_count = len(names) - MAX_LISTED_NAMES
     return f"{listed} and {omitted_count:,} more" if omitted_count > 0 else listed

@@ -8,14 +8,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.errors import InputError
-from splitcast.ingest.samples import QUANTITIES, InputFacts, Samples
+from splitcast.ingest.sample_set import SampleSet
+from splitcast.ingest.samples import QUANTITIES, Samples, get_keys
 from splitcast.ingest.source import format_option
 from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingBlock
 
 MIN_SYSTEMATIC_CONFLICT_COUNT = 10
 MAX_BLOCK_CELL_COUNT = 1 << 18
-DETECTOR_BITS = 24
 
 Cells = tuple[NDArray[np.intp], NDArray[np.intp]]  # the row and the column of each sample
 
@@ -27,14 +27,14 @@ class Duplicates:
     target: Quantity
     count: int = 0
     conflict_count: int = 0  # with another value of `target`
-    conflicting_rows: tuple[int, ...] = ()
+    conflicting_rows: str = ""
 
     def merge_samples(self, samples: Samples) -> Samples:
         """Sort by time, and keep one sample per detector and timestamp.
 
         It gets the last value given for each quantity, as if the rows were sent one by one.
         """
-        keys = samples["timestamp"] << DETECTOR_BITS | samples["detector"]
+        keys = get_keys(samples)
         if (keys[1:] > keys[:-1]).all():
             return samples
         order = np.argsort(keys, kind="stable")
@@ -44,7 +44,7 @@ class Duplicates:
         self.count += int(np.count_nonzero(is_repeated))
         conflicts = np.flatnonzero(is_repeated & (np.abs(np.diff(samples[self.target])) > 0))
         if len(conflicts) and not self.conflict_count:
-            self.conflicting_rows = tuple(samples["row"][conflicts[0] : conflicts[0] + 2].tolist())
+            self.conflicting_rows = "{} and {}".format(*samples["row"][conflicts[0] :][:2])
         self.conflict_count += len(conflicts)
         starts = np.flatnonzero(np.append(True, ~is_repeated))
         merged: Samples = samples.take(np.append(starts[1:], len(samples)) - 1)
@@ -54,18 +54,20 @@ class Duplicates:
             merged[quantity] = samples[quantity][last_positions]
         return merged
 
-    def check_conflicts(self, facts: InputFacts, sample_count: int, source: str) -> None:
+    def check_conflicts(self, sample_set: SampleSet, sample_count: int) -> None:
         """Raise InputError if repeated readings are too common to be corrections."""
+        facts, subdivision = sample_set.facts, sample_set.findings.subdivision_column
         minimum = 2 if facts.has_unread_columns else MIN_SYSTEMATIC_CONFLICT_COUNT
         limit = max(minimum, sample_count / 3) if facts.is_spacing_meaningful else np.inf
-        if self.conflict_count >= (1 if facts.subdivision_column else limit):
-            first_row, second_row = self.conflicting_rows
-            columns = f"ID,{facts.subdivision_column or 'LANE'}"
+        if self.conflict_count >= (1 if subdivision else limit):
+            remedy = f"; for corrections, set {format_option('ignore_columns', subdivision or '')}"
             raise InputError(
-                f"{source}: {self.conflict_count} rows repeat a detector and timestamp with "
-                f"another {self.target}, such as rows {first_row} and {second_row}; if they are "
-                "lanes, directions or vehicle classes, sum them, or make each a detector and set "
-                f"{format_option('detector_column', columns)}"
+                f"{sample_set.context.source}: {self.conflict_count} rows repeat a detector and "
+                f"timestamp with another {self.target}, such as rows {self.conflicting_rows}; if "
+                "they are lanes, directions or vehicle classes, sum them, or make each a detector "
+                f"and set {format_option('detector_column', 'ID,' + (subdivision or 'LANE'))}"
+                + remedy
+                * bool(subdivision)
             )
 
 

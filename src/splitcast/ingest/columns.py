@@ -1,18 +1,21 @@
 """The role of each column of a table: from the source description, or else from its name."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import lru_cache
 
 from splitcast.errors import InputError
 from splitcast.ingest.cells import quote_text
 from splitcast.ingest.labels import TIME_UNIT, remove_brackets
+from splitcast.ingest.sample_set import ReadContext
 from splitcast.ingest.source import SourceDescription, format_option, split_list
+from splitcast.region.manifest import Quantity
 from splitcast.region.table import normalize_column_name
 
 # These patterns match normalized names without brackets: "Lane 1 Flow (Veh/h)" is "lane_1_flow".
 LANE = r"lane_?\d+_"
 PREFIX = r"((total|avg|average|mean|traffic|vehicle|hourly)_)*"
+FLOW_PREFIX = r"((total|sum|traffic|vehicle|hourly)_)*"  # a mean may be one of lanes or of parts
 UNIT = (
     rf"(_(rate|in|vehs?|vehicles|per|interval|\d+|\d*({TIME_UNIT})|vph|vpm|vphpl|pcu|mph|mi|miles"
     r"|km|kmh|kmph|kph|mps|pct|percent|fraction))*"
@@ -20,12 +23,22 @@ UNIT = (
 ZONE = r"(_(utc|gmt|local)(_\d+)*)?"
 TIME = r"(time_?stamp|date_?time|time)"
 FLOW = "(flow|volume|vol|count|vehicles|intensity|vph)"
+QUANTITY_WORDS: dict[str, Quantity] = dict.fromkeys(FLOW.strip("()").split("|"), "flow")
+QUANTITY_WORDS |= {"speed": "speed", "occupancy": "occupancy", "occ": "occupancy"}
 ERROR_COLUMN = (
-    r"(\w+_)?(errors?|err|fault|faulty|invalid|imputed|estimated|missing|suspect)(_flag|_code)?"
+    r"(\w+_)?(errors?|err|faults?|faulty|failed|failure|outage|invalid|missing|suspect"
+    r"|imputed|estimated|interpolated|substituted|filled)(_flag|_code)?"
 )
 VALIDITY_COLUMN = r"(\w+_)?(valid|validity)(_flag)?|(is_)?ok"
 OBSERVED_COLUMN = r"((pct|percent)_)?observed(_pct|_percent)?"
-STATUS_COLUMN = r"(\w+_)?(status|quality|qc)(_flag|_code|_index)?|((data|detector|sensor)_)?flag"
+COVERAGE_COLUMN = (
+    r"(\w+_)?(coverage|completeness|availability|uptime|confidence|reliability|health)"
+    r"(_pct|_percent|_ratio|_score)?"
+)
+STATUS_COLUMN = r"(\w+_)?(status|quality|qc)(_flag|_code|_index)?|((data|detector|sensor)_)?flags?"
+QUALITY_COLUMN = (
+    f"{ERROR_COLUMN}|{VALIDITY_COLUMN}|{OBSERVED_COLUMN}|{COVERAGE_COLUMN}|{STATUS_COLUMN}"
+)
 # The first pattern of a role that matches any column decides.
 ROLE_PATTERNS = {
     "timestamp": [
@@ -37,14 +50,10 @@ ROLE_PATTERNS = {
     "end": [rf"((interval|period)_)?end(_?{TIME})?{ZONE}|{TIME}_end{ZONE}|(time|period)_ending"],
     "period": [rf"(\w+_)?(duration|period|intervall?)(_length)?(_in)?(_({TIME_UNIT}))?"],
     "detector": ["detector(_id)?", "(detector|det|sensor|station|loop)(_?id|_name|_no)?", "id"],
-    "flow": ["flow", f"{PREFIX}{FLOW}{UNIT}", f"{LANE}{PREFIX}{FLOW}{UNIT}"],
+    "flow": ["flow", f"{FLOW_PREFIX}{FLOW}{UNIT}", f"{LANE}{FLOW_PREFIX}{FLOW}{UNIT}"],
     "speed": ["speed", f"{PREFIX}speed{UNIT}", f"{LANE}{PREFIX}speed{UNIT}"],
-    "occupancy": [
-        "occupancy",
-        f"{PREFIX}(occupancy|occ){UNIT}",
-        f"{LANE}{PREFIX}(occupancy|occ){UNIT}",
-    ],
-    "quality": [f"{ERROR_COLUMN}|{VALIDITY_COLUMN}|{OBSERVED_COLUMN}|{STATUS_COLUMN}"],
+    "occupancy": ["occupancy", f"{PREFIX}occ(upancy)?{UNIT}", f"{LANE}{PREFIX}occ(upancy)?{UNIT}"],
+    "quality": [QUALITY_COLUMN],
     "zone": ["time_?zone|tz|utc_offset"],
     "unit": ["units?|flow_unit"],
     "subdivision": ["(lane|direction|dir|(vehicle_)?class)(_id|_no|_number)?"],
@@ -65,10 +74,18 @@ STATED_ROLES = [
     if name.endswith("_column")
 ]
 
+Rows = Sequence[Sequence[str]]
+
 
 class Header:
-    def __init__(self, cells: Sequence[str], source: str, description: SourceDescription) -> None:
-        self.cells, self.source, self._description = cells, source, description
+    """The labels of a table, with its first `rows`, each as long as they, and its title."""
+
+    def __init__(
+        self, cells: Sequence[str], context: ReadContext, rows: Rows = (), title: str = ""
+    ) -> None:
+        self.cells, self.context, self.rows, self.title = cells, context, rows, title
+        self.source, self.known_ids = context.source, context.detectors.aliases
+        self.description = description = context.description
         self._stated = {
             role: self._match_names(names)
             for role in STATED_ROLES
@@ -82,12 +99,16 @@ class Header:
         self._excluded_indexes = self.ignored_indexes.union(*self._stated.values())
         self._matches: dict[str, dict[int, list[int]]] = {}  # role -> pattern number -> indexes
         for index, cell in enumerate(cells):
-            for role, rank in _match_roles(cell[:200]):
+            for role, rank in match_roles(cell[:200]):
                 self._matches.setdefault(role, {}).setdefault(rank, []).append(index)
 
-    def exclude_columns(self, indexes: Sequence[int]) -> None:
+    def exclude_columns(self, indexes: Iterable[int]) -> None:
         """Give these columns no role by their names."""
         self._excluded_indexes.update(indexes)
+
+    def list_available(self) -> set[int]:
+        """Return the columns that may still get a role by their names."""
+        return set(range(len(self.cells))) - self._excluded_indexes
 
     def is_stated(self, role: str) -> bool:
         return role in self._stated
@@ -106,13 +127,17 @@ class Header:
     def find_columns(self, role: str) -> list[int]:
         """Like match_role, but only the source description can name several columns."""
         indexes = self.match_role(role)
-        if len(indexes) > 1 and role not in self._stated:
+        if role not in self._stated:
+            self.check_unique(role, indexes)
+        return indexes
+
+    def check_unique(self, role: str, indexes: list[int]) -> None:
+        if len(indexes) > 1:
             names = " and ".join(quote_text(self.cells[index]) for index in indexes[:2])
             raise InputError(
                 f"{self.source} has several {role} columns, such as {names}; "
                 f"choose one with {format_option(f'{role}_column')}"
             )
-        return indexes
 
     def find_column(self, role: str) -> int | None:
         indexes = self.find_columns(role)
@@ -123,7 +148,7 @@ class Header:
     def check_stated_columns(self) -> None:
         for role, indexes in self._stated.items():
             if not indexes:
-                name = quote_text(getattr(self._description, f"{role}_column"))
+                name = quote_text(getattr(self.description, f"{role}_column"))
                 raise InputError(
                     f"{self.source} has no column {name} for {role}_column; it has "
                     f"{', '.join(map(quote_text, self.cells[:20]))}"
@@ -150,10 +175,14 @@ class Header:
         return indexes
 
 
+def normalize_label(cell: str) -> str:
+    return normalize_column_name(remove_brackets(cell[:200]))
+
+
 @lru_cache(256)
-def _match_roles(cell: str) -> tuple[tuple[str, int], ...]:
+def match_roles(cell: str) -> tuple[tuple[str, int], ...]:
     """Return (role, pattern number) pairs."""
-    name = normalize_column_name(remove_brackets(cell))
+    name = normalize_label(cell)
     if not _ANY_ROLE_PATTERN.fullmatch(name):
         return ()
     return tuple(

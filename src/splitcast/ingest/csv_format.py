@@ -2,11 +2,13 @@
 
 import io
 import re
+from collections.abc import Generator
 from dataclasses import replace
 from itertools import islice
 from typing import IO
 
 from splitcast.errors import InputError
+from splitcast.ingest.cells import CellBatch
 from splitcast.ingest.columns import Header
 from splitcast.ingest.csv_cells import iterate_batches
 from splitcast.ingest.layout import MAX_HEADER_SCORE, find_layout, score_header
@@ -21,11 +23,11 @@ MAX_TITLE_LINE_LENGTH = 300
 TIME_PATTERN = re.compile(r"\d:\d\d|\d{10}")
 
 
-def read_csv(stream: IO[bytes], source: str, context: ReadContext) -> SampleSet:
-    encoding = context.description.encoding or "UTF-8"
+def read_csv(stream: IO[bytes], context: ReadContext) -> SampleSet:
+    source, encoding = context.source, context.description.encoding or "UTF-8"
     try:
         with io.TextIOWrapper(stream, encoding=encoding, newline="") as text:
-            return read_text(text, source, context)
+            return read_text(text, context)
     except UnicodeError as error:
         raise InputError(
             f"{source} is not {encoding} text; set {format_option('encoding')}, such as cp1252 "
@@ -33,30 +35,24 @@ def read_csv(stream: IO[bytes], source: str, context: ReadContext) -> SampleSet:
         ) from error
 
 
-def read_text(text: IO[str], source: str, context: ReadContext) -> SampleSet:
-    head = _read_head(text, source, bool(context.description.no_header))
-    table = _find_header(head, source, context)
+def read_text(text: IO[str], context: ReadContext) -> SampleSet:
+    head = _read_head(text, context.source, bool(context.description.no_header))
+    table = _find_header(head, context)
     title_lines = head[: len(head) - len(table.body)].splitlines()[:-1]
     title = "\n".join(line[:MAX_TITLE_LINE_LENGTH] for line in title_lines)
     rows = list(islice(table.iterate_rows(), MAX_HEAD_LINE_COUNT))
-    header = Header(table.header, source, context.description)
-    layout = find_layout(header, [cells for _, cells in rows], title, context)
+    layout = find_layout(Header(table.header, context, [cells for _, cells in rows], title))
     skipped_line_count = rows[0][0] if layout.has_unit_row else table.header_line_number
 
-    def open_text() -> IO[str]:
+    table = replace(table, header_line_number=skipped_line_count)
+
+    def open_batches() -> Generator[CellBatch, None, None]:
         text.seek(0)
         for _ in range(skipped_line_count):
             text.readline()
-        return text
+        return iterate_batches(text, table, layout.list_columns(), context)
 
-    table = replace(table, header_line_number=skipped_line_count)
-    return read_table(
-        lambda: iterate_batches(open_text(), table, layout.list_columns(), context),
-        layout,
-        source,
-        context,
-        is_point_default=table.delimiter == ",",
-    )
+    return read_table(open_batches, layout, context, is_point_default=table.delimiter == ",")
 
 
 def _read_head(text: IO[str], source: str, no_header: bool) -> str:
@@ -78,7 +74,8 @@ def _read_head(text: IO[str], source: str, no_header: bool) -> str:
     return "".join(lines).removeprefix("\ufeff")
 
 
-def _find_header(head: str, source: str, context: ReadContext) -> Table:
+def _find_header(head: str, context: ReadContext) -> Table:
+    source = context.source
     if context.description.no_header:
         delimiter = max(DELIMITERS, key=head.count)
         column_count = max((line.count(delimiter) for line in head.splitlines()), default=0) + 1
@@ -87,7 +84,7 @@ def _find_header(head: str, source: str, context: ReadContext) -> Table:
     best_rank, best_table = (0, 0), None
     for table in iterate_header_candidates(head, source):
         if len(table.header) > 1:
-            score = score_header(Header(table.header, source, context.description), context)
+            score = score_header(Header(table.header, context))
             if score == MAX_HEADER_SCORE:
                 return table
             if score and (rank := (score, sum(map(bool, table.header)))) > best_rank:

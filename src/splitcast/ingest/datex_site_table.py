@@ -7,6 +7,7 @@ from typing import IO, NamedTuple
 from xml.etree.ElementTree import Element
 
 from splitcast.errors import InputError
+from splitcast.ingest.sample_set import ReadContext
 from splitcast.ingest.xml_elements import iterate_records, join_text, parse_float
 
 ALL_LANES = "allLanesCompleteCarriageway"
@@ -30,15 +31,19 @@ class _Entry(NamedTuple):
     period: str | None
 
 
-def read_site_table(stream: IO[bytes], source: str, max_cell_count: int | None) -> SiteTable:
-    tags = {"measurementSiteRecord", "measurementSite"}
+def read_site_table(stream: IO[bytes], context: ReadContext) -> tuple[SiteTable, bool]:
+    """Return the table, and whether the document has measured data too."""
+    table, has_measurements = {}, False
+    tags = {"measurementSiteRecord", "measurementSite", "siteMeasurements"}
     try:
-        return {
-            record.get("id", ""): _parse_site(record)
-            for record in iterate_records(stream, source, tags, max_cell_count)
-        }
+        for record in iterate_records(stream, tags, context):
+            if record.tag == "siteMeasurements":
+                has_measurements = True
+            else:
+                table[record.get("id", "")] = _parse_site(record)
+        return table, has_measurements
     except ValueError as error:
-        raise InputError(f"{source}: {error}") from error
+        raise InputError(f"{context.source}: {error}") from error
 
 
 def _parse_site(record: Element) -> MeasurementSite:

@@ -19,6 +19,9 @@ class DetectorIndex:
         # A site that publishes its detectors as SITE_ID/ID still receives ID from its feeds.
         self.aliases = {key.removeprefix(f"{site_id}/"): key for key in known_ids}
         self.aliases |= {key: key for key in known_ids}
+        self.spellings: dict[str, list[str]] = {}  # by id in lower case
+        for key in self.aliases:
+            self.spellings.setdefault(key.lower(), []).append(key)
         self._indexes = TextIndex((key, index) for index, key in enumerate(known_ids))
 
     @property

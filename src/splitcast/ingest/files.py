@@ -67,16 +67,16 @@ def read_readings_file(
     description = description or SourceDescription()
     description = replace(description, quantity=description.quantity or target)
 
-    def parse_file(target_interval_s: int | None) -> ParsedReadings:
+    def parse_file(seconds: int | None) -> ParsedReadings:
         detectors = DetectorIndex(detector_ids, accepts_any=True)
-        context = ReadContext(description, time_zone, detectors, time.time(), target_interval_s)
-        return parse_files(
-            ReadingsParser(context, {target: unit} if target and unit else {}), [path]
-        )[0]
+        units = {target: unit} if target and unit else {}
+        context = ReadContext(description, time_zone, detectors, time.time(), units, seconds)
+        return parse_files(ReadingsParser(context), [path])[0]
 
     parsed = parse_file(None)
     if interval_s and interval_s != parsed.interval_s:
-        if interval_s % parsed.interval_s and any(entry.row_count > 1 for entry in parsed.blocks):
+        is_coarser = interval_s % parsed.interval_s and not description.source_interval
+        if is_coarser and any(entry.row_count > 1 for entry in parsed.blocks):
             raise InputError(
                 f"{path} has an interval of {parsed.interval_s} s; the region's is {interval_s} s"
             )
@@ -85,6 +85,8 @@ def read_readings_file(
         raise InputError(
             "; ".join([f"{path} has no usable readings", *parsed.describe_rejections()])
         )
+    if parsed.facts.ignored_columns:
+        logger.warning("%s: ignored columns: %.500s", path, parsed.facts.ignored_columns)
     for problem in parsed.describe_rejections():
         logger.warning("%s: %s", path, problem)
     return parsed.merge_blocks(), parsed.interval_s

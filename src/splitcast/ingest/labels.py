@@ -9,7 +9,7 @@ from splitcast.region.manifest import Quantity
 from splitcast.region.table import normalize_column_name
 
 SYMBOL_WORDS = str.maketrans({"/": " per ", "%": " percent ", "‰": " permille "})
-BRACKET_PATTERN = re.compile(r"[(\[{]([^()\[\]{}]*)[)\]}]")
+BRACKET_PATTERN = re.compile(r"[(\[{]((?:[^()\[\]{}]|[(\[{][^()\[\]{}]*[)\]}])*)[)\]}]")
 
 # These patterns match normalized labels, with "per" for "/": "Flow (veh/h)" is "flow_veh_per_h".
 TIME_UNITS = {
@@ -38,8 +38,11 @@ UNSUPPORTED_UNIT_PATTERN = re.compile(r"_(per_(lane|ln)|vphpl|pc[ue]|a?adt|knots
 MULTIPLIER_PATTERN = re.compile(
     r"_(\d+_?(vehs?|vehicles|kfz|vph|km|kmh|kph|mph|percent)|x_?10+|(ten|hundred|thousand)(s|ths?)?)_"
 )
-UNITLESS_PATTERN = re.compile(
-    r"(_(vehs?|vehicles|kfz|counts?|number|n|total|all|lanes?|avg|average|mean|\d+))*_+"
+UNITLESS_WORD = r"vehs?|vehicles|kfz|counts?|number|n|total|all|lanes?|avg|average|mean|\d+"
+UNITLESS_PATTERN = re.compile(rf"(_({UNITLESS_WORD}))*_+")
+UNIT_HINT = r"per|percent|percentage|pct|fraction|ratio|vp[hm]|mp[hs]|kmh|km?ph|km|hourly|daily"
+UNIT_WORDS_PATTERN = re.compile(
+    rf"(_([a-z]+(?=_per_)|{UNITLESS_WORD}|{UNIT_HINT}|\d*({TIME_UNIT})|mi|in|interval|period)(?=_))*+_+"
 )
 # A figure before a unit makes it a remark, as in "speed limit 50 km/h".
 TITLE_FIGURE_PATTERN = re.compile(r"(?<![\w/])(?<!/ )(?<!per )\d[\d.,:]*\s?[\w/]*")
@@ -62,24 +65,35 @@ def remove_brackets(label: str) -> str:
     return BRACKET_PATTERN.sub("", label).strip()
 
 
-def parse_unit(label: str, quantity: Quantity) -> StatedUnit:
-    name = re.sub(r"lane_?\d+", "lane", _normalize_label(label))
-    if UNSUPPORTED_UNIT_PATTERN.search(name):
+def parse_unit(label: str, quantity: Quantity, may_be_name: bool = False) -> StatedUnit:
+    """Brackets state a unit only if they hold nothing else. With `may_be_name`, text in them that
+    hints at no unit is a name, such as "H Street".
+    """
+    name, remarks = (
+        re.sub(r"lane_?\d+", "lane", _normalize_label(text))
+        for text in (label, " ".join(BRACKET_PATTERN.findall(label)))
+    )
+    if UNSUPPORTED_UNIT_PATTERN.search(name) or MULTIPLIER_PATTERN.search(remarks):
         return StatedUnit(is_understood=False)
+    is_name = may_be_name and not re.search(f"_({UNIT_HINT}|vehs?|vehicles)_", name)
+    if not UNIT_WORDS_PATTERN.fullmatch(remarks):
+        return StatedUnit(is_understood=is_name)
     patterns = UNIT_PATTERNS[quantity].items()
     unit = next((unit for unit, pattern in patterns if re.search(f"_({pattern})_", name)), None)
-    period_s = None
-    for prefix, count, time_unit in DURATION_PATTERN.findall(name) if quantity == "flow" else ():
+    durations, period_s = DURATION_PATTERN.findall(name) if quantity == "flow" else [], None
+    for prefix, count, time_unit in durations:
         seconds = int(count or 1) * get_unit_seconds(time_unit)
         if count or (prefix and seconds == 60):
             period_s = seconds
-        if prefix or (not count and (seconds == 3600 or len(time_unit) > 1)):
+        if prefix or time_unit in ("hourly", "daily"):
             unit = unit or f"veh/{seconds} s"
-    remarks = _normalize_label(" ".join(BRACKET_PATTERN.findall(label)))
-    if MULTIPLIER_PATTERN.search(re.sub(r"lane_?\d+", "lane", remarks)):
-        return StatedUnit(is_understood=False)
-    is_plain = "_per_" not in name and UNITLESS_PATTERN.fullmatch(remarks)
-    return StatedUnit(unit, period_s, bool(unit or period_s or is_plain))
+    is_plain = "_per_" not in name and not durations and UNITLESS_PATTERN.fullmatch(remarks)
+    return StatedUnit(unit, period_s, bool(unit or period_s or is_plain or is_name))
+
+
+def is_unit(cell: str, quantity: Quantity) -> bool:
+    is_ratio = re.fullmatch(r"[a-z]{2,}/\w[\w /]*", cell, re.IGNORECASE)
+    return bool(is_ratio or any(parse_unit(cell, quantity)[:2]))
 
 
 def parse_title_unit(title: str, quantity: Quantity) -> StatedUnit:

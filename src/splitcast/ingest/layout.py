@@ -5,24 +5,23 @@ time of day).
 """
 
 import re
-from collections import defaultdict
-from collections.abc import Collection, Sequence
-from dataclasses import dataclass, field, replace
+from collections.abc import Iterator
+from dataclasses import dataclass, field
 from datetime import tzinfo
+from itertools import chain
 
 from splitcast.errors import InputError
 from splitcast.ingest import id_columns, labels, time_columns
 from splitcast.ingest.cells import quote_text
-from splitcast.ingest.columns import Header
-from splitcast.ingest.sample_set import ReadContext
+from splitcast.ingest.columns import QUANTITY_WORDS, Header, normalize_label
+from splitcast.ingest.quality import QualityColumn, find_quality_columns
 from splitcast.ingest.samples import QUANTITIES, InputFacts
-from splitcast.ingest.source import SourceDescription, format_option
-from splitcast.ingest.time_columns import Rows, TimeColumns
+from splitcast.ingest.source import format_option
 from splitcast.ingest.time_of_day_columns import find_time_of_day_columns
 from splitcast.region.manifest import Quantity
-from splitcast.region.table import unescape_formula
 
 DATA_CELL_PATTERN = re.compile(r"\d{1,4}[-/.]\d\d?[-/.]\d{1,4}([ T].*)?|\d{10}|\d{5}\.\d+")
+NO_CANDIDATE_PATTERN = re.compile(r"^lane_?\d|(^|_)(id|no|limit|date|time|type|class|unit)$")
 MAX_HEADER_SCORE = 4
 
 
@@ -30,270 +29,208 @@ MAX_HEADER_SCORE = 4
 class Layout:
     """Column indexes, and the texts that stand in for a column."""
 
-    time: TimeColumns
+    time: time_columns.TimeColumns
+    target: Quantity
     value_columns: dict[Quantity, list[int]] = field(default_factory=dict)
     column_times: list[str] = field(default_factory=list)  # of a daily table's value columns
     id_columns: list[int] = field(default_factory=list)
     column_ids: list[str] = field(default_factory=list)  # per value column; follows id_columns
     id_separator: str = ""
-    quality_columns: dict[int, str] = field(default_factory=dict)  # with their labels
+    quality_columns: dict[int, QualityColumn] = field(default_factory=dict)
+    subdivision_columns: dict[int, str] = field(default_factory=dict)  # with their labels
     unit_columns: dict[int, str] = field(default_factory=dict)  # with the unit of every row
     has_unit_row: bool = False
     zone: tzinfo | None = None
-    facts: InputFacts = field(default_factory=lambda: InputFacts(quantities=()))
+    facts: InputFacts = field(default_factory=InputFacts)
+
+    def get_roles(self) -> dict[str, list[int]]:
+        """Return the columns that are read. The first one is never empty in a valid row."""
+        roles = {"time": self.time.list_columns(), "detector": self.id_columns}
+        roles.update(self.value_columns.items())
+        return roles | {"quality": list(self.quality_columns), "unit": list(self.unit_columns)}
 
     def list_columns(self) -> list[int]:
-        """Return the columns that are read. The first one is never empty in a valid row."""
-        values = [index for indexes in self.value_columns.values() for index in indexes]
-        others = [*self.id_columns, *self.quality_columns, *self.unit_columns, *values]
-        return list(dict.fromkeys(self.time.list_columns() + others))
+        return list(dict.fromkeys(chain(*self.get_roles().values(), self.subdivision_columns)))
 
 
-def score_header(header: Header, context: ReadContext) -> int:
+def score_header(header: Header) -> int:
     """Return how much a line looks like the header, from 0 to MAX_HEADER_SCORE."""
     has_time = header.has_role("timestamp", "date", "end", "year")
     has_values = header.has_role(*QUANTITIES)
-    has_ids = header.has_role("detector") or bool(context.description.detector and has_values)
+    has_ids = header.has_role("detector") or bool(header.description.detector and has_values)
     is_complete = has_time and has_values and has_ids
     if not is_complete and not any(map(DATA_CELL_PATTERN.fullmatch, header.cells)):
         has_time |= not header.cells[0]
-        if find_time_of_day_columns(header.cells):
+        if find_time_of_day_columns(header, header.description.quantity or "flow"):
             return MAX_HEADER_SCORE
-        if _match_detector_columns(header, context) or _has_id_suffixes(header, context):
+        if id_columns.match_detector_columns(header) or id_columns.has_id_suffixes(header):
             has_values = has_ids = True
     return 2 * has_time + has_values + has_ids
 
 
-def find_layout(header: Header, rows: Rows, title: str, context: ReadContext) -> Layout:
-    description = context.description
+def find_layout(header: Header) -> Layout:
+    description, cells = header.description, header.cells
     header.check_stated_columns()
     quantity = description.quantity or [*filter(header.has_role, QUANTITIES), QUANTITIES[0]][0]
     is_long = description.no_header or any(map(header.is_stated, QUANTITIES))
-    own_columns = {} if is_long else _match_detector_columns(header, context)
-    daily = None if is_long else find_time_of_day_columns(header.cells)
-    if daily and (
-        (own_columns and not header.has_role("detector"))
-        or time_columns.has_times_of_day(header, rows)
-    ):
+    own_columns = {} if is_long else id_columns.match_detector_columns(header)
+    has_ids = header.has_role("detector")
+    daily = None if is_long else find_time_of_day_columns(header, quantity)
+    if daily and ((own_columns and not has_ids) or time_columns.has_times_of_day(header)):
         daily = None
     if daily:
-        layout = Layout(time=time_columns.find_date_columns(header, rows, title))
-        layout.time.is_end_time = daily.is_end_time
+        layout = Layout(time=time_columns.find_date_columns(header), target=quantity)
+        layout.time.is_end_time, layout.facts.period_s = daily.is_end_time, daily.period_s
         layout.value_columns[quantity] = list(daily.times)
         layout.column_times = list(daily.times.values())
     else:
-        header.exclude_columns(list(own_columns))
-        layout = Layout(time=time_columns.find_time_columns(header, rows, context))
-    layout.quality_columns = {index: header.cells[index] for index in header.match_role("quality")}
-    has_any_id = not context.detectors.known_ids and not header.has_role("detector", *QUANTITIES)
-    is_wide = not (daily or is_long) and (
-        own_columns or has_any_id or _has_id_suffixes(header, context)
-    )
-    if is_wide:
-        _find_wide_columns(layout, header, rows, own_columns, quantity, context)
+        header.exclude_columns(own_columns)
+        layout = Layout(time=time_columns.find_time_columns(header), target=quantity)
+    has_any_id = not (header.known_ids or has_ids or header.has_role(*QUANTITIES))
+    if not (daily or is_long) and (own_columns or has_any_id or id_columns.has_id_suffixes(header)):
+        _find_wide_columns(layout, header, own_columns)
     else:
+        layout.quality_columns = find_quality_columns(header, ())
         if not daily:
-            _find_long_columns(layout, header, quantity)
-        _find_id_columns(layout, header, rows, context)
-    is_matrix = bool(is_wide or daily)
-    units, period_s = _find_units(layout, header, rows, title, description, is_matrix)
-    used_indexes = {*layout.list_columns(), *header.ignored_indexes}
-    unread = {index for index, name in enumerate(header.cells) if name} - used_indexes
-    subdivisions = [index for index in header.match_role("subdivision") if index in unread]
-    layout.zone = time_columns.find_time_zone(header, rows, layout.time, title, description)
-    layout.facts = InputFacts(
-        quantities=tuple(layout.value_columns),
-        units=units,
-        period_s=daily.period_s if daily and daily.period_s else period_s,
-        is_end_time=layout.time.is_end_time,
-        is_matrix=is_matrix,
-        has_unread_columns=bool(unread),
-        subdivision_column=header.cells[subdivisions[0]] if subdivisions else None,
-    )
-    if own_columns and len(own_columns) < len(layout.column_ids):
-        layout.facts = replace(layout.facts, has_unread_columns=True)
+            _find_long_columns(layout, header)
+        _find_id_columns(layout, header)
+    if daily and daily.series_names:
+        _add_series_names(layout, header, daily.series_names)
+    facts = layout.facts
+    facts.quantities, facts.is_end_time = tuple(layout.value_columns), layout.time.is_end_time
+    facts.is_matrix |= bool(daily)
+    for quantity in facts.quantities:
+        _find_unit(layout, header, quantity)
+    layout.zone = time_columns.find_time_zone(header, layout.time)
+    roles = layout.get_roles() | {"zone": header.match_role("zone") if layout.zone else []}
+    facts.read_columns = {
+        role: [cells[key] for key in keys] for role, keys in roles.items() if keys
+    }
+    unread = {index for index, name in enumerate(cells) if name}.difference(*roles.values())
+    facts.ignored_columns = [cells[index] for index in sorted(unread)]
+    facts.has_unread_columns |= bool(unread - header.ignored_indexes)
+    subdivisions = unread.intersection(header.match_role("subdivision"))
+    layout.subdivision_columns = {index: cells[index] for index in subdivisions}
     return layout
 
 
-def _match_detector_columns(header: Header, context: ReadContext) -> dict[int, str]:
-    """Return the columns that are named after a detector, in any case, perhaps with a unit."""
-    known_ids = context.detectors.aliases
-    spellings = defaultdict(list)
-    for detector_id in known_ids:
-        spellings[detector_id.lower()].append(detector_id)
-    cells, columns = set(header.cells), {}
-    for index, cell in enumerate(map(unescape_formula, header.cells)):
-        for name in (labels.remove_brackets(cell), cell):
-            matches = spellings.get(name.lower(), [])
-            if name in known_ids or (len(matches) == 1 and matches[0] not in cells):
-                columns[index] = name if name in known_ids else matches[0]
-    is_long = header.has_role("detector") and columns.keys() & {
-        index
-        for role in ("timestamp", "detector", *QUANTITIES)
-        for index in header.match_role(role)
-    }
-    return {} if is_long else columns
-
-
-def _has_id_suffixes(header: Header, context: ReadContext) -> bool:
-    if header.has_role("detector") and header.has_role(*QUANTITIES):
-        return False
-    return not id_columns.list_id_suffixes(context.detectors.aliases).isdisjoint(header.cells)
-
-
-def _find_wide_columns(
-    layout: Layout,
-    header: Header,
-    rows: Rows,
-    own_columns: dict[int, str],
-    quantity: Quantity,
-    context: ReadContext,
-) -> None:
-    description, known_ids = context.description, context.detectors.aliases
+def _find_wide_columns(layout: Layout, header: Header, own_columns: dict[int, str]) -> None:
+    detector = header.description.detector
     skipped = {*layout.list_columns(), *header.ignored_indexes, *header.match_role("total")}
-    names = {
-        index: own_columns.get(index, name)
-        for index, name in enumerate(header.cells)
-        if name and index not in skipped
-    }
-    prefixes = [[description.detector]] if description.detector else []
+    indexes = [index for index, name in enumerate(header.cells) if name and index not in skipped]
+    layout.quality_columns = find_quality_columns(header, indexes)
+    row_labels = [item.label for item in layout.quality_columns.values() if item.subject is None]
+    if len(row_labels) > 1 and not header.is_stated("quality"):
+        raise InputError(
+            f"{header.source}: {quote_text(row_labels[1])} does not say which column it is about; "
+            f"rename it, or set {format_option('quality_column')}"
+        )
+    indexes = [index for index in indexes if index not in layout.quality_columns]
     if header.is_stated("detector"):
         layout.id_columns = header.find_columns("detector")
-    elif known_ids and not own_columns and not prefixes:
-        candidates = {index: [row[index] for row in rows] for index in names}
-        layout.id_columns = id_columns.find_prefix_column(candidates, names.values(), known_ids)
-        if not layout.id_columns:
-            raise InputError(
-                f"{header.source}: the columns are named after the last part of detector ids; "
-                f"give the first part with {format_option('detector_column')} or "
-                f"{format_option('detector')}"
-            )
-    if layout.id_columns:
-        prefixes = [list(parts) for parts in _list_id_parts(layout, rows)]
-    names = {index: name for index, name in names.items() if index not in layout.id_columns}
-    if not names:
-        raise InputError(f"{header.source} has no column with {quantity}")
-    parts = [[*prefix, name] for prefix in prefixes for name in names.values()]
-    layout.id_separator = _select_separator(parts, description, known_ids)
-    prefix = f"{description.detector}{layout.id_separator}" if description.detector else ""
+    elif header.known_ids and not own_columns and not detector:
+        layout.id_columns = id_columns.find_prefix_column(header, indexes)
+    indexes = [index for index in indexes if index not in layout.id_columns]
+    if not indexes:
+        raise InputError(f"{header.source} has no column with {layout.target}")
+    names = {index: own_columns.get(index, header.cells[index]) for index in indexes}
+    separator = id_columns.find_separator(header, layout.id_columns, names.values())
+    prefix = detector + separator if detector else ""
     layout.column_ids = [own_columns.get(index) or prefix + name for index, name in names.items()]
-    layout.value_columns[quantity] = list(names)
+    layout.id_separator, layout.value_columns[layout.target] = separator, indexes
+    layout.facts.is_matrix = True
+    layout.facts.has_unread_columns = 0 < len(own_columns) < len(indexes)
 
 
-def _find_long_columns(layout: Layout, header: Header, quantity: Quantity) -> None:
+def _find_long_columns(layout: Layout, header: Header) -> None:
     for name in QUANTITIES:
         if (index := header.find_column(name)) is not None:
             layout.value_columns[name] = [index]
-    if quantity not in layout.value_columns:
+            if not header.is_stated(name) and header.cells[index].lower() != name:
+                header.check_unique(name, sorted({index, *_list_candidates(layout, header, name)}))
+    if (target := layout.target) not in layout.value_columns:
         raise InputError(
-            f"{header.source} has no {quantity} column, and no column is named after a detector; "
-            f"name it with {format_option(f'{quantity}_column')}, or select another quantity "
+            f"{header.source} has no {target} column, and no column is named after a detector; "
+            f"name it with {format_option(f'{target}_column')}, or select another quantity "
             f"with {format_option('quantity')} or with --target"
         )
 
 
-def _find_id_columns(layout: Layout, header: Header, rows: Rows, context: ReadContext) -> None:
-    description, known_ids = context.description, context.detectors.aliases
-    layout.id_columns = header.find_columns("detector")
-    if description.detector is not None:
+def _list_candidates(layout: Layout, header: Header, quantity: Quantity) -> Iterator[int]:
+    """Yield the columns whose name mentions `quantity`, apart from those of single lanes."""
+    for index in header.list_available() - layout.quality_columns.keys():
+        name = normalize_label(header.cells[index])
+        subjects = [*filter(None, map(QUANTITY_WORDS.get, name.split("_")))]
+        if subjects[-1:] == [quantity] and not NO_CANDIDATE_PATTERN.search(name):
+            yield index
+
+
+def _add_series_names(layout: Layout, header: Header, names: list[str]) -> None:
+    """Each series of a daily table is a detector, whose id ends with the name of the series."""
+    if header.known_ids and not any(key.endswith(tuple(set(names))) for key in header.known_ids):
+        raise InputError(
+            f"{header.source} has several series, such as {names[0]!r} and {names[-1]!r}; sum "
+            f"them, or give the site a detector for each, such as ID/{names[-1]}"
+        )
+    layout.id_separator = id_columns.find_separator(header, layout.id_columns, set(names))
+    layout.column_ids = [layout.id_separator.join([*layout.column_ids[:1], name]) for name in names]
+
+
+def _find_id_columns(layout: Layout, header: Header) -> None:
+    layout.id_columns, option = header.find_columns("detector"), format_option("detector")
+    if (detector := header.description.detector) is not None:
         if layout.id_columns:
-            raise InputError(
-                f"{header.source} has a detector column; omit {format_option('detector')}"
-            )
-        layout.column_ids = [description.detector] * (len(layout.column_times) or 1)
+            raise InputError(f"{header.source} has a detector column; omit {option}")
+        layout.column_ids = [detector] * (len(layout.column_times) or 1)
         return
     if layout.time.stated_date and not layout.id_columns:
         layout.id_columns = [0]
-    first_index = layout.id_columns[0] if layout.id_columns else None
-    if len(layout.id_columns) < 2 and (
-        first_index is None or not any(row[first_index] in known_ids for row in rows)
-    ):
-        used_indexes = {*layout.list_columns(), *header.ignored_indexes} - {first_index}
-        candidates = {
-            index: [row[index] for row in rows]
-            for index in range(len(header.cells))
-            if index not in used_indexes
-        }
-        required_index = first_index if header.is_stated("detector") else None
-        pair = id_columns.find_id_columns(candidates, known_ids, required_index)
-        layout.id_columns = pair or layout.id_columns
+    cells = (row[index] for index in layout.id_columns for row in header.rows)
+    if len(layout.id_columns) < 2 and not any(cell in header.known_ids for cell in cells):
+        used_indexes = {*layout.list_columns(), *header.ignored_indexes} - {*layout.id_columns}
+        layout.id_columns = id_columns.find_id_pair(header, used_indexes) or layout.id_columns
     if not layout.id_columns:
         raise InputError(
             f"{header.source} has no detector_id column; set {format_option('detector_column')}, "
-            f"or {format_option('detector')} if all rows belong to one detector"
+            f"or {option} if all rows belong to one detector"
         )
     if len(layout.id_columns) > 1:
-        layout.id_separator = _select_separator(
-            _list_id_parts(layout, rows), description, known_ids
-        )
+        layout.id_separator = id_columns.find_separator(header, layout.id_columns)
 
 
-def _list_id_parts(layout: Layout, rows: Rows) -> set[tuple[str, ...]]:
-    return {tuple(row[index] for index in layout.id_columns) for row in rows}
-
-
-def _select_separator(
-    parts: Collection[Sequence[str]], description: SourceDescription, known_ids: Collection[str]
-) -> str:
-    if description.id_separator is not None:
-        return description.id_separator
-    return id_columns.find_separator(parts, known_ids)
-
-
-def _find_units(
-    layout: Layout,
-    header: Header,
-    rows: Rows,
-    title: str,
-    description: SourceDescription,
-    is_matrix: bool,
-) -> tuple[dict[Quantity, str], int | None]:
-    """Return the units and the period that the table states. Labels take precedence over the
-    description, and the description over a title.
-    """
-    first_row = rows[0] if rows else [""] * len(header.cells)
+def _find_unit(layout: Layout, header: Header, quantity: Quantity) -> None:
+    """The description takes precedence over labels, and labels over a title."""
+    facts, indexes = layout.facts, layout.value_columns[quantity]
+    first_row = header.rows[0] if header.rows else [""] * len(header.cells)
+    names = [header.cells[index] for index in indexes]
+    if facts.is_matrix:  # only a remark that is no part of the id can be a unit
+        pairs = zip(names, layout.column_ids or names, strict=True)
+        names = [
+            name[len(labels.remove_brackets(name)) :] * (name not in key) for name, key in pairs
+        ]
     has_time = any(re.search(r"\d", first_row[index]) for index in layout.time.list_columns())
-    units, period_s = {}, None
-    for quantity, indexes in layout.value_columns.items():
-        names = [header.cells[index] for index in indexes]
-        if is_matrix:  # only a remark that is no part of the id can be a unit
-            ids = layout.column_ids or names
-            names = [
-                "" if name in key else name[len(labels.remove_brackets(name)) :]
-                for name, key in zip(names, ids, strict=True)
-            ]
-        if not has_time and _is_unit(first_row[indexes[0]], quantity):
-            layout.has_unit_row = True
-            names = [
-                f"{name} ({first_row[index]})" for name, index in zip(names, indexes, strict=True)
-            ]
-        for index in (
-            header.match_role("unit") if quantity == next(iter(layout.value_columns)) else ()
-        ):
-            if _is_unit(first_row[index], quantity):
-                layout.unit_columns[index] = first_row[index]
-                names = [f"{name} ({first_row[index]})" for name in names]
-        statements = {labels.parse_unit(name, quantity): name for name in dict.fromkeys(names)}
-        if len(statements) > 1:
-            raise InputError(f"{header.source}: the columns state different units; split the file")
-        [(stated, name)] = statements.items()
-        has_option = getattr(description, f"{quantity}_unit")
-        if stated.is_understood and not (stated.unit or has_option):
-            from_title = labels.parse_title_unit(title, quantity)
-            stated = from_title._replace(period_s=stated.period_s or from_title.period_s)
-            name = title.strip()
-        if not stated.is_understood and not has_option:
-            raise InputError(
-                f"{header.source}: the unit of {quantity} in {quote_text(name)} is not "
-                f"understood; set {format_option(f'{quantity}_unit')} if it is one of that "
-                "option's units, or else convert the values"
-            )
-        if stated.unit:
-            units[quantity] = stated.unit
-        period_s = period_s or stated.period_s
-    return units, period_s
-
-
-def _is_unit(cell: str, quantity: Quantity) -> bool:
-    is_ratio = re.fullmatch(r"[a-z]{2,}/\w[\w /]*", cell, re.IGNORECASE)
-    return bool(is_ratio or any(labels.parse_unit(cell, quantity)[:2]))
+    if not has_time and labels.is_unit(first_row[indexes[0]], quantity):
+        layout.has_unit_row = True
+        names = [f"{name} ({first_row[key]})" for name, key in zip(names, indexes, strict=True)]
+    for index in header.match_role("unit") if quantity == facts.quantities[0] else ():
+        if labels.is_unit(first_row[index], quantity):
+            layout.unit_columns[index] = first_row[index]
+            names = [f"{name} ({first_row[index]})" for name in names]
+    statements = {labels.parse_unit(name, quantity, facts.is_matrix): name for name in set(names)}
+    stated, name = min(statements.items(), key=lambda item: (item[0].is_understood, item[1]))
+    if len(statements) > 1:
+        stated = labels.StatedUnit(is_understood=False)
+    facts.period_s = facts.period_s or stated.period_s
+    if getattr(header.description, f"{quantity}_unit"):
+        return
+    if stated.is_understood and not stated.unit and header.title:
+        stated, name = labels.parse_title_unit(header.title, quantity), header.title.strip()
+        facts.period_s = facts.period_s or stated.period_s
+    if not stated.is_understood:
+        raise InputError(
+            f"{header.source}: the unit of {quantity} in {quote_text(name)} is not understood, or "
+            f"differs between columns; set {format_option(f'{quantity}_unit')} if all are in one "
+            "of that option's units, or else convert the values"
+        )
+    if stated.unit:
+        facts.units[quantity] = stated.unit

@@ -22,8 +22,8 @@ BYTES_PER_CELL = 24  # three quantities, each loaded and then sorted
 BATCH_SAMPLE_COUNT = 1 << 16
 
 
-def read_npz(stream: IO[bytes], source: str, context: ReadContext) -> SampleSet:
-    block = _load_block(stream, source)
+def read_npz(stream: IO[bytes], context: ReadContext) -> SampleSet:
+    block = _load_block(stream, context.source)
     sample_set = SampleSet(context, InputFacts(quantities=tuple(block.values), is_matrix=True))
     detector_count = len(block.detector_ids)
     row_limit = BATCH_SAMPLE_COUNT // max(detector_count, 1) + 1

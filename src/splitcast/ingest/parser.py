@@ -5,12 +5,13 @@ XML, .npz and workbook modules are imported on first use, since most running sit
 """
 
 import codecs
-from collections.abc import Mapping
+import re
+from dataclasses import replace
+from functools import lru_cache
 from typing import IO, TYPE_CHECKING
 
 import numpy as np
-from msgspec.structs import replace
-from numpy.typing import NDArray
+from msgspec import structs
 
 from splitcast.errors import InputError
 from splitcast.ingest import aggregation, validation
@@ -23,8 +24,6 @@ from splitcast.ingest.sample_set import ReadContext, SampleSet
 from splitcast.ingest.samples import Samples
 from splitcast.ingest.source import SourceDescription, format_option
 from splitcast.ingest.spool import Spool
-from splitcast.ingest.timestamps import format_timestamp
-from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingParts, sum_parts
 from splitcast.region.site_configuration import SiteConfiguration
 
@@ -32,6 +31,13 @@ if TYPE_CHECKING:
     from splitcast.ingest.datex_site_table import SiteTable
 
 HEAD_SIZE = 8192
+SITE_TABLE_PATTERN = re.compile(
+    b"MeasurementSiteTablePublication|measurementSiteRecord|messageContainer"
+)
+INCOMPLETE_MESSAGE = (
+    "the {period} s reading at {time} lacks the rest of its interval; a feed that sends that in "
+    f"another request must set {format_option('source_interval')}"
+)
 WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 
 
@@ -42,42 +48,37 @@ class ReadingsParser:
     of other requests.
     """
 
-    def __init__(
-        self,
-        context: ReadContext,
-        stored_units: Mapping[Quantity, str],
-    ) -> None:
+    def __init__(self, context: ReadContext) -> None:
         self._context = context
-        self._stored_units = stored_units
         self._site_table: SiteTable = {}
         self._spool = Spool()
         self._incomplete: list[tuple[ParsedReadings, Samples]] = []
 
     def load_site_table(self, stream: IO[bytes], source: str) -> bool:
-        """If `stream` is a DATEX II site table, keep it for later inputs and return True."""
+        """Keep a DATEX II site table for later inputs. Return whether `stream` has nothing else."""
         head = _peek_head(stream)
-        if not head.startswith(b"<") or not (
-            b"MeasurementSiteTablePublication" in head or b"measurementSiteRecord" in head
-        ):
+        if not head.startswith(b"<") or not SITE_TABLE_PATTERN.search(head):
             return False
         from splitcast.ingest.datex_site_table import read_site_table
 
-        self._site_table |= read_site_table(stream, source, self._context.max_cell_count)
-        return True
+        table, has_measurements = read_site_table(stream, replace(self._context, source=source))
+        self._site_table |= table
+        stream.seek(0)
+        return not has_measurements
 
     def parse_stream(self, stream: IO[bytes], source: str, is_json: bool = False) -> ParsedReadings:
         """Parse a seekable stream. Raises InputError if it is unusable as a whole."""
-        head, context = _peek_head(stream), self._context
+        head, context = _peek_head(stream), replace(self._context, source=source)
         if is_json or head.startswith((b"{", b"[{")):
-            sample_set = read_json(stream, source, context)
+            sample_set = read_json(stream, context)
         elif source.lower().endswith((".npz", ".npz.gz")):
             from splitcast.ingest.npz_format import read_npz
 
-            sample_set = read_npz(stream, source, context)
+            sample_set = read_npz(stream, context)
         elif head.startswith(b"<"):
             from splitcast.ingest.xml_formats import read_xml
 
-            sample_set = read_xml(stream, source, context, self._site_table)
+            sample_set = read_xml(stream, context, self._site_table)
         elif head.startswith(WORKBOOK_SIGNATURES):
             if context.max_cell_count:
                 raise InputError(
@@ -86,10 +87,10 @@ class ReadingsParser:
                 )
             from splitcast.ingest.workbook_format import read_workbook
 
-            sample_set = read_workbook(stream, source, context)
+            sample_set = read_workbook(stream, context)
         else:
-            sample_set = read_csv(stream, source, context)
-        return self._convert_samples(sample_set, source)
+            sample_set = read_csv(stream, context)
+        return self._convert_samples(sample_set)
 
     def sum_remaining_parts(self) -> None:
         """Sum the finer readings that span several inputs, and reject the incomplete rest."""
@@ -106,54 +107,45 @@ class ReadingsParser:
             is_rejected[remaining["row"]] = True
         self._incomplete, position = [], 0
         for result, samples in incomplete:
-            _reject_incomplete(result, samples, is_rejected[position : position + len(samples)])
-            position += len(samples)
+            mask, position = is_rejected[position:][: len(samples)], position + len(samples)
+            result.accepted_count -= int(np.count_nonzero(mask))
+            result.findings.add_rejections(samples, mask, "incomplete", INCOMPLETE_MESSAGE)
 
-    def _convert_samples(self, sample_set: SampleSet, source: str) -> ParsedReadings:
-        description, detectors = self._context.description, self._context.detectors
-        facts, findings = sample_set.facts, sample_set.findings
-        quantity = description.quantity
+    def _convert_samples(self, sample_set: SampleSet) -> ParsedReadings:
+        context, facts = sample_set.context, sample_set.facts
+        quantity, max_cell_count = context.description.quantity, context.max_cell_count
         target = quantity if quantity and quantity in facts.quantities else facts.quantities[0]
-        stated_period_s = description.source_interval or facts.period_s
-        interval_s = self._context.interval_s or stated_period_s
+        stated_period_s = context.description.source_interval or facts.period_s
+        interval_s, detectors = context.interval_s or stated_period_s, context.detectors
         periods = np.full(len(detectors.detector_ids), stated_period_s or interval_s or 0, np.int32)
-        if not interval_s or (facts.is_spacing_meaningful and not stated_period_s):
+        has_spacing = facts.is_spacing_meaningful and len(sample_set.extreme_timestamps) > 1
+        if not interval_s or (has_spacing and not stated_period_s):
             spacing = Spacing(sample_set.iterate_windows(), len(periods))
             interval_s = interval_s or spacing.infer_interval()
             periods = spacing.infer_periods(interval_s, sample_set.is_end_time)
+        validation.infer_occupancy_unit(sample_set)
         result = ParsedReadings(
-            source=source,
-            target=target,
-            interval_s=interval_s,
-            expected_detectors=detectors.known_ids,
-            findings=findings,
+            context.source, target, interval_s, detectors.known_ids, facts, sample_set.findings
         )
         duplicates, interval_count = aggregation.Duplicates(target), 0
-
         for samples in sample_set.iterate_windows():
-            row_periods = samples["period_s"]
-            is_stated = bool(stated_period_s or row_periods.all())
-            if row_periods.any():
+            stated_count = np.count_nonzero(row_periods := samples["period_s"])
+            returns_parts = max_cell_count and (stated_period_s or stated_count == len(samples))
+            if stated_count:
                 row_periods = validation.round_inclusive_periods(row_periods, interval_s)
             samples["period_s"] = np.where(row_periods, row_periods, periods[samples["detector"]])
-            samples = validation.align_samples(
-                samples, findings, interval_s, sample_set.is_end_time, description.source_interval
-            )
-            samples = validation.reject_unfinished(samples, findings, self._context.now, interval_s)
-            samples = validation.clean_values(
-                samples, findings, facts, target, description, self._stored_units
-            )
+            samples = validation.align_samples(samples, sample_set, interval_s)
+            samples = validation.clean_values(samples, sample_set, target)
             result.accepted_count += len(samples)
             interval_count += int(np.maximum(samples["period_s"] // interval_s, 1).sum())
-            if interval_count > (self._context.max_cell_count or interval_count):
+            if interval_count > (max_cell_count or interval_count):
                 raise InputError(
-                    f"{source} covers more than {self._context.max_cell_count:,} intervals; "
+                    f"{context.source} covers more than {max_cell_count:,} intervals; "
                     "split it or use `splitcast site import`"
                 )
             if len(samples):
-                samples = duplicates.merge_samples(samples)
-                self._add_blocks(result, samples, is_stated and bool(self._context.max_cell_count))
-        duplicates.check_conflicts(facts, result.accepted_count, source)
+                self._add_blocks(result, duplicates.merge_samples(samples), bool(returns_parts))
+        duplicates.check_conflicts(sample_set, result.accepted_count)
         result.duplicate_count = duplicates.count
         return result
 
@@ -194,30 +186,15 @@ def create_site_parser(
 ) -> ReadingsParser:
     """Return a parser for the readings of one site. `max_cell_count` marks a request."""
     parameters, site_id = configuration.manifest.parameters, configuration.site_id
-    context = ReadContext(
-        replace(description, quantity=description.quantity or parameters.target),
-        parameters.time_zone,
-        DetectorIndex(configuration.manifest.sites[site_id].detectors, site_id),
-        now,
-        parameters.interval_s,
-        max_cell_count,
+    description = structs.replace(description, quantity=description.quantity or parameters.target)
+    detectors = _get_detector_index(configuration.manifest.sites[site_id].detectors, site_id)
+    zone, units = parameters.time_zone, {parameters.target: parameters.unit}
+    return ReadingsParser(
+        ReadContext(description, zone, detectors, now, units, parameters.interval_s, max_cell_count)
     )
-    return ReadingsParser(context, {parameters.target: parameters.unit})
 
 
-def _reject_incomplete(result: ParsedReadings, samples: Samples, mask: NDArray[np.bool_]) -> None:
-    result.accepted_count -= int(np.count_nonzero(mask))
-    result.findings.add_rejections(
-        samples,
-        mask,
-        "incomplete",
-        lambda index: (
-            f"the {samples['period_s'][index]} s reading at "
-            f"{format_timestamp(samples['timestamp'][index])} lacks the rest of its "
-            f"{result.interval_s} s interval; a feed that sends it in another request must set "
-            f"{format_option('source_interval')}"
-        ),
-    )
+_get_detector_index = lru_cache(1)(DetectorIndex)  # it is immutable unless it accepts any id
 
 
 def _peek_head(stream: IO[bytes]) -> bytes:

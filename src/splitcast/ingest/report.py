@@ -1,25 +1,28 @@
 """The result of parsing one input: its readings, and what was left out and why."""
 
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass, field
+from itertools import islice
 from typing import Any
 
 import numpy as np
 
 from splitcast.ingest.cells import MAX_QUOTED_LENGTH, TextIndex
-from splitcast.ingest.samples import MAX_EXAMPLES_PER_CAUSE, QUANTITIES, Findings
+from splitcast.ingest.samples import MAX_EXAMPLES_PER_CAUSE, QUANTITIES, Findings, InputFacts
 from splitcast.ingest.spool import SpooledBlocks
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingBlock, ReadingParts
 
 
-@dataclass(kw_only=True)
+@dataclass
 class ParsedReadings:
     source: str
     target: Quantity
     interval_s: int
     expected_detectors: tuple[str, ...]
+    facts: InputFacts
     findings: Findings
     blocks: SpooledBlocks = field(default_factory=SpooledBlocks)
     parts: list[ReadingParts] = field(default_factory=list)  # for the store to sum
@@ -58,11 +61,12 @@ class ParsedReadings:
             "rejected": [rejection._asdict() for rejection in sorted(findings.rejections)],
             "rejected_count": findings.rejection_counts.total(),
             "rejected_by_cause": self.rejection_counts,
-            "unknown_detectors": [
-                # JSON input may contain lone surrogates, which UTF-8 cannot encode.
-                name[:MAX_QUOTED_LENGTH].encode(errors="replace").decode()
-                for name in list(findings.unknown_detectors)[:MAX_EXAMPLES_PER_CAUSE]
-            ],
+            "unknown_detectors": _limit_texts(findings.unknown_detectors),
+            "read_columns": {
+                role: _limit_texts(labels) for role, labels in self.facts.read_columns.items()
+            },
+            "ignored_columns": _limit_texts(self.facts.ignored_columns),
+            "units": self.facts.units,
             "duplicates": self.duplicate_count,
             "ignored_values": dict(findings.ignored_counts),
             "dry_run": self.dry_run,
@@ -96,3 +100,9 @@ class ParsedReadings:
             f"{examples[cause].message}"
             for cause, count in self.rejection_counts.items()
         ]
+
+
+def _limit_texts(texts: Iterable[str]) -> list[str]:
+    """JSON input may contain lone surrogates, which UTF-8 cannot encode."""
+    selected = islice(texts, MAX_EXAMPLES_PER_CAUSE)
+    return [text[:MAX_QUOTED_LENGTH].encode(errors="replace").decode() for text in selected]

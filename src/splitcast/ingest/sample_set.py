@@ -3,9 +3,10 @@
 Only a batch or a window is in memory at once (journal/import-memory.md).
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from datetime import tzinfo
+from functools import cache
 from itertools import pairwise
 from typing import NamedTuple
 from zoneinfo import ZoneInfo
@@ -15,14 +16,14 @@ from numpy.typing import NDArray
 
 from splitcast.history.time_grid import HOUR_S
 from splitcast.ingest.cells import Column, quote_text
-from splitcast.ingest.daylight_saving import UNDETERMINED, assign_passes
+from splitcast.ingest.daylight_saving import MIN_LIVE_DELAY_S, UNDETERMINED, assign_passes
 from splitcast.ingest.detector_index import UNKNOWN_DETECTOR, DetectorIndex
 from splitcast.ingest.evidence import Evidence
-from splitcast.ingest.samples import SAMPLE_TYPE, Findings, InputFacts, Samples
+from splitcast.ingest.samples import SAMPLE_TYPE, Findings, InputFacts, Samples, get_keys
 from splitcast.ingest.source import SourceDescription, format_option
 from splitcast.ingest.spool import Spool
-from splitcast.ingest.timestamps import INVALID_TIME, TimeParser
-from splitcast.ingest.validation import reject_times_out_of_range
+from splitcast.ingest.timestamps import INVALID_TIME, TimeParser, format_timestamp
+from splitcast.region.manifest import Quantity
 
 WINDOW_SAMPLE_COUNT = 1 << 16
 MAX_CACHED_TIME_COUNT = 600_000  # a file that is sorted by detector repeats a year of minutes
@@ -37,8 +38,10 @@ class ReadContext:
     default_time_zone: str
     detectors: DetectorIndex
     now: float
+    stored_units: Mapping[Quantity, str]
     interval_s: int | None = None  # None lets each input decide its own
     max_cell_count: int | None = None  # set for a request, whose memory must stay small
+    source: str = ""  # the name of the input, for messages
 
 
 class _Run(NamedTuple):
@@ -60,15 +63,19 @@ class SampleSet:
         description = context.description
         self.facts = facts
         self.findings = Findings(facts.is_matrix)
+        evidence = evidence or Evidence(description)
         self.time_parser = TimeParser(
             zone or ZoneInfo(description.time_zone or context.default_time_zone),
-            evidence or Evidence(description),
+            evidence,
             0 if context.max_cell_count else MAX_CACHED_TIME_COUNT,
         )
-        position = description.time_position
+        position = evidence.require_value("time_position")
         self.is_end_time = position == "end" if position else facts.is_end_time
+        self.time_parser.is_end_time = self.is_end_time
+        self.occupancy_counts = np.zeros(2, np.int64)  # positive values up to 1, and up to 100
+        self.extreme_timestamps: set[int] = set()  # the first and last of each batch
         self.sample_count = 0  # including the rejected ones
-        self._context = context
+        self.context = context
         self._spool = Spool()
         self._runs: list[_Run] = []
         self._repeated_hours: list[tuple[Samples, NDArray[np.int64]]] = []  # with the second pass
@@ -77,7 +84,10 @@ class SampleSet:
     def add_samples(self, samples: Samples, detectors: Column, times: Column | None) -> None:
         """Add a batch. Without `times`, its timestamps are already Unix seconds."""
         self.sample_count += len(samples)
-        samples["detector"] = detectors.map_texts(self._context.detectors.get_index, np.int32)
+        if "occupancy" in self.facts.quantities:
+            values = samples["occupancy"][samples["occupancy"] > 0]
+            self.occupancy_counts += [np.count_nonzero(values <= limit) for limit in (1, 100)]
+        samples["detector"] = detectors.map_texts(self.context.detectors.get_index, np.int32)
         is_valid, is_repeated = np.ones(len(samples), np.bool_), np.zeros(len(samples), np.bool_)
         if times is not None:
             first, second, periods = self.time_parser.parse_texts(times.texts)
@@ -128,13 +138,15 @@ class SampleSet:
                 position += len(part)
             yield window
 
+    def reject_future(self, samples: Samples, starts: NDArray[np.int64], subject: str) -> Samples:
+        message = f"{subject} the future; it is {format_timestamp(self.context.now)}"
+        return self.findings.reject_samples(samples, starts > self.context.now, "future", message)
+
     def _reject_unknown_detectors(
         self, samples: Samples, detectors: Column, is_unknown: NDArray[np.bool_]
     ) -> None:
         is_empty = is_unknown & detectors.map_texts("".__eq__, np.bool_)
-        self.findings.add_rejections(
-            samples, is_empty, "malformed", lambda _: "detector_id is empty"
-        )
+        self.findings.add_rejections(samples, is_empty, "malformed", "detector_id is empty")
         is_unknown = is_unknown & ~is_empty
         hint = f"; for an id of several parts, set {format_option('detector_column', 'A,B')}"
         self.findings.add_rejections(
@@ -155,22 +167,35 @@ class SampleSet:
             return
         samples, second_times = map(np.concatenate, zip(*self._repeated_hours, strict=True))
         self._repeated_hours = []
-        passes = assign_passes(samples, self._direction)
+        context = self.context
+        period_s = context.description.source_interval or self.facts.period_s or context.interval_s
+        periods = np.where(samples["period_s"], samples["period_s"], period_s or 0)
+        ends = np.array([samples["timestamp"], second_times]) + periods * (not self.is_end_time)
+        passes = assign_passes(
+            samples, context.now - ends, self._direction, cache(self._has_duplicates)
+        )
+        passes[context.now - second_times < MIN_LIVE_DELAY_S] = 0  # the second has not begun
         samples["timestamp"] = np.where(passes == 1, second_times, samples["timestamp"])
         transition = self.time_parser.describe_transition(is_repeated=True)
         message = f"the rows do not hold both passes in order, and {transition}"
+        mask = passes == UNDETERMINED
         self._spool_samples(
-            self.findings.reject_samples(
-                samples, passes == UNDETERMINED, "invalid_timestamp", lambda _: message
-            )
+            self.findings.reject_samples(samples, mask, "invalid_timestamp", message)
         )
 
+    def _has_duplicates(self) -> bool:
+        keys = map(get_keys, self.iterate_windows())
+        return any((np.diff(np.sort(window_keys)) == 0).any() for window_keys in keys)
+
     def _spool_samples(self, samples: Samples) -> None:
+        mask, message = samples["timestamp"] < 0, "{time} is before 1970"
+        samples = self.findings.reject_samples(samples, mask, "invalid_timestamp", message)
         # An end time is compared with the clock again, once its period is known.
-        slack_s = HOUR_S * self.is_end_time
-        samples = reject_times_out_of_range(samples, self.findings, self._context.now, slack_s)
+        starts = samples["timestamp"] - HOUR_S * self.is_end_time
+        samples = self.reject_future(samples, starts, "{time} is in")
         if not len(samples):
             return
+        self.extreme_timestamps |= {samples["timestamp"].min(), samples["timestamp"].max()}
         hours = (samples["timestamp"] - self.is_end_time) // HOUR_S
         if (hours[1:] < hours[:-1]).any():
             order = np.argsort(hours, kind="stable")

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple, get_args
 import numpy as np
 from numpy.typing import NDArray
 
+from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.manifest import Quantity
 
 MAX_EXAMPLES_PER_CAUSE = 100
@@ -23,6 +24,7 @@ SAMPLE_TYPE = np.dtype(
 )
 
 Samples = NDArray[Any]  # of SAMPLE_TYPE
+Message = str | Callable[[int], str]  # with {time} and {period}, or from the index of a sample
 
 
 class Rejection(NamedTuple):
@@ -31,18 +33,19 @@ class Rejection(NamedTuple):
     message: str
 
 
-@dataclass(frozen=True, kw_only=True)
+@dataclass(kw_only=True)
 class InputFacts:
     """What an input states about all of its samples."""
 
-    quantities: tuple[Quantity, ...]
+    quantities: tuple[Quantity, ...] = ()
     units: dict[Quantity, str] = field(default_factory=dict)
     period_s: int | None = None
     is_spacing_meaningful: bool = True  # a JSON request has the latest rows, not a series
     is_end_time: bool = False
     is_matrix: bool = False  # a missing value is then an empty cell, not a rejected row
-    has_unread_columns: bool = False
-    subdivision_column: str | None = None  # such as lane, so repetitions are not corrections
+    read_columns: dict[str, list[str]] = field(default_factory=dict)  # labels by role
+    ignored_columns: list[str] = field(default_factory=list)
+    has_unread_columns: bool = False  # other than those that the description ignores
 
 
 @dataclass
@@ -55,27 +58,36 @@ class Findings:
     ignored_counts: Counter[Quantity] = field(default_factory=Counter)
     unknown_detectors: dict[str, None] = field(default_factory=dict)
     number_errors: dict[tuple[int, Quantity], str] = field(default_factory=dict)  # by row
+    subdivision_column: str | None = None  # such as lane, if a detector has several values in it
 
     def reject_samples(
-        self, samples: Samples, mask: NDArray[np.bool_], cause: str, describe: Callable[[int], str]
+        self, samples: Samples, mask: NDArray[np.bool_], cause: str, message: Message
     ) -> Samples:
-        """Return the samples outside `mask`. `describe` maps a sample's index to its message."""
-        if not mask.any():
+        """Return the samples outside `mask`."""
+        if not np.count_nonzero(mask):
             return samples
-        self.add_rejections(samples, mask, cause, describe)
+        self.add_rejections(samples, mask, cause, message)
         return np.compress(~mask, samples)
 
     def add_rejections(
-        self, samples: Samples, mask: NDArray[np.bool_], cause: str, describe: Callable[[int], str]
+        self, samples: Samples, mask: NDArray[np.bool_], cause: str, message: Message
     ) -> None:
-        indexes = np.flatnonzero(mask & has_value(samples) if self.is_matrix else mask)
+        indexes = (mask & has_value(samples) if self.is_matrix else mask).nonzero()[0]
+        for index in indexes[: max(0, MAX_EXAMPLES_PER_CAUSE - self.rejection_counts[cause])]:
+            sample = samples[index]
+            if isinstance(message, str):
+                time = f"timestamp {format_timestamp(sample['timestamp'])}"
+                text = message.replace("{time}", time).replace("{period}", str(sample["period_s"]))
+            else:
+                text = message(index)
+            self.rejections.append(Rejection(int(sample["row"]), cause, text))
         if len(indexes):
-            example_count = max(0, MAX_EXAMPLES_PER_CAUSE - self.rejection_counts[cause])
             self.rejection_counts[cause] += len(indexes)
-            for index in indexes[:example_count].tolist():
-                self.rejections.append(
-                    Rejection(int(samples["row"][index]), cause, describe(index))
-                )
+
+    def describe_value(self, samples: Samples, quantity: Quantity, problem: str, index: int) -> str:
+        value, key = samples[quantity][index], (int(samples["row"][index]), quantity)
+        error = self.number_errors.get(key) if np.isinf(value) else None
+        return f"{quantity} {error or f'{value:g} {problem}'}"
 
 
 def create_samples(rows: NDArray[np.integer[Any]]) -> Samples:
@@ -86,8 +98,11 @@ def create_samples(rows: NDArray[np.integer[Any]]) -> Samples:
     return samples
 
 
+def get_keys(samples: Samples) -> NDArray[np.int64]:
+    """Return numbers that order samples by timestamp and detector."""
+    return np.asarray(samples["timestamp"] << 24 | samples["detector"])
+
+
 def has_value(samples: Samples) -> NDArray[np.bool_]:
-    mask: NDArray[np.bool_] = ~(
-        np.isnan(samples["flow"]) & np.isnan(samples["speed"]) & np.isnan(samples["occupancy"])
-    )
-    return mask
+    largest = np.fmax(np.fmax(samples["flow"], samples["speed"]), samples["occupancy"])
+    return np.asarray(~np.isnan(largest))

@@ -24,109 +24,101 @@ NAME_PATTERN = re.compile(r"[A-Za-z0-9_-]{1,64}")
 DateOrder = Literal["dmy", "mdy", "ymd"]
 
 
+def _describe(text: str) -> Meta:
+    return Meta(description=text)
+
+
 class SourceDescription(
     msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True
 ):
     """None means that the input or the region decides."""
 
-    encoding: Annotated[str | None, Meta(description="Of CSV, such as cp1252; default utf-8.")] = (
-        None
-    )
-    sheet: Annotated[str | None, Meta(description="Name of the worksheet of a workbook.")] = None
+    encoding: Annotated[str | None, _describe("Of CSV, such as cp1252; default utf-8.")] = None
+    sheet: Annotated[str | None, _describe("Name of the worksheet of a workbook.")] = None
     no_header: Annotated[
-        bool | None,
-        Meta(description="There is no header row; the columns are named 1, 2, 3 and so on."),
+        bool | None, _describe("There is no header row; the columns are named 1, 2, 3 and so on.")
     ] = None
     ignore_columns: Annotated[
-        str | None, Meta(description="Columns A,B that mean nothing, whatever their names.")
+        str | None, _describe("Columns A,B that mean nothing, whatever their names.")
     ] = None
     detector_column: Annotated[
-        str | None,
-        Meta(description="Column with the detector id, or A,B for an id of several parts."),
+        str | None, _describe("Column with the detector id, or A,B for an id of several parts.")
     ] = None
     detector: Annotated[
-        str | None,
-        Meta(description="The id of all rows; in a wide table, the first part of each id."),
+        str | None, _describe("The id of all rows; in a wide table, the first part of each id.")
     ] = None
     id_separator: Annotated[
-        str | None,
-        Meta(description="Text between the parts of an id; default that of the site's ids."),
+        str | None, _describe("Text between the parts of an id; default that of the site's ids.")
     ] = None
     timestamp_column: Annotated[
-        str | None,
-        Meta(description="Column with the time, or YEAR,MONTH,DAY,HOUR[,MINUTE[,SECOND]]."),
+        str | None, _describe("Column with the time, or YEAR,MONTH,DAY,HOUR[,MINUTE[,SECOND]].")
     ] = None
-    date_column: Annotated[
-        str | None, Meta(description="Column with the date, if it is separate.")
-    ] = None
+    date_column: Annotated[str | None, _describe("Column with the date, if it is separate.")] = None
     time_unit: Annotated[
         Literal["seconds", "minutes", "hours", "days", "hhmm"] | None,
-        Meta(description="Of a time column that counts from the midnight of the date column."),
+        _describe("Of a time column that counts from the midnight of the date column."),
     ] = None
     time_position: Annotated[
         Literal["start", "end"] | None,
-        Meta(description="Whether a time is the start of its period, or its end or last minute."),
+        _describe("Whether a time is the start of its period, or its end or last minute."),
+    ] = None
+    midnight: Annotated[
+        Literal["start", "end"] | None,
+        _describe("Whether an end time of 00:00 is at the start or the end of its date."),
     ] = None
     time_suffix: Annotated[
         Literal["end", "offset"] | None,
-        Meta(description="Whether 07:00-08:00 ends with an end time or a UTC offset."),
+        _describe("Whether 07:00-08:00 ends with an end time or a UTC offset."),
     ] = None
     time_zone: Annotated[
-        str | None,
-        Meta(description="IANA zone of times without a UTC offset; default the region's."),
+        str | None, _describe("IANA zone of times without a UTC offset; default the region's.")
     ] = None
-    date_order: Annotated[DateOrder | None, Meta(description="For dates such as 04/03/2016.")] = (
-        None
-    )
-    start: Annotated[str | None, Meta(description="Date and time of second 0 of SUMO output.")] = (
-        None
-    )
+    date_order: Annotated[DateOrder | None, _describe("For dates such as 04/03/2016.")] = None
+    start: Annotated[str | None, _describe("Date and time of second 0 of SUMO output.")] = None
     source_interval: Annotated[
         Annotated[int, Meta(ge=1, le=MAX_PERIOD_S)] | None,
-        Meta(description="Seconds that one reading covers; default the spacing of the rows."),
+        _describe("Seconds that one reading covers; default the spacing of the rows."),
     ] = None
-    end_column: Annotated[
-        str | None, Meta(description="Column with the end of each row's period.")
-    ] = None
+    end_column: Annotated[str | None, _describe("Column with the end of each row's period.")] = None
     period_column: Annotated[
-        str | None, Meta(description="Column with the length of each row's period.")
+        str | None, _describe("Column with the length of each row's period.")
     ] = None
     period_unit: Annotated[
-        Literal["seconds", "minutes", "hours"] | None, Meta(description="Of the period column.")
+        Literal["seconds", "minutes", "hours"] | None, _describe("Of the period column.")
     ] = None
     quantity: Annotated[
         Quantity | None,
-        Meta(description="What the cells of a wide table hold; default the region's target."),
+        _describe("What the cells of a wide table hold; default the region's target."),
     ] = None
-    flow_column: Annotated[str | None, Meta(description="Column with the flow.")] = None
-    speed_column: Annotated[str | None, Meta(description="Column with the speed.")] = None
-    occupancy_column: Annotated[str | None, Meta(description="Column with the occupancy.")] = None
+    flow_column: Annotated[str | None, _describe("Column with the flow.")] = None
+    speed_column: Annotated[str | None, _describe("Column with the speed.")] = None
+    occupancy_column: Annotated[str | None, _describe("Column with the occupancy.")] = None
     flow_unit: Annotated[
         Literal["veh/interval", "veh/h", "veh/min", "veh/s"] | None,
-        Meta(description="Stored as vehicles per interval."),
+        _describe("Stored as vehicles per interval."),
     ] = None
     speed_unit: Annotated[
         Literal["km/h", "mph", "m/s"] | None,
-        Meta(description="Stored in the region's unit, by default km/h."),
+        _describe("Stored in the region's unit, by default km/h."),
     ] = None
     occupancy_unit: Annotated[
         Literal["fraction", "percent"] | None,
-        Meta(description="Stored in the region's unit, by default a fraction."),
+        _describe("Stored in the region's unit, by default a fraction."),
     ] = None
-    decimal_mark: Annotated[
-        Literal[".", ","] | None, Meta(description="For numbers such as 1,200.")
-    ] = None
-    error_codes: Annotated[
-        str | None, Meta(description="Values that mean missing, such as 255,999.")
-    ] = None
+    decimal_mark: Annotated[Literal[".", ","] | None, _describe("For numbers such as 1,200.")] = (
+        None
+    )
+    error_codes: Annotated[str | None, _describe("Values that mean missing, such as 255,999.")] = (
+        None
+    )
     quality_column: Annotated[
-        str | None, Meta(description="Column that marks a row as valid or invalid.")
+        str | None, _describe("Column that marks a row as valid or invalid.")
     ] = None
     valid_quality: Annotated[
-        str | None, Meta(description="Values A,B of the quality column that mark a valid row.")
+        str | None, _describe("Values A,B of the quality column that mark a valid row.")
     ] = None
     invalid_quality: Annotated[
-        str | None, Meta(description="Values A,B of the quality column that mark an invalid row.")
+        str | None, _describe("Values A,B of the quality column that mark an invalid row.")
     ] = None
 
     def __post_init__(self) -> None:

@@ -1,5 +1,7 @@
 """Reads the cells of a table with a known layout into samples. CSV, JSON and workbooks use it."""
 
+import re
+from collections import Counter
 from collections.abc import Callable, Generator
 from contextlib import closing
 from functools import partial, reduce
@@ -8,29 +10,32 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.errors import InputError
-from splitcast.history.time_grid import DAY_S
+from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.ingest.cells import CellBatch, Column, combine_columns, quote_text, tile_column
 from splitcast.ingest.evidence import Evidence
 from splitcast.ingest.layout import Layout
 from splitcast.ingest.numbers import NumberParser
-from splitcast.ingest.quality import Quality, classify_quality
+from splitcast.ingest.quality import Quality, QualityColumn, classify_quality
 from splitcast.ingest.sample_set import ReadContext, SampleSet
-from splitcast.ingest.samples import QUANTITIES, Samples, create_samples
+from splitcast.ingest.samples import Message, create_samples
 from splitcast.ingest.source import MAX_PERIOD_S, format_option
 from splitcast.ingest.time_columns import NUMBER_PATTERN
+from splitcast.ingest.time_of_day_columns import MIDNIGHT_PATTERN
 from splitcast.ingest.timestamps import join_date_and_time, parse_period
 from splitcast.region.manifest import Quantity
 
 MAX_NUMBER_ERRORS = 10_000
 INVALID_PERIOD = -1
+DAY_END_PATTERN = re.compile(r" 24:00(:00)?$")
+MIDNIGHT_MESSAGE = f"00:00 may be the start or the end of its date; set {format_option('midnight')}"
+QUALITY_OPTIONS = f"{format_option('valid_quality')}, {format_option('invalid_quality')}"
+
+OpenBatches = Callable[[], Generator[CellBatch, None, None]]
+Mask = NDArray[np.bool_]
 
 
 def read_table(
-    open_batches: Callable[[], Generator[CellBatch, None, None]],
-    layout: Layout,
-    source: str,
-    context: ReadContext,
-    is_point_default: bool,
+    open_batches: OpenBatches, layout: Layout, context: ReadContext, is_point_default: bool
 ) -> SampleSet:
     """Start again whenever a later cell proves what an earlier one needed, such as a date order."""
     evidence = Evidence(context.description)
@@ -42,7 +47,7 @@ def read_table(
                 if evidence.pop_late_proofs():
                     break
             else:
-                _check_date_order(evidence, reader.sample_set, source)
+                _check_date_order(evidence, reader.sample_set, context.source)
                 return reader.sample_set
 
 
@@ -69,91 +74,133 @@ class _TableReader:
         self, layout: Layout, context: ReadContext, evidence: Evidence, is_point_default: bool
     ) -> None:
         self.sample_set = SampleSet(context, layout.facts, evidence, layout.zone)
-        self._layout, self._description = layout, context.description
+        self._layout, self._context, self._evidence = layout, context, evidence
+        self._findings = self.sample_set.findings
         self._numbers = NumberParser(evidence, is_point_default)
-        self._width = len(next(iter(layout.value_columns.values())))  # samples per row
+        self._width = len(layout.value_columns[layout.target])  # samples per row
+        self._subdivisions: dict[tuple[int, str], str] = {}  # by column and detector
 
     def add_batch(self, batch: CellBatch) -> None:
         layout, width = self._layout, self._width
-        samples = create_samples(batch.rows.repeat(width))
+        self._samples = samples = create_samples(batch.rows.repeat(width))
+        self._is_rejected = np.zeros((len(batch.rows), width), np.bool_)
         for quantity, indexes in layout.value_columns.items():
             samples[quantity] = self._parse_values(batch, quantity, indexes)
-        times, periods = self._get_times(batch)
-        detectors = self._get_detectors(batch)
-        is_rejected = np.zeros(len(batch.rows), np.bool_)
-
-        def reject_rows(
-            mask: NDArray[np.bool_], cause: str, describe: Callable[[int], str]
-        ) -> None:
-            if (mask := mask & ~is_rejected).any():
-                is_rejected[mask] = True
-                self.sample_set.findings.add_rejections(
-                    samples, mask.repeat(width), cause, lambda index: describe(index // width)
-                )
-
         if batch.malformed_rows:
-            is_malformed = np.isin(batch.rows, batch.malformed_rows)
-            reject_rows(is_malformed, "malformed", lambda _: batch.malformed_message)
-        if periods is not None:
-            samples["period_s"] = periods.repeat(width)
-            message = f"the row's end or period is not 1 to {MAX_PERIOD_S} s after its start"
-            reject_rows(periods == INVALID_PERIOD, "malformed", lambda _: message)
+            self._reject_rows(np.isin(batch.rows, batch.malformed_rows), batch.malformed_message)
+        detectors = self._get_detectors(batch)
+        times = self._get_times(batch, detectors)
         for index, unit in layout.unit_columns.items():
             is_other = batch.columns[index].map_texts(unit.__ne__, np.bool_)
-            reject_rows(is_other, "malformed", lambda _: "the unit is not that of the first row")
-        for index, label in layout.quality_columns.items():
-            column = batch.columns[index]
-            qualities = column.map_texts(
-                partial(classify_quality, label, self._description), np.int8
-            )
-            describe = partial(_describe_quality, label, column)
-            reject_rows(qualities == Quality.UNKNOWN, "unknown_quality", describe)
-            _remove_values(samples, (qualities == Quality.INVALID).repeat(width))
-        if is_rejected.any():
-            is_kept = (~is_rejected).repeat(width)
-            samples = samples[is_kept]
+            self._reject_rows(is_other, "the unit is not that of the first row")
+        for index, quality_column in layout.quality_columns.items():
+            self._apply_quality(batch.columns[index], quality_column)
+        for index, label in layout.subdivision_columns.items():
+            cells = batch.columns[index].repeat_cells(width)
+            for pair in combine_columns(detectors, cells, "{}\0{}".format).texts:
+                if self._subdivisions.setdefault((index, pair.partition("\0")[0]), pair) != pair:
+                    self._findings.subdivision_column = label
+        if np.count_nonzero(self._is_rejected):
+            samples = samples[is_kept := ~self._is_rejected.ravel()]
             times, detectors = (
                 Column(texts, codes[is_kept]) for texts, codes in (times, detectors)
             )
         self.sample_set.add_samples(samples, detectors, times)
 
+    def _reject_rows(self, mask: Mask, message: Message, cause: str = "malformed") -> None:
+        """`mask` is [row] or [row, value column]."""
+        mask = mask.reshape(len(mask), -1) & ~self._is_rejected
+        self._is_rejected |= mask
+        self._findings.add_rejections(self._samples, mask.ravel(), cause, message)
+
+    def _apply_quality(self, column: Column, quality_column: QualityColumn) -> None:
+        (label, name, subject), layout = quality_column, self._layout
+        column = column.repeat_cells(self._width)
+        classify = partial(classify_quality, name, self._context.description)
+        qualities = column.map_texts(classify, np.int8).reshape(-1, self._width)
+        if isinstance(subject, int):
+            qualities[:, np.array(layout.value_columns[layout.target]) != subject] = Quality.VALID
+        elif subject and subject != layout.target:
+            mask = (qualities.ravel() != Quality.VALID) & ~np.isnan(self._samples[subject])
+            self._findings.ignored_counts += Counter({subject: int(mask.sum())})
+            self._samples[subject][mask] = np.nan
+            return
+
+        def describe_cell(problem: str, index: int) -> str:
+            return f"{quote_text(column.get_text(index))} in column {quote_text(label)} {problem}"
+
+        problem = f"is not understood; set {QUALITY_OPTIONS} or {format_option('ignore_columns')}"
+        self._reject_rows(
+            qualities == Quality.UNKNOWN, partial(describe_cell, problem), "unknown_quality"
+        )
+        self._reject_rows(
+            qualities == Quality.INVALID, partial(describe_cell, "marks it invalid"), "missing"
+        )
+
     def _parse_values(
         self, batch: CellBatch, quantity: Quantity, indexes: list[int]
     ) -> NDArray[np.float32]:
-        columns = [batch.columns[index] for index in indexes]
-        texts = [text for column in columns for text in column.texts]
-        offsets = np.cumsum([0, *(len(column.texts) for column in columns[:-1])])
-        codes = (np.array([column.codes for column in columns]).T + offsets).ravel()
-        numbers = self._numbers.parse_texts(texts, quantity)
-        errors = self.sample_set.findings.number_errors
-        if np.isinf(numbers).any():
-            for index in np.flatnonzero(np.isinf(numbers)[codes])[
-                : MAX_NUMBER_ERRORS - len(errors)
-            ]:
+        texts, codes = batch.columns[indexes[0]]
+        if len(indexes) > 1:
+            columns = [batch.columns[index] for index in indexes]
+            texts = [text for column in columns for text in column.texts]
+            offsets = np.cumsum([0, *(len(column.texts) for column in columns[:-1])])
+            codes = (np.array([column.codes for column in columns]).T + offsets).ravel()
+        numbers, errors = self._numbers.parse_texts(texts, quantity), self._findings.number_errors
+        if np.count_nonzero(is_invalid := np.isinf(numbers)):
+            for index in np.flatnonzero(is_invalid[codes])[: MAX_NUMBER_ERRORS - len(errors)]:
                 error = self._numbers.describe_error(texts[codes[index]], quantity)
                 errors.setdefault((int(batch.rows[index // self._width]), quantity), error)
-        values: NDArray[np.float32] = numbers[codes]
-        return values
+        return numbers.take(codes)
 
-    def _get_times(self, batch: CellBatch) -> tuple[Column, NDArray[np.int32] | None]:
-        """Return the time of each sample, and the period of each row if a column states it."""
+    def _get_times(self, batch: CellBatch, detectors: Column) -> Column:
+        """Return the time of each sample, and set its period if a column states it."""
         layout, time, row_count = self._layout, self._layout.time, len(batch.rows)
         join = partial(join_date_and_time, time_unit=time.time_unit)
         dates = _join_columns(batch, time.dates, "{}-{:0>2}".format) if time.dates else None
         if layout.column_times:
             dates = dates or tile_column([time.stated_date], row_count)
             clocks = tile_column(layout.column_times, row_count)
-            return combine_columns(dates.repeat_cells(self._width), clocks, join), None
-        times = _join_columns(batch, time.times, "{}:{:0>2}".format)
-        times = combine_columns(dates, times, join) if dates else times
-        periods = None
+            return combine_columns(dates.repeat_cells(self._width), clocks, join)
+        times = clocks = _join_columns(batch, time.times, "{}:{:0>2}".format)
+        if dates:
+            times = combine_columns(dates, clocks, join)
+            if len(clocks.texts) > 1 and any(map(DAY_END_PATTERN.search, times.texts)):
+                self._evidence.add_proof("time_position", "end", "24:00")
+            if self.sample_set.is_end_time and self._ends_date(times, clocks, detectors):
+                texts = ["24:00" if MIDNIGHT_PATTERN.fullmatch(x) else x for x in clocks.texts]
+                times = combine_columns(dates, Column(texts, clocks.codes), join)
         if time.end is not None:
-            periods = self._subtract_times(
-                times, combine_columns(times, batch.columns[time.end], join)
-            )
+            ends = combine_columns(times, batch.columns[time.end], join)
+            self._set_periods(self._subtract_times(times, ends))
         elif time.period is not None:
-            periods = batch.columns[time.period].map_texts(self._parse_period, np.int32)
-        return times.repeat_cells(self._width), periods
+            self._set_periods(batch.columns[time.period].map_texts(self._parse_period, np.int32))
+        return times.repeat_cells(self._width)
+
+    def _set_periods(self, periods: NDArray[np.int32]) -> None:
+        self._samples["period_s"] = periods.repeat(self._width)
+        message = f"the row's end or period is not 1 to {MAX_PERIOD_S} s after its start"
+        self._reject_rows(periods == INVALID_PERIOD, message)
+
+    def _ends_date(self, times: Column, clocks: Column, detectors: Column) -> bool:
+        """Return whether an end time of 00:00 is the end of its date, as adjacent rows prove."""
+        evidence, context = self._evidence, self._context
+        if not (is_midnight := clocks.map_texts(MIDNIGHT_PATTERN.fullmatch, np.bool_)).any():
+            return False
+        if evidence.get_proofs("time_position") and not self._layout.facts.is_end_time:
+            option = format_option("time_position")
+            raise InputError(f"{context.source} has both 0:00 and 24:00; set {option}")
+        seconds = self.sample_set.time_parser.parse_texts(times.texts)[0, times.codes]
+        order = np.argsort(ids := detectors.codes[:: self._width], kind="stable")
+        signs = np.diff(is_midnight[order].astype(int)) * (np.diff(ids[order]) == 0)
+        gaps = (np.diff(seconds[order]) * -signs)[signs != 0]  # from 00:00 to the other row
+        for value, offset_s in (("start", 0), ("end", DAY_S)):
+            if (np.abs(gaps - offset_s) <= HOUR_S).any():
+                evidence.add_proof("midnight", value, "")
+        if not evidence.require_value("midnight") or len(evidence.get_proofs("midnight")) > 1:
+            is_ambiguous = is_midnight & (seconds + DAY_S <= context.now + HOUR_S)
+            self._reject_rows(is_ambiguous, MIDNIGHT_MESSAGE, "invalid_timestamp")
+        return evidence.get_value("midnight") == "end"
 
     def _subtract_times(self, starts: Column, ends: Column) -> NDArray[np.int32]:
         """Near a daylight-saving change, the shortest of the possible periods is the right one."""
@@ -161,15 +208,11 @@ class _TableReader:
         start_times, end_times = (parse_texts(texts)[:2, codes] for texts, codes in (starts, ends))
         differences = (end_times[:, None] - start_times).reshape(4, -1)
         differences[(differences > -DAY_S) & (differences < -DAY_S / 2)] += DAY_S  # past midnight
-        periods: NDArray[np.int64] = np.where(differences > 0, differences, MAX_PERIOD_S + 1).min(
-            axis=0
-        )
+        periods = np.where(differences > 0, differences, MAX_PERIOD_S + 1).min(axis=0)
         periods[periods > MAX_PERIOD_S] = INVALID_PERIOD
         # An invalid start has its own message, and an empty end states nothing.
-        periods[
-            (start_times[0] < 0) | ends.map_texts(lambda text: text.endswith(" "), np.bool_)
-        ] = 0
-        return periods.astype(np.int32)
+        periods[(start_times[0] < 0) | ends.map_texts(lambda text: text[-1:] == " ", np.bool_)] = 0
+        return np.asarray(periods, np.int32)
 
     def _parse_period(self, text: str) -> int:
         period_s = parse_period(text)
@@ -186,26 +229,10 @@ class _TableReader:
             return left + layout.id_separator + right
 
         detectors = _join_columns(batch, layout.id_columns, join_parts).repeat_cells(self._width)
-        if not layout.column_ids:
-            return detectors
-        return combine_columns(
-            detectors, tile_column(layout.column_ids, len(batch.rows)), join_parts
-        )
+        suffixes = tile_column(layout.column_ids, len(batch.rows)) if layout.column_ids else None
+        return combine_columns(detectors, suffixes, join_parts) if suffixes else detectors
 
 
 def _join_columns(batch: CellBatch, indexes: list[int], join: Callable[[str, str], str]) -> Column:
     columns = (batch.columns[index] for index in indexes)
     return reduce(lambda left, right: combine_columns(left, right, join), columns)
-
-
-def _remove_values(samples: Samples, mask: NDArray[np.bool_]) -> None:
-    for quantity in QUANTITIES:
-        samples[quantity][mask] = np.nan
-
-
-def _describe_quality(label: str, column: Column, index: int) -> str:
-    return (
-        f"the value {quote_text(column.get_text(index))} of column {quote_text(label)} is not "
-        f"understood; set {format_option('valid_quality')}, {format_option('invalid_quality')} "
-        f"or {format_option('ignore_columns')}"
-    )

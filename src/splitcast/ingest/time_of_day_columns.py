@@ -2,45 +2,53 @@
 
 import re
 from collections import defaultdict
-from collections.abc import Sequence
 from typing import NamedTuple
 
 from splitcast.history.time_grid import DAY_S
+from splitcast.ingest.columns import Header, match_roles
+from splitcast.ingest.samples import QUANTITIES
 from splitcast.ingest.timestamps import format_clock
 
 CLOCK_LABEL_PATTERN = re.compile(r"_?(\d\d?:\d\d[\d:\sapm\u2013-]*)", re.IGNORECASE)
-NUMBERED_LABEL_PATTERN = re.compile(r"(\D{0,12})(\d{1,4})")
+NUMBERED_LABEL_PATTERN = re.compile(r"(\D{0,40})(\d{1,4})")
+MIDNIGHT_PATTERN = re.compile(r"0+([:.]00)*|12:00(:00)? ?AM", re.IGNORECASE)
+LAST_HOUR_PATTERN = re.compile(r"23:\d\d(:00)?|11:\d\d(:00)? ?PM", re.IGNORECASE)
 INTERVALS_PER_DAY = (24, 48, 96, 144, 288, 1440)
 
 
 class TimeOfDayColumns(NamedTuple):
     times: dict[int, str]  # by column index
+    series_names: list[str]  # per column, if there are several series
     period_s: int | None = None
     is_end_time: bool = False
 
 
-def find_time_of_day_columns(header: Sequence[str]) -> TimeOfDayColumns | None:
+def find_time_of_day_columns(header: Header, quantity: str) -> TimeOfDayColumns | None:
     """Recognize labels such as "8:15", or a numbered series such as V00 to V95 that fills a day."""
-    matches = enumerate(map(CLOCK_LABEL_PATTERN.fullmatch, header))
-    times = {index: match[1] for index, match in matches if match}
-    if len(times) >= 2:
-        first, *_, last = times.values()
-        is_end_time = bool(re.fullmatch(r"(24|0?0):00(:00)?", last)) and first != last
-        if is_end_time:
-            times[max(times)] = "24:00"
-        return TimeOfDayColumns(times, is_end_time=is_end_time and not re.match(r"0?0:00", first))
+    cells = {index: header.cells[index] for index in sorted(header.list_available())}
+    matches = {index: CLOCK_LABEL_PATTERN.fullmatch(cell) for index, cell in cells.items()}
+    if len(times := {index: match[1] for index, match in matches.items() if match}) >= 2:
+        indexes = list(times)
+        for outer, inner in (indexes[:2], indexes[:-3:-1]):
+            if MIDNIGHT_PATTERN.fullmatch(times[outer]) and LAST_HOUR_PATTERN.match(times[inner]):
+                times[outer] = "24:00"
+        has_end = any(time.startswith("24:00") for time in times.values())
+        has_start = any(map(MIDNIGHT_PATTERN.fullmatch, times.values()))
+        return TimeOfDayColumns(times, [], is_end_time=has_end and not has_start)
     series: dict[str, dict[int, int]] = defaultdict(dict)
-    for index, match in enumerate(map(NUMBERED_LABEL_PATTERN.fullmatch, header)):
-        if match:
-            series[match[1]][index] = int(match[2])
-    for numbers in series.values():
+    for index, cell in cells.items():
+        if match := NUMBERED_LABEL_PATTERN.fullmatch(cell):
+            series[match[1].strip(" _-")][index] = int(match[2])
+    times, names, period_s = {}, [], None
+    for name, numbers in series.items():
         count, first_number = len(numbers), min(numbers.values())
-        is_consecutive = list(numbers.values()) == list(range(first_number, first_number + count))
-        if count in INTERVALS_PER_DAY and first_number <= 1 and is_consecutive:
-            period_s = DAY_S // count
-            times = {
-                index: format_clock((number - first_number) * period_s)
-                for index, number in numbers.items()
-            }
-            return TimeOfDayColumns(times, period_s)
-    return None
+        is_complete = sorted(numbers.values()) == list(range(first_number, first_number + count))
+        is_other = any(role in QUANTITIES and role != quantity for role, _ in match_roles(name))
+        if count in INTERVALS_PER_DAY and first_number <= 1 and is_complete and not is_other:
+            period_s = period_s or DAY_S // count
+            if period_s * count == DAY_S:
+                names += [name] * count
+                times |= {
+                    key: format_clock((n - first_number) * period_s) for key, n in numbers.items()
+                }
+    return TimeOfDayColumns(times, names * (len(set(names)) > 1), period_s) if times else None

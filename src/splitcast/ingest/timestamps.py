@@ -32,7 +32,7 @@ CLOCK = (
 )
 DATE_PATTERN = re.compile(DATE, re.IGNORECASE)
 DATE_TIME_PATTERN = re.compile(
-    rf"(?P<date>{DATE}|\d{{8}}|\d{{5}})(?:,?\s{{1,3}}|(?=T))(?P<time>T?\d.*)", re.IGNORECASE
+    rf"(?P<date>{DATE}|\d{{8}}|\d{{5,6}})(?:,?\s{{1,3}}|(?=T))(?P<time>T?\d.*)", re.IGNORECASE
 )
 CLOCK_PATTERN = re.compile(
     rf"T?{CLOCK}\s?(z|utc|gmt)?\s?(?:([+-])(\d\d?)(?::?([0-5]\d))?)?", re.IGNORECASE
@@ -67,6 +67,7 @@ class TimeParser:
 
     def __init__(self, zone: tzinfo, evidence: Evidence, max_cached_count: int = 0) -> None:
         self._zone, self._evidence, self._max_cached_count = zone, evidence, max_cached_count
+        self.is_end_time = False
         self._indexes, self._times = TextIndex(), array("q")
         self._get_day = lru_cache(MAX_CACHED_PARTS)(self._parse_day)
         self._get_clock = lru_cache(MAX_CACHED_PARTS)(self._parse_clock)
@@ -134,23 +135,27 @@ class TimeParser:
         offset_s = day_offset_s if clock.utc_offset_s is None else clock.utc_offset_s
         if offset_s is not None:
             return Time(local_s - offset_s, local_s - offset_s, clock.period_s)
-        first, second = (local_s - self._get_utc_offset(local_s, fold) for fold in (0, 1))
+        first, second = (local_s - self.get_utc_offset(local_s, fold) for fold in (0, 1))
+        if first > second and self.is_end_time:  # an interval may end where a skipped hour begins
+            second = local_s - self.get_utc_offset(local_s - 1, 1)
         return Time(first, second, clock.period_s)
 
-    def _get_utc_offset(self, local_s: int, fold: int) -> int:
+    def get_utc_offset(self, local_s: int, fold: int) -> int:
         offset = self._zone.utcoffset((EPOCH + timedelta(seconds=local_s)).replace(fold=fold))
         return int(offset.total_seconds()) if offset else 0
 
     def _parse_day(self, text: str) -> tuple[int, int | None]:
         """Return the local seconds of midnight, and the UTC offset unless it changes that day."""
+        if len(text) == 6 and text.isdigit():
+            text = f"{text[:2]}-{text[2:4]}-{text[4:]}"
         if match := DATE_PATTERN.fullmatch(text):
             day = date(*self._order_date_fields(match)).toordinal() - EPOCH.toordinal()
         elif len(text) == 8:
             day = date.fromisoformat(text).toordinal() - EPOCH.toordinal()
         else:
             day = SPREADSHEET_EPOCH_DAY + int(text)
-        offset_s = self._get_utc_offset(day * DAY_S, 0)
-        is_constant = offset_s == self._get_utc_offset((day + 1) * DAY_S, 1)
+        offset_s = self.get_utc_offset(day * DAY_S, 0)
+        is_constant = offset_s == self.get_utc_offset((day + 1) * DAY_S, 1)
         return day * DAY_S, offset_s if is_constant else None
 
     def _order_date_fields(self, match: re.Match[str]) -> tuple[int, int, int]:
@@ -197,7 +202,7 @@ class TimeParser:
         if NUMBER_PATTERN.fullmatch(text.removesuffix(" (number)")):
             raise ValueError(
                 f"the time of day is a bare number; set {format_option('time_unit')} to seconds, "
-                "minutes, hours, days or hhmm"
+                f"minutes, hours, days or hhmm, and for an end {format_option('time_position')}"
             )
         return None
 

@@ -1,6 +1,6 @@
 """Checks samples against the clock and the interval, and converts them to the stored units."""
 
-from collections.abc import Mapping
+import math
 from functools import partial
 
 import numpy as np
@@ -9,48 +9,18 @@ from numpy.typing import NDArray
 from splitcast.errors import InputError
 from splitcast.history.time_grid import HOUR_S
 from splitcast.ingest.labels import get_flow_denominator
-from splitcast.ingest.samples import Findings, InputFacts, Samples, has_value
-from splitcast.ingest.source import SourceDescription, format_option
-from splitcast.ingest.timestamps import format_timestamp
+from splitcast.ingest.sample_set import SampleSet
+from splitcast.ingest.samples import Samples, has_value
+from splitcast.ingest.source import format_option
 from splitcast.region.manifest import UNITS, UNSPECIFIED_UNIT, Quantity
 
 # Far above any road, so that only corrupt values are rejected. Flow is in vehicles per second.
 MAXIMUM_VALUES: dict[Quantity, int] = {"flow": 100, "speed": 250, "occupancy": 100}
+MAX_FRACTION_OUTLIER_SHARE = 0.01
 ERROR_CODES = (9999.0, 32767.0, 65535.0, 99999.0)
 UNIT_FACTORS = {"mph": 1.609344, "m/s": 3.6, "percent": 0.01}  # to the default unit
-
-
-def reject_times_out_of_range(
-    samples: Samples, findings: Findings, now: float, slack_s: int = 0
-) -> Samples:
-    samples = findings.reject_samples(
-        samples,
-        samples["timestamp"] < 0,
-        "invalid_timestamp",
-        lambda index: f"{_describe_time(samples, index)} is before 1970",
-    )
-    return findings.reject_samples(
-        samples,
-        samples["timestamp"] > now + slack_s,
-        "future",
-        lambda index: (
-            f"{_describe_time(samples, index)} is in the future; it is {format_timestamp(now)}"
-        ),
-    )
-
-
-def reject_unfinished(samples: Samples, findings: Findings, now: float, interval_s: int) -> Samples:
-    """Reject the samples whose last interval has not begun."""
-    last_starts = samples["timestamp"] + np.maximum(samples["period_s"] - interval_s, 0)
-    return findings.reject_samples(
-        samples,
-        last_starts > now,
-        "future",
-        lambda index: (
-            f"the {samples['period_s'][index]} s from {_describe_time(samples, index)} reach into "
-            f"the future; it is {format_timestamp(now)}"
-        ),
-    )
+PERIOD_HINT = f"if the period is another, set {format_option('source_interval')}"
+END_HINT = f"; if it is the end or last minute, set {format_option('time_position', 'end')}"
 
 
 def round_inclusive_periods(periods: NDArray[np.int32], interval_s: int) -> NDArray[np.int32]:
@@ -62,96 +32,89 @@ def round_inclusive_periods(periods: NDArray[np.int32], interval_s: int) -> NDAr
     return periods
 
 
-def align_samples(
-    samples: Samples,
-    findings: Findings,
-    interval_s: int,
-    is_end_time: bool,
-    declared_period_s: int | None,
-) -> Samples:
-    """Return the samples that fit the intervals, with their start as timestamp.
+def align_samples(samples: Samples, sample_set: SampleSet, interval_s: int) -> Samples:
+    """Return the samples that fit the intervals and have begun, with their start as timestamp.
 
-    Only the operator's `declared_period_s` may be coarser, since dividing it estimates values.
+    Only a period that the description declares may be coarser, since dividing it estimates values.
+    It may start at a local hour, if an interval starts there.
     """
-    hint = f"if the period is another, set {format_option('source_interval')}"
+    reject_samples, is_end_time = sample_set.findings.reject_samples, sample_set.is_end_time
+    declared_s = sample_set.context.description.source_interval
     is_usable = interval_s % samples["period_s"] == 0
-    if declared_period_s and declared_period_s % interval_s == HOUR_S % declared_period_s == 0:
-        is_usable |= samples["period_s"] == declared_period_s
-    samples = findings.reject_samples(
-        samples,
-        ~is_usable,
-        "wrong_interval",
-        lambda index: (
-            f"readings that cover {samples['period_s'][index]} s cannot be summed to the region's "
-            f"interval of {interval_s} s; {hint}. That option also divides a multiple of the "
-            "interval, up to an hour, evenly"
-        ),
+    if declared_s and declared_s % interval_s == HOUR_S % declared_s == 0:
+        is_usable |= samples["period_s"] == declared_s
+    message = (
+        "readings that cover {period} s cannot be summed to the region's interval of "
+        f"{interval_s} s; {PERIOD_HINT}. That option also divides a multiple of the interval, up "
+        "to an hour, evenly"
     )
-    periods = samples["period_s"]
+    samples = reject_samples(samples, ~is_usable, "wrong_interval", message)
+    periods, hint = samples["period_s"], PERIOD_HINT + END_HINT * (not is_end_time)
     remainders = -samples["timestamp"] % periods
+    offset_s = sample_set.time_parser.get_utc_offset(int(sample_set.context.now), 0)
+    if offset_s % interval_s:
+        hint += f"; local hours need a region with --interval {math.gcd(offset_s, interval_s)}"
+    elif offset_s % HOUR_S:
+        remainders = np.minimum(remainders, (remainders - offset_s) % periods)
     is_aligned = remainders == 0
     if is_end_time:
         is_aligned |= (remainders == 1) | ((remainders == 60) & (periods > 120))
         samples["timestamp"] += np.where(is_aligned, remainders - periods, 0)
-    else:
-        hint += f"; if it is the end or last minute, set {format_option('time_position', 'end')}"
-    return findings.reject_samples(
-        samples,
-        ~is_aligned,
-        "misaligned",
-        lambda index: (
-            f"{_describe_time(samples, index)} is not aligned to the "
-            f"{'end' if is_end_time else 'start'} of a {periods[index]} s interval; {hint}"
-        ),
-    )
+    position = "end" if is_end_time else "start"
+    message = f"{{time}} is not aligned to the {position} of a {{period}} s interval; {hint}"
+    samples = reject_samples(samples, ~is_aligned, "misaligned", message)
+    last_starts = samples["timestamp"] + np.maximum(samples["period_s"] - interval_s, 0)
+    return sample_set.reject_future(samples, last_starts, "the {period} s from {time} reach into")
 
 
-def clean_values(
-    samples: Samples,
-    findings: Findings,
-    facts: InputFacts,
-    target: Quantity,
-    description: SourceDescription,
-    stored_units: Mapping[Quantity, str],
-) -> Samples:
+def infer_occupancy_unit(sample_set: SampleSet) -> None:
+    """No fraction exceeds 1. A request is never refused for it, since it has other readings."""
+    context, (low_count, count) = sample_set.context, sample_set.occupancy_counts
+    is_stated = context.description.occupancy_unit or "occupancy" in sample_set.facts.units
+    if is_stated or not count or context.stored_units.get("occupancy", "fraction") != "fraction":
+        return
+    share, option = 1 - low_count / count, format_option("occupancy_unit")
+    if MAX_FRACTION_OUTLIER_SHARE < share < 0.5 and not context.max_cell_count:
+        raise InputError(f"{context.source}: {share:.0%} of the occupancies exceed 1; set {option}")
+    sample_set.facts.units["occupancy"] = "percent" if share >= 0.5 else "fraction"
+
+
+def clean_values(samples: Samples, sample_set: SampleSet, target: Quantity) -> Samples:
     """Convert units, and reject the samples whose `target` value is invalid or that have no value.
 
     An invalid value of another quantity becomes missing.
     """
+    facts, findings, context = sample_set.facts, sample_set.findings, sample_set.context
     for quantity in sorted(facts.quantities, key=target.__ne__):
-        unit = facts.units.get(quantity) or getattr(description, f"{quantity}_unit")
+        unit = facts.units.get(quantity) or getattr(context.description, f"{quantity}_unit")
         raw_values, periods = np.ascontiguousarray(samples[quantity]), samples["period_s"]
-        stored_unit = stored_units.get(quantity, UNITS[quantity][0])
+        stored_unit = context.stored_units.get(quantity, UNITS[quantity][0])
         values = _convert_unit(raw_values, unit, stored_unit, periods)
         is_error_code = np.zeros(len(samples), np.bool_)
-        for code in {*ERROR_CODES, *description.get_error_codes()}:
+        for code in {*ERROR_CODES, *context.description.get_error_codes()}:
             is_error_code |= raw_values == code
-        masks = {
-            "non_finite": np.isinf(raw_values),
-            "error_code": is_error_code,
-            "negative": values < 0,
-            "too_large": values > MAXIMUM_VALUES[quantity] * (periods if quantity == "flow" else 1),
+        maximum = 1 if stored_unit == "fraction" else MAXIMUM_VALUES[quantity]
+        factor, rate = (periods, " vehicles per second") if quantity == "flow" else (1, "")
+        checks = {
+            "non_finite": (np.isinf(raw_values), "is not a finite number"),
+            "error_code": (is_error_code, "is an error code"),
+            "negative": (values < 0, "is negative"),
+            "too_large": (values > maximum * factor, f"is above the maximum of {maximum}{rate}"),
         }
         is_invalid = np.zeros(len(samples), np.bool_)
-        for cause, mask in masks.items():
-            if quantity == target and mask.any():
-                describe = partial(_describe_value, samples, findings, quantity, cause)
-                findings.add_rejections(samples, mask & ~is_invalid, cause, describe)
-            is_invalid |= mask
+        for cause, (mask, problem) in checks.items():
+            if np.count_nonzero(mask):
+                if quantity == target:
+                    describe = partial(findings.describe_value, samples, quantity, problem)
+                    findings.add_rejections(samples, mask & ~is_invalid, cause, describe)
+                is_invalid |= mask
         samples[quantity] = values
-        if not is_invalid.any():
-            continue
-        if quantity == target:
+        if (invalid_count := np.count_nonzero(is_invalid)) and quantity == target:
             samples = np.compress(~is_invalid, samples)
-        else:
-            findings.ignored_counts[quantity] += int(np.count_nonzero(is_invalid))
+        elif invalid_count:
+            findings.ignored_counts[quantity] += int(invalid_count)
             samples[quantity][is_invalid] = np.nan
-    return findings.reject_samples(
-        samples,
-        ~has_value(samples),
-        "missing",
-        lambda _: f"{target} is missing or flagged as an error",
-    )
+    return findings.reject_samples(samples, ~has_value(samples), "missing", f"{target} is missing")
 
 
 def _convert_unit(
@@ -168,24 +131,3 @@ def _convert_unit(
     denominator_s = get_flow_denominator(unit)
     with np.errstate(over="ignore"):
         return (values * (periods / denominator_s if denominator_s else ratio)).astype(np.float32)
-
-
-def _describe_value(
-    samples: Samples, findings: Findings, quantity: Quantity, cause: str, index: int
-) -> str:
-    if cause == "non_finite" and (
-        error := findings.number_errors.get((int(samples["row"][index]), quantity))
-    ):
-        return f"{quantity} {error}"
-    unit = " vehicles per second" if quantity == "flow" else ""
-    problem = {
-        "non_finite": "is not a finite number",
-        "error_code": "is an error code",
-        "negative": "is negative",
-        "too_large": f"is above the plausible maximum of {MAXIMUM_VALUES[quantity]}{unit}",
-    }[cause]
-    return f"{quantity} {samples[quantity][index]:g} {problem}"
-
-
-def _describe_time(samples: Samples, index: int) -> str:
-    return f"timestamp {format_timestamp(samples['timestamp'][index])}"

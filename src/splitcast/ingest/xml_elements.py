@@ -1,6 +1,6 @@
 """Streams the records of an XML document, in bounded memory."""
 
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 from typing import IO
 from xml.etree.ElementTree import Element, ParseError
 
@@ -8,6 +8,7 @@ from defusedxml.ElementTree import iterparse
 
 from splitcast.errors import InputError
 from splitcast.ingest.cells import quote_text
+from splitcast.ingest.sample_set import ReadContext
 
 MAX_DEPTH = 64
 MAX_RECORD_ELEMENT_COUNT = 20_000
@@ -29,10 +30,9 @@ class _TagSizeLimit:
         return content
 
 
-def iterate_records(
-    stream: IO[bytes], source: str, tags: Collection[str], max_cell_count: int | None
-) -> Iterator[Element]:
+def iterate_records(stream: IO[bytes], tags: set[str], context: ReadContext) -> Iterator[Element]:
     """Yield the complete elements named in `tags`, without namespaces, and then free them."""
+    source, max_cell_count = context.source, context.max_cell_count
     ancestors: list[Element] = []
     record: Element | None = None
     record_start = element_count = 0

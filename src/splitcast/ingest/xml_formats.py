@@ -17,13 +17,12 @@ from splitcast.ingest.samples import QUANTITIES, InputFacts, create_samples
 from splitcast.ingest.source import MAX_PERIOD_S, format_option
 from splitcast.ingest.timestamps import TimeParser
 from splitcast.ingest.xml_elements import iterate_records, join_text, parse_float
+from splitcast.region.manifest import Quantity
 
 BATCH_RECORD_COUNT = 5000
-FACTS = InputFacts(
-    quantities=QUANTITIES,
-    units={"flow": "veh/interval", "speed": "km/h", "occupancy": "fraction"},
-    is_spacing_meaningful=False,
-)
+FAULT_TAGS = ("measurementEquipmentFault", "physicalQuantityFault")
+TIME_POSITIONS = {"middleTime": 0.5, "endTime": 1}  # DATEX II 3: the share of the period before it
+UNITS: dict[Quantity, str] = {"flow": "veh/interval", "speed": "km/h", "occupancy": "fraction"}
 
 
 class Record(NamedTuple):
@@ -38,17 +37,15 @@ class Record(NamedTuple):
     error: str = ""
 
 
-def read_xml(
-    stream: IO[bytes], source: str, context: ReadContext, site_table: SiteTable
-) -> SampleSet:
-    sample_set = SampleSet(context, FACTS)
-    records = _iterate_records(stream, source, context, site_table, sample_set.time_parser)
+def read_xml(stream: IO[bytes], context: ReadContext, site_table: SiteTable) -> SampleSet:
+    facts = InputFacts(quantities=QUANTITIES, units=UNITS, is_spacing_meaningful=False)
+    records = _iterate_records(stream, sample_set := SampleSet(context, facts), site_table)
     record_count = 0
     while batch := list(islice(records, BATCH_RECORD_COUNT)):
         _add_records(sample_set, batch, record_count + 1)
         record_count += len(batch)
     if not record_count:
-        raise InputError(f"{source} has no DATEX II <siteMeasurements> or SUMO <interval> elements")
+        raise InputError(f"{context.source} has no DATEX II <siteMeasurements> or SUMO <interval>")
     return sample_set
 
 
@@ -66,28 +63,28 @@ def _add_records(sample_set: SampleSet, records: list[Record], first_row: int) -
 
 
 def _iterate_records(
-    stream: IO[bytes], source: str, context: ReadContext, site_table: SiteTable, parser: TimeParser
+    stream: IO[bytes], sample_set: SampleSet, table: SiteTable
 ) -> Iterator[Record]:
-    start = None
-    for element in iterate_records(
-        stream, source, {"siteMeasurements", "interval"}, context.max_cell_count
-    ):
+    context, parser = sample_set.context, sample_set.time_parser
+    source, start = context.source, None
+    for element in iterate_records(stream, {"siteMeasurements", "interval"}, context):
         try:
             if element.tag == "interval":
-                start = (
-                    _parse_start(source, context.description.start, parser)
-                    if start is None
-                    else start
-                )
+                start = start or _parse_start(source, context.description.start, parser)
                 yield _parse_sumo_interval(element, start)
-            elif site_table:
-                yield _parse_site_measurements(element, site_table)
+            elif table:
+                record = _parse_site_measurements(element, table)
+                share = TIME_POSITIONS.get(element.findtext(".//timeMeaning", "").strip())
+                if share and not context.description.time_position:
+                    start_s = parser.parse_text(record.timestamp).first - share * record.period_s
+                    record = record._replace(timestamp=f"{round(start_s):010}")
+                yield record
             else:
                 raise InputError(
                     f"{source} is DATEX II measured data, which needs its measurement site table; "
                     "pass the table as another file, or as another part of a multipart request"
                 )
-        except ValueError as error:
+        except (ValueError, OverflowError) as error:
             yield Record(error=str(error))
 
 
@@ -108,18 +105,12 @@ def _parse_site_measurements(element: Element, site_table: SiteTable) -> Record:
         )
     measured = {value.get("index"): value for value in element if "index" in value.attrib}
     default_time = _get_time(element.find("measurementTimeDefault"))
-    spans = {
-        (
-            _get_time(value.find(".//measurementOrCalculationTime")) or default_time,
-            parse_float(
-                value.findtext(".//measurementOrCalculationPeriod") or period,
-                f"the period of {name}",
-            ),
-        )
-        for index, period in site.flow_periods.items()
-        for value in [measured.get(index)]
-        if value is not None
-    }
+    spans = set()
+    for index, period in site.flow_periods.items():
+        if (value := measured.get(index)) is not None:
+            time = _get_time(value.find(".//measurementOrCalculationTime")) or default_time
+            period = value.findtext(".//measurementOrCalculationPeriod") or period
+            spans.add((time, parse_float(period, f"the period of {name}")))
     if len(spans) > 1:
         raise ValueError(
             f"the lanes of {name} have different times or periods, so they cannot be summed"
@@ -145,21 +136,16 @@ def _parse_site_measurements(element: Element, site_table: SiteTable) -> Record:
 
 
 def _get_time(element: Element | None) -> str:
-    return (
-        ""
-        if element is None
-        else join_text(element.find("timeValue")) or (element.text or "").strip()
-    )
+    if element is None:
+        return ""
+    return join_text(element.find("timeValue")) or (element.text or "").strip()
 
 
 def _get_measured_value(element: Element | None, tag: str) -> float:
     """Return NaN for an absent value, a negative code, and a dataError or fault (which have 0)."""
     if element is None or element.findtext(".//dataError", "").strip() in ("true", "1"):
         return math.nan
-    if any(
-        item.tag in ("measurementEquipmentFault", "physicalQuantityFault")
-        for item in element.iter()
-    ):
+    if any(item.tag in FAULT_TAGS for item in element.iter()):
         return math.nan
     value = parse_float(element.findtext(f".//{tag}", "-1"), tag)
     return value if value >= 0 else math.nan
