@@ -15,12 +15,13 @@ from collections import Counter
 from pathlib import Path
 
 FUNCTIONS = """
-site.site:Site.__init__ site.site:Site.apply_operation site.site:Site._follow_configuration
-site.pacing:StepPacer.admit_step site.runtime:SiteRuntime.shed_step
+site.worker:Worker.__init__ site.worker:Worker.apply_operation site.worker:Worker._build_status
+site.worker:Worker._publish_forecast site.worker:Worker._encode_publication
 site.runtime:SiteRuntime.run_step site.runtime:SiteRuntime._commit_step
 site.runtime:SiteRuntime.record_forecast site.runtime:SiteRuntime.load_readings
 site.history_loader:HistoryLoader.load_changes site.monitor:SiteMonitor.observe_site
-site.screening_monitor:ScreeningMonitor.observe_history api.router:Router._run_ingest_handler
+site.screening_monitor:ScreeningMonitor.observe_history
+site.worker:Worker.answer_request archive.recorder:ForecastRecorder.write_pending
 transport.network:PeerNetwork.receive_frames transport.network:PeerNetwork.send_frames
 transport.network:PeerNetwork.poll_connections transport.network:PeerNetwork.__init__
 engine.engine:Engine.__init__ engine.engine:Engine.run_step engine.engine:Engine.receive_frame
@@ -89,12 +90,12 @@ elif "splitcast.cli.launcher" in sys.orig_argv:
         owner = getattr(owner, owners[0], None) if owners else owner
         if hasattr(owner, name):
             wrap_function(owner, name, path)
-    from splitcast.site.site import Site
+    from splitcast.site.worker import Worker
 
-    attach_process = Site.attach_process
+    run_steps = Worker.run_steps
 
-    def attach_and_sample(*arguments):
-        attach_process(*arguments)
+    def run_and_sample(worker):
         threading.Thread(target=sample_site, name="sampler", daemon=True).start()
+        run_steps(worker)
 
-    Site.attach_process = attach_and_sample
+    Worker.run_steps = run_and_sample
