@@ -24,6 +24,8 @@ def test_callback_runs_while_over_1024_connections_stay_ready(api, monkeypatch):
 
     with monkeypatch.context() as patch:
         patch.setattr(connection.HttpConnection, "_write_data", send_next_request)
+        for each in api.server._limiter._connections:
+            patch.setattr(each, "_send_data", each._write_data)
         with api.pause_loop():
             for client in clients:
                 client.socket.sendall(request)

@@ -3,12 +3,12 @@ import socket
 import ssl
 import struct
 from contextlib import suppress
-from time import monotonic
 from unittest.mock import Mock
 
 import psutil
 
 from splitcast.api import connection, limits, listener
+from splitcast.transport.system_clock import read_monotonic
 from tests.support.api import encode_request
 from tests.support.cluster import wait_until
 
@@ -44,13 +44,13 @@ def test_request_is_answered_between_queued_handshakes(start_api, monkeypatch):
     client, connection_counts = api.connect(), []
     assert client.send_request(encode_request()).status == 200
 
-    def get_forecast():
+    def get_tags():
         connection_counts.append(api.server.counters.open_connections)
         if len(connection_counts) < 10:
             client.socket.sendall(encode_request())  # arrives in the next loop iteration
-        return api.backend.forecast
+        return None  # the request takes the general path
 
-    monkeypatch.setattr(api.backend, "get_forecast", get_forecast)
+    monkeypatch.setattr(api.backend, "get_tags", get_tags)
     with api.pause_loop():
         for _ in range(50):
             api.connect(use_tls=False).socket.sendall(client_hello)
@@ -62,7 +62,7 @@ def test_request_is_answered_between_queued_handshakes(start_api, monkeypatch):
 def test_time_in_the_handshake_queue_does_not_shorten_the_grace_period(start_api, monkeypatch):
     queue_time_s, take_client = [0.0], listener.HandshakeQueue.take_client
     for module in (connection, limits):
-        monkeypatch.setattr(module, "monotonic", lambda: monotonic() + queue_time_s[0])
+        monkeypatch.setattr(module, "read_monotonic", lambda: read_monotonic() + queue_time_s[0])
 
     def take_client_late(queue):
         queue_time_s[0] = 10 * limits.FIRST_REQUEST_GRACE_S

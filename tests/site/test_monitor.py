@@ -83,7 +83,7 @@ def test_slow_training_names_its_cause(tmp_path, monkeypatch, update_rate, disk_
 
 
 @pytest.mark.parametrize(("shed_count", "expected"), [(0, []), (2, ["info"]), (50, ["warning"])])
-def test_shed_steps_are_named_for_a_minute(tmp_path, shed_count, expected):
+def test_shed_steps_are_named_for_a_minute(tmp_path, shed_count, expected, monkeypatch):
     with ExitStack() as stack:
         runtime = open_runtime(stack, create_configurations(tmp_path)[0])
         engine, monitor = (
@@ -102,8 +102,8 @@ def test_shed_steps_are_named_for_a_minute(tmp_path, shed_count, expected):
         engine.drop_counts["step_shed"] = shed_count
         engine.checkpoint = replace(engine.checkpoint, update_count=100 - shed_count)
         assert list_severities() == expected
-        for _ in range(60):
-            monitor.observe_site()
+        monkeypatch.setattr("splitcast.site.monitor.MAX_WINDOW_S", 0)
+        monitor.observe_site()
         assert list_severities() == []
 
 

@@ -23,8 +23,14 @@ class Site:
 
     def publish_forecast(self, expiry_time=inf, **changes):
         forecast = dataclasses.replace(FORECAST, **changes)
-        data = self.encoder.encode_publication(FALLBACK, forecast, expiry_time, STATUS)
-        self.record.write_record(data)
+        publication = Publication(
+            *self.encoder.encode_contents(FALLBACK, forecast),
+            STATUS,
+            step=forecast.step,
+            neighbor_steps=forecast.neighbor_steps,
+            expiry_time=expiry_time,
+        )
+        self.record.write_record(msgpack.encode(publication))
         return self.reader.get_forecast()
 
 

@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 import uvloop
 
+from splitcast.api.backend import Tags
 from splitcast.api.server import ApiServer
 from splitcast.api.worker_endpoints import answer_worker_request
 from splitcast.engine.forecast import Forecast
@@ -150,6 +151,9 @@ class FakeBackend:
         forecast = self.forecast
         self.forecast_call_count += 1
         return forecast
+
+    def get_tags(self):
+        return Tags.from_forecast(self.get_forecast())
 
     def wait_for_forecast(self):
         return self.forecast_future

@@ -1,8 +1,11 @@
 """What the HTTP API needs of a site's two processes."""
 
 import asyncio
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
+from math import inf
 from typing import Protocol
+
+from msgspec import Struct
 
 from splitcast.api.request_parser import Request
 from splitcast.engine.forecast import Forecast
@@ -10,6 +13,22 @@ from splitcast.engine.status import SiteStatus
 from splitcast.history.history import History
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.storage.operations import Operation, OperationResult
+
+
+class Tags(Struct, gc=False):
+    """What changes with every step of a forecast, and for how long that stays valid."""
+
+    content: object  # equal for forecasts that differ only in their steps
+    step: int
+    neighbor_steps: dict[str, int]
+    expiry_time: float = inf  # on `read_monotonic`
+    # The forecast is current while `versions[0] == version`. By default, ask for every request.
+    versions: Sequence[int] = (0,)
+    version: int = -1
+
+    @classmethod
+    def from_forecast(cls, forecast: Forecast | None) -> "Tags | None":
+        return cls(forecast, forecast.step, forecast.neighbor_steps) if forecast else None
 
 
 class ServingBackend(Protocol):
@@ -21,6 +40,9 @@ class ServingBackend(Protocol):
 
     def get_forecast(self) -> Forecast | None:
         """Return the forecast that is valid now, or None while the site must not answer."""
+
+    def get_tags(self) -> Tags | None:
+        """Describe the result of `get_forecast`, which is much dearer after a new step."""
 
     def wait_for_forecast(self) -> asyncio.Future[None] | None:
         """Without a forecast, requests wait for the returned future. With None they get 503."""

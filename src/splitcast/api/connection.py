@@ -6,12 +6,14 @@ therefore never ages in a queue behind a slow reader or a slow POST.
 """
 
 import asyncio
+from collections.abc import Callable
 from functools import partial
-from time import monotonic
+from time import CLOCK_BOOTTIME, clock_gettime
 from typing import cast
 
 from splitcast.api.endpoint import Retry
 from splitcast.api.forecast_stream import STREAM_HEAD, EventStream
+from splitcast.api.head_cache import Head
 from splitcast.api.iteration_limit import MIN_CONNECTION_COUNT
 from splitcast.api.limits import ConnectionLimiter
 from splitcast.api.request_parser import MAX_FEED_BYTES, Request, RequestParser
@@ -23,12 +25,15 @@ from splitcast.api.responses import (
     remove_body,
 )
 from splitcast.api.router import Router
+from splitcast.transport.system_clock import read_monotonic
 
 MAX_OPERATIONS_PER_CALLBACK = 32  # parser calls and responses before other connections run
 
 
 class HttpConnection(asyncio.Protocol):
     __slots__ = (
+        "_counters",
+        "_head",
         "_input",
         "_is_closing",
         "_is_idle",
@@ -39,6 +44,7 @@ class HttpConnection(asyncio.Protocol):
         "_parser",
         "_rejection",
         "_router",
+        "_send_data",
         "_transport",
         "is_authenticated",
         "last_request_time",
@@ -47,9 +53,11 @@ class HttpConnection(asyncio.Protocol):
     uses_tls = False
 
     def __init__(self, router: Router, limiter: ConnectionLimiter) -> None:
-        self.last_request_time = monotonic()
+        self.last_request_time = read_monotonic()
         self.is_authenticated = False
         self._router = router
+        self._counters = router.counters
+        self._head: Head | None = None  # of its last forecast request
         self._limiter = limiter
         self._parser: RequestParser | None = None  # created on first use
         self._input = b""  # received and not yet parsed
@@ -62,28 +70,39 @@ class HttpConnection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        # Without TLS, a response then passes through no further Python function.
+        self._send_data: Callable[[bytes], object] = (
+            self._write_data if self.uses_tls else self._transport.write
+        )
         self._transport.set_write_buffer_limits(high=0)
         self._limiter.add_connection(self, is_tls=self.uses_tls)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._discard_input()
+        self._send_data = len  # a bound method would be a reference cycle
         self._limiter.remove_connection(self)
         self._router.streams.remove_stream(self)
 
     def data_received(self, data: bytes) -> None:
-        router = self._router
-        if self._is_closing:
-            return
-        if self._is_idle and (response := router.head_cache.answer_request(data)) is not None:
-            self._write_data(response)
-            self.last_request_time = monotonic()
-            self.is_authenticated = True
+        now = clock_gettime(CLOCK_BOOTTIME)
+        head = self._head
+        if head and self._is_idle and (response := head.answer_request(data, now)):
+            self._send_data(response)
+            self.last_request_time = now
             if self._is_write_paused:
                 self._update_flow_control()
+        elif self._is_closing:
+            return
+        elif self._is_idle and (found := self._router.head_cache.find_head(data)) not in (
+            None,
+            head,
+        ):
+            self._head, self.is_authenticated = found, True
+            return HttpConnection.data_received(self, data)
         else:
             self._input += data
             self._process_input()
-        if router.counters.open_connections >= MIN_CONNECTION_COUNT and self._is_idle:
+        if self._counters.open_connections >= MIN_CONNECTION_COUNT and self._is_idle:
             self._limiter.iterations.count_request(self._transport)
 
     def pause_writing(self) -> None:
@@ -142,7 +161,7 @@ class HttpConnection(asyncio.Protocol):
         self.is_authenticated = True
 
     def _answer_request(self, request: Request) -> None:
-        self.last_request_time = monotonic()
+        self.last_request_time = read_monotonic()
         response = self._router.answer_request(request)
         self.is_authenticated |= request.grant is not None
         if isinstance(response, bytes):
@@ -177,7 +196,7 @@ class HttpConnection(asyncio.Protocol):
         return not (self._is_write_paused or self._transport.is_closing())
 
     def write_event(self, event: bytes, is_last: bool = False) -> None:
-        self.last_request_time = monotonic()
+        self.last_request_time = read_monotonic()
         if is_last:
             self._router.streams.remove_stream(self)
             self._is_streaming = False

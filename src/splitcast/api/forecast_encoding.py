@@ -6,7 +6,9 @@ caches cold, where each call costs microseconds (journal/serving-fast-path.md).
 """
 
 import json
+import random
 from collections.abc import Callable
+from typing import NamedTuple
 
 import orjson
 
@@ -15,10 +17,19 @@ from splitcast.api.forecast_query import DEFAULT_VARIANT, Variant, resolve_detec
 from splitcast.engine.forecast import Forecast
 from splitcast.region.manifest import Manifest
 
-MAX_CACHED_VARIANTS = 8
-# A %-format of the body's length and the joined entries; the length without those; and the lookup
-# of an entry, which fails for a flagged detector.
-SubsetTemplate = tuple[bytes, int, Callable[[bytes], bytes]]
+MAX_CACHED_VARIANTS = 32
+
+
+class ResponseParts(NamedTuple):
+    """The default response without its length and its tags, which `tag_fields` encodes to."""
+
+    status_line: bytes  # without its CRLF
+    headers: bytes  # up to the value of Content-Length
+    after_length: bytes  # up to the body
+    tag_fields: dict[str, object]
+    site_tail: bytes  # the rest of the body for all detectors
+    subset_tail: bytes  # the same up to the first entry, for detectors without flags
+    get_entry: Callable[[bytes], bytes]  # raises KeyError for a flagged detector
 
 
 class ForecastEncoder:
@@ -64,18 +75,20 @@ class ForecastEncoder:
         self._site_responses[variant] = response
         return response
 
-    def build_subset_template(self, dated_headers: bytes) -> SubsetTemplate | None:
-        """Return the default response to the current forecast, with its detectors left open."""
-        layout = self._layouts.get(DEFAULT_VARIANT)
-        if self.forecast is None or not isinstance(layout, JsonLayout):
-            return None
-        response = layout.encode_response(self.forecast, self._tags, ())
-        length = len(response.partition(b"\r\n\r\n")[2])
-        template = response.replace(b"\r\n", dated_headers, 1).replace(b"%", b"%%")
-        template = template.replace(b"Content-Length: %d" % length, b"Content-Length: %d", 1)
-        return (
-            template.removesuffix(b"]}}") + b"%b]}}",
-            length,
+    def split_response(self, forecast: Forecast) -> ResponseParts:
+        head, _, body = self.encode_response(forecast).partition(b"\r\n\r\n")
+        status_line, _, headers = head.partition(b"\r\n")
+        headers, name, rest = headers.partition(b"Content-Length: ")
+        layout = self._layouts[DEFAULT_VARIANT]
+        assert isinstance(layout, JsonLayout)
+        empty_body = layout.encode_response(forecast, b"", ()).partition(b"\r\n\r\n")[2]
+        return ResponseParts(
+            status_line,
+            headers + name,
+            rest.lstrip(b"0123456789") + b"\r\n\r\n",
+            _build_tag_fields(forecast),
+            body.removeprefix(self._tags),
+            empty_body.removesuffix(b"]}}"),
             layout.unflagged_entries.__getitem__,
         )
 
@@ -98,24 +111,28 @@ class ForecastEncoder:
                 self._detectors = Detectors(self._manifest, forecast.detector_ids)
             self._layouts.clear()
             self._content = content
-        tags = {
-            "site_id": forecast.site_id,
-            "step": forecast.step,
-            "mode": forecast.mode,
-            "neighbor_steps": forecast.neighbor_steps,
-            "missing_neighbors": forecast.missing_neighbors,
-        }
-        self._tags = orjson.dumps(tags)[:-1]
+        self._tags = orjson.dumps(_build_tag_fields(forecast))[:-1]
         self._site_responses.clear()
         self.forecast = forecast
 
     def _create_layout(self, forecast: Forecast, variant: Variant) -> Layout:
         if len(self._layouts) >= MAX_CACHED_VARIANTS:
-            self._layouts.clear()
-            self._site_responses.clear()
+            evicted = random.choice(list(self._layouts))  # a cycle of variants defeats any order
+            del self._layouts[evicted]
+            self._site_responses.pop(evicted, None)
         layout = LAYOUTS[variant.format](forecast, self._detectors, variant)
         self._layouts[variant] = layout
         return layout
+
+
+def _build_tag_fields(forecast: Forecast) -> dict[str, object]:
+    return {
+        "site_id": forecast.site_id,
+        "step": forecast.step,
+        "mode": forecast.mode,
+        "neighbor_steps": forecast.neighbor_steps,
+        "missing_neighbors": forecast.missing_neighbors,
+    }
 
 
 def get_entity_tag(response: bytes) -> bytes:

@@ -16,7 +16,8 @@ from splitcast.api.backend import ServingBackend
 from splitcast.api.forecast_encoding import get_entity_tag
 from splitcast.api.responses import encode_error_response, get_status_code
 
-POLL_INTERVAL_S = 0.1  # of one timer for all streams, which runs only while there are any
+POLL_INTERVAL_S = 0.1  # of one task for all streams, which runs only while there are any
+SLICE_S = 0.001
 HEARTBEAT_INTERVAL_S = 15.0  # below the idle timeouts of common proxies
 STREAM_HEAD = (
     b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nCache-Control: no-store\r\n"
@@ -39,13 +40,13 @@ class EventStream:
     authorize: Callable[[], Grant]  # raises HttpError once the token is revoked or has expired
     get_response: Callable[[], object]  # bytes, unless the forecast is about to change
     min_interval_s: float
-    forecast: object = False  # the last one that was compared with `version`
+    content: object = None  # the last one that was compared with `version`
     version: bytes = b""  # the ETag of the last event
     event_time: float = -inf
     write_time: float = -inf
 
-    def write_due_event(self, sink: EventSink, forecast: object, now: float) -> None:
-        is_due = forecast is not self.forecast and now - self.event_time >= self.min_interval_s
+    def write_due_event(self, sink: EventSink, content: object, now: float) -> None:
+        is_due = content is not self.content and now - self.event_time >= self.min_interval_s
         is_silent = now - self.write_time >= HEARTBEAT_INTERVAL_S
         if not ((is_due or is_silent) and sink.is_writable()):
             return
@@ -55,9 +56,9 @@ class EventStream:
                 is_forecast = get_status_code(response) == 200
                 version = get_entity_tag(response) if is_forecast else b"unavailable"
                 if version == self.version:
-                    self.forecast = forecast
+                    self.content = content
                 elif not self.version or grant.take_request():  # the request paid for the first
-                    self.forecast, self.version, self.event_time = forecast, version, now
+                    self.content, self.version, self.event_time = content, version, now
                     event = _encode_event(b"forecast" if is_forecast else version, response)
         except Exception as error:
             sink.write_event(_encode_event(b"error", encode_error_response(error)), is_last=True)
@@ -68,29 +69,44 @@ class EventStream:
 
 
 class StreamHub:
+    """Visits the streams in passes, which give way to requests after every SLICE_S."""
+
     def __init__(self, backend: ServingBackend) -> None:
         self._backend = backend
         self._streams: dict[EventSink, EventStream] = {}
-        self._timer: asyncio.TimerHandle | None = None
+        self._content: object = False
+        self._task: asyncio.Task[None] | None = None
 
     def add_stream(self, sink: EventSink, stream: EventStream) -> None:
         self._streams[sink] = stream
-        stream.write_due_event(sink, self._backend.get_forecast(), monotonic())
-        self._schedule_poll()
+        stream.write_due_event(sink, self._get_content(), monotonic())
+        if self._task is None:
+            self._task = asyncio.create_task(self._poll_streams())
 
     def remove_stream(self, sink: EventSink) -> None:
         self._streams.pop(sink, None)
+        if self._task and not self._streams:
+            self._task.cancel()
+            self._task = None
 
-    def _schedule_poll(self) -> None:
-        if self._streams and self._timer is None:
-            self._timer = asyncio.get_running_loop().call_later(POLL_INTERVAL_S, self._poll_streams)
+    def _get_content(self) -> object:
+        """Return a value that changes whenever an ETag may have. Streams compare it by identity."""
+        tags = self._backend.get_tags()
+        if (content := tags.content if tags else False) != self._content:
+            self._content = content
+        return self._content
 
-    def _poll_streams(self) -> None:
-        self._timer = None
-        self._schedule_poll()
-        forecast, now = self._backend.get_forecast(), monotonic()
-        for sink, stream in list(self._streams.items()):
-            stream.write_due_event(sink, forecast, now)
+    async def _poll_streams(self) -> None:
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            content, now = self._get_content(), monotonic()
+            slice_end = now + SLICE_S
+            for sink in list(self._streams):
+                if stream := self._streams.get(sink):
+                    stream.write_due_event(sink, content, now)
+                if (now := monotonic()) > slice_end:
+                    await asyncio.sleep(0)
+                    content, slice_end = self._get_content(), monotonic() + SLICE_S
 
 
 def _encode_event(name: bytes, response: bytes) -> bytes:

@@ -1,40 +1,157 @@
 """Answers a forecast request without the parser, if its header block has been seen before.
 
 A client repeats its header block byte for byte, so parsing and authorizing it again is redundant.
-journal/serving-fast-path.md has the gain.
+Most requests find the CPU's caches cold, where every object and function that they touch costs
+about a microsecond. journal/serving-fast-path.md has the gains.
 """
 
-from dataclasses import dataclass
+from collections.abc import Sequence
 from string import ascii_letters, digits
-from time import time
+from time import CLOCK_BOOTTIME, clock_gettime
 
-from splitcast.api.authentication import Grant
+import orjson
+
 from splitcast.api.backend import ServingBackend
 from splitcast.api.endpoint import Retry
-from splitcast.api.forecast_encoding import SubsetTemplate
+from splitcast.api.forecast_encoding import ResponseParts
 from splitcast.api.forecast_endpoint import ForecastService
 from splitcast.api.limits import ApiCounters
 from splitcast.api.request_parser import MAX_FEED_BYTES, Request
-from splitcast.api.responses import add_headers, get_status_code
+from splitcast.api.responses import add_headers, encode_date_header, get_status_code
 
 MAX_CACHED_HEADS = 128  # each at most MAX_FEED_BYTES long
+DATE_TTL_S = 1.0
+LINE_END = b" HTTP/1.1\r\n"
 # The request parser accepts these bytes in a query, and passes them on unchanged.
 _QUERY_BYTES = f",-{digits}{ascii_letters}_.~%=&+:/".encode()
 
 
-@dataclass(slots=True)
-class _Head:
-    named_grant: Grant | None
-    known_tags: bytes | None
-    response_headers: bytes
-    date_s: float = 0.0
-    dated_headers: bytes = b""  # replaces the CRLF after a status line during the second date_s
-    forecast: object = False  # of the template, which also has the Date of date_s
-    template: SubsetTemplate | None = None
+class Head:
+    """An authorized header block, and the default responses to it at the current step."""
+
+    __slots__ = (
+        "_after_length",
+        "_backend",
+        "_before_length",
+        "_content",
+        "_counters",
+        "_deadline",
+        "_fixed_length",
+        "_forecasts",
+        "_get_entry",
+        "_known_tags",
+        "_named_grant",
+        "_parts",
+        "_response_headers",
+        "_site_request",
+        "_site_response",
+        "_suffix",
+        "_version",
+        "_versions",
+        "is_cached",
+    )
+
+    def __init__(
+        self,
+        request: Request,
+        header_block: bytes,
+        response_headers: bytes,
+        backend: ServingBackend,
+        forecasts: ForecastService,
+        counters: ApiCounters,
+    ) -> None:
+        self.is_cached = True
+        self._backend, self._forecasts, self._counters = backend, forecasts, counters
+        self._named_grant = request.grant if request.grant and request.grant.name else None
+        self._known_tags = request.headers.get(b"if-none-match")
+        self._response_headers = response_headers
+        self._suffix = LINE_END + header_block
+        self._site_request = b"GET /v1/forecast" + self._suffix
+        self._content: object = None
+        self._parts: ResponseParts
+        # The responses are valid while the backend's version is this one, until the deadline.
+        self._versions: Sequence[int] = (0,)
+        self._version, self._deadline = -1, 0.0
+
+    def answer_request(self, data: bytes, now: float) -> bytes | None:
+        """Return the final response to `data`, or None if it needs another head or the parser.
+
+        The comparisons take no constant time, so the connection must have sent this head before.
+        """
+        if (self._versions[0] == self._version and now < self._deadline) or self._update_steps():
+            if data == self._site_request:
+                self._counters.cached_request_count += 1
+                return self._site_response
+            line = data.removesuffix(self._suffix)
+            detectors = line.removeprefix(b"GET /v1/forecast?detectors=")
+            if line != data and detectors != line and len(line) <= MAX_FEED_BYTES:
+                try:  # any other query than a list of percent-encoded ids fails the lookup
+                    text = b"],".join(map(self._get_entry, dict.fromkeys(detectors.split(b","))))
+                except KeyError:
+                    pass
+                else:
+                    self._counters.cached_request_count += 1
+                    length = self._fixed_length + len(text)
+                    return b"%b%d%b%b]}}" % (self._before_length, length, self._after_length, text)
+        if self.is_cached and data.endswith(self._suffix):
+            return self._answer_line(data.removesuffix(self._suffix))
+        return None
+
+    def discard_responses(self) -> None:
+        self.is_cached, self._deadline = False, 0.0
+
+    def _update_steps(self) -> bool:
+        """Put the current steps and the date into the responses, or return False."""
+        if self._named_grant or self._known_tags or not self.is_cached:
+            return False
+        if (tags := self._backend.get_tags()) is None:
+            return False
+        now = clock_gettime(CLOCK_BOOTTIME)
+        self._versions, self._version = tags.versions, tags.version
+        if tags.content != self._content:
+            self._content, self._deadline = None, 0.0
+            forecast = self._backend.get_forecast()
+            if forecast is None or self._backend.get_tags() != tags:
+                return False
+            self._parts = self._forecasts.encoder.split_response(forecast)
+            self._content, self._get_entry = tags.content, self._parts.get_entry
+        elif now < self._deadline and tags.content is self._content and tags.version < 0:
+            return True
+        status_line, headers, after_length, fields, site_tail, subset_tail, _ = self._parts
+        fields["step"], fields["neighbor_steps"] = tags.step, tags.neighbor_steps
+        text = orjson.dumps(fields)[:-1]
+        before_length = status_line + encode_date_header() + self._response_headers + headers
+        after_length += text
+        self._before_length, self._after_length = before_length, after_length + subset_tail
+        self._fixed_length = len(text) + len(subset_tail) + len(b"]}}")
+        length = len(text) + len(site_tail)
+        self._site_response = b"%b%d%b%b" % (before_length, length, after_length, site_tail)
+        self._deadline = min(tags.expiry_time, now + DATE_TTL_S)
+        return True
+
+    def _answer_line(self, line: bytes) -> bytes | None:
+        prefix, _, query = line.partition(b"?")
+        if (
+            prefix != b"GET /v1/forecast"
+            or (query and (len(query) > MAX_FEED_BYTES or query.strip(_QUERY_BYTES)))
+            or (self._named_grant and not self._named_grant.take_request())
+        ):
+            return None
+        try:
+            response = self._forecasts.answer_query(query, self._known_tags)
+        except Exception:
+            return None  # the router reports the error
+        if isinstance(response, Retry):
+            return None
+        if response[9] == 0x32:  # the first digit of 200
+            self._counters.cached_request_count += 1
+        else:
+            self._counters.responses_by_status[get_status_code(response)] += 1
+        return add_headers(response, self._response_headers)
 
 
 class HeadCache:
-    __slots__ = ("_backend", "_counters", "_forecasts", "_heads", "_site_responses")
+    __slots__ = ("_backend", "_counters", "_forecasts", "_heads")
 
     def __init__(
         self, backend: ServingBackend, forecasts: ForecastService, counters: ApiCounters
@@ -42,86 +159,34 @@ class HeadCache:
         self._forecasts = forecasts
         self._counters = counters
         self._backend = backend
-        self._heads: dict[bytes, _Head] = {}  # by header block
-        # By whole request without a query: its last response, and that one's forecast and Date.
-        self._site_responses: dict[bytes, tuple[bytes, object, float]] = {}
+        self._heads: dict[bytes, Head] = {}  # by header block
 
     def clear(self) -> None:
+        for head in self._heads.values():
+            head.discard_responses()
         self._heads.clear()
-        self._site_responses.clear()
 
     def add_request(self, request: Request, response_headers: bytes) -> None:
         """Remember the header block of an authorized request for /v1/forecast."""
-        if b"if-match" in request.headers:
-            return
-        request_line = b"GET %b HTTP/1.1\r\n" % request.target
-        if request.grant and request.keep_alive and request.raw_bytes.startswith(request_line):
+        request_line = b"GET " + request.target + LINE_END
+        header_block = request.raw_bytes.removeprefix(request_line)
+        if (
+            request.grant
+            and request.keep_alive
+            and request.raw_bytes.startswith(request_line)
+            and b"if-match" not in request.headers
+            and header_block not in self._heads
+        ):
             if len(self._heads) >= MAX_CACHED_HEADS:
                 self.clear()
-            self._heads[request.raw_bytes.removeprefix(request_line)] = _Head(
-                request.grant if request.grant.name else None,
-                request.headers.get(b"if-none-match"),
+            self._heads[header_block] = Head(
+                request,
+                header_block,
                 response_headers,
+                self._backend,
+                self._forecasts,
+                self._counters,
             )
 
-    def answer_request(self, data: bytes) -> bytes | None:
-        """Return the final response to `data`, or None if it needs the parser."""
-        if previous := self._site_responses.get(data):
-            previous_response, forecast, date_s = previous
-            if 0 <= time() - date_s < 1 and forecast is self._backend.get_forecast():
-                self._counters.cached_request_count += 1
-                return previous_response
-        line, _, header_block = data.partition(b" HTTP/1.1\r\n")
-        if (head := self._heads.get(header_block)) is None:
-            return None
-        prefix, _, detectors = line.partition(b"=")
-        if (
-            prefix == b"GET /v1/forecast?detectors"
-            and head.template
-            and len(line) <= MAX_FEED_BYTES
-            and 0 <= time() - head.date_s < 1
-            and head.forecast is self._backend.get_forecast()
-        ):
-            template, fixed_length, get_entry = head.template
-            try:  # any other query than a list of percent-encoded ids fails the lookup
-                text = b"],".join(map(get_entry, dict.fromkeys(detectors.split(b","))))
-            except KeyError:
-                pass
-            else:
-                self._counters.cached_request_count += 1
-                return template % (fixed_length + len(text), text)
-        return self._answer_line(data, line, head)
-
-    def _answer_line(self, data: bytes, line: bytes, head: _Head) -> bytes | None:
-        """Answer any query, and prepare what `answer_request` can reuse."""
-        prefix, _, query = line.partition(b"?")
-        if (
-            prefix != b"GET /v1/forecast"
-            or (query and (len(query) > MAX_FEED_BYTES or query.strip(_QUERY_BYTES)))
-            or (head.named_grant and not head.named_grant.take_request())
-        ):
-            return None
-        try:
-            response = self._forecasts.answer_query(query, head.known_tags)
-        except Exception:
-            return None  # the router reports the error
-        if isinstance(response, Retry):
-            return None
-        if not 0 <= (now := time()) - head.date_s < 1:
-            head.date_s, head.dated_headers = now // 1, add_headers(b"\r\n", head.response_headers)
-            head.template = None
-        response = response.replace(b"\r\n", head.dated_headers, 1)
-        if response[9] != 0x32:  # the first digit of 200
-            self._counters.responses_by_status[get_status_code(response)] += 1
-            return response
-        self._counters.cached_request_count += 1
-        encoder = self._forecasts.encoder
-        if head.named_grant or head.known_tags:
-            return response
-        if not query:
-            self._site_responses[data] = response, encoder.forecast, head.date_s
-        elif head.forecast is not encoder.forecast:  # one request per step would not repay it
-            head.forecast, head.template = encoder.forecast, None
-        elif head.template is None:
-            head.template = encoder.build_subset_template(head.dated_headers)
-        return response
+    def find_head(self, data: bytes) -> Head | None:
+        return self._heads.get(data.partition(LINE_END)[2])

@@ -3,12 +3,14 @@
 import asyncio
 import resource
 from collections import Counter
+from dataclasses import dataclass, field
 from time import monotonic
 from typing import Protocol
 
-from msgspec import Struct, field
+from msgspec import Struct
 
 from splitcast.api.iteration_limit import IterationLimiter
+from splitcast.transport.system_clock import read_monotonic
 
 MAX_CONNECTIONS = 10_000
 MAX_TLS_CONNECTIONS = 4_000
@@ -25,7 +27,8 @@ class ApiLimits(Struct, frozen=True):
     job_timeout_s: float = 5.0  # to parse and store one POST body, including its queueing
 
 
-class ApiCounters(Struct):
+@dataclass(slots=True)  # the interpreter sets a slot without a call
+class ApiCounters:
     open_connections: int = 0
     finished_connections: int = 0  # closed after an authenticated request
     cached_request_count: int = 0  # 200 responses that bypassed the parser
@@ -118,7 +121,7 @@ class ConnectionLimiter:
 
     def _evict_connections(self) -> None:
         """Abort connections that never authenticated first, then the least recently used."""
-        grace_start = monotonic() - FIRST_REQUEST_GRACE_S
+        grace_start = read_monotonic() - FIRST_REQUEST_GRACE_S
 
         def get_priority(connection: LimitedConnection) -> tuple[bool, float]:
             request_time = connection.last_request_time

@@ -87,9 +87,16 @@ def remove_body(response: bytes) -> bytes:
 
 def add_headers(response: bytes, headers: bytes) -> bytes:
     """Insert Date and the CRLF-terminated `headers` after the status line."""
-    return response.replace(b"\r\n", _encode_date_header(time() // 1) + headers, 1)
+    return response.replace(b"\r\n", encode_date_header() + headers, 1)
+
+
+def encode_date_header() -> bytes:
+    """It starts with the CRLF of the previous line."""
+    minute, second = divmod(int(time()), 60)
+    return _build_date_template(minute) % second
 
 
 @lru_cache(maxsize=1)
-def _encode_date_header(timestamp: float) -> bytes:
-    return b"\r\nDate: %b\r\n" % format_date_time(timestamp).encode()
+def _build_date_template(minute: int) -> bytes:
+    text = format_date_time(60 * minute).removesuffix("00 GMT")
+    return b"\r\nDate: %b%%02d GMT\r\n" % text.encode()

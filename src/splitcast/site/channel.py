@@ -52,6 +52,11 @@ class Channel(asyncio.Protocol):
         self._pending_calls: dict[int, asyncio.Future[Any]] = {}
         self._running_calls: set[asyncio.Future[Any]] = set()
 
+    @property
+    def is_answering(self) -> bool:
+        """Whether a call of the other process is in progress."""
+        return bool(self._running_calls)
+
     def add_target(self, target: object) -> None:
         self._targets |= {base.__name__: target for base in type(target).__mro__}
 

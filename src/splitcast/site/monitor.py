@@ -21,7 +21,7 @@ SPACE_CHECK_INTERVAL_S = 15
 MAX_SHED_SHARE = 0.05  # the service level
 MIN_UPDATE_SHARE = 0.75  # of the steps; a loaded but healthy host reaches 0.95
 MIN_WINDOW_S = 20
-MAX_SAMPLE_COUNT = 60  # one per second
+MAX_WINDOW_S = 60
 
 
 class _Sample(NamedTuple):
@@ -39,18 +39,20 @@ class SiteMonitor:
         self._losses = LossMonitor(checkpoints, readings, runtime.loader.history.latest_timestamp)
         self._runtime = runtime
         self._checkpoints = checkpoints
-        self._samples: deque[_Sample] = deque(maxlen=MAX_SAMPLE_COUNT)
+        self._samples: deque[_Sample] = deque()
         self._space_problems: list[Problem] = []
         self._space_check_time = 0.0
 
     def observe_site(self) -> None:
-        """Call it once a second, on a thread that may wait for the disk."""
+        """Call it after new readings and every few seconds, on a thread that may block."""
         engine = self._runtime.engine
         self.feed.observe_age(
             engine.publisher.get_origin(time.time()), engine.history.latest_timestamp
         )
         if engine.recovery.is_complete:
-            self._samples.append(self._take_sample())
+            self._samples.append(sample := self._take_sample())
+            while sample.monotonic - self._samples[0].monotonic > MAX_WINDOW_S:
+                self._samples.popleft()
         if time.monotonic() >= self._space_check_time:
             self._space_check_time = time.monotonic() + SPACE_CHECK_INTERVAL_S
             self._space_problems = list_space_problems(self._checkpoints.directory)

@@ -27,8 +27,7 @@ from splitcast.storage.lock import lock_site_directory
 from splitcast.transport.system_clock import read_monotonic
 
 LOCK_TIMEOUT_S = 2.0  # the worker of a killed server needs a CPU to end
-CHECK_PERIOD_S = 1.0
-CONFIGURATION_POLL_PERIOD_S = 5.0  # for changes that the kernel does not report
+CONFIGURATION_POLL_PERIOD_S = 10.0  # for changes that the kernel does not report
 
 logger = logging.getLogger(__name__)
 
@@ -57,12 +56,12 @@ async def _serve_site(
         site.channel.loop.add_signal_handler(signal_number, site.stop_requested.set)
     api = ApiServer(site)
     prioritize_serving_thread()
+    supervisor.check_progress(site.channel)
     tasks = [
         asyncio.create_task(coroutine)
         for coroutine in (
             site.stop_requested.wait(),
             _keep_worker_running(site, supervisor),
-            _check_worker(site, supervisor),
             _run_api(site, api),
         )
     ]
@@ -86,13 +85,6 @@ async def _keep_worker_running(site: SiteServer, supervisor: WorkerSupervisor) -
     if not site.worker_started.is_set() and (site.worker_error or exit_status > 0):
         raise site.worker_error or SplitcastError("the worker failed; see the log above")
     await supervisor.run_successors(site.channel, exit_status)
-
-
-async def _check_worker(site: SiteServer, supervisor: WorkerSupervisor) -> None:
-    while True:
-        await asyncio.sleep(CHECK_PERIOD_S)
-        supervisor.check_progress()
-        site.observe_progress()
 
 
 async def _run_api(site: SiteServer, api: ApiServer) -> None:

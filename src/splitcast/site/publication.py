@@ -6,12 +6,13 @@ decoded once per change.
 
 import dataclasses
 from math import inf
-from operator import attrgetter, is_
+from operator import attrgetter
 from typing import Any
 
 import numpy as np
-from msgspec import Struct, msgpack
+from msgspec import Raw, Struct, msgpack
 
+from splitcast.api.backend import Tags
 from splitcast.engine.checkpoint import Checkpoint
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
@@ -25,41 +26,52 @@ _CONTENT_FIELDS = [
     if field.name not in ("step", "neighbor_steps")
 ]
 _get_content = attrgetter(*_CONTENT_FIELDS)
+_NO_COUNTERS = Raw(msgpack.encode(None))
 
 
 class _Counters(Struct, frozen=True, array_like=True):
     step: int
     update_count: int
     gradient_counts: dict[str, int]
+    peer_bytes_sent: int = 0
 
 
 class Publication(Struct, frozen=True, array_like=True):
     fallback: bytes = b""  # the content of the local-only forecast; empty without a forecast
     forecast: bytes = b""  # empty in a step's saved publication
     status: bytes = b""
-    counters: _Counters | None = None  # in a step's saved publication, which has no status
+    counters: Raw = _NO_COUNTERS  # of this step; the status may be of an earlier one
     step: int = 0
     neighbor_steps: dict[str, int] = {}
     expiry_time: float = inf  # of the first input, on the worker's monotonic clock
     replication: ReplicationStatus | None = None  # added by the trainer's server
+    publication_time: float = 0.0  # on the worker's monotonic clock
 
     def decode_status(self) -> SiteStatus | None:
         if not self.status:
             return None
         status = _STATUS_DECODER.decode(self.status)
         status.replication = self.replication or status.replication
+        self.update_counters(status)
         return status
 
     def update_counters(self, status: SiteStatus) -> None:
-        """Bring an earlier step's status to this step, if this is a saved publication."""
-        if (counters := self.counters) and counters.step > status.step:
+        """Bring an earlier step's status to this step."""
+        counters = _COUNTERS_DECODER.decode(self.counters)
+        if counters and counters.step > status.step:
+            status.clock_step += counters.step - status.step
+            status.peer_bytes_sent = counters.peer_bytes_sent or status.peer_bytes_sent
             status.step, status.update_count = counters.step, counters.update_count
             status.gradients_applied = sum(counters.gradient_counts.values())
             for neighbor_id, neighbor in status.neighbors.items():
                 neighbor.gradients_applied = counters.gradient_counts.get(neighbor_id, 0)
+                neighbor.step = self.neighbor_steps.get(neighbor_id, neighbor.step)
+                if neighbor.step is not None:
+                    neighbor.staleness = status.clock_step - neighbor.step
 
 
 _STATUS_DECODER = msgpack.Decoder(SiteStatus)
+_COUNTERS_DECODER: msgpack.Decoder[_Counters | None] = msgpack.Decoder(_Counters | None)
 decode_publication = msgpack.Decoder(Publication).decode
 
 
@@ -67,24 +79,18 @@ class PublicationEncoder:
     def __init__(self) -> None:
         self._fallback, self._forecast = _ContentEncoder(), _ContentEncoder()
 
-    def encode_publication(
-        self, fallback: Forecast, forecast: Forecast, expiry_time: float, status: bytes
-    ) -> bytes:
-        publication = Publication(
-            self._fallback.encode_content(fallback),
-            self._forecast.encode_content(forecast),
-            status,
-            step=forecast.step,
-            neighbor_steps=forecast.neighbor_steps,
-            expiry_time=expiry_time,
-        )
-        return msgpack.encode(publication)
+    def encode_contents(self, fallback: Forecast, forecast: Forecast) -> tuple[bytes, bytes]:
+        return self._fallback.encode_content(fallback), self._forecast.encode_content(forecast)
 
     def encode_saved_publication(self, fallback: Forecast, checkpoint: Checkpoint) -> bytes:
         """Return what is saved with a step, for a successor to serve until its own first step."""
-        counters = _Counters(checkpoint.step, checkpoint.update_count, checkpoint.gradient_counts)
-        content = self._fallback.encode_content(fallback)
+        content, counters = self._fallback.encode_content(fallback), encode_counters(checkpoint)
         return msgpack.encode(Publication(content, counters=counters, step=fallback.step))
+
+
+def encode_counters(checkpoint: Checkpoint, peer_bytes_sent: int = 0) -> Raw:
+    counts = checkpoint.update_count, checkpoint.gradient_counts, peer_bytes_sent
+    return Raw(msgpack.encode(_Counters(checkpoint.step, *counts)))
 
 
 class ForecastDecoder:
@@ -140,6 +146,26 @@ class PublicationReader:
             return None
         return self._decoder.get_forecast(publication, read_monotonic() >= publication.expiry_time)
 
+    def get_tags(self) -> Tags | None:
+        if (served := self.get_publication()) is None:
+            return None
+        versions, version = self._record.version, self._version
+        if read_monotonic() >= served.expiry_time:
+            return Tags(served.fallback, served.step, {}, inf, versions, version)
+        return Tags(
+            served.forecast,
+            served.step,
+            served.neighbor_steps,
+            served.expiry_time,
+            versions,
+            version,
+        )
+
+    def get_silence_s(self) -> float:
+        """Return the time since a worker last published. Call it only after one has started."""
+        self.get_publication()
+        return read_monotonic() - self._newest.publication_time
+
     def decode_status(self) -> SiteStatus:
         """Call it only after a worker has started."""
         self.get_publication()
@@ -149,22 +175,20 @@ class PublicationReader:
 
 
 class _ContentEncoder:
+    """Recognizes unchanged arrays by their identity, and any other field by its value."""
+
     def __init__(self) -> None:
-        self._identities: list[object] = []
-        self._values: list[object] = []
+        self._content: tuple[object, ...] = (None,) * len(_CONTENT_FIELDS)
         self._data = b""
 
     def encode_content(self, forecast: Forecast) -> bytes:
         content = _get_content(forecast)
-        identities: list[object] = [value for value in content if type(value) is np.ndarray]
-        values = [None if type(value) is np.ndarray else value for value in content]
-        if (
-            values != self._values
-            or len(identities) != len(self._identities)
-            or not all(map(is_, identities, self._identities))
-        ):
-            self._identities, self._values = identities, values
-            self._data = _encode_content(content)
+        for value, previous in zip(content, self._content, strict=True):
+            if value is not previous and (
+                np.ndarray in (type(value), type(previous)) or value != previous
+            ):
+                self._content, self._data = content, _encode_content(content)
+                break
         return self._data
 
 

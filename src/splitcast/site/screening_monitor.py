@@ -38,7 +38,7 @@ class ScreeningMonitor:
                     self._annotation_error = str(error)
 
     def observe_history(self, origin: int) -> None:
-        """Call it once a second, on a thread that may wait for the disk."""
+        """Call it after changes and every few seconds, on a thread that may block."""
         self.apply_annotations()
         history = self._get_history()
         self._report = history.get_screening_report(origin)

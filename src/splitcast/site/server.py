@@ -8,6 +8,7 @@ from collections.abc import Hashable
 from functools import partial
 from typing import TYPE_CHECKING
 
+from splitcast.api.backend import Tags
 from splitcast.api.request_parser import Request
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
@@ -31,13 +32,13 @@ from splitcast.site.reconfiguration import (
 from splitcast.site.threads import start_thread
 from splitcast.site.worker import ServerInterface, Worker
 from splitcast.site.worker_supervisor import WorkerSupervisor
-from splitcast.transport.system_clock import read_monotonic
 
 if TYPE_CHECKING:
     from splitcast.site.replica.replica import Replica
 
 MAX_SILENCE_S = 3.0  # of a worker, before it is a problem
 MAX_ORIGIN_AGE = 2  # in intervals
+MIN_OUTDATED_AGE_S = 20.0  # a new origin waits a few seconds for its readings
 
 logger = logging.getLogger(__name__)
 
@@ -65,40 +66,41 @@ class SiteServer(ServerInterface):
         self._posts = PostMonitor()
         self._posted_reading: tuple[int | None, int] = None, -1  # valid up to that version
         self._failures: dict[str, Problem] = {}  # by code
-        self._worker_progress = _Progress()
-        self._forecast_progress = _Progress()
         self.channel.add_target(self)
         self.channel.add_target(self._posts)
 
     def get_forecast(self) -> Forecast | None:
         return (self.replica or self._reader).get_forecast()
 
+    def get_tags(self) -> Tags | None:
+        if self.replica:
+            return Tags.from_forecast(self.replica.get_forecast())
+        return self._reader.get_tags()
+
     def wait_for_forecast(self) -> asyncio.Future[None] | None:
         return self.replica.wait_for_forecast() if self.replica else None
 
     def is_forecast_outdated(self) -> bool:
-        self.observe_progress()
-        forecast, age_s = self.get_forecast(), self._forecast_progress.get_silence_s()
-        if forecast is None or age_s < MAX_SILENCE_S:
+        if (forecast := self.get_forecast()) is None:
             return False
-        if not self.configuration.manifest.parameters.replay:
-            age_s = time.time() - forecast.origin
-        return age_s >= MAX_ORIGIN_AGE * forecast.interval_s
+        age_s = time.time() - forecast.origin
+        if self.configuration.manifest.parameters.replay:  # its origin follows no clock
+            age_s = 0.0 if self.replica else self.get_worker_silence_s()
+        return age_s >= max(MAX_ORIGIN_AGE * forecast.interval_s, MIN_OUTDATED_AGE_S)
 
     def get_status(self) -> SiteStatus:
-        self.observe_progress()
         is_post_newer = self._supervisor.publication_record.version[0] <= self._posted_reading[1]
         status = self._reader.decode_status()
         if is_post_newer:
             status.latest_reading = self._posted_reading[0]
         if self.replica:
             status = self.replica.build_status(status)
-        forecast = self.get_forecast()
+        forecast, published_mode = self.get_forecast(), status.mode
         status.serving, status.mode = forecast is not None, forecast.mode if forecast else None
         if forecast:
             status.step = max(status.step, forecast.step)
             status.clock_step = max(status.clock_step, forecast.step)
-        if self._forecast_progress.get_silence_s() >= MAX_SILENCE_S:
+        if status.mode == "local_only" != published_mode:  # the inputs have expired since
             for neighbor in status.neighbors.values():
                 neighbor.state = "stale" if neighbor.state == "fresh" else neighbor.state
         self._posts.add_post_counters(status)
@@ -111,13 +113,8 @@ class SiteServer(ServerInterface):
     def forward_request(self, request: Request) -> asyncio.Future[bytes]:
         return self.channel.start_call(Worker.answer_request, request)
 
-    def observe_progress(self) -> None:
-        """Call it once a second."""
-        version = self._supervisor.publication_record.version[0]
-        self._worker_progress.observe_value(version)
-        self._forecast_progress.observe_value(
-            self.replica.get_publication_data() if self.replica else self._reader.get_publication()
-        )
+    def get_worker_silence_s(self) -> float:
+        return self._reader.get_silence_s()
 
     def get_configuration(self) -> SiteConfiguration:
         self._worker_configuration = self.configuration
@@ -175,7 +172,7 @@ class SiteServer(ServerInterface):
         return True
 
     def _list_worker_problems(self) -> list[Problem]:
-        is_silent = self._worker_progress.get_silence_s() >= MAX_SILENCE_S
+        is_silent = self.get_worker_silence_s() >= MAX_SILENCE_S
         if not (is_silent or self.worker_error):
             return []
         cause = self.worker_error or "it is restarting, or waits for a CPU or for the disk"
@@ -186,18 +183,3 @@ class SiteServer(ServerInterface):
     def _stop_after_failure(self, error: SplitcastError) -> None:
         self.thread_error = self.thread_error or error
         self.channel.loop.call_soon_threadsafe(self.stop_requested.set)
-
-
-class _Progress:
-    """The time since an observed value last changed."""
-
-    def __init__(self) -> None:
-        self._value: object = None
-        self._change_time = read_monotonic()
-
-    def observe_value(self, value: object) -> None:
-        if value != self._value:
-            self._value, self._change_time = value, read_monotonic()
-
-    def get_silence_s(self) -> float:
-        return read_monotonic() - self._change_time

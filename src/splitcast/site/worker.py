@@ -2,13 +2,13 @@
 
 import logging
 import math
+import os
+import signal
 import threading
 import time
 from collections.abc import Callable, Mapping
 from contextlib import suppress
 from typing import TYPE_CHECKING, Protocol
-
-from msgspec import msgpack
 
 from splitcast.api.request_parser import Request
 from splitcast.api.worker_endpoints import answer_worker_request
@@ -22,11 +22,12 @@ from splitcast.region.site_files import update_site_file
 from splitcast.site.channel import Channel
 from splitcast.site.monitor import SiteMonitor
 from splitcast.site.post_monitor import PostMonitor
-from splitcast.site.publication import Publication, PublicationEncoder
+from splitcast.site.publisher import RecordPublisher
 from splitcast.site.reconfiguration import (
     CONFIGURATION_REJECTED,
     apply_access_settings,
     report_failure,
+    watch_directory,
 )
 from splitcast.site.runtime import SiteRuntime, TrainingEndedError
 from splitcast.site.screening_file import ScreeningFile
@@ -42,11 +43,9 @@ from splitcast.transport.system_clock import read_monotonic
 if TYPE_CHECKING:
     from splitcast.site.replica.training import Training
 
-READING_POLL_INTERVAL_S = 1.0
-FOLLOWER_POLL_INTERVAL_S = 5.0  # only its log changes its store, and that reports each change
+MIN_MAINTENANCE_PERIOD_S = 0.5  # during an import, which changes the store all the time
+MAX_MAINTENANCE_PERIOD_S = 5.0  # without a change
 RETENTION_PERIOD_S = 3600
-# A forecast drops an input this early, so that it is published before the server falls back.
-EXPIRY_LEAD_S = 0.05
 READING_STORE_FAILED = Problem(
     "reading_store_failed", "critical", "reading store failed", "run `splitcast site doctor`"
 )
@@ -78,7 +77,7 @@ class Worker:
     ) -> None:
         self.configuration = self._next_configuration = self._applied_configuration = configuration
         self._channel = channel
-        self._publication_record, self._lease_record = publication_record, lease_record
+        self._lease_record = lease_record
         self._checkpoints = checkpoints = CheckpointStore(configuration.state_directory)
         self._readings = ReadingStore(
             configuration.state_directory,
@@ -88,7 +87,6 @@ class Worker:
         is_replica = read_replica_settings(configuration.directory) is not None
         self._training: Training | None = None
         self._write_lock = threading.Lock()  # no local write is in progress when replication starts
-        self._readings_changed = threading.Event()
         listener = None if is_replica else open_listener(configuration.settings)
         self._runtime = SiteRuntime(configuration, checkpoints, self._readings, listener)
         self._monitor = SiteMonitor(self._runtime, checkpoints, self._readings)
@@ -97,8 +95,7 @@ class Worker:
             configuration.directory, screening_file, self.get_history
         )
         self._failures: dict[str, Problem] = {}  # by code
-        self._encoder = PublicationEncoder()
-        self._refresh_time = math.inf  # when the published forecast is about to lose an input
+        self._publisher = RecordPublisher(publication_record, self._runtime, self._build_status)
         self.recorder = self._runtime.recorder
         self.is_stopping = False
         if is_replica:
@@ -155,62 +152,56 @@ class Worker:
             deadline: float | None = math.inf
             if self._training:
                 deadline = self._training.wait_for_training(
-                    self.configuration, self._encode_publication
+                    self.configuration, self._publisher.publish_state
                 )
             if deadline is None or self._runtime.network is None:
                 self._publish_forecast()
                 continue
             step_time = self._runtime.engine.get_next_step_time()
-            self._runtime.network.poll_connections(min(step_time, deadline, self._refresh_time))
+            self._runtime.network.poll_connections(
+                min(step_time, deadline, self._publisher.refresh_time)
+            )
             if (now := read_monotonic()) >= step_time:
                 self._follow_configuration()
                 if self._training is None or self._training.is_trainer:
                     with suppress(TrainingEndedError):
                         self._runtime.run_step()
-            if now >= min(step_time, self._refresh_time):
+            if now >= min(step_time, self._publisher.refresh_time):
                 self._publish_forecast()
 
     def maintain_readings(self) -> None:
-        """Load imported readings and delete expired ones. Both can wait for an import's lock."""
+        """Load imported readings and delete expired ones. Both can wait for an import's lock.
+
+        All threads must block SIGIO, by which the kernel reports a change of the watched files.
+        """
+        watch_directory(self.configuration.directory)
+        watch_directory(self._readings.environment.directory)
         retention_time = time.monotonic() + RETENTION_PERIOD_S
         while True:
-            is_follower = self._runtime.network is None
-            self._readings_changed.wait(
-                FOLLOWER_POLL_INTERVAL_S if is_follower else READING_POLL_INTERVAL_S
-            )
-            self._readings_changed.clear()
+            # What a recovery has found is saved soon after the first step.
+            is_serving = self._runtime.engine.publisher.snapshot or not self._runtime.network
             with report_failure(self._failures, READING_STORE_FAILED):
                 self._runtime.load_readings()
                 self._runtime.loader.rebuild_if_outdated()
                 self._screening.observe_history(self.get_origin())
-                if self._runtime.network is None:
-                    continue
-                self._monitor.observe_site()
-                if time.monotonic() >= retention_time:
-                    retention_time = time.monotonic() + RETENTION_PERIOD_S
-                    retention_days = self.configuration.settings.retention_days
-                    operations = self._runtime.loader.plan_retention(retention_days)
-                    run_operations(self.apply_operation, operations)
+                if self._runtime.network:
+                    self._monitor.observe_site()
+                    if time.monotonic() >= retention_time:
+                        retention_time = time.monotonic() + RETENTION_PERIOD_S
+                        retention_days = self.configuration.settings.retention_days
+                        operations = self._runtime.loader.plan_retention(retention_days)
+                        run_operations(self.apply_operation, operations)
+            self._publisher.expire_status()
+            timeout_s = MAX_MAINTENANCE_PERIOD_S if is_serving else MIN_MAINTENANCE_PERIOD_S
+            if signal.sigtimedwait([signal.SIGIO], timeout_s):
+                time.sleep(MIN_MAINTENANCE_PERIOD_S)
+                signal.sigtimedwait([signal.SIGIO], 0)
 
     def _publish_forecast(self) -> None:
-        """Each publication also tells the server that this thread is not hung."""
-        data = self._encode_publication()
-        self._publication_record.write_record(data)
+        data = self._publisher.publish_state()
         training = self._training
         if training and training.epoch and self._runtime.engine.serving_publisher.snapshot:
             training.publish_forecast(training.epoch, data)
-
-    def _encode_publication(self) -> bytes:
-        publisher, forecast = self._runtime.engine.serving_publisher, None
-        if self._runtime.network:
-            forecast = publisher.get_forecast(read_monotonic() + EXPIRY_LEAD_S, time.time())
-        if forecast is None:
-            self._refresh_time = math.inf
-            return msgpack.encode(Publication(status=msgpack.encode(self._build_status())))
-        fallback, expiry_time = publisher.get_fallback_forecast(), publisher.get_expiry_time()
-        self._refresh_time = expiry_time - EXPIRY_LEAD_S
-        status = msgpack.encode(self._build_status())
-        return self._encoder.encode_publication(fallback, forecast, expiry_time, status)
 
     def _build_status(self) -> SiteStatus:
         status = self._runtime.get_status()
@@ -225,6 +216,7 @@ class Worker:
         if (configuration := self._next_configuration) is self._applied_configuration:
             return
         self._applied_configuration = configuration
+        self._publisher.expire_status()
         with report_failure(self._failures, CONFIGURATION_REJECTED):
             if self._training is None and read_replica_settings(configuration.directory):
                 self._start_replica()
@@ -246,8 +238,12 @@ class Worker:
         checkpoints, readings, channel = self._checkpoints, self._readings, self._channel
         training = Training(channel, self._lease_record, self._runtime, checkpoints)
         channel.add_target(training)
-        access = StoreAccess(checkpoints, readings, self._readings_changed.set)
+        access = StoreAccess(checkpoints, readings, request_maintenance)
         channel.add_target(access)
         with self._write_lock:
             channel.call_method(ServerInterface.start_replica, access.get_store_versions())
             self._training = training
+
+
+def request_maintenance() -> None:
+    os.kill(os.getpid(), signal.SIGIO)

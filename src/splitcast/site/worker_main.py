@@ -43,6 +43,7 @@ def run_worker_process(arguments: WorkerArguments, directory: str) -> NoReturn:
         setproctitle(f"splitcast worker {directory}")
         end_with_parent(arguments.server_pid)
         signal.signal(signal.SIGINT, signal.SIG_IGN)  # the server stops its worker
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])  # see Worker.maintain_readings
         lower_own_priority(WorkerPriority(arguments.priority))
         configure_logging()
         channel = _open_channel(arguments.channel_descriptor)

@@ -19,6 +19,8 @@ MIN_RESTART_DELAY_S = 0.05
 MAX_RESTART_DELAY_S = 5.0  # also the uptime after which the delay is reset
 REAP_POLL_PERIOD_S = 0.02
 STOP_TIMEOUT_S = 2.0
+CHECK_PERIOD_S = 2.0  # a worker publishes at least once a second
+RECHECK_PERIOD_S = 0.25
 MAX_BLOCKED_CHECK_COUNT = 3
 MAX_SILENT_CPU_S = 120.0  # a start with 5,000 detectors takes up to 41 s
 
@@ -70,25 +72,30 @@ class WorkerSupervisor:
             has_lasted = read_monotonic() - start_time > MAX_RESTART_DELAY_S
             delay_s = MIN_RESTART_DELAY_S if has_lasted else min(2 * delay_s, MAX_RESTART_DELAY_S)
 
-    def check_progress(self) -> None:
-        """Call it once a second. Kill a worker that publishes nothing, unless it waits its turn.
+    def check_progress(self, channel: Channel) -> None:
+        """From now on, kill a worker that stops publishing, unless it only waits for its turn.
 
-        A successor of one that waits for a CPU or for the disk would only wait longer.
+        A successor of one that waits for a CPU, the disk or this process would only wait longer.
         """
-        version = self.publication_record.version[0]
+        version, delay_s = self.publication_record.version[0], CHECK_PERIOD_S
         if version != self._seen_version or self.pid is None:
             self._seen_version, self._blocked_count, self._silence_cpu_s = version, 0, None
-            return
-        is_waiting, cpu_s = _inspect_process(self.pid)
-        self._blocked_count = 0 if is_waiting else self._blocked_count + 1
-        if self._silence_cpu_s is None:
-            self._silence_cpu_s = cpu_s
-        if (
-            self._blocked_count >= MAX_BLOCKED_CHECK_COUNT
-            or cpu_s - self._silence_cpu_s > MAX_SILENT_CPU_S
-        ):
-            logger.error("the worker is hung")
-            self._send_signal(signal.SIGKILL)
+        else:
+            is_waiting, cpu_s = _inspect_process(self.pid)
+            self._blocked_count = (
+                0 if is_waiting or channel.is_answering else self._blocked_count + 1
+            )
+            if self._silence_cpu_s is None:
+                self._silence_cpu_s = cpu_s
+            delay_s = RECHECK_PERIOD_S if self._blocked_count else delay_s
+            if (
+                self._blocked_count >= MAX_BLOCKED_CHECK_COUNT
+                or cpu_s - self._silence_cpu_s > MAX_SILENT_CPU_S
+            ):
+                logger.error("the worker is hung")
+                self._send_signal(signal.SIGKILL)
+                self._blocked_count = 0
+        channel.loop.call_later(delay_s, self.check_progress, channel)
 
     async def stop_worker(self) -> None:
         """Call it after cancelling the tasks that wait for the worker."""

@@ -44,7 +44,7 @@ class Environment:
     """
 
     def __init__(self, directory: Path, map_size: int, exclusive_reads: bool = False) -> None:
-        self._directory = directory
+        self.directory = directory
         self._data_path = directory / DATA_FILE
         self._data_name = os.fsencode(self._data_path)  # cheaper than a Path in each commit
         self._map_size = map_size
@@ -77,7 +77,7 @@ class Environment:
 
     def get_commit_id(self) -> int:
         """Return the id of the newest commit of any process. It may not be durable yet."""
-        with self._read_lock, _translate_errors(self._directory):
+        with self._read_lock, _translate_errors(self.directory):
             self.check_data_path()
             return self._get_handle().info()["last_txnid"]
 
@@ -106,7 +106,7 @@ class Environment:
         """
         if self._write_lock.acquire(blocking=False):
             try:
-                with self._read_lock, _translate_errors(self._directory):
+                with self._read_lock, _translate_errors(self.directory):
                     self._get_handle().set_mapsize(self._map_size)
             finally:
                 self._write_lock.release()
@@ -114,7 +114,7 @@ class Environment:
     def copy_snapshot(self, destination: Path) -> None:
         """Copy one consistent snapshot into a new directory, without blocking writers."""
         self.verify_structure()
-        with self._read_lock, _translate_errors(self._directory):
+        with self._read_lock, _translate_errors(self.directory):
             destination.mkdir(mode=0o700, parents=True)
             # lmdb.Environment.copy writes with O_DIRECT, which holds the snapshot for seconds.
             with (destination / DATA_FILE).open("xb") as file:
@@ -122,17 +122,17 @@ class Environment:
 
     def replace_data(self, data_path: Path) -> None:
         """Atomically replace the content by a durable `copy_snapshot` file, which is moved."""
-        with self._write_lock, self._read_lock, _translate_errors(self._directory):
+        with self._write_lock, self._read_lock, _translate_errors(self.directory):
             self._handle.close()
             self._marker.close()
             self._needs_reopen = True
             # Another process keeps the old files, and learns of it from `check_data_path`.
-            for path in (self._marker.path, self._directory / LOCK_FILE):
+            for path in (self._marker.path, self.directory / LOCK_FILE):
                 path.unlink(missing_ok=True)
-            sync_directory(self._directory)
+            sync_directory(self.directory)
             data_path.chmod(0o600)
             self._data_stat = data_path.replace(self._data_path).stat()
-            sync_directory(self._directory)
+            sync_directory(self.directory)
 
     def close(self) -> None:
         with self._write_lock, self._read_lock:
@@ -144,7 +144,7 @@ class Environment:
     def _begin_snapshot(self) -> Iterator[lmdb.Transaction]:
         with (
             self._read_lock,
-            _translate_errors(self._directory),
+            _translate_errors(self.directory),
             self._get_handle().begin() as transaction,
         ):
             yield transaction
@@ -156,7 +156,7 @@ class Environment:
 
     @contextmanager
     def _lock_handle(self) -> Iterator[lmdb.Environment]:
-        with self._write_lock, _translate_errors(self._directory):
+        with self._write_lock, _translate_errors(self.directory):
             with self._read_lock:
                 handle = self._get_handle()
             try:
@@ -170,7 +170,7 @@ class Environment:
     def _check_free_space(self) -> None:
         """Raise the cause of a short write, which LMDB reports as EIO."""
         try:
-            with tempfile.TemporaryFile(dir=self._directory) as file:
+            with tempfile.TemporaryFile(dir=self.directory) as file:
                 os.posix_fallocate(file.fileno(), self._data_path.stat().st_size, SPACE_PROBE_SIZE)
         except OSError as error:
             if error.errno in SPACE_ERROR_CODES:
@@ -186,7 +186,7 @@ class Environment:
     def _get_handle(self) -> lmdb.Environment:
         """The caller holds the read lock."""
         if self._needs_reopen:
-            self._handle = _open_handle(self._directory, self._map_size)
+            self._handle = _open_handle(self.directory, self._map_size)
             self._needs_reopen = False
         return self._handle
 
@@ -195,7 +195,7 @@ class Environment:
         with suppress(FileNotFoundError):
             if os.path.samestat(os.stat(self._data_name), self._data_stat):
                 return
-        raise StoreRemovedError(self._directory)
+        raise StoreRemovedError(self.directory)
 
     def _close_if_unusable(self) -> None:
         """After a failed write of a meta page, LMDB refuses all transactions on that handle."""

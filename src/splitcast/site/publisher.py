@@ -1,0 +1,65 @@
+"""Writes the worker's state to the record that its server reads."""
+
+import math
+import time
+from collections.abc import Callable
+
+from msgspec import msgpack
+
+from splitcast.engine.status import SiteStatus
+from splitcast.site.publication import Publication, PublicationEncoder, encode_counters
+from splitcast.site.runtime import SiteRuntime
+from splitcast.site.shared_record import SharedRecord
+from splitcast.transport.system_clock import read_monotonic
+
+# A forecast drops an input this early, so that it is published before the server falls back.
+EXPIRY_LEAD_S = 0.05
+MAX_PUBLICATION_PERIOD_S = 1.0  # each one tells the server that the worker is not hung
+# Building the status costs a tenth of a step. Its counters are published with every step, and
+# the rest when the forecast's content changes or `expire_status` is called, and at this period.
+STATUS_PERIOD_S = 10.0
+
+
+class RecordPublisher:
+    def __init__(
+        self, record: SharedRecord, runtime: SiteRuntime, build_status: Callable[[], SiteStatus]
+    ) -> None:
+        self.refresh_time = 0.0  # by which `publish_state` must be called again
+        self._record, self._runtime, self._build_status = record, runtime, build_status
+        self._encoder = PublicationEncoder()
+        self._status, self._status_expiry = b"", 0.0
+        self._status_key: object = None
+
+    def expire_status(self) -> None:
+        """Any thread may call it."""
+        self._status_expiry = 0.0
+
+    def publish_state(self) -> bytes:
+        """Return the encoded Publication."""
+        engine, network, now = self._runtime.engine, self._runtime.network, read_monotonic()
+        publisher, expiry_time = engine.serving_publisher, math.inf
+        if network and (forecast := publisher.get_forecast(now + EXPIRY_LEAD_S, time.time())):
+            contents = self._encoder.encode_contents(publisher.get_fallback_forecast(), forecast)
+            expiry_time = publisher.get_expiry_time()
+            publication = Publication(
+                *contents,
+                self._encode_status((contents, engine, engine.commit_error), now),
+                encode_counters(engine.checkpoint, network.bytes_sent),
+                forecast.step,
+                forecast.neighbor_steps,
+                expiry_time,
+                publication_time=now,
+            )
+        else:
+            status = self._encode_status(now if network else engine, now)
+            publication = Publication(status=status, publication_time=now)
+        self.refresh_time = min(expiry_time - EXPIRY_LEAD_S, now + MAX_PUBLICATION_PERIOD_S)
+        data = msgpack.encode(publication)
+        self._record.write_record(data)
+        return data
+
+    def _encode_status(self, key: object, now: float) -> bytes:
+        if now >= self._status_expiry or key != self._status_key:
+            self._status_key, self._status_expiry = key, now + STATUS_PERIOD_S
+            self._status = msgpack.encode(self._build_status())
+        return self._status
