@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import compress, pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -35,7 +35,7 @@ class Duplicates:
         It gets the last value given for each quantity, as if the rows were sent one by one.
         """
         keys = get_keys(samples)
-        if (keys[1:] > keys[:-1]).all():
+        if not np.count_nonzero(keys[1:] <= keys[:-1]):
             return samples
         order = np.argsort(keys, kind="stable")
         samples, is_repeated = samples.take(order), np.diff(keys[order]) == 0
@@ -76,17 +76,18 @@ def build_blocks(
 ) -> Iterator[tuple[Samples, ReadingBlock, Cells]]:
     """Yield sorted `samples` in matrices of bounded size, none of which splits an interval."""
     is_present = np.bincount(samples["detector"]) > 0
-    present_ids = tuple(detector_ids[index] for index in np.flatnonzero(is_present).tolist())
-    columns = (np.cumsum(is_present) - 1)[samples["detector"]]
-    is_new_row = np.diff(samples["timestamp"], prepend=-1) > 0
-    timestamps, rows = samples["timestamp"][is_new_row], np.cumsum(is_new_row) - 1
+    present_ids = tuple(compress(detector_ids, is_present.tolist()))
+    columns, times = (is_present.cumsum() - 1)[samples["detector"]], samples["timestamp"]
+    is_new_row = np.ones(len(times), np.bool_)
+    is_new_row[1:] = times[1:] != times[:-1]
+    timestamps, rows = times[is_new_row], is_new_row.cumsum() - 1
     row_limit = max(1, MAX_BLOCK_CELL_COUNT // len(present_ids) // max(1, period_s // interval_s))
-    first_rows = np.searchsorted(timestamps, timestamps[::row_limit] // interval_s * interval_s)
+    first_rows = timestamps.searchsorted(timestamps[::row_limit] // interval_s * interval_s)
     for first_row, end_row in pairwise([*dict.fromkeys(first_rows.tolist()), len(timestamps)]):
-        span = slice(*np.searchsorted(rows, [first_row, end_row]))
+        span = slice(*rows.searchsorted([first_row, end_row]))
         cells, values = (rows[span] - first_row, columns[span]), {}
         for quantity in QUANTITIES:
-            if not np.isnan(array := samples[quantity][span]).all():
+            if np.count_nonzero(np.isnan(array := samples[quantity][span])) < len(array):
                 values[quantity] = np.full(
                     (end_row - first_row, len(present_ids)), np.nan, np.float32
                 )

@@ -68,6 +68,7 @@ ROLE_PATTERNS = {
 END_NAME_PATTERN = re.compile(
     r"^(?!.*(start|begin|from|von))(\w+_)?(end|ending|endtime|ende|bis|eind|fin|to|until|stop)(_|$)"
 )
+MAX_LABEL_LENGTH = 200
 STATED_ROLES = [
     name.removesuffix("_column")
     for name in SourceDescription.__struct_fields__
@@ -97,9 +98,10 @@ class Header:
             for index in self._match_names(name)
         }
         self._excluded_indexes = self.ignored_indexes.union(*self._stated.values())
+        self.labels = [cell[:MAX_LABEL_LENGTH] for cell in cells]  # for rules with a cache
         self._matches: dict[str, dict[int, list[int]]] = {}  # role -> pattern number -> indexes
-        for index, cell in enumerate(cells):
-            for role, rank in match_roles(cell[:200]):
+        for index, label in enumerate(self.labels):
+            for role, rank in match_roles(label):
                 self._matches.setdefault(role, {}).setdefault(rank, []).append(index)
 
     def exclude_columns(self, indexes: Iterable[int]) -> None:
@@ -117,9 +119,9 @@ class Header:
         return any(map(self.match_role, roles))
 
     def match_role(self, role: str) -> list[int]:
-        if role in self._stated:
-            return self._stated[role]
-        for _, indexes in sorted(self._matches.get(role, {}).items()):
+        if role in self._stated or role not in self._matches:
+            return self._stated.get(role, [])
+        for _, indexes in sorted(self._matches[role].items()):
             if indexes := [index for index in indexes if index not in self._excluded_indexes]:
                 return indexes
         return []
@@ -175,8 +177,9 @@ class Header:
         return indexes
 
 
+@lru_cache(32)
 def normalize_label(cell: str) -> str:
-    return normalize_column_name(remove_brackets(cell[:200]))
+    return normalize_column_name(remove_brackets(cell))
 
 
 @lru_cache(256)

@@ -30,6 +30,8 @@ class DetectorIndex:
         return list(self._indexes)
 
     def get_index(self, text: str) -> int:
+        if text in self._indexes and text[:1] != "'":
+            return self._indexes[text]
         unescaped = unescape_formula(text)
         detector_id = self.aliases.get(unescaped) or self.aliases.get(text)
         if detector_id is None and not (self._accepts_any and text):

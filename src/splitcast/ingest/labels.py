@@ -2,6 +2,7 @@
 
 import re
 from datetime import timedelta, timezone, tzinfo
+from functools import lru_cache
 from typing import NamedTuple
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
@@ -65,6 +66,7 @@ def remove_brackets(label: str) -> str:
     return BRACKET_PATTERN.sub("", label).strip()
 
 
+@lru_cache(8)
 def parse_unit(label: str, quantity: Quantity, may_be_name: bool = False) -> StatedUnit:
     """Brackets state a unit only if they hold nothing else. With `may_be_name`, text in them that
     hints at no unit is a name, such as "H Street".
@@ -119,6 +121,7 @@ def get_unit_seconds(name: str) -> int:
     return next((value for pattern, value in TIME_UNITS.items() if re.fullmatch(pattern, name)), 0)
 
 
+@lru_cache(8)
 def parse_time_zone(label: str) -> tzinfo | None:
     """Return the zone that the label of a time column states. ValueError if it is not unique."""
     if match := UTC_PATTERN.search(label):

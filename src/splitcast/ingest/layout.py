@@ -159,7 +159,7 @@ def _find_long_columns(layout: Layout, header: Header) -> None:
 def _list_candidates(layout: Layout, header: Header, quantity: Quantity) -> Iterator[int]:
     """Yield the columns whose name mentions `quantity`, apart from those of single lanes."""
     for index in header.list_available() - layout.quality_columns.keys():
-        name = normalize_label(header.cells[index])
+        name = normalize_label(header.labels[index])
         subjects = [*filter(None, map(QUANTITY_WORDS.get, name.split("_")))]
         if subjects[-1:] == [quantity] and not NO_CANDIDATE_PATTERN.search(name):
             yield index
@@ -201,8 +201,8 @@ def _find_id_columns(layout: Layout, header: Header) -> None:
 def _find_unit(layout: Layout, header: Header, quantity: Quantity) -> None:
     """The description takes precedence over labels, and labels over a title."""
     facts, indexes = layout.facts, layout.value_columns[quantity]
-    first_row = header.rows[0] if header.rows else [""] * len(header.cells)
-    names = [header.cells[index] for index in indexes]
+    first_row = [cell[:100] for cell in header.rows[0]] if header.rows else [""] * len(header.cells)
+    names = [header.labels[index] for index in indexes]
     if facts.is_matrix:  # only a remark that is no part of the id can be a unit
         pairs = zip(names, layout.column_ids or names, strict=True)
         names = [

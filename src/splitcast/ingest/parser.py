@@ -118,7 +118,7 @@ class ReadingsParser:
         stated_period_s = context.description.source_interval or facts.period_s
         interval_s, detectors = context.interval_s or stated_period_s, context.detectors
         periods = np.full(len(detectors.detector_ids), stated_period_s or interval_s or 0, np.int32)
-        has_spacing = facts.is_spacing_meaningful and len(sample_set.extreme_timestamps) > 1
+        has_spacing = facts.is_spacing_meaningful and sample_set.has_several_times
         if not interval_s or (has_spacing and not stated_period_s):
             spacing = Spacing(sample_set.iterate_windows(), len(periods))
             interval_s = interval_s or spacing.infer_interval()
@@ -152,7 +152,7 @@ class ReadingsParser:
     def _add_blocks(self, result: ParsedReadings, samples: Samples, returns_parts: bool) -> None:
         interval_s, periods = result.interval_s, samples["period_s"]
         detector_ids = self._context.detectors.detector_ids
-        is_uniform = (periods == periods[0]).all()
+        is_uniform = not np.count_nonzero(periods != periods[0])
         for period_s in (periods[:1] if is_uniform else np.unique(periods)).tolist():
             selected = samples if is_uniform else samples[periods == period_s]
             for parts, block, cells in aggregation.build_blocks(

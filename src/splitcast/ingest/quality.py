@@ -30,7 +30,7 @@ class QualityColumn(NamedTuple):
 
 def find_quality_columns(header: columns.Header, others: Iterable[int]) -> dict[int, QualityColumn]:
     """A quantity, or the label of one of the `others`, may precede or follow "status"."""
-    names = list(map(columns.normalize_label, header.cells))
+    names = list(map(columns.normalize_label, header.labels))
     subjects = columns.QUANTITY_WORDS | {names[index]: index for index in others}
     found, indexes = {}, header.match_role("quality")
     for index in indexes if header.is_stated("quality") else sorted(header.list_available()):

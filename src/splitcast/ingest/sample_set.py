@@ -6,7 +6,7 @@ Only a batch or a window is in memory at once (journal/import-memory.md).
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from datetime import tzinfo
-from functools import cache
+from functools import cache, cached_property
 from itertools import pairwise
 from typing import NamedTuple
 from zoneinfo import ZoneInfo
@@ -73,13 +73,17 @@ class SampleSet:
         self.is_end_time = position == "end" if position else facts.is_end_time
         self.time_parser.is_end_time = self.is_end_time
         self.occupancy_counts = np.zeros(2, np.int64)  # positive values up to 1, and up to 100
-        self.extreme_timestamps: set[int] = set()  # the first and last of each batch
+        self.has_several_times, self._first_timestamp = False, 0
         self.sample_count = 0  # including the rejected ones
         self.context = context
-        self._spool = Spool()
+        self._unspooled: list[Samples] = []  # at most a window, so a live request needs no spool
         self._runs: list[_Run] = []
         self._repeated_hours: list[tuple[Samples, NDArray[np.int64]]] = []  # with the second pass
         self._direction = 0
+
+    @cached_property
+    def _spool(self) -> Spool:
+        return Spool()
 
     def add_samples(self, samples: Samples, detectors: Column, times: Column | None) -> None:
         """Add a batch. Without `times`, its timestamps are already Unix seconds."""
@@ -88,29 +92,32 @@ class SampleSet:
             values = samples["occupancy"][samples["occupancy"] > 0]
             self.occupancy_counts += [np.count_nonzero(values <= limit) for limit in (1, 100)]
         samples["detector"] = detectors.map_texts(self.context.detectors.get_index, np.int32)
-        is_valid, is_repeated = np.ones(len(samples), np.bool_), np.zeros(len(samples), np.bool_)
+        is_valid, repeated_times = np.ones(len(samples), np.bool_), None
         if times is not None:
             first, second, periods = self.time_parser.parse_texts(times.texts)
             samples["timestamp"] = first[times.codes]
-            if periods.any():
+            if np.count_nonzero(periods):
                 samples["period_s"] = np.maximum(periods[times.codes], samples["period_s"])
-            is_valid = ((first != INVALID_TIME) & (first <= second))[times.codes]
-            is_repeated = (first < second)[times.codes]
-            self.findings.add_rejections(
-                samples,
-                ~is_valid,
-                "invalid_timestamp",
-                lambda index: self.time_parser.describe_error(times.get_text(index)),
-            )
-        if (is_unknown := is_valid & (samples["detector"] == UNKNOWN_DETECTOR)).any():
+            if np.count_nonzero((first != second) | (first == INVALID_TIME)):
+                is_valid = ((first != INVALID_TIME) & (first <= second))[times.codes]
+                repeated_times = np.where(first < second, second, 0)[times.codes]
+                self.findings.add_rejections(
+                    samples,
+                    ~is_valid,
+                    "invalid_timestamp",
+                    lambda index: self.time_parser.describe_error(times.get_text(index)),
+                )
+        if np.count_nonzero(is_unknown := is_valid & (samples["detector"] == UNKNOWN_DETECTOR)):
             self._reject_unknown_detectors(samples, detectors, is_unknown)
             is_valid &= ~is_unknown
-        if times is not None and (is_repeated := is_repeated & is_valid).any():
-            self._repeated_hours.append((samples[is_repeated], second[times.codes[is_repeated]]))
+        if repeated_times is not None and (is_repeated := is_valid & (repeated_times > 0)).any():
+            self._repeated_hours.append((samples[is_repeated], repeated_times[is_repeated]))
             is_valid &= ~is_repeated
-        samples = samples if is_valid.all() else np.compress(is_valid, samples)
-        self._direction += int(np.sign(np.diff(samples["timestamp"])).sum())
-        self._spool_samples(samples)
+        if np.count_nonzero(is_valid) < len(samples):
+            samples = np.compress(is_valid, samples)
+        self._keep_samples(samples)
+        if self.has_several_times:
+            self._direction += int(np.sign(np.diff(samples["timestamp"])).sum())
 
     def iterate_windows(self) -> Iterator[Samples]:
         """Yield all samples, in ascending spans of whole hours, which split no interval.
@@ -119,6 +126,8 @@ class SampleSet:
         """
         self._resolve_repeated_hours()
         if not self._runs:
+            if batches := self._unspooled:
+                yield np.concatenate(batches) if len(batches) > 1 else batches[0].copy()
             return
         hours, indexes = np.unique(
             np.concatenate([run.hours for run in self._runs]), return_inverse=True
@@ -139,8 +148,10 @@ class SampleSet:
             yield window
 
     def reject_future(self, samples: Samples, starts: NDArray[np.int64], subject: str) -> Samples:
+        if not np.count_nonzero(is_future := starts > self.context.now):
+            return samples
         message = f"{subject} the future; it is {format_timestamp(self.context.now)}"
-        return self.findings.reject_samples(samples, starts > self.context.now, "future", message)
+        return self.findings.reject_samples(samples, is_future, "future", message)
 
     def _reject_unknown_detectors(
         self, samples: Samples, detectors: Column, is_unknown: NDArray[np.bool_]
@@ -179,7 +190,7 @@ class SampleSet:
         transition = self.time_parser.describe_transition(is_repeated=True)
         message = f"the rows do not hold both passes in order, and {transition}"
         mask = passes == UNDETERMINED
-        self._spool_samples(
+        self._keep_samples(
             self.findings.reject_samples(samples, mask, "invalid_timestamp", message)
         )
 
@@ -187,7 +198,7 @@ class SampleSet:
         keys = map(get_keys, self.iterate_windows())
         return any((np.diff(np.sort(window_keys)) == 0).any() for window_keys in keys)
 
-    def _spool_samples(self, samples: Samples) -> None:
+    def _keep_samples(self, samples: Samples) -> None:
         mask, message = samples["timestamp"] < 0, "{time} is before 1970"
         samples = self.findings.reject_samples(samples, mask, "invalid_timestamp", message)
         # An end time is compared with the clock again, once its period is known.
@@ -195,7 +206,15 @@ class SampleSet:
         samples = self.reject_future(samples, starts, "{time} is in")
         if not len(samples):
             return
-        self.extreme_timestamps |= {samples["timestamp"].min(), samples["timestamp"].max()}
+        self._first_timestamp = self._first_timestamp or int(samples["timestamp"][0])
+        self.has_several_times |= bool(
+            np.count_nonzero(samples["timestamp"] - self._first_timestamp)
+        )
+        self._unspooled.append(samples)
+        while self._unspooled and (self._runs or self.sample_count > WINDOW_SAMPLE_COUNT):
+            self._spool_samples(self._unspooled.pop(0))
+
+    def _spool_samples(self, samples: Samples) -> None:
         hours = (samples["timestamp"] - self.is_end_time) // HOUR_S
         if (hours[1:] < hours[:-1]).any():
             order = np.argsort(hours, kind="stable")

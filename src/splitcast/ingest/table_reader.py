@@ -105,6 +105,7 @@ class _TableReader:
             times, detectors = (
                 Column(texts, codes[is_kept]) for texts, codes in (times, detectors)
             )
+        del self._samples  # or two batches would be in memory
         self.sample_set.add_samples(samples, detectors, times)
 
     def _reject_rows(self, mask: Mask, message: Message, cause: str = "malformed") -> None:

@@ -119,10 +119,10 @@ def find_time_zone(header: Header, columns: TimeColumns) -> tzinfo | None:
     """Return the zone that the table states, unless the description has one."""
     if header.description.time_zone:
         return None
-    label = " ".join(header.cells[index] for index in columns.times + columns.dates)
+    label = " ".join(header.labels[index] for index in columns.times + columns.dates)
     try:
         zone = labels.parse_time_zone(label)
-        names = {row[index] for row in header.rows for index in header.match_role("zone")} - {""}
+        names = {row[index] for index in header.match_role("zone") for row in header.rows} - {""}
         if names and not zone:
             zone = labels.parse_time_zone(min(names)[:100]) if len(names) == 1 else None
             if not zone:

@@ -40,7 +40,7 @@ class Table:
         reader = csv.reader(lines, delimiter=self.delimiter, skipinitialspace=True)
         try:
             for row in reader:
-                cells = [cell.strip() for cell in row] + [""] * (len(header) - len(row))
+                cells = list(map(str.strip, row)) + [""] * (len(header) - len(row))
                 if any(cells) and cells != header:
                     yield self.header_line_number + reader.line_num, cells
         except csv.Error as error:
