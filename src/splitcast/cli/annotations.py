@@ -28,7 +28,7 @@ time_option = partial(click.option, metavar="TIME")
 
 @click.command()
 @directory_argument
-@click.option("--detectors", metavar="A,B", help="[default: those flagged implausible]")
+@click.option("--detectors", metavar="A,B", help="[default: those that are implausible or shifted]")
 @time_option("--start", help="When the new level began.  [default: when the masking began]")
 @note_option
 def confirm_level(directory: Path, **fields: Any) -> None:

@@ -18,10 +18,10 @@ BIN_WEIGHTS = np.array([1, 0.5, 0.25, 0.125], np.float32)  # newest first
 POOLING_COUNT = 15.0  # vehicles, at which a detector's own factor weighs as much as the site's
 MIN_EVENT_DEVIATIONS = 2.0  # of noise; a declared event that shows less is left to the model
 SPEED_ROOT_STEP = 0.1
-RECOVERY_WIDENING = 0.25  # of the interval, in the hour after a disruption
+RECOVERY_WIDENING = 0.15  # of the interval, in the hour after a disruption
 # Half of an 80% interval, in square roots of the unit: counting noise, and a drift of the level.
-NOISE_FACTOR = 0.9
-DRIFTS = np.array([0.05, 0.07, 0.1], np.float32)  # by horizon, times the root of the forecast
+NOISE_FACTOR = 0.8
+DRIFTS = np.array([0.045, 0.07, 0.1], np.float32)  # by horizon, times the root of the forecast
 
 
 class Estimates(NamedTuple):
@@ -57,6 +57,8 @@ def adjust_forecasts(history: History, origin: int, model: Estimates, is_shared:
             speed = None if speed is None else np.where(is_followed, followed, speed)
             continue
         noise = NOISE_FACTOR * health.noise[:, None] / np.float32(history.grid.rows_per_bin**0.5)
+        if target != "flow":  # only the noise of a count's root is the same at any level
+            noise = noise * np.sqrt(np.fmin(followed / np.fmax(typical, 1e-6), 1))
         bounds = _compute_bounds(followed, noise)
         is_open = disruption.may_have_ended | (disruption.may_be_wrong & (not is_shared))
         values = np.where(is_followed, followed, values)
@@ -111,8 +113,10 @@ def _follow_readings(
         is_target = quantity == history.parameters.target
         step = health.noise / (2 * grid.rows_per_bin) ** 0.5 if is_target else SPEED_ROOT_STEP
         recent = np.square(np.rint(np.sqrt(recent) / step) * step)
-        # A drop removes a share of the usual traffic, and a surge adds to it.
-        factors, surpluses = np.fmin(recent / usual, 1), np.fmax(recent - usual, 0)
+        # An event's visitors add to the usual traffic. Any other change scales it.
+        factors = np.where(disruption.is_declared | (usual == 0), 1, np.inf)
+        factors = np.fmin(recent / usual, factors)
+        surpluses = np.fmax(recent - factors * usual, 0)
     followed: Floats = (future * factors[:, None] + surpluses[:, None]).astype(np.float32)
     return followed, future, is_followed[:, None]
 

@@ -24,7 +24,8 @@ class AnnotationRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields
         Meta(description="confirmed_level: masked readings are right. closure, event: a period."),
     ]
     detectors: Annotated[
-        tuple[str, ...], Meta(description="For confirmed_level, by default the implausible ones")
+        tuple[str, ...],
+        Meta(description="For confirmed_level, by default the implausible or shifted"),
     ] = ()
     start: Annotated[
         str | None,

@@ -10,7 +10,7 @@ from splitcast.history.arrays import Floats
 from splitcast.model.network import CHANNEL_COUNT, LIVE_CHANNEL_COUNT
 
 MIN_SENT_NORM = 0.3  # of the mean live channels; a normal day stays below it
-MIN_PROJECTION = 0.5  # of a neighbor's mean live channels on the site's own
+MIN_PROJECTION = 2 / 3  # of a neighbor's mean live channels on the site's own
 MIN_NEIGHBOR_SHARE = 0.5  # of those that send live channels; one may have a wrong feed too
 
 

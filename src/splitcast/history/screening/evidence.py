@@ -5,7 +5,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from splitcast.history.arrays import Floats, average_present
+from splitcast.history.arrays import Floats, average_present, compute_quantiles
 from splitcast.history.ring import Ring
 from splitcast.region.manifest import Quantity
 
@@ -50,11 +50,10 @@ def is_explained_by_others(
     for other, ring in list(readings.items()):
         if other != quantity:
             values = ring.read_rows(np.array([row, *prior_rows])).astype(np.float32)
-            present, prior = values[0], average_present(values[1:])
-            is_known = (present >= 0) & (prior >= 0)
-            totals = float(present[is_known].sum()), float(prior[is_known].sum())
-            if min(totals) > 0:
-                residual += FLOW_EXPONENTS[other] * math.log(totals[0] / totals[1])
+            prior = average_present(values[1:])
+            ratios = values[0] / np.where(prior > 0, prior, np.nan)
+            if (ratio := compute_quantiles(ratios[:, None], (0.5,))[0].item()) > 0:
+                residual += FLOW_EXPONENTS[other] * math.log(ratio)
     return abs(residual) < abs(offset) / 3
 
 

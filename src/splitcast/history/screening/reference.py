@@ -33,8 +33,8 @@ class Tolerances(NamedTuple):
 
 
 TOLERANCES: dict[Quantity, Tolerances] = {
-    "flow": Tolerances(1.5, 2.5, 1.6, 1.75, 3.0, 4.0, 0.35, True),
-    "speed": Tolerances(1.5, 1.4, 1.4, 1.25, 1.4, 1.45, 0.0, False),
+    "flow": Tolerances(1.5, 2.5, 1.6, 1.75, 3.0, 4.5, 0.35, True),
+    "speed": Tolerances(1.5, 1.4, 1.4, 1.25, 1.4, 1.5, 0.0, False),
     "occupancy": Tolerances(12.0, 8.0, 8.0, 8.0, 8.0, 8.0, 0.0, False),
 }
 

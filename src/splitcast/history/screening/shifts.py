@@ -45,8 +45,12 @@ class Shift(NamedTuple):
     level_total: float = 0.0
     is_unit_sized: bool = False  # as large as a wrong unit would make it
     is_rescaled: bool = False
-    is_explained: bool = False  # by the other quantities
+    explanation_votes: int = 0  # examined rows that the other quantities explain, minus the rest
     is_wrong: bool = False
+
+    @property
+    def is_explained(self) -> bool:
+        return self.explanation_votes > 0
 
     def get_offset(self) -> float:
         """Return the mean level above the baseline."""
@@ -228,7 +232,7 @@ class ShiftFinder:
         else:
             # Readings that only fail to follow the typical values have not stepped.
             before, trend = state.recent_level, sample.volume - state.recent_volume
-            down, up = down + max(trend, 0), min(up + max(-trend, 0), unit_up)
+            down, up = max(down, down / 2 + trend), min(max(up, up / 2 - trend), unit_up)
             baseline = min(max(before, MIN_BASELINE * unit_up), 0) if before > -2 * unit_up else 0.0
         down, up = max(down, sample.noise_step), max(up, sample.noise_step)
         is_high = level >= MIN_RISE * self._steps[1] or not sample.has_reference
@@ -242,13 +246,13 @@ class ShiftFinder:
             return Shift(sample.row, baseline)
         # Noise hides the step of a few vehicles, but not their common factor.
         is_high &= sample.has_reference and level > baseline + self._steps[1]
-        if is_high and self._is_rescaled(sample, None, baseline):
+        if is_high and self._is_rescaled(sample.row, sample.row, level - baseline):
             return Shift(sample.row, baseline, is_rescaled=True)
         return None
 
     def _extend_shift(self, shift: Shift, sample: _Sample) -> Shift:
         """Return shift with sample added, and with the verdict on it."""
-        first_row, baseline, row_count, level_total, _, is_rescaled, is_explained, _ = shift
+        first_row, baseline, row_count, level_total, _, is_rescaled, votes, _ = shift
         if sample.has_reference and row_count * self._interval_s >= BRIEF_S:
             baseline = 0.0  # a long shift is measured from the typical level
         row_count, level_total = row_count + 1, level_total + sample.level
@@ -257,13 +261,16 @@ class ShiftFinder:
         is_unit_sized = shift.is_unit_sized and abs(mean_offset) >= 0.85 * unit_step
         if (sample.row - first_row) * self._interval_s <= STEP_S:
             is_unit_sized |= abs(offset) >= unit_step
+        elif row_count <= 3:
+            is_unit_sized |= abs(mean_offset) >= unit_step
         if row_count <= EXAMINED_ROWS and not is_rescaled:
-            is_rescaled = self._is_rescaled(sample, first_row, baseline)
-            is_explained = is_explained or is_explained_by_others(
+            is_rescaled = self._is_rescaled(sample.row, first_row, offset)
+            is_explained = is_explained_by_others(
                 self._readings, self._quantity, sample.row, self._find_prior_rows(first_row), offset
             )
+            votes += 1 if is_explained else -1
         if offset > 0:
-            is_impossible = is_unit_sized and not is_explained
+            is_impossible = is_unit_sized and votes <= 0
         else:
             is_impossible = self._is_dead(sample, baseline) and mean_offset < 0.85 * DEAD_LEVEL
         is_wrong = is_rescaled or (is_impossible and not sample.is_declared)
@@ -274,7 +281,7 @@ class ShiftFinder:
             level_total,
             is_unit_sized,
             is_rescaled,
-            is_explained,
+            votes,
             is_wrong,
         )
 
@@ -297,22 +304,19 @@ class ShiftFinder:
             return is_back or highest_offset < step / 2 or size < 0.85 * step
         step = self._unit_steps[is_rise]
         if shift.row_count * self._interval_s < BRIEF_S:
-            return (step_back > step / 2 and offset < 0.75 * step) or offset < step / 3
-        return step_back > min(0.6 * size, step) and offset < 0.75 * step
+            has_ended = (step_back > step / 2 and offset < 0.75 * step) or offset < step / 3
+        else:
+            has_ended = step_back > min(0.6 * size, step) and offset < 0.75 * step
+        is_proven = has_ended and shift.is_rescaled and is_rise
+        return has_ended and not (is_proven and self._is_rescaled(sample.row, sample.row, size))
 
     def _is_dead(self, sample: _Sample, baseline: float) -> bool:
         is_large = sample.detector_count >= MIN_DETECTORS_FOR_DEAD_FEED
         return is_large and sample.level < baseline + DEAD_LEVEL
 
-    def _is_rescaled(self, sample: _Sample, first_row: int | None, baseline: float) -> bool:
-        prior_rows = self._find_prior_rows(sample.row if first_row is None else first_row)
-        return self._is_count and find_rescaling(
-            self._readings[self._quantity],
-            sample.row,
-            prior_rows,
-            sample.level - baseline,
-            self._interval_s,
-        )
+    def _is_rescaled(self, row: int, first_row: int, offset: float) -> bool:
+        flows, prior_rows = self._readings[self._quantity], self._find_prior_rows(first_row)
+        return self._is_count and find_rescaling(flows, row, prior_rows, offset, self._interval_s)
 
     def _find_prior_rows(self, first_row: int) -> range:
         """Return rows that precede a step, which may have taken STEP_S."""
