@@ -10,7 +10,7 @@ def test_step_is_invisible_until_confirmed_and_sent(driver):
     saved_step = driver.step
     pending = driver.begin_step()
     assert (pending.checkpoint.step, driver.get_forecast().step) == (saved_step + 1, saved_step)
-    driver.engine.confirm_step()
+    driver.engine.confirm_step(driver.now)
     assert driver.take_frames()[FIRST].messages[0].step == saved_step + 1
     assert driver.get_forecast().step == saved_step
     driver.engine.publish_step()
@@ -22,7 +22,7 @@ def test_audit_record_lists_what_is_applied_and_sent(driver):
     driver.deliver_frame(FIRST, create_message(GRADIENT, step, incarnation=INCARNATION))
     driver.deliver_frame(SECOND, create_message(TRAINING, step - 1, START_WALL))
     record = driver.begin_step().audit_record
-    driver.engine.confirm_step()
+    driver.engine.confirm_step(driver.now)
     frames = driver.take_frames()
     sent = [(key, item.kind, item.step) for key in frames for item in frames[key].messages]
     assert record.gradients_applied == [(FIRST, step)]
@@ -84,18 +84,3 @@ def test_successors_keep_serving_while_every_commit_fails(driver):
         assert driver.get_forecast().step == saved_step
     driver.run_steps()
     assert driver.get_forecast().step == saved_step + 4
-
-
-def test_shed_step_saves_nothing_and_serves_the_newest_embedding(driver):
-    driver.deliver_live_embedding(FIRST, driver.step)
-    driver.run_steps()
-    checkpoint = driver.engine.checkpoint
-    driver.advance_time(driver.engine.get_next_step_time() - driver.now.monotonic)
-    driver.deliver_live_embedding(FIRST, checkpoint.step + 1)
-    driver.deliver_live_embedding(SECOND, checkpoint.step + 1)
-    driver.engine.shed_step(driver.now)
-    forecast = driver.get_forecast()
-    assert driver.engine.checkpoint is checkpoint and forecast.step == checkpoint.step
-    assert forecast.neighbor_steps == dict.fromkeys((FIRST, SECOND), checkpoint.step + 1)
-    driver.run_steps()
-    assert driver.step == checkpoint.step + 2

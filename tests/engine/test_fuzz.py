@@ -81,7 +81,6 @@ def test_mutated_frames_never_stop_training_or_serving(seed):
         for _ in range(INPUTS_PER_STEP):
             deliver_mutated_frame(driver, generator)
         previous_step = driver.step
-        driver.advance_time(0.5)
         driver.run_steps()
         if previous_step:
             assert build_status(driver.engine, driver.now).step > previous_step

@@ -1,3 +1,5 @@
+from unittest.mock import create_autospec
+
 import numpy as np
 import pytest
 
@@ -6,37 +8,112 @@ from splitcast.site.neighbor_problems import list_neighbor_problems
 from tests.support.engine import FIRST, SECOND, START_WALL, EngineDriver
 
 
+def count_predictions(driver, monkeypatch):
+    forecaster_type = type(driver.engine.model.create_forecaster())
+    predict = create_autospec(forecaster_type.predict, side_effect=forecaster_type.predict)
+    monkeypatch.setattr(forecaster_type, "predict", predict)
+    return predict
+
+
 @pytest.mark.parametrize("strict", [False, True])
-def test_inputs_expire_one_by_one_while_no_step_runs(strict):
+def test_inputs_are_omitted_one_by_one_while_no_step_is_saved(strict):
     driver = EngineDriver(strict_fallback=strict).start_serving()
     step = driver.step
-    driver.deliver_live_embedding(FIRST, step - 2)
-    driver.deliver_live_embedding(SECOND, step - 1)
+    driver.deliver_live_embedding(FIRST, step - 1)
+    driver.deliver_live_embedding(SECOND, step)
     driver.run_steps()
-    local = ("local_only", {}, (FIRST, SECOND))
-    for expected in (
-        ("joint", {FIRST: step - 2, SECOND: step - 1}, ()),
-        local if strict else ("partial", {SECOND: step - 1}, (FIRST,)),
-        local,
-    ):
+    states = []
+    while driver.get_region_time() < (step + 5) * 0.5:
         forecast = driver.get_forecast()
-        assert (forecast.mode, forecast.neighbor_steps, forecast.missing_neighbors) == expected
         assert forecast.step == step + 1
-        driver.advance_time(0.5)
-    assert np.array_equal(forecast.values, driver.engine.publisher.predict_fallback())
+        state = (forecast.mode, forecast.neighbor_steps, forecast.missing_neighbors)
+        states += [] if state in states else [state]
+        expiry_time = driver.engine.publisher.get_expiry_time()
+        if driver.begin_step():
+            driver.engine.abort_step("no space left on device")
+        assert driver.now.monotonic < expiry_time
+    assert states == [
+        ("joint", {FIRST: step - 1, SECOND: step}, ()),
+        *([] if strict else [("partial", {SECOND: step}, (FIRST,))]),
+        ("local_only", {}, (FIRST, SECOND)),
+    ]
+
+
+def test_expired_forecast_becomes_the_fallback_without_a_prediction(driver, monkeypatch):
+    driver.deliver_live_embedding(FIRST, driver.step - 1)
+    driver.deliver_live_embedding(SECOND, driver.step)
+    driver.run_steps()
+    fallback = driver.engine.publisher.get_fallback_forecast()
+    predict = count_predictions(driver, monkeypatch)
+    driver.advance_time(driver.engine.publisher.get_expiry_time() - driver.now.monotonic + 1e-4)
+    forecast = driver.get_forecast()
+    assert (forecast.mode, forecast.neighbor_steps) == ("local_only", {})
+    assert forecast.values is fallback.values and not predict.called
+
+
+def test_input_that_would_expire_before_the_next_step_is_renewed(driver):
+    driver.engine._phase = 0.9
+    driver.run_steps(2)
+    driver.deliver_live_embedding(FIRST, driver.step - 1)
+    driver.run_steps()
+    before = driver.get_forecast()
+    driver.deliver_live_embedding(FIRST, driver.step - 1)
+    assert driver.begin_step() is None
+    after = driver.get_forecast()
+    assert (after.step, after.neighbor_steps) == (before.step, {FIRST: before.step - 1})
+    assert after.values is before.values
+
+
+def test_steps_with_equal_inputs_share_their_arrays_and_predict_nothing(driver, monkeypatch):
+    def run_step():
+        driver.deliver_live_embedding(FIRST, driver.step)
+        driver.run_steps()
+        return driver.get_forecast(), driver.engine.publisher.get_fallback_forecast()
+
+    first = run_step()
+    predict = count_predictions(driver, monkeypatch)
+    for before, after in zip(first, run_step(), strict=True):
+        assert after.step == before.step + 1
+        for name in ("values", "lower", "upper", "typical", "speed", "detector_flags"):
+            assert getattr(after, name) is getattr(before, name)
+    assert not predict.called
 
 
 def test_forecast_is_cached_until_a_reading_or_the_origin_changes(driver):
     first = driver.get_forecast()
     assert driver.get_forecast() is first
     driver.add_readings(START_WALL - 600, START_WALL)
-    assert driver.get_forecast() is first  # left to the next step, for at most 1 s
-    driver.advance_time(1.0)
     second = driver.get_forecast()
     assert (second.step, second.latest_reading) == (first.step, START_WALL - 60)
     assert not np.array_equal(first.values, second.values)
-    driver.advance_time(60)
+    driver.advance_time(62)
     assert driver.get_forecast().origin == START_WALL + 60
+
+
+def test_live_embedding_follows_new_readings_at_the_next_shared_time(driver):
+    driver.advance_time(START_WALL + 60.6 - driver.now.wall)
+    driver.run_steps(2)
+    driver.add_readings(START_WALL - 600, START_WALL + 60)
+    while driver.run_steps()[FIRST].messages[0].origin == START_WALL:
+        assert driver.get_forecast().origin == START_WALL + 60
+        assert driver.now.wall < START_WALL + 65.5
+    assert driver.now.wall >= START_WALL + 65
+
+
+def test_flapping_neighbor_is_readmitted_when_steady_or_reconnected(driver):
+    def run_steps(pattern):
+        states = ""
+        for is_fresh in pattern:
+            driver.deliver_live_embedding(FIRST, driver.step - (0 if is_fresh == "+" else 5))
+            driver.run_steps()
+            states += "+" if driver.get_forecast().neighbor_steps else "-"
+        return states
+
+    assert run_steps("++-++-++-+++++") == "++-++---------"
+    assert build_status(driver.engine, driver.now).neighbors[FIRST].state == "flapping"
+    assert run_steps("++-+") == "++--"
+    driver.engine.open_edge(FIRST, driver.now)
+    assert run_steps("+") == "+"
 
 
 def test_origin_must_be_within_one_interval(driver):

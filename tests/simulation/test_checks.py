@@ -180,7 +180,7 @@ CASES = [
             digest_model=True,
         ),
     ),
-    ("P8", "saved no update", wait_for_neighbors, create_schedule(FaultKind.PAUSE)),
+    ("P8", "saved no step", wait_for_neighbors, create_schedule(FaultKind.PAUSE)),
     ("alignment", "other samples", embed_other_samples, create_schedule()),
     (
         "values",

@@ -99,8 +99,9 @@ def test_shed_steps_are_named_for_a_minute(tmp_path, shed_count, expected, monke
             ]
 
         monitor.observe_site()
-        engine.drop_counts["step_shed"] = shed_count
-        engine.checkpoint = replace(engine.checkpoint, update_count=100 - shed_count)
+        engine.checkpoint = replace(
+            engine.checkpoint, update_count=100 - shed_count, shed_count=shed_count
+        )
         assert list_severities() == expected
         monkeypatch.setattr("splitcast.site.monitor.MAX_WINDOW_S", 0)
         monitor.observe_site()

@@ -2,16 +2,17 @@ import os
 import random
 import shutil
 from contextlib import closing
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from splitcast.engine.checkpoint import Provenance, SavedState, pack_arrays
+from splitcast.engine.checkpoint import PendingStep, Provenance, SavedState, pack_arrays
 from splitcast.errors import CorruptStoreError, StorageError, StoreRemovedError
 from splitcast.storage import checkpoints
 from splitcast.storage.checkpoints import CheckpointStore, initialize_checkpoints
-from splitcast.storage.step_log import LOG_FILE, LOG_MARKER_FILE, SLOT_SIZE
+from splitcast.storage.step_log import LOG_FILE, LOG_MARKER_FILE, LOG_SIZE, PAGE_SIZE
 from tests.support.corruption import build_step
 
 
@@ -69,7 +70,7 @@ def read_saved_steps(state_directory):
 
 
 def test_every_step_is_resumed_from_the_log_or_the_database(tmp_path):
-    with closing(CheckpointStore(tmp_path / "site")) as store:
+    with closing(CheckpointStore(tmp_path / "site", max_logged_steps=31)) as store:
         for step in range(1, 41):
             store.save(build_step(step))
             copy = shutil.copytree(tmp_path / "site", tmp_path / f"copy{step}")
@@ -110,8 +111,9 @@ def test_damaged_log_is_reported_until_its_marker_is_deleted(tmp_path, damage):
             previous = log_path.read_bytes() if step > 2 else b""
             store.save(build_step(step))
     content = bytearray(log_path.read_bytes())
-    content[SLOT_SIZE + 5000] ^= 1
-    log_path.write_bytes({"bit": content, "old copy": previous}.get(damage, content[:SLOT_SIZE]))
+    last_index = next(index for index in range(len(content)) if content[index] != previous[index])
+    content[last_index + 500] ^= 1
+    log_path.write_bytes({"bit": content, "old copy": previous}.get(damage, content[:last_index]))
     if damage == "deletion":
         log_path.unlink()
     with pytest.raises(CorruptStoreError, match=f"of 3 confirmed steps.*{LOG_MARKER_FILE}"):
@@ -139,7 +141,7 @@ def test_failed_log_write_and_large_state_go_to_the_database(tmp_path, monkeypat
             store.save(build_step(4))
         store.save(build_step(4))
         assert store.environment.get_commit_id() == 2
-        arrays = pack_arrays({"weights": np.zeros(SLOT_SIZE - 100, np.uint8)})
+        arrays = pack_arrays({"weights": np.zeros(LOG_SIZE - 100, np.uint8)})
         store.save(
             replace(build_step(5), checkpoint=replace(build_step(5).checkpoint, model_state=arrays))
         )
@@ -149,3 +151,24 @@ def test_failed_log_write_and_large_state_go_to_the_database(tmp_path, monkeypat
         )
         store.save(build_step(6))
     assert read_saved_steps(tmp_path) == 6
+
+
+def test_step_without_an_update_writes_one_page_and_has_its_own_audit_record(tmp_path, monkeypatch):
+    update = build_step(2)
+    shed_steps = [
+        PendingStep(
+            replace(update.checkpoint, step=20 + count, shed_count=count),
+            replace(update.audit_record, step=20 + count, shed_count=count),
+        )
+        for count in (1, 2)
+    ]
+    with closing(CheckpointStore(tmp_path)) as store:
+        store.save(build_step(1))
+        store.save(update)
+        monkeypatch.setattr(os, "pwrite", pwrite := Mock(wraps=os.pwrite))
+        for pending in shed_steps:
+            store.save(pending)
+    assert max(len(call.args[1]) for call in pwrite.call_args_list) == PAGE_SIZE
+    with closing(CheckpointStore(tmp_path)) as store:
+        assert store.load().checkpoint == shed_steps[-1].checkpoint
+        assert [record.step for record in store.read_audit_records()] == [10, 20, 21, 22]

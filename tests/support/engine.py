@@ -67,7 +67,7 @@ class EngineDriver:
             while not (pending := self.begin_step()) and self.engine._last_slot == slot:
                 pass  # a recovering engine also polls between slots
             if pending:
-                self.engine.confirm_step()
+                self.engine.confirm_step(self.now)
             frames = self.take_frames()
             self.engine.publish_step()
         return frames

@@ -21,6 +21,7 @@ class PackedArray(Struct, frozen=True, array_like=True):
 class Checkpoint(Struct, frozen=True, kw_only=True):
     step: int
     update_count: int
+    shed_count: int = 0  # saved steps without an update
     model_id: int
     model_state: dict[str, PackedArray]
     region_time: float
@@ -41,6 +42,7 @@ class AuditRecord(Struct, frozen=True, array_like=True):
     # (neighbor_id, kind, tag). Saved before sending, so it covers everything that left the site.
     messages_sent: list[tuple[str, MessageKind, int]]
     message_sizes: tuple[int, ...] = WIRE_1_MESSAGE_SIZES  # in bytes, by MessageKind
+    shed_count: int = 0
 
 
 class PendingStep(Struct, frozen=True):

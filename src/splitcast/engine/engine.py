@@ -2,20 +2,21 @@
 
 The driver calls `receive_frame` whenever it likes, and at `get_next_step_time`:
 
-    pending = engine.run_step(now)        # None while recovering
+    pending = engine.run_step(now)        # None while recovering, and between slots
     if pending:
-        save pending durably, then engine.confirm_step(); on failure engine.abort_step(cause)
+        save pending durably, then engine.confirm_step(now); on failure engine.abort_step(cause)
     send engine.take_frames(now)
     engine.publish_step()
 
 Nothing of a step reaches a forecast or a frame before `confirm_step` (P1, P5). No call waits for a
-neighbor (P8). Other threads may use only `serving_publisher` and `report.build_status`.
+neighbor (P8). A late site saves its steps, but sheds some of their updates.
 """
 
 import math
 from collections import Counter
 from dataclasses import dataclass, field
 
+from splitcast.engine.admission import Admission
 from splitcast.engine.checkpoint import (
     AuditRecord,
     Checkpoint,
@@ -26,15 +27,16 @@ from splitcast.engine.checkpoint import (
     unpack_arrays,
 )
 from splitcast.engine.forecast import Forecast
+from splitcast.engine.live_embeddings import LiveEmbeddings
 from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.publisher import ForecastPublisher, Publication
 from splitcast.engine.receiver import FrameReceiver
 from splitcast.engine.recovery import Recovery
+from splitcast.engine.shedding import UpdateShedder
 from splitcast.engine.stash import Stash
-from splitcast.engine.trainer import SplitTrainer, Update
+from splitcast.engine.trainer import SplitTrainer, TrainingStep
 from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
-from splitcast.model.forecaster import LiveEncoding
 from splitcast.model.site_model import SiteModel
 from splitcast.protocol.budget import FRAME_OVERHEAD, TokenBucket
 from splitcast.protocol.clock import Instant, RegionClock, compute_phase
@@ -50,7 +52,6 @@ from splitcast.protocol.messages import (
     encode_frame,
 )
 from splitcast.protocol.outbox import Outbox, SendWindow, get_frame_cost, is_expired
-from splitcast.protocol.quantization import quantize_payloads
 from splitcast.region.manifest import Manifest
 from splitcast.region.site_configuration import DEFAULT_PEER_BUDGET
 
@@ -62,6 +63,7 @@ class EngineOptions:
     budget_bytes_per_s: int = DEFAULT_PEER_BUDGET
     model_type: type[SiteModel] = SiteModel
     epoch: int = 0  # in which the site's replicas elected this process; 0 without replicas
+    sheds_updates: bool = True  # False in a backtest, whose clock says nothing about the CPUs
 
 
 class Engine:
@@ -113,6 +115,7 @@ class Engine:
         self.serving_publisher = self.publisher  # a predecessor's, until a step is saved
         self.bucket = TokenBucket(options.budget_bytes_per_s, now.monotonic)
         self.drop_counts: Counter[str] = Counter()
+        self.shedder = UpdateShedder()
         self.loss: float | None = None
         self.commit_error: str | None = None
 
@@ -131,12 +134,13 @@ class Engine:
         self.outbox = Outbox(self.bucket.refill_rate * parameters.step_period_s, self.drop_counts)
         self._phase = compute_phase(site_id)
         self._last_slot = self.checkpoint.step
+        # Of this slot and the next, as planned one slot earlier: a clock jump makes no step late.
+        self._due_time = self._next_due_time = math.inf
         self._last_send_time = -math.inf
-        self._pending: tuple[Checkpoint, Publication, float] | None = None
+        self._pending: tuple[Checkpoint, Publication, float | None] | None = None
         self._confirmed: Publication | None = None  # saved, but not published yet
         self._selected: dict[str, list[Message]] = {}
-        self._live_encoding: LiveEncoding | None = None
-        self._live_payloads: list[bytes] = []
+        self._live_embeddings = LiveEmbeddings(parameters)
 
     def create_successor(
         self, manifest: Manifest, history: History, options: EngineOptions, now: Instant
@@ -152,13 +156,14 @@ class Engine:
         )
         successor.serving_publisher = self.serving_publisher
         successor.commit_error = self.commit_error
+        successor.shedder = self.shedder
         successor.drop_counts.update(self.drop_counts)
         successor.bucket.charge_bytes(-self.bucket.get_tokens(now.monotonic))
         if compute_edge_digest(manifest.parameters) == compute_edge_digest(self.parameters):
             successor.clock.advance_to(self.clock.get_time(now.monotonic), now.monotonic)
             successor.recovery.continue_from(self.recovery)
             successor.publisher.observe_origin(self.publisher.get_origin(now.wall), now.wall)
-            successor._last_slot = self._last_slot
+            successor._last_slot, successor._next_due_time = self._last_slot, self._next_due_time
             for neighbor_id in successor.neighbors.keys() & self.neighbors.keys():
                 successor.neighbors[neighbor_id] = self.neighbors[neighbor_id]
                 if successor.layout_digests[neighbor_id] != self.layout_digests[neighbor_id]:
@@ -173,6 +178,7 @@ class Engine:
         """Return the first frame for a new TLS session, on which no old frame can arrive."""
         neighbor = self.neighbors[neighbor_id]
         neighbor.reset_replay_filter()
+        neighbor.admission = Admission()  # a restart or an outage is no flap
         neighbor.previous_clock_offset = neighbor.clock_offset  # it may have restarted
         return self._encode_frame(neighbor_id, (), now)
 
@@ -193,7 +199,8 @@ class Engine:
     def get_next_step_time(self) -> float:
         """Return the monotonic time of the next `run_step`. A received frame may lower it."""
         slot_time = self.clock.get_step_time(self._last_slot + 1, self._phase)
-        return min(slot_time, self.recovery.get_pending_deadline())
+        renewal_time = self.publisher.get_renewal_time()
+        return min(slot_time, self.recovery.get_pending_deadline(), renewal_time)
 
     def has_wall_clock_skew(self, neighbor: Neighbor) -> bool:
         skew_s = abs(neighbor.wall_clock_skew_s)
@@ -206,6 +213,7 @@ class Engine:
             self._last_slot = self.checkpoint.step  # a slot with only heartbeats can still be run
         step = self.clock.get_step(now.monotonic, self._phase)
         if step <= self._last_slot:
+            self._renew_inputs(now)
             return None
         self._last_slot = step
         is_recovered = self.recovery.permits_step(step)
@@ -213,13 +221,16 @@ class Engine:
             self._select_messages(step, now, window)
             return None
 
-        update = self._trainer.run_update(step, self.publisher.get_origin(now.wall))
-        for neighbor_id, message in update.messages:
+        self._due_time = self._next_due_time
+        self._next_due_time = self.clock.get_step_time(step + 1, self._phase)
+        self.shedder.record_start(self._get_lateness(now))
+        training = self._trainer.run_step(step, self.publisher.get_origin(now.wall), self.shedder)
+        for neighbor_id, message in training.messages:
             self.outbox.offer_message(neighbor_id, message)
         publication = self._prepare_publication(step, now)
         self._select_messages(step, now, window)
-        pending = self._build_pending_step(step, now, update)
-        self._pending = (pending.checkpoint, publication, update.loss)
+        pending = self._build_pending_step(step, now, training)
+        self._pending = (pending.checkpoint, publication, training.loss)
         return pending
 
     def get_pending_fallback(self) -> Forecast:
@@ -227,25 +238,12 @@ class Engine:
         assert self._pending is not None
         return self.publisher.get_fallback_forecast(self._pending[1])
 
-    def shed_step(self, now: Instant) -> None:
-        """Skip the due update for lack of CPU time, and serve the newest embeddings instead."""
-        assert self._pending is None, "the previous step was neither confirmed nor aborted"
-        step, snapshot = self.clock.get_step(now.monotonic, self._phase), self.publisher.snapshot
-        if snapshot and step > self._last_slot:
-            self._last_slot = step
-            self.drop_counts["step_shed"] += 1
-            self._confirmed = self.publisher.prepare_publication(
-                snapshot.step,
-                snapshot.forecaster,
-                self._list_live_messages(),
-                now,
-            )
-            self.publish_step()
-
-    def confirm_step(self) -> None:
-        """Release the pending step. Call it only after the step is durable."""
+    def confirm_step(self, now: Instant) -> None:
+        """Release the pending step. Call it as soon as the step is durable, and no earlier."""
         assert self._pending is not None
-        self.checkpoint, self._confirmed, self.loss = self._pending
+        self.checkpoint, self._confirmed, loss = self._pending
+        self.loss = self.loss if loss is None else loss
+        self.shedder.record_save(self._get_lateness(now))
         self._pending = self.commit_error = None
         self._saved_state = SavedState(Provenance.SAVED, self.checkpoint)
         self.recovery.has_saved_step = True
@@ -261,6 +259,7 @@ class Engine:
         self.model.load_state(unpack_arrays(self.checkpoint.model_state))
         self._stash.entries.clear()
         self.outbox.clear()
+        self._live_embeddings = LiveEmbeddings(self.parameters)  # they may be of unsaved weights
         self._selected = {neighbor_id: [] for neighbor_id in self._selected}
         self._pending = None
         self.commit_error = cause
@@ -291,22 +290,45 @@ class Engine:
     def count_unsent_bytes(self) -> int:
         return sum(map(get_frame_cost, self._selected.values()))
 
-    def _list_live_messages(self) -> list[Message | None]:
-        return [
-            None if self.has_wall_clock_skew(neighbor) else neighbor.live_message
-            for neighbor in self.neighbors.values()
-        ]
+    def _get_lateness(self, now: Instant) -> float:
+        """Return the step periods since the step was due."""
+        lateness_s = max(now.monotonic - self._due_time, 0.0) if self.options.sheds_updates else 0.0
+        return lateness_s / self.clock.step_period_s
+
+    def _admit_live_messages(self, step: int, now: Instant) -> list[Message | None]:
+        """Return, per neighbor, the embedding that a forecast of `step` may use."""
+        publisher, slot = self.publisher, self._last_slot
+        clock_step, origin = publisher.get_renewal_step(now), publisher.get_origin(now.wall)
+        may_readmit, messages = not self.shedder.is_overrun(), []
+        for neighbor in self.neighbors.values():
+            message = neighbor.select_live_message(slot)
+            is_fresh = (
+                message is not None
+                and publisher.is_usable(message, step, clock_step, origin)
+                and not self.has_wall_clock_skew(neighbor)
+            )
+            is_admitted = neighbor.admission.record_freshness(slot, is_fresh, may_readmit)
+            messages.append(message if is_admitted else None)
+        return messages
+
+    def _renew_inputs(self, now: Instant) -> None:
+        """Replace or omit the inputs that would expire before the next step."""
+        snapshot = self.publisher.snapshot
+        if snapshot and now.monotonic >= self.publisher.get_renewal_time():
+            live_messages = self._admit_live_messages(snapshot.step, now)
+            publication = self.publisher.prepare_publication(
+                snapshot.step, snapshot.forecaster, live_messages, now
+            )
+            self.publisher.publish(publication)
 
     def _prepare_publication(self, step: int, now: Instant) -> Publication:
-        live_messages = self._list_live_messages()
+        live_messages = self._admit_live_messages(step, now)
         forecaster = self.model.create_forecaster()
         publication = self.publisher.prepare_publication(step, forecaster, live_messages, now)
         self.model.observe_prediction(publication.prediction)
-        origin = publication.forecast.origin
-        if publication.encoding is not self._live_encoding:  # most steps repeat it
-            self._live_encoding = publication.encoding
-            self._live_payloads = quantize_payloads(publication.encoding.embeddings)
-        for neighbor_id, payload in zip(self.neighbors, self._live_payloads, strict=True):
+        slot_wall = now.wall - (now.monotonic - self.clock.get_step_time(step, 0.0))
+        origin, payloads = self._live_embeddings.select_payloads(publication, slot_wall)
+        for neighbor_id, payload in zip(self.neighbors, payloads, strict=True):
             self.outbox.offer_message(
                 neighbor_id,
                 Message(MessageKind.LIVE_EMBEDDING, step, origin, self.incarnation, payload),
@@ -324,10 +346,10 @@ class Engine:
             selected = {key: selected[key] for key in unsent if key in selected} | selected
         self._selected = selected
 
-    def _build_pending_step(self, step: int, now: Instant, update: Update) -> PendingStep:
-        previous = self.checkpoint
+    def _build_pending_step(self, step: int, now: Instant, training: TrainingStep) -> PendingStep:
+        previous, is_update = self.checkpoint, training.loss is not None
         gradient_counts = dict(previous.gradient_counts)
-        for neighbor_id, _ in update.gradients_applied:
+        for neighbor_id, _ in training.gradients_applied:
             gradient_counts[neighbor_id] = gradient_counts.get(neighbor_id, 0) + 1
         sent_counts = dict(previous.sent_counts)
         messages_sent = []
@@ -338,12 +360,13 @@ class Engine:
                 messages_sent.append((neighbor_id, message.kind, message.step))
         checkpoint = Checkpoint(
             step=step,
-            update_count=previous.update_count + 1,
+            update_count=previous.update_count + is_update,
+            shed_count=previous.shed_count + (not is_update),
             model_id=previous.model_id,
-            model_state=pack_arrays(self.model.get_state()),
+            model_state=pack_arrays(self.model.get_state()) if is_update else previous.model_state,
             region_time=self.clock.get_time(now.monotonic),
             wall_time=now.wall,
-            last_gradient_steps=previous.last_gradient_steps | dict(update.gradients_applied),
+            last_gradient_steps=previous.last_gradient_steps | dict(training.gradients_applied),
             gradient_counts=gradient_counts,
             sent_counts=sent_counts,
             neighbor_times={
@@ -357,9 +380,10 @@ class Engine:
             checkpoint.update_count,
             self.incarnation,
             now.wall,
-            update.gradients_applied,
+            training.gradients_applied,
             messages_sent,
             tuple(MESSAGE_SIZES.values()),
+            checkpoint.shed_count,
         )
         return PendingStep(checkpoint, audit_record)
 

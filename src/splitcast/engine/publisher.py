@@ -1,7 +1,7 @@
 """Turns the last saved step into forecasts, checking staleness on every call (P3, P4, P5).
 
-The trainer thread calls `publish`; the serving thread calls `get_forecast`. They share only
-immutable objects, each replaced by one assignment.
+The model runs only when an input has changed. Otherwise a forecast has new tags and the very same
+arrays as its predecessor.
 """
 
 import math
@@ -15,17 +15,16 @@ from splitcast.engine.forecast import Forecast, Mode
 from splitcast.history.baselines import predict_typical
 from splitcast.history.history import History
 from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
-from splitcast.protocol.clock import Instant, RegionClock, compute_phase
+from splitcast.protocol.clock import ROUNDING_S, Instant, RegionClock, compute_phase
 from splitcast.protocol.messages import MAX_STALENESS, Message
 from splitcast.protocol.quantization import dequantize_payloads
 from splitcast.region.manifest import Manifest
 
 # Fraction of a step by which inputs expire early, since a neighbor's clock may be slightly ahead.
 EXPIRY_MARGIN = 0.4
-# For this long after a forecast is computed, new readings and a new origin are left to the next
-# step, even a deferred one. Otherwise the serving threads of all colocated sites would recompute
-# together at the start of each interval.
-REFRESH_DELAY_S = 1.0
+# Fraction of a step before that expiry at which the engine replaces or omits the input, if no step
+# has. A forecast that expires has only its local-only fallback.
+RENEWAL_LEAD = 0.2
 # A new origin waits for its readings for a time in this range, which depends on the site. Otherwise
 # the site and all its neighbors would compute their forecasts twice at the start of each interval.
 ORIGIN_DELAY_RANGE_S = (2.0, 5.0)
@@ -35,7 +34,14 @@ class Snapshot(NamedTuple):
     step: int
     forecaster: Forecaster
     live_messages: list[Message | None]  # per neighbor
-    embeddings: NDArray[np.float32]  # [neighbor, EMBEDDING_SIZE]
+
+
+class ModelInputs(NamedTuple):
+    """Equal inputs give an equal prediction. The first two compare by identity."""
+
+    forecaster: Forecaster
+    encoding: LiveEncoding
+    payloads: list[bytes | None]  # per neighbor; None if it is not used
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,12 +49,11 @@ class Publication:
     """A forecast and the conditions under which it stays valid."""
 
     snapshot: Snapshot
-    encoding: LiveEncoding
+    inputs: ModelInputs
     prediction: Prediction
     forecast: Forecast
     history_version: int
     expiry_region_time: float
-    refresh_time: float  # monotonic
 
 
 class ForecastPublisher:
@@ -66,26 +71,25 @@ class ForecastPublisher:
         self._origin_delay_s = shortest_s + (longest_s - shortest_s) * compute_phase(site_id)
         self._publication: Publication | None = None
         self._fallback: tuple[Publication, Forecast] | None = None
+        self._local_prediction: tuple[ModelInputs, Prediction] | None = None
         self.snapshot: Snapshot | None = None
 
     def get_forecast(self, monotonic: float, wall: float) -> Forecast | None:
         """Return the forecast that is valid now, or None before the first saved step."""
         publication = self._publication
-        snapshot = self.snapshot
-        if publication is None or snapshot is None:
+        if publication is None:
             return None
-        has_current_readings = monotonic < publication.refresh_time or (
-            publication.history_version == self._history.version
-            and publication.forecast.origin == self.get_origin(wall)
-        )
-        if not (
-            has_current_readings
-            and publication.snapshot is snapshot
-            and monotonic + self._clock.offset < publication.expiry_region_time
+        snapshot, version = publication.snapshot, self._history.version
+        if monotonic + self._clock.offset >= publication.expiry_region_time:
+            # The caller is late, and one more forecast would make it later. The fallback exists.
+            snapshot = snapshot._replace(live_messages=[None] * len(snapshot.live_messages))
+        if (
+            snapshot is not publication.snapshot
+            or version != publication.history_version
+            or self._select_origin(version, wall) != publication.forecast.origin
         ):
-            publication = self._publication = self._build_publication(
-                snapshot, Instant(monotonic, wall)
-            )
+            publication = self._build_publication(snapshot, Instant(monotonic, wall))
+            self._publication = publication
         return publication.forecast
 
     def get_origin(self, wall: float) -> int:
@@ -112,9 +116,7 @@ class ForecastPublisher:
         self, step: int, forecaster: Forecaster, live_messages: list[Message | None], now: Instant
     ) -> Publication:
         """Compute the forecast of `step` without making it visible."""
-        payloads = [None if message is None else message.payload for message in live_messages]
-        embeddings = dequantize_payloads(payloads, 1)[:, 0]
-        return self._build_publication(Snapshot(step, forecaster, live_messages, embeddings), now)
+        return self._build_publication(Snapshot(step, forecaster, live_messages), now)
 
     def publish(self, publication: Publication) -> None:
         self.snapshot = publication.snapshot
@@ -125,17 +127,24 @@ class ForecastPublisher:
         assert self._publication is not None
         return self._publication.expiry_region_time - self._clock.offset
 
+    def get_renewal_time(self) -> float:
+        """Return the monotonic time from which `get_renewal_step` rejects a current input."""
+        if self._publication is None:
+            return math.inf
+        return self.get_expiry_time() - RENEWAL_LEAD * self._clock.step_period_s + ROUNDING_S
+
+    def get_renewal_step(self, now: Instant) -> int:
+        """Return the clock step for `is_usable` that also rejects inputs about to expire."""
+        return self._clock.get_step(now.monotonic, -EXPIRY_MARGIN - RENEWAL_LEAD)
+
     def get_fallback_forecast(self, publication: Publication | None = None) -> Forecast:
         """Return the forecast of `publication`, by default the current one, without neighbors."""
         publication = publication or self._publication
         assert publication is not None
         cached = self._fallback
         if cached is None or cached[0] is not publication:
-            snapshot = publication.snapshot
-            mask = np.zeros(len(snapshot.live_messages), np.bool_)
-            prediction = snapshot.forecaster.predict(
-                publication.encoding, snapshot.embeddings, mask
-            )
+            no_payloads: list[bytes | None] = [None] * len(self._site.neighbors)
+            prediction = self._predict(publication.inputs._replace(payloads=no_payloads))
             fallback = replace(
                 publication.forecast,
                 mode="local_only",
@@ -157,10 +166,7 @@ class ForecastPublisher:
         # Read before the readings: a concurrent write then invalidates this result.
         history_version = self._history.version
         latest_reading = self._history.latest_timestamp
-        origin, previous = self.get_origin(now.wall), self._publication
-        if previous and previous.history_version == history_version:
-            delayed_origin = self.get_origin(now.wall - self._origin_delay_s)
-            origin = delayed_origin if previous.forecast.origin == delayed_origin else origin
+        origin = self._select_origin(history_version, now.wall)
         encoding, typical = self._encode_readings(snapshot, origin, history_version)
 
         neighbor_ids = self._site.neighbors
@@ -174,9 +180,12 @@ class ForecastPublisher:
         if missing and self.is_strict:
             neighbor_steps, missing = {}, neighbor_ids
         mode: Mode = "local_only" if not neighbor_steps else "partial" if missing else "joint"
-        mask = np.array([name in neighbor_steps for name in neighbor_ids], np.bool_)
-
-        prediction = snapshot.forecaster.predict(encoding, snapshot.embeddings, mask)
+        payloads = [
+            message.payload if message and name in neighbor_steps else None
+            for name, message in zip(neighbor_ids, snapshot.live_messages, strict=True)
+        ]
+        inputs = ModelInputs(snapshot.forecaster, encoding, payloads)
+        prediction = self._predict(inputs)
         forecast = Forecast(
             site_id=self._site_id,
             step=snapshot.step,
@@ -198,16 +207,30 @@ class ForecastPublisher:
         expiry_step = (
             min(neighbor_steps.values(), default=math.inf) + MAX_STALENESS + 1 - EXPIRY_MARGIN
         )
-        refresh_delay_s = 0.0 if self._parameters.replay else REFRESH_DELAY_S
+        expiry_region_time = expiry_step * self._clock.step_period_s
         return Publication(
-            snapshot,
-            encoding,
-            prediction,
-            forecast,
-            history_version,
-            expiry_region_time=expiry_step * self._clock.step_period_s,
-            refresh_time=now.monotonic + refresh_delay_s,
+            snapshot, inputs, prediction, forecast, history_version, expiry_region_time
         )
+
+    def _select_origin(self, history_version: int, wall: float) -> int:
+        previous = self._publication
+        if previous and previous.history_version == history_version:
+            delayed_origin = self.get_origin(wall - self._origin_delay_s)
+            if previous.forecast.origin == delayed_origin:
+                return delayed_origin
+        return self.get_origin(wall)
+
+    def _predict(self, inputs: ModelInputs) -> Prediction:
+        if (previous := self._publication) and previous.inputs == inputs:
+            return previous.prediction
+        if (local := self._local_prediction) and local[0] == inputs:
+            return local[1]
+        forecaster, encoding, payloads = inputs
+        mask = np.array([payload is not None for payload in payloads], np.bool_)
+        prediction = forecaster.predict(encoding, dequantize_payloads(payloads, 1)[:, 0], mask)
+        if not any(payloads):
+            self._local_prediction = inputs, prediction
+        return prediction
 
     def _encode_readings(
         self, snapshot: Snapshot, origin: int, history_version: int
@@ -221,8 +244,7 @@ class ForecastPublisher:
         ):
             typical = predict_typical(history, origin)
             return snapshot.forecaster.encode_live(history, origin), typical
-        is_current = previous.snapshot is snapshot
-        encoding = (
-            previous.encoding if is_current else snapshot.forecaster.encode_live(history, origin)
-        )
+        forecaster, encoding, _ = previous.inputs
+        if forecaster is not snapshot.forecaster:
+            encoding = snapshot.forecaster.encode_live(history, origin)
         return encoding, previous.forecast.typical

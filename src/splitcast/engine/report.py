@@ -58,7 +58,7 @@ def _classify_neighbor(
     if neighbor.has_other_layout:
         return "layout_mismatch"
     if message and engine.publisher.is_usable(message, engine.checkpoint.step, clock_step, origin):
-        return "fresh"
+        return "flapping" if neighbor.admission.is_flapping else "fresh"
     if neighbor.is_clock_ignored:
         return "clock_ignored"
     if neighbor.frame is None:

@@ -14,6 +14,7 @@ NeighborState = Literal[
     "silent",  # no frame since this process started
     "recovering",  # connected, not serving yet
     "stale",  # its newest embedding is too old
+    "flapping",  # its embedding is usable, but has repeatedly been too old
     "clock_ignored",  # its region clock is fast, erratic or out of range
     "duplicate_identity",  # a second process of either site is being refused; the edge works
     "layout_mismatch",  # the two manifests list different detectors or links for the two sites

@@ -1,14 +1,15 @@
-"""One split-learning update: aligns neighbor embeddings, applies gradients, encodes ahead."""
+"""A step's training: aligns neighbor embeddings, applies gradients, and encodes ahead."""
 
 from typing import NamedTuple
 
 import numpy as np
 
 from splitcast.engine.neighbor import Neighbor
+from splitcast.engine.shedding import UpdateShedder
 from splitcast.engine.stash import Stash, StashEntry
-from splitcast.history.arrays import Booleans
+from splitcast.history.arrays import Booleans, Floats
 from splitcast.history.history import History
-from splitcast.model.site_model import SiteModel
+from splitcast.model.site_model import SiteModel, TrainResult
 from splitcast.protocol.batch_schedule import get_batch_origins
 from splitcast.protocol.messages import (
     BATCH_SIZE,
@@ -21,8 +22,8 @@ from splitcast.protocol.quantization import dequantize_payloads, quantize_payloa
 from splitcast.region.manifest import RegionParameters
 
 
-class Update(NamedTuple):
-    loss: float
+class TrainingStep(NamedTuple):
+    loss: float | None  # None if the update was shed
     gradients_applied: list[tuple[str, int]]  # (neighbor_id, batch step)
     messages: list[tuple[str, Message]]  # (recipient, message)
 
@@ -42,11 +43,41 @@ class SplitTrainer:
         self._neighbors = neighbors
         self._stash = stash
 
-    def run_update(self, step: int, origin: int) -> Update:
-        entry = self._stash.entries.get(step) or self._encode_batch(step, origin)
+    def run_step(self, step: int, origin: int, shedder: UpdateShedder) -> TrainingStep:
         received = [
             neighbor.training_messages.pop(step, None) for neighbor in self._neighbors.values()
         ]
+        loss = None
+        gradients_applied: list[tuple[str, int]] = []
+        rows: list[Floats] = []
+        if shedder.keeps_batch(step):
+            result, gradients_applied = self._train_batch(step, origin, received)
+            loss = result.loss
+            rows.append(result.gradients)
+        if shedder.keeps_batch(step + PIPELINE_DEPTH):
+            entry = self._encode_batch(step + PIPELINE_DEPTH, origin)
+            self._stash.entries[step + PIPELINE_DEPTH] = entry
+            rows.append(entry.batch.embeddings)
+        # One conversion per direction, because a NumPy call costs more than its arithmetic.
+        payloads = iter(quantize_payloads(np.concatenate(rows)) if rows else ())
+        messages = []
+        if loss is not None:
+            messages += [
+                (key, Message(MessageKind.GRADIENT, step, 0, message.incarnation, payload))
+                for key, message, payload in zip(self._neighbors, received, payloads, strict=False)
+                if message is not None
+            ]
+        kind, incarnation = MessageKind.TRAINING_EMBEDDING, self._stash.incarnation
+        messages += [
+            (key, Message(kind, step, origin, incarnation, payload))
+            for key, payload in zip(self._neighbors, payloads, strict=False)
+        ]
+        return TrainingStep(loss, gradients_applied, messages)
+
+    def _train_batch(
+        self, step: int, origin: int, received: list[Message | None]
+    ) -> tuple[TrainResult, list[tuple[str, int]]]:
+        entry = self._stash.entries.get(step) or self._encode_batch(step, origin)
         payloads = [None if message is None else message.payload for message in received]
         gradients_applied: list[tuple[str, int]] = []
         batches = []
@@ -54,7 +85,6 @@ class SplitTrainer:
             gradients_applied += [(neighbor_id, batch_step) for neighbor_id in gradients]
             payloads += map(gradients.get, self._neighbors)
             batches.append(batch)
-        # One conversion per direction, because a NumPy call costs more than its arithmetic.
         shape = (1 + len(batches), len(received), BATCH_SIZE, EMBEDDING_SIZE)
         values = dequantize_payloads(payloads, BATCH_SIZE).reshape(shape)
         result = self._model.train_batch(
@@ -63,25 +93,7 @@ class SplitTrainer:
             self._align_rows(step, entry, received),
             [(batch, values[index]) for index, batch in enumerate(batches, 1)],
         )
-
-        future_entry = self._encode_batch(step + PIPELINE_DEPTH, origin)
-        self._stash.entries[step + PIPELINE_DEPTH] = future_entry
-        outbound = quantize_payloads(
-            np.concatenate([result.gradients, future_entry.batch.embeddings])
-        )
-        messages = []
-        for index, neighbor_id in enumerate(self._neighbors):
-            if (message := received[index]) is not None:
-                gradient = Message(
-                    MessageKind.GRADIENT, step, 0, message.incarnation, outbound[index]
-                )
-                messages.append((neighbor_id, gradient))
-            payload = outbound[len(received) + index]
-            embedding = Message(
-                MessageKind.TRAINING_EMBEDDING, step, origin, self._stash.incarnation, payload
-            )
-            messages.append((neighbor_id, embedding))
-        return Update(result.loss, gradients_applied, messages)
+        return result, gradients_applied
 
     def _align_rows(self, step: int, entry: StashEntry, received: list[Message | None]) -> Booleans:
         """Return [neighbor, row]: whether the neighbor embedded the sample of `entry`."""

@@ -65,7 +65,7 @@ class BacktestSite:
             manifest,
             site_id,
             history,
-            EngineOptions(model=options.model),
+            EngineOptions(model=options.model, sheds_updates=False),
             SavedState(),
             xxhash.xxh3_64_intdigest(site_id.encode()) | 1,
             self._now,
@@ -88,7 +88,7 @@ class BacktestSite:
             yield {}
             return {}
         if self.engine.run_step(self._now):
-            self.engine.confirm_step()
+            self.engine.confirm_step(self._now)
             self.engine.publish_step()
         received = yield {} if self._options.is_isolated else self.engine.take_frames(self._now)
         for sender, data in received.items():

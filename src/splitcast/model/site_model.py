@@ -91,9 +91,8 @@ class SiteModel:
     def encode_batch(self, history: History, batch_step: int, origin: int) -> EncodedBatch:
         """Embed the samples that `get_batch_origins` gives for batch_step and origin."""
         reader = self._live_inputs.get_reader(history)
-        if self._history is not history or self._credited_version != reader.version:
-            self._history, self._credited_version = history, reader.version
-            self._budget.add_data(history.get_observed_days(), history.latest_timestamp or 0)
+        if self._history is not history:
+            self._history, self._credited_version = history, -1
         samples = self._batches.get_batch(reader, batch_step, origin)
         weights = Tape().watch_tensors(self._encoder_weights)
         live = network.encode_groups(weights, samples.features, samples.pooling.live_weights)
@@ -109,6 +108,10 @@ class SiteModel:
         returned_gradients: list[tuple[EncodedBatch, Floats]],
     ) -> TrainResult:
         """Make one update: the encoder from returned_gradients, the online member from batch."""
+        # Only an update may change the state, because a step without one does not save it.
+        if (history := self._history) and self._credited_version != history.version:
+            self._credited_version = history.version
+            self._budget.add_data(history.get_observed_days(), history.latest_timestamp or 0)
         self._gradient.fill(0)
         result = TrainResult(0.0, np.zeros_like(neighbor_embeddings))
         member_rate = encoder_rate = 0.0

@@ -18,6 +18,7 @@ MAX_RATE_ERROR = 0.01
 RATE_WINDOW_S = 15.0
 # The running maximum of the skew decays at this rate, so that slow drift does not accumulate in it.
 SKEW_DECAY_RATE = 0.001
+ROUNDING_S = 1e-5  # added to a deadline, so that the step has changed at it
 
 
 class Instant(NamedTuple):
@@ -39,7 +40,7 @@ class RegionClock:
 
     def get_step_time(self, step: int, phase: float) -> float:
         """Return a monotonic time at which `get_step` reaches `step`, despite rounding."""
-        return (step + phase) * self.step_period_s - self.offset + 1e-5
+        return (step + phase) * self.step_period_s - self.offset + ROUNDING_S
 
     def advance_to(self, region_time: float, monotonic: float) -> None:
         self.offset = max(self.offset, region_time - monotonic)

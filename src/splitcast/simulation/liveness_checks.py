@@ -1,5 +1,6 @@
 """Checks that sites make progress: P8 during faults, and full recovery after them."""
 
+import math
 from collections.abc import Collection
 
 from splitcast.engine.checkpoint import Provenance
@@ -13,6 +14,7 @@ REJOIN_TIMEOUT_S = 10.0
 CLOCK_REJOIN_TIMEOUT_S = 40.0
 MAX_UPDATE_GAP_STEPS = 1.1
 OWN_FAULT_MARGIN_STEPS = 2
+SHEDDING_MARGIN_STEPS = 12
 STALLING_KINDS = (
     FaultKind.PAUSE,
     FaultKind.SLOW_DISK,
@@ -43,16 +45,18 @@ def check_progress(site: SimulatedSite) -> None:
     if site.engine is None or is_waiting_for_neighbor(site):
         return
     period_s = site.engine.parameters.step_period_s
-    for fault in site.host.faults:
-        if (
-            fault.kind in STALLING_KINDS
-            and fault.start <= site.time < fault.end + OWN_FAULT_MARGIN_STEPS * period_s
-        ):
-            return
+    begun = [fault for fault in site.host.faults if fault.start <= site.time]
+    fault_end = max((item.end for item in begun if item.kind in STALLING_KINDS), default=-math.inf)
+    jump_times = [item.start for item in begun if item.kind is FaultKind.MONOTONIC_JUMP]
+    late_time = max([fault_end, *jump_times])  # to the site, such a jump is a pause
+    may_shed = site.shed_time <= late_time + SHEDDING_MARGIN_STEPS * period_s
+    site.steps.require(may_shed, "P8", f"shed an update at {site.shed_time:.2f} s")
+    if site.time < fault_end + OWN_FAULT_MARGIN_STEPS * period_s:
+        return
     if site.save_time > site.start_time or site.time > site.start_time + START_TIMEOUT_S:
         gap_s = site.time - site.save_time
         site.steps.require(
-            gap_s <= MAX_UPDATE_GAP_STEPS * period_s, "P8", f"saved no update for {gap_s:.2f} s"
+            gap_s <= MAX_UPDATE_GAP_STEPS * period_s, "P8", f"saved no step for {gap_s:.2f} s"
         )
 
 

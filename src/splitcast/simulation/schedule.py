@@ -39,7 +39,7 @@ class FaultKind(StrEnum):
     ABSURD_TIMES = auto()  # seconds added to the region time of each frame
     RESENT_MESSAGES = auto()  # old messages in new frames
     DELAY_SPIKE = auto()  # packets are held, and all delivered when the fault ends
-    OVERLOAD = auto()  # probability that a step is shed
+    OVERLOAD = auto()  # maximum lateness of a step, in step periods
 
 
 class CrashPoint(StrEnum):
@@ -85,7 +85,7 @@ _MAGNITUDES: dict[FaultKind, tuple[float, ...]] = {
     FaultKind.SLOW_DISK: (0.3, 0.8, 2.5, 60.0),
     FaultKind.FULL_DISK: (0.3, 1.0),
     FaultKind.RECONFIGURATION: (0.2, 1.0),
-    FaultKind.OVERLOAD: (0.3, 0.7),
+    FaultKind.OVERLOAD: (0.7, 2.5),
     FaultKind.CLOCK_RATE: (0.5, 0.98, 1.005, 1.05, 2.0, 10.0),
     FaultKind.MONOTONIC_JUMP: (0.7, 30.0, 86400.0),
     FaultKind.WALL_JUMP: (-1.7e9, -3600.0, -45.0, 45.0, 3600.0, 3e8),

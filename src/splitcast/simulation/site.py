@@ -52,6 +52,7 @@ class SimulatedSite:
         self.is_polling = False  # the last sleep is the trainer's, which a ready link ends
         self.start_time = 0.0
         self.save_time = 0.0
+        self.shed_time = -math.inf  # of the newest saved step without an update
         self.degraded_time = 0.0  # of the newest request without a joint forecast
         self.counts: Counter[str] = Counter()
         self._manifest = manifest
@@ -125,6 +126,13 @@ class SimulatedSite:
                 self.is_polling = True
                 yield min(remaining_s, 0.5) / max(fault.magnitude if fault else 1, 1) + 1e-4
             else:
+                if fault := self.host.find_fault(FaultKind.OVERLOAD, self.time):
+                    wait_s = (
+                        self._generator.uniform(0, fault.magnitude) * engine.clock.step_period_s
+                    )
+                    yield min(wait_s, fault.end - self.time)
+                    if self.engine is not engine:
+                        return
                 fault = self.host.find_fault(FaultKind.RECONFIGURATION, self.time)
                 if fault and self._generator.random() < fault.magnitude:
                     engine = self._replace_engine(engine)
@@ -144,11 +152,6 @@ class SimulatedSite:
     def _run_step(self, engine: Engine, machine: ObservedMachine) -> Iterator[float]:
         window = machine.receive_frames(self._read_clocks())
         if self._crash_at(CrashPoint.AFTER_RECEIVE):
-            return
-        fault = self.host.find_fault(FaultKind.OVERLOAD, self.time)
-        if fault and engine.publisher.snapshot and self._generator.random() < fault.magnitude:
-            engine.shed_step(self._read_clocks())
-            self.request_forecast()
             return
         if pending := engine.run_step(self._read_clocks(), window):
             yield from self._commit_step(engine, pending)
@@ -186,10 +189,12 @@ class SimulatedSite:
             return
         self.host.save_checkpoint(pending.checkpoint)
         self.steps.record_saved_step(pending, saved_step)
-        self.counts["updates"] += 1
+        is_shed = pending.checkpoint.shed_count > (previous.shed_count if previous else 0)
+        self.shed_time = self.time if is_shed else self.shed_time
+        self.counts["shed_updates" if is_shed else "updates"] += 1
         self.counts["gradients"] += len(pending.audit_record.gradients_applied)
         if not self._crash_at(CrashPoint.AFTER_COMMIT):
-            engine.confirm_step()
+            engine.confirm_step(self._read_clocks())
 
     def _crash_at(self, point: CrashPoint) -> bool:
         if self.crash_point is point:

@@ -79,8 +79,13 @@ class StepChecker:
         self.require(digest == _digest_checkpoint(pending.checkpoint), "P1", "saves other weights")
         if saved:
             self.require(step > saved.step, "P1", f"ran step {step} after step {saved.step}")
-            self.require(update_count == saved.update_count + 1, "P1", "miscounted its updates")
-        self.require(len(model.training_inputs) == 1, "P1", "did not make one update in a step")
+        made_count = update_count - (saved.update_count if saved else 0)
+        is_counted = made_count == len(model.training_inputs) <= 1
+        self.require(is_counted, "P1", "miscounted its updates")
+        if model.batches:
+            self._batch_origins[model.batches[0].step].append(model.batches[0].origins)
+        if not made_count:
+            return digest
         inputs = model.training_inputs.pop()
         applied = [
             self._check_gradient(neighbor_id, batch_step, values, step, incarnation)
@@ -91,7 +96,6 @@ class StepChecker:
         unlisted = set(applied).difference(pending.audit_record.gradients_applied)
         self.require(not unlisted, "P2", f"omitted gradients {unlisted} from its audit record")
 
-        self._batch_origins[model.batches[0].step].append(model.batches[0].origins)
         for neighbor_id, mask in zip(self.neighbor_ids, inputs.neighbor_mask, strict=True):
             if neighbor_id in self.neighbors and mask.any():
                 candidates = self.neighbors[neighbor_id]._batch_origins[step]

@@ -81,7 +81,7 @@ class SiteMonitor:
 
     def _take_sample(self) -> _Sample:
         engine = self._runtime.engine
-        counts = engine.checkpoint.update_count, engine.drop_counts["step_shed"]
+        counts = engine.checkpoint.update_count, engine.checkpoint.shed_count
         return _Sample(time.monotonic(), *counts, self._checkpoints.get_commit_time_s())
 
     def _list_training_problems(self) -> Iterator[Problem]:
@@ -93,8 +93,8 @@ class SiteMonitor:
             yield Problem(
                 "training_shed",
                 "warning" if shed_count > MAX_SHED_SHARE * slot_count else "info",
-                f"the CPUs are overloaded: {shed_count} of the last {slot_count} steps were shed "
-                "to keep serving",
+                f"the machine is overloaded: {shed_count} of the last {slot_count} steps made no "
+                "update, to keep serving",
                 "add cores, or move sites or other programs to another machine",
             )
             return

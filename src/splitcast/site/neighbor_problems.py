@@ -67,6 +67,11 @@ CAUSES = {
     ),
     "silent": Cause("info", "has sent nothing yet", "wait a few seconds"),
     "recovering": Cause("info", "is connected but not serving yet", "wait, or ask its operator"),
+    "flapping": Cause(
+        "info",
+        "is not used until its embeddings arrive steadily",
+        "ask its operator: it is overloaded, or its link or byte budget is too slow",
+    ),
     "stale": Cause(
         "info",
         "sends no fresh embedding",

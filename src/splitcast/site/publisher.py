@@ -12,8 +12,6 @@ from splitcast.site.runtime import SiteRuntime
 from splitcast.site.shared_record import SharedRecord
 from splitcast.transport.system_clock import read_monotonic
 
-# A forecast drops an input this early, so that it is published before the server falls back.
-EXPIRY_LEAD_S = 0.05
 MAX_PUBLICATION_PERIOD_S = 1.0  # each one tells the server that the worker is not hung
 # Building the status costs a tenth of a step. Its counters are published with every step, and
 # the rest when the forecast's content changes or `expire_status` is called, and at this period.
@@ -38,7 +36,7 @@ class RecordPublisher:
         """Return the encoded Publication."""
         engine, network, now = self._runtime.engine, self._runtime.network, read_monotonic()
         publisher, expiry_time = engine.serving_publisher, math.inf
-        if network and (forecast := publisher.get_forecast(now + EXPIRY_LEAD_S, time.time())):
+        if network and (forecast := publisher.get_forecast(now, time.time())):
             contents = self._encoder.encode_contents(publisher.get_fallback_forecast(), forecast)
             expiry_time = publisher.get_expiry_time()
             publication = Publication(
@@ -53,7 +51,7 @@ class RecordPublisher:
         else:
             status = self._encode_status(now if network else engine, now)
             publication = Publication(status=status, publication_time=now)
-        self.refresh_time = min(expiry_time - EXPIRY_LEAD_S, now + MAX_PUBLICATION_PERIOD_S)
+        self.refresh_time = now + MAX_PUBLICATION_PERIOD_S
         data = msgpack.encode(publication)
         self._record.write_record(data)
         return data

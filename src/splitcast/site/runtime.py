@@ -136,11 +136,6 @@ class SiteRuntime:
     def get_forecast(self) -> Forecast | None:
         return self.engine.serving_publisher.get_forecast(read_monotonic(), time.time())
 
-    def shed_step(self) -> None:
-        assert self.network is not None
-        self.network.receive_frames()
-        self.engine.shed_step(read_instant())
-
     def run_step(self) -> None:
         engine, network = self.engine, self.network
         assert network is not None
@@ -210,6 +205,6 @@ class SiteRuntime:
             if not was_failing:
                 logger.error("training suspended", extra={"cause": str(error)})
             return
-        self.engine.confirm_step()
+        self.engine.confirm_step(read_instant())
         if was_failing:
             logger.info("training resumed", extra={"step": pending.checkpoint.step})

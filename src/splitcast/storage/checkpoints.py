@@ -28,11 +28,10 @@ from splitcast.engine.checkpoint import (
 from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.storage.checksums import add_checksum, compute_checksum, verify_checksum
 from splitcast.storage.environment import Environment
-from splitcast.storage.step_log import BASE_SIZE, StepLog
+from splitcast.storage.step_log import BASE_SIZE, MAX_ENTRY_COUNT, StepLog
 
-CHECKPOINT_FORMAT_VERSION = 1
+CHECKPOINT_FORMAT_VERSION = 2  # version 1 has no steps without an update
 AUDIT_RECORD_LIMIT = 3600
-MAX_LOGGED_STEPS = 31
 MAP_SIZE = 1 << 30
 STATE_KEY = b"state"
 AUDIT_PREFIX = b"audit:"
@@ -59,7 +58,7 @@ class _Saved(NamedTuple):
 
 
 class CheckpointStore:
-    def __init__(self, state_directory: Path, max_logged_steps: int = MAX_LOGGED_STEPS) -> None:
+    def __init__(self, state_directory: Path, max_logged_steps: int = MAX_ENTRY_COUNT) -> None:
         self.directory = state_directory / "checkpoints"
         self.environment = Environment(self.directory, MAP_SIZE)
         self.readings_mark: ReadingsMark | None = None  # the next commit saves it
@@ -140,7 +139,8 @@ class CheckpointStore:
     def _commit_state(self, state: SavedState, audit_records: Iterable[AuditRecord]) -> None:
         # A failed commit may or may not have been stored, so the next one writes every array.
         saved, self._saved = self._saved, None
-        records = dict(saved.logged_records) if saved else {}
+        records: dict[bytes, bytes] = {}
+        logged = saved.logged_records if saved else {}
         arrays = state.checkpoint.model_state if state.checkpoint else {}
         checksums = {}
         for name, array in arrays.items():
@@ -153,21 +153,23 @@ class CheckpointStore:
             state = replace(state, checkpoint=replace(state.checkpoint, model_state=checksums))
         records[STATE_KEY] = _encode_value(state)
         for record in audit_records:
-            records[_get_audit_key(record.update_count)] = _encode_value(record)
+            records[_get_audit_key(record.update_count + record.shed_count)] = _encode_value(record)
         if mark := self.readings_mark:
             records[READINGS_KEY] = _encode_value(mark)
 
         self._commit_clock = self._commit_clock[0], time.monotonic()
         try:
-            if saved and saved.number < self._max_logged_steps and self._log.can_write(records):
-                base, number = saved.base, saved.number + 1
+            logged |= records
+            number = saved.number + 1 if saved else 0
+            if saved and number <= self._max_logged_steps and self._log.can_write(number, records):
+                base = saved.base
                 self._log.write_entry(base, number, records)
                 self.environment.check_data_path()
             else:
-                base, number, records = self._write_database(records, saved is None), 0, {}
+                base, number, logged = self._write_database(logged, saved is None), 0, {}
         finally:
             self._commit_clock = self.get_commit_time_s(), None
-        self._saved = _Saved(arrays, checksums, base, number, records)
+        self._saved = _Saved(arrays, checksums, base, number, logged)
 
     def _write_database(self, records: dict[bytes, bytes], is_log_unknown: bool) -> bytes:
         """Return the new base, which no entry of the log has."""
@@ -187,7 +189,7 @@ class CheckpointStore:
 
     def _decode_value(self, value: bytes | memoryview, record_type: type[Record]) -> Record:
         payload = verify_checksum(value, self.directory)
-        if payload[0] != CHECKPOINT_FORMAT_VERSION:
+        if not 1 <= payload[0] <= CHECKPOINT_FORMAT_VERSION:
             raise StorageError(
                 f"store {self.directory} has format version {payload[0]}, "
                 f"expected {CHECKPOINT_FORMAT_VERSION}"
@@ -205,8 +207,8 @@ def initialize_checkpoints(state_directory: Path) -> None:
         store.close()
 
 
-def _delete_old_audit_records(transaction: lmdb.Transaction, update_count: int) -> None:
-    last_key = _get_audit_key(max(update_count - AUDIT_RECORD_LIMIT, 0))
+def _delete_old_audit_records(transaction: lmdb.Transaction, step_count: int) -> None:
+    last_key = _get_audit_key(max(step_count - AUDIT_RECORD_LIMIT, 0))
     cursor = transaction.cursor()
     while cursor.set_range(AUDIT_PREFIX) and bytes(cursor.key()) <= last_key:
         cursor.delete()
@@ -216,5 +218,6 @@ def _encode_value(record: msgspec.Struct) -> bytes:
     return add_checksum(bytes([CHECKPOINT_FORMAT_VERSION]) + msgspec.msgpack.encode(record))
 
 
-def _get_audit_key(update_count: int) -> bytes:
-    return AUDIT_PREFIX + update_count.to_bytes(8, "big")
+def _get_audit_key(step_count: int) -> bytes:
+    """`step_count` counts the saved steps, with or without an update."""
+    return AUDIT_PREFIX + step_count.to_bytes(8, "big")

@@ -1,8 +1,8 @@
 """The steps since the checkpoint store's last LMDB commit, saved with one flush instead of two.
 
-The file has two slots of fixed size, which are overwritten in turn, so a torn write leaves the
-previous one. Each slot holds everything that differs from one LMDB commit, its base. A marker tells
-a damaged slot from a torn one. See journal/step-log.md.
+Each entry holds the records that its step changed, and starts at a new page, so a torn write leaves
+the earlier ones. The entries follow one LMDB commit, their base. A marker tells a damaged entry
+from a torn one. See journal/step-log.md.
 """
 
 import os
@@ -19,13 +19,15 @@ from splitcast.storage.commit_marker import CommitMarker
 
 LOG_FILE = "steps.log"
 LOG_MARKER_FILE = "steps.marker"
-FORMAT_VERSION = 1
-SLOT_SIZE = 256 << 10
-SLOT_COUNT = 2
+FORMAT_VERSION = 2
+LOG_SIZE = 2 << 20
+PAGE_SIZE = 4096
+MAX_ENTRY_COUNT = 255
+VERSION_1_OFFSETS = (0, 256 << 10)  # of two slots, each with all records since the base
 BASE_SIZE = 7  # with an entry's number, it fits the marker
 MAX_RECORD_OVERHEAD = 32  # bytes; the header and the other fields count as one more record
 HEADER = struct.Struct("<8sI")  # the checksum and size of the entry
-READ_ATTEMPT_COUNT = 3  # another process may be overwriting a slot
+READ_ATTEMPT_COUNT = 3  # another process may be appending an entry
 
 
 class LogEntry(Struct, array_like=True):
@@ -44,17 +46,18 @@ class StepLog:
         self._marker = CommitMarker(directory, LOG_MARKER_FILE)
         self._file: tuple[int, os.stat_result] | None = None
         self._buffer = bytearray()
+        self._end = 0  # of the newest entry
 
-    def can_write(self, records: dict[bytes, bytes]) -> bool:
-        """Return whether `records` fit a slot, and the file exists or could be created."""
+    def can_write(self, number: int, records: dict[bytes, bytes]) -> bool:
+        """Return whether entry `number` fits, and the file exists or could be created."""
         size = sum(map(len, records)) + sum(map(len, records.values()))
-        if size + MAX_RECORD_OVERHEAD * (len(records) + 1) > SLOT_SIZE:
+        if self._get_offset(number) + size + MAX_RECORD_OVERHEAD * (len(records) + 1) > LOG_SIZE:
             return False
         if self._file is None:
             with suppress(OSError):
-                if not self.path.exists() or self.path.stat().st_size != SLOT_COUNT * SLOT_SIZE:
+                if not self.path.exists() or self.path.stat().st_size != LOG_SIZE:
                     # Allocated and written blocks spare each flush a commit of the file system.
-                    replace_file(self.path, bytes(SLOT_COUNT * SLOT_SIZE), PRIVATE_MODE)
+                    replace_file(self.path, bytes(LOG_SIZE), PRIVATE_MODE)
                 descriptor = os.open(self.path, os.O_WRONLY | os.O_DSYNC)
                 self._file = descriptor, os.fstat(descriptor)
                 # The file may be cached as one large page, all of which each write would dirty.
@@ -66,11 +69,14 @@ class StepLog:
         assert self._file
         (descriptor, file_stat), buffer = self._file, self._buffer
         _ENCODER.encode_into(LogEntry(FORMAT_VERSION, base, number, records), buffer, HEADER.size)
-        assert len(buffer) <= SLOT_SIZE
         checksum = compute_checksum(memoryview(buffer)[HEADER.size :])
         HEADER.pack_into(buffer, 0, checksum, len(buffer) - HEADER.size)
+        buffer += bytes(-len(buffer) % PAGE_SIZE)  # a partial page would have to be read first
+        offset = self._get_offset(number)
+        self._end = offset + len(buffer)
+        assert self._end <= LOG_SIZE and number <= MAX_ENTRY_COUNT
         try:
-            if os.pwrite(descriptor, buffer, number % SLOT_COUNT * SLOT_SIZE) < len(buffer):
+            if os.pwrite(descriptor, buffer, offset) < len(buffer):
                 raise OSError("the write is incomplete")
             is_linked = os.path.samestat(os.stat(self._name), file_stat)
         except FileNotFoundError:
@@ -85,11 +91,10 @@ class StepLog:
         """Return the newest records that follow `base`."""
         for _ in range(READ_ATTEMPT_COUNT):
             prefix, confirmed_number = divmod(self._marker.read_id(), 1 << 8)
-            entries = [entry for entry in self._read_entries() if entry.base == base]
-            newest = max(entries, key=lambda entry: entry.number, default=None)
-            number = newest.number if newest else 0
+            entries = self._read_entries(base)
+            number = entries[-1].number if entries else 0
             if prefix != _get_marker_prefix(base) or number >= confirmed_number:
-                return newest.records if newest else {}
+                return {key: value for entry in entries for key, value in entry.records.items()}
         raise CorruptStoreError(
             f"store {self.path.parent} is corrupt: {LOG_FILE} has {number} of {confirmed_number} "
             f"confirmed steps (to accept the loss, delete {self._marker.path})"
@@ -101,22 +106,41 @@ class StepLog:
             os.close(self._file[0])
             self._file = None
 
-    def _read_entries(self) -> list[LogEntry]:
+    def _get_offset(self, number: int) -> int:
+        return self._end if number > 1 else 0
+
+    def _read_entries(self, base: bytes) -> list[LogEntry]:
         try:
             content = memoryview(self.path.read_bytes())
         except FileNotFoundError:
             return []
         except OSError as error:
             raise StorageError(f"store {self.path.parent} failed: {error}") from error
-        entries = []
-        for offset in range(0, len(content) - HEADER.size, SLOT_SIZE):
-            checksum, size = HEADER.unpack_from(content, offset)
-            payload = content[offset + HEADER.size :][:size]
-            if compute_checksum(payload) == checksum:
-                entries.append(msgpack.decode(payload, type=LogEntry))
-        if any(entry.format_version != FORMAT_VERSION for entry in entries):
-            raise StorageError(f"{self.path} does not have format version {FORMAT_VERSION}")
-        return entries
+        slots = [self._decode_entry(content[offset:])[0] for offset in VERSION_1_OFFSETS]
+        entries = [item for item in slots if item and item.format_version == 1]
+        if entries:
+            return sorted((x for x in entries if x.base == base), key=lambda item: item.number)
+        while True:
+            entry, size = self._decode_entry(content)
+            if entry is None or (entry.base, entry.number) != (base, len(entries) + 1):
+                return entries
+            entries.append(entry)
+            content = content[size + -size % PAGE_SIZE :]
+
+    def _decode_entry(self, content: memoryview) -> tuple[LogEntry | None, int]:
+        """Return the entry at the start of `content`, if it is whole, and its size."""
+        if len(content) < HEADER.size:
+            return None, 0
+        checksum, size = HEADER.unpack_from(content)
+        payload = content[HEADER.size :][:size]
+        if compute_checksum(payload) != checksum:
+            return None, 0
+        entry = msgpack.decode(payload, type=LogEntry)
+        if entry.format_version > FORMAT_VERSION:
+            raise StorageError(
+                f"{self.path} has format version {entry.format_version}, expected {FORMAT_VERSION}"
+            )
+        return entry, HEADER.size + size
 
 
 def _get_marker_prefix(base: bytes) -> int:

@@ -25,6 +25,7 @@ const NEIGHBOR_STATES = {
   silent: ["Not heard from yet", "warning"],
   recovering: ["Restarting", "warning"],
   stale: ["Delayed, not in use", "warning"],
+  flapping: ["Unsteady, not in use", "warning"],
   clock_ignored: ["Its clock is erratic", "bad"],
   wall_clock_skew: ["Its clock differs from ours", "bad"],
   unreachable: ["Not reachable", "bad"],

@@ -1,0 +1,116 @@
+"""Compares schedules and controllers in the overload simulator. See ../overload-control.md.
+
+Usage: overload_controllers.py [VARIANT...]. Cores are those that serving leaves to 400 sites.
+"""
+
+import random
+import sys
+from collections import deque
+from concurrent.futures import ProcessPoolExecutor
+
+import numpy as np
+
+from splitcast.engine import admission, live_embeddings, publisher
+from splitcast.engine.neighbor import Neighbor
+from splitcast.engine.shedding import UpdateShedder
+from splitcast.simulation.overload.costs import COSTS_MS
+from splitcast.simulation.overload.simulator import OverloadSimulator
+
+SITE_COUNT = 40
+FREE_CORES = (5.7, 3.7, 2.7, 2.2, 1.7, 1.2)
+
+
+class Never(UpdateShedder):
+    def keeps_batch(self, batch_step):
+        return True
+
+    def is_overrun(self):
+        return False
+
+
+class WithoutStart(UpdateShedder):
+    def record_start(self, lateness):
+        pass
+
+
+class Proportional(WithoutStart):
+    """The share is a function of a statistic of the last latenesses."""
+
+    def __init__(self, statistic=max, low=0.1, high=0.6):
+        super().__init__()
+        self.values, self.settings = deque([0] * 3, 3), (statistic, low, high)
+
+    def record_save(self, lateness):
+        statistic, low, high = self.settings
+        self.values.append(min(lateness, 1.5))
+        self.kept_count = min(max(12 * (high - statistic(self.values)) / (high - low), 1), 12)
+
+
+class Aimd(WithoutStart):
+    def record_save(self, lateness):
+        count = self.kept_count
+        self.kept_count = max(count * 0.7, 1) if lateness > 0.5 else min(count + 1, 12)
+
+
+class RandomBatches(UpdateShedder):
+    def __init__(self):
+        super().__init__()
+        self.seed = random.random()
+
+    def keeps_batch(self, batch_step):
+        return super().keeps_batch(random.Random(f"{self.seed}:{batch_step}").randrange(12))
+
+
+class PowersOfTwo(UpdateShedder):
+    def keeps_batch(self, batch_step):
+        count = min(self.kept_count, 4) if self._is_start_late else self.kept_count
+        return batch_step % 2 ** min(round(np.log2(12 / count)), 3) == 0
+
+
+def disable_renewal():
+    publisher.ForecastPublisher.get_renewal_time = lambda self: np.inf
+    publisher.RENEWAL_LEAD = 0.0
+    return UpdateShedder()
+
+
+def disable_admission():
+    admission.FLAP_WINDOW_STEPS = -1
+    return UpdateShedder()
+
+
+def disable_shared_times():
+    select = live_embeddings.LiveEmbeddings.select_payloads
+    live_embeddings.LiveEmbeddings.select_payloads = lambda *items: select(
+        *items[:2], items[2] * 99
+    )
+    Neighbor.select_live_message = lambda self, step: self.live_message
+    return UpdateShedder()
+
+
+def disable_posts():
+    COSTS_MS.update(post=0, features=0)
+    return UpdateShedder()
+
+
+def run_variant(expression, cores):
+    random.seed(0)
+    simulator, scale = OverloadSimulator(SITE_COUNT), SITE_COUNT / 400
+    for worker in simulator.workers.values():
+        worker.engine.shedder = eval(expression)
+    simulator.run_phase(6, [10])
+    simulator.run_phase(6, [cores * scale])
+    figures = np.array(simulator.run_phase(60, [cores * scale]))
+    updates, neighbors, _, forecasts = figures.mean(axis=0)
+    gradients = np.average(figures[:, 2], weights=figures[:, 0] + 1e-9)
+    shares = (updates, figures[:, 0].min(), neighbors, gradients, figures[:, 2].min())
+    return "{:3.0f}/{:3.0f} {:5.1f} {:3.0f}/{:3.0f}".format(*100 * np.array(shares)) + (
+        f" {forecasts:2.0f}"
+    )
+
+
+if __name__ == "__main__":
+    print("updates mean/min, neighbors, gradients mean/min in %; forecasts per minute", FREE_CORES)
+    with ProcessPoolExecutor(4, max_tasks_per_child=1) as pool:
+        for variant in sys.argv[1:]:
+            cells = pool.map(run_variant, [variant] * len(FREE_CORES), FREE_CORES)
+            print(f"{variant:46}", " | ".join(cells), flush=True)

@@ -1,0 +1,51 @@
+"""Selects the batches that a late site still trains on. journal/overload-control.md has the trials.
+
+The site's own lateness sets its share of updates. Every site ranks the batches alike and keeps
+those ranked below its share, so an edge yields the smaller share of its two ends.
+"""
+
+from collections import deque
+
+from splitcast.protocol.messages import MAX_STALENESS
+
+# Gradients apply within MAX_STALENESS steps and only in an update. So the batches kept longest are
+# that many steps apart, and a still smaller share keeps a run of consecutive ones of those.
+BATCH_STRIDE = MAX_STALENESS
+BASE_COUNT = 4  # the batches at that stride among RANK_COUNT
+RANK_COUNT = BATCH_STRIDE * BASE_COUNT
+# Lateness counts from the time at which a step was due, in step periods. From about twice this
+# target on, neighbors' inputs expire before their successors arrive.
+TARGET_LATENESS = 0.3  # of the saved step; a step should start within half of it
+MAX_COUNT_CHANGE = 1.5  # per step, so that an idle site keeps every batch again after 10 steps
+
+
+def get_batch_rank(batch_step: int) -> int:
+    stride_index, offset = divmod(batch_step, BATCH_STRIDE)
+    return offset * BASE_COUNT + stride_index % BASE_COUNT
+
+
+class UpdateShedder:
+    def __init__(self) -> None:
+        self.kept_count = float(RANK_COUNT)  # of every RANK_COUNT batches
+        self._is_start_late = False
+        self._latenesses = deque([0.0] * BATCH_STRIDE, maxlen=BATCH_STRIDE)
+
+    def is_overrun(self) -> bool:
+        """Return whether the site is late even in its steps without an update."""
+        return self.kept_count < BASE_COUNT
+
+    def keeps_batch(self, batch_step: int) -> bool:
+        count = min(self.kept_count, BASE_COUNT) if self._is_start_late else self.kept_count
+        return get_batch_rank(batch_step) < round(count)
+
+    def record_start(self, lateness: float) -> None:
+        self._is_start_late = lateness > TARGET_LATENESS / 2
+
+    def record_save(self, lateness: float) -> None:
+        """Colocated sites train in the same slots, so the latest step of a stride counts."""
+        self._latenesses.append(lateness)
+        error = max(1 - max(self._latenesses) / TARGET_LATENESS, -1)
+        is_always_late = min(self._latenesses) > TARGET_LATENESS
+        min_count = 1 if is_always_late else min(self.kept_count, BASE_COUNT)
+        count = self.kept_count + MAX_COUNT_CHANGE * error
+        self.kept_count = min(max(count, min_count), RANK_COUNT)

@@ -1,0 +1,1 @@
+"""Production engines on machines whose CPU time is limited."""

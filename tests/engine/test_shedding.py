@@ -1,0 +1,56 @@
+from splitcast.engine.shedding import RANK_COUNT, UpdateShedder
+from splitcast.protocol.messages import MAX_STALENESS, MessageKind
+from tests.support.engine import FIRST
+
+
+def list_kept_batches(kept_count):
+    shedder = UpdateShedder()
+    shedder.kept_count = kept_count
+    return {step for step in range(RANK_COUNT) if shedder.keeps_batch(step)}
+
+
+def run_late_step(driver, lateness_s):
+    driver.advance_time(driver.engine.get_next_step_time() - driver.now.monotonic + lateness_s)
+    pending = driver.engine.run_step(driver.now)
+    driver.engine.confirm_step(driver.now)
+    kinds = {message.kind for message in driver.take_frames()[FIRST].messages}
+    driver.engine.publish_step()
+    return pending.checkpoint, kinds
+
+
+def test_schedules_are_nested_and_a_third_leaves_no_gradient_stale():
+    for count in range(1, RANK_COUNT):
+        assert len(list_kept_batches(count)) == count
+        assert list_kept_batches(count) < list_kept_batches(count + 1)
+    assert list_kept_batches(RANK_COUNT // 3) == set(range(0, RANK_COUNT, MAX_STALENESS))
+
+
+def test_late_site_saves_and_serves_every_step_but_trains_on_every_third(driver):
+    previous = driver.engine.checkpoint
+    for _ in range(9):
+        checkpoint, kinds = run_late_step(driver, 0.1)
+        is_kept = checkpoint.step % 3 == 0
+        assert driver.get_forecast().step == checkpoint.step == previous.step + 1
+        assert checkpoint.update_count == previous.update_count + is_kept
+        assert checkpoint.shed_count == previous.shed_count + (not is_kept)
+        assert (checkpoint.model_state is previous.model_state) != is_kept
+        assert MessageKind.LIVE_EMBEDDING in kinds
+        assert (MessageKind.TRAINING_EMBEDDING in kinds) == (checkpoint.step % 3 == 1)
+        previous = checkpoint
+
+
+def test_all_updates_resume_within_5_s_of_the_worst_overload(driver):
+    for _ in range(20):
+        run_late_step(driver, 0.8)
+    assert driver.engine.shedder.kept_count == 1
+    driver.run_steps(10)
+    shed_count = driver.engine.checkpoint.shed_count
+    driver.run_steps(RANK_COUNT)
+    assert driver.engine.checkpoint.shed_count == shed_count
+
+
+def test_jump_of_the_region_clock_sheds_nothing(driver):
+    for _ in range(6):
+        driver.deliver_frame(FIRST, region_time=driver.get_region_time() + 1.3)
+        driver.run_steps()
+    assert driver.engine.checkpoint.shed_count == 0
