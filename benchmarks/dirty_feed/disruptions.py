@@ -5,6 +5,7 @@
 Each case seeds three disruptions into one day, and leaves the next day unchanged. A disruption
 changes one quantity only, so the others give no evidence of it. To compare interval scores with
 another release, run this module with that release's Python and --save, then here with --baseline.
+baselines/ has such files for the default options and the interleaved topologies.
 """
 
 import json
@@ -261,7 +262,8 @@ def main(
         has_passed &= print_results(experiment.run_cases(cases, thinned, cores))
         interval_scores |= experiment.interval_scores
     if save:
-        save.write_text(json.dumps(interval_scores, indent=1) + "\n")
+        rounded = {name: round(score, 3) for name, score in interval_scores.items()}
+        save.write_text(json.dumps(rounded, indent=1) + "\n")
     sys.exit(int(not has_passed))
 
 

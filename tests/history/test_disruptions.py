@@ -257,3 +257,20 @@ def test_holiday_morning_is_no_shift():
     for hour in np.arange(0, 8, 1 / 12):
         site.feed(300, flow=0.1 / (1 - 0.9 * np.cos(2 * np.pi * hour / 24)))
         assert site.history.get_detector_flags(site.now) == {}
+
+
+def test_jam_on_a_single_road_is_learned():
+    site = Region("speed").site
+    history = History(site.history.parameters, site.ids[:8])
+    site.now -= 3 * DAY_S
+    for duration_s, factor in ((3 * DAY_S, 1), (HOUR_S, 0.4), (HOUR_S, 1)):
+        history.add_readings(site.generate_readings(duration_s, speed=factor))
+        site.now += duration_s
+    assert not np.isnan(history.read_means(NOON + np.arange(0, 2 * HOUR_S, 300))).any()
+
+
+@pytest.mark.parametrize(("unit", "flag"), [(0.2, "implausible"), (0.4, "undecided")])
+def test_fractional_counts_prove_only_a_known_unit(unit, flag):
+    region = Region()
+    region.feed(HOUR_S, is_shared=False, unit=unit)
+    assert list(region.predict().detector_flags) == [flag]

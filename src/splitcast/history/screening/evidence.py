@@ -10,7 +10,8 @@ from splitcast.history.ring import Ring
 from splitcast.region.manifest import Quantity
 
 COUNTING_PERIODS_S = (30, 60, 300, 900, 3600)  # that feeds state counts or rates for
-MAX_FACTOR_ERROR = math.log(2)  # between a shift and the unit factor that explains it
+# Between a shift and the unit factor that explains it. Multiples of a larger factor are rarer.
+MAX_RISE_ERROR, MAX_DROP_ERROR = math.log(2), math.log(1.4)
 MIN_MULTIPLE_SHARE = 0.85
 MIN_MULTIPLE_NATS = 12.0  # negative log probability that so many counts are multiples by chance
 # Flow is proportional to occupancy times speed.
@@ -24,7 +25,8 @@ def find_rescaling(
     counts = flows.read_rows(np.array([row]))
     counts = counts[counts > 0]
     for factor in (period_s / interval_s for period_s in COUNTING_PERIODS_S):
-        if factor == 1 or abs(math.log(factor) - offset) > MAX_FACTOR_ERROR or not len(counts):
+        max_error = MAX_RISE_ERROR if factor > 1 else MAX_DROP_ERROR
+        if factor == 1 or abs(math.log(factor) - offset) > max_error or not len(counts):
             continue
         if _compute_whole_share(counts / factor) < MIN_MULTIPLE_SHARE:
             continue

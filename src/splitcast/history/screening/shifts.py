@@ -22,7 +22,7 @@ from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.region.manifest import Quantity
 
 MIN_DETECTORS = 3
-MIN_DETECTORS_FOR_DEAD_FEED = 12  # fewer may all lie on one closed road
+MIN_NETWORK_DETECTORS = 12  # fewer may all lie on one road that is closed or jammed
 MIN_TYPICAL_COUNT = 2.0  # the ratio of a smaller count is mostly noise
 # Divided by the root of the expected count: 6 deviations of the step between two Poisson medians.
 NOISE_STEP = 10.0
@@ -240,7 +240,10 @@ class ShiftFinder:
         is_drop = (
             level < min(before, baseline) - down
             and sample.upper_level < before - down / 2
-            and (level > baseline + DEAD_LEVEL or self._is_dead(sample, baseline))
+            and (
+                sample.detector_count >= MIN_NETWORK_DETECTORS
+                or (self._is_count and level > baseline + DEAD_LEVEL)
+            )
         )
         if is_rise or is_drop:
             return Shift(sample.row, baseline)
@@ -272,7 +275,8 @@ class ShiftFinder:
         if offset > 0:
             is_impossible = is_unit_sized and votes <= 0
         else:
-            is_impossible = self._is_dead(sample, baseline) and mean_offset < 0.85 * DEAD_LEVEL
+            is_impossible = offset < DEAD_LEVEL and mean_offset < 0.85 * DEAD_LEVEL
+            is_impossible &= sample.detector_count >= MIN_NETWORK_DETECTORS
         is_wrong = is_rescaled or (is_impossible and not sample.is_declared)
         return Shift(
             first_row,
@@ -309,10 +313,6 @@ class ShiftFinder:
             has_ended = step_back > min(0.6 * size, step) and offset < 0.75 * step
         is_proven = has_ended and shift.is_rescaled and is_rise
         return has_ended and not (is_proven and self._is_rescaled(sample.row, sample.row, size))
-
-    def _is_dead(self, sample: _Sample, baseline: float) -> bool:
-        is_large = sample.detector_count >= MIN_DETECTORS_FOR_DEAD_FEED
-        return is_large and sample.level < baseline + DEAD_LEVEL
 
     def _is_rescaled(self, row: int, first_row: int, offset: float) -> bool:
         flows, prior_rows = self._readings[self._quantity], self._find_prior_rows(first_row)
