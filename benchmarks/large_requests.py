@@ -1,4 +1,4 @@
-"""POST 8 MB bodies to a running site while a live feed posts, and report its peak memory.
+"""POST 8 MB bodies to a running site while a live feed posts, and report its worker's peak memory.
 
 python -m benchmarks.large_requests
 """
@@ -48,8 +48,9 @@ def read_peak_mib(pid):
 
 
 def measure_request(site, detector_id, content_type, body, request_count):
-    Path(f"/proc/{site.pid}/clear_refs").write_text("5")  # resets the peak
-    memory, live, forecasts = psutil.Process(site.pid).memory_full_info(), [], []
+    (worker,) = psutil.Process(site.pid).children()
+    Path(f"/proc/{worker.pid}/clear_refs").write_text("5")  # resets the peak
+    memory, live, forecasts = worker.memory_full_info(), [], []
     with ThreadPoolExecutor(request_count) as executor:
         arguments = (site, "/v1/readings", body, content_type)
         futures = [executor.submit(time_request, *arguments) for _ in range(request_count)]
@@ -62,7 +63,7 @@ def measure_request(site, detector_id, content_type, body, request_count):
     return (
         f"{[response.status for response, _ in results]} in {max(s for _, s in results):.2f} s, "
         f"private memory {memory.uss >> 20} -> peak "
-        f"{read_peak_mib(site.pid) - (memory.rss - memory.uss >> 20)} MiB, "
+        f"{read_peak_mib(worker.pid) - (memory.rss - memory.uss >> 20)} MiB, "
         f"live feed {sorted({response.status for response, _ in live})} within "
         f"{max(s for _, s in live):.2f} s, forecasts within {max(s for _, s in forecasts):.2f} s"
         f"\n  {results[0][0].body[:110].decode()}"

@@ -4,6 +4,7 @@ SITE_IDS defaults to all local sites; the others are ignored. full-disk and stal
 file system of REGION_DIRECTORY, which must be a dedicated mount without RECORD_DIRECTORY on it.
 """
 
+import os
 import shutil
 import socket
 import time
@@ -22,7 +23,7 @@ from verification.harness.disk_scenarios import (
     get_state_directory,
     revert_state,
 )
-from verification.harness.processes import pause_processes
+from verification.harness.processes import kill_processes, pause_processes
 from verification.harness.supervisor import SupervisedProcess
 from verification.harness.volume import allocate_space
 from verification.record import Fault, append_events
@@ -36,11 +37,8 @@ REFILL_PERIOD_S = 0.5
 def restart_sites(sites: list[Site]) -> Iterator[None]:
     """SIGKILL sites, and suspend their supervisor until the context exits."""
     processes = [SupervisedProcess(site.pid) for site in sites]
-    with pause_processes([processes[0].ppid()]):
-        for process in processes:
-            process.kill()
-        for process in processes:
-            process.wait()
+    with pause_processes([processes[0].ppid()], os.kill):
+        kill_processes(processes)
         yield
 
 

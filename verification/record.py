@@ -118,8 +118,8 @@ class Fault(msgspec.Struct, frozen=True):
     """One fault window. end is when it was lifted: SIGCONT, process start, heal, disk repaired.
 
     kind is one of pause, kill, power_loss, partition, network, reconfiguration, old_disk,
-    empty_disk, restore (which keeps the readings), full_disk and stalled_disk. site_ids are the
-    sites it hit; for a partition, those of one side. A fault of replicas has the kind minority
+    empty_disk, restore (which keeps the readings), full_disk, stalled_disk and worker. site_ids are
+    the sites it hit; for a partition, those of one side. A fault of replicas has the kind minority
     (the site must go on), replica_disk (likewise; the replica starts empty at end) or majority.
     Entries with the same name form one fault whose times differ from site to site.
     """

@@ -1,14 +1,38 @@
 """Signals to a whole site: its server, whose pid is the site's, and the server's descendants."""
 
 import os
+import time
 from contextlib import suppress
 
 import psutil
 
+EXIT_TIMEOUT_S = 60.0
+
+
+def list_descendants(pid: int) -> list[psutil.Process]:
+    """Unlike psutil's `children`, this reads no other process's entry, of which there are 800."""
+    descendants = []
+    with suppress(OSError, psutil.NoSuchProcess), open(f"/proc/{pid}/task/{pid}/children") as file:
+        for child_pid in map(int, file.read().split()):
+            descendants += [psutil.Process(child_pid), *list_descendants(child_pid)]
+    return descendants
+
 
 def signal_site(pid: int, signal_number: int) -> None:
     """The server comes first, so that it cannot replace a worker that is stopped alone."""
+    descendants = list_descendants(pid)
     os.kill(pid, signal_number)
-    with suppress(psutil.NoSuchProcess):
-        for process in psutil.Process(pid).children(recursive=True):
+    for process in {*descendants, *list_descendants(pid)}:
+        with suppress(psutil.NoSuchProcess):
             process.send_signal(signal_number)
+
+
+def wait_for_exit(processes: list[psutil.Process]) -> None:
+    """An orphan has ended once it is a zombie without other threads, whoever reaps it."""
+    deadline = time.monotonic() + EXIT_TIMEOUT_S
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            while process.status() != psutil.STATUS_ZOMBIE or process.num_threads() > 1:
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"process {process.pid} has outlived its server")
+                time.sleep(0.01)

@@ -21,7 +21,7 @@ from benchmarks.reference_load.deployment import (
     run_splitcast,
     wait_until_joint,
 )
-from benchmarks.reference_load.measurement import measure_region
+from benchmarks.reference_load.measurement import RECOVERY_S, SURGE_S, measure_region
 from benchmarks.reference_load.report import format_summary, format_table, meets_service_level
 from splitcast.cli.cluster import parse_cpu_list
 
@@ -34,6 +34,12 @@ from splitcast.cli.cluster import parse_cpu_list
 @click.option("--uneven", is_flag=True, help="Give a new region hubs, leaves and large sites.")
 @click.option(
     "--restart", "restart_fraction", default=0.0, help="Fraction of sites to kill under load."
+)
+@click.option(
+    "--surge",
+    "surge_factor",
+    default=1.0,
+    help=f"Multiple of the rate for {SURGE_S:g} s, until {RECOVERY_S:g} s before the load.",
 )
 @click.option("--site-cpus", type=parse_cpu_list, metavar="LIST", help="Default: the other CPUs.")
 @click.option(
@@ -54,6 +60,7 @@ def main(
     https,
     uneven,
     restart_fraction,
+    surge_factor,
     site_cpus,
     client_cpus,
     start_cpus,
@@ -95,7 +102,7 @@ def main(
         time.sleep(warmup_s)
         record_directory = record_directory or temporary_directory / "record"
         figures |= measure_region(
-            region, workload, idle_s, site_cpus, record_directory, restart_fraction
+            region, workload, idle_s, site_cpus, record_directory, restart_fraction, surge_factor
         )
         if feed.poll() is not None:
             raise click.ClickException(f"the feed exited: {log_path.read_text()}")

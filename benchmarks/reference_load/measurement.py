@@ -1,8 +1,11 @@
 """Measure a running region under load."""
 
 import random
+import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
 from urllib.parse import quote
@@ -23,20 +26,23 @@ from verification.client import SiteClient
 from verification.latency import build_histogram, summarize_histogram
 from verification.record import NEIGHBOR_UNUSED, RECORDED_NEIGHBOR_COUNT, StatusPoll
 from verification.region import Region, Site
+from verification.signals import list_descendants
 
 FRESHNESS_PROBE_COUNT = 20
 FRESHNESS_TIMEOUT_S = 10.0
+SURGE_S, RECOVERY_S = 30.0, 5.0
 
 
 @dataclass(frozen=True)
 class SiteSample:
     status: StatusPoll
     cpu_s: float
+    server_cpu_s: float
+    written_bytes: int
 
 
 def list_processes(site: Site) -> list[psutil.Process]:
-    process = psutil.Process(site.pid)
-    return [process, *process.children(recursive=True)]
+    return [psutil.Process(site.pid), *list_descendants(site.pid)]
 
 
 def sample_site(site: Site, processes: list[psutil.Process]) -> SiteSample:
@@ -44,7 +50,9 @@ def sample_site(site: Site, processes: list[psutil.Process]) -> SiteSample:
         status = client.poll_status()
     if status is None:
         raise click.ClickException(f"site {site.site_id} did not answer GET /v1/status")
-    return SiteSample(status, sum(sum(process.cpu_times()[:2]) for process in processes))
+    cpu_s = [sum(process.cpu_times()[:2]) for process in processes]
+    written_bytes = sum(process.io_counters().write_bytes for process in processes)
+    return SiteSample(status, sum(cpu_s), cpu_s[0], written_bytes)
 
 
 def read_busy_time_s(cpus: list[int]) -> float:
@@ -53,28 +61,32 @@ def read_busy_time_s(cpus: list[int]) -> float:
     return sum(time.monotonic() - times[cpu].idle - times[cpu].iowait for cpu in cpus)
 
 
-def measure_freshness_s(site: Site, interval_s: int, delay_s: float) -> float:
-    """Correct a detector's last 15 readings; time the acknowledgment to the forecast's change."""
+def measure_freshness_s(site: Site, interval_s: int, delay_s: float) -> tuple[float, float]:
+    """Correct a detector's last 15 readings.
+
+    Return the time to the forecast's change, from the acknowledgment and from the request.
+    """
     time.sleep(delay_s)
     detector_id = random.choice(site.detectors)
     path = f"/v1/forecast?detectors={quote(detector_id, safe='')}"
     with SiteClient(site) as client:
         status, reply = client.send_request(path)
         if status != 200:
-            return FRESHNESS_TIMEOUT_S
+            return FRESHNESS_TIMEOUT_S, FRESHNESS_TIMEOUT_S
         before = reply["forecasts"][detector_id][0]
         origin = int(time.time()) // interval_s * interval_s
         level = before / 5 if before > 25 else before + 40
         flows = {origin - age * interval_s: round(level) + age % 3 for age in range(1, 16)}
+        post_time = time.monotonic()
         if client.post_readings(detector_id, flows)[1].get("accepted") != len(flows):
-            return FRESHNESS_TIMEOUT_S
+            return FRESHNESS_TIMEOUT_S, FRESHNESS_TIMEOUT_S
         start = time.monotonic()
         while time.monotonic() < start + FRESHNESS_TIMEOUT_S:
             status, reply = client.send_request(path)
             if status == 200 and abs(reply["forecasts"][detector_id][0] - before) >= 1:
                 break
             time.sleep(0.02)
-        return time.monotonic() - start
+        return time.monotonic() - start, time.monotonic() - post_time
 
 
 def get_neighbor_use(timeline: Timeline, site_ids: set[str]) -> float:
@@ -96,18 +108,55 @@ def summarize_samples(region: Region, before: list[SiteSample], after: list[Site
         )
         for name in ("received_at", "update_count", "gradients_applied", "peer_bytes_sent")
     )
-    cpu_s = np.array([last.cpu_s - first.cpu_s for first, last in pairs])
+    cpu_s, server_cpu_s, written_bytes = (
+        np.array([getattr(last, name) - getattr(first, name) for first, last in pairs])
+        for name in ("cpu_s", "server_cpu_s", "written_bytes")
+    )
     slots = durations_s / region.step_period_s
-    scheduled_gradients = slots @ [len(site.neighbors) for site in region.sites]
+    degrees = [len(site.neighbors) for site in region.sites]
+    scheduled_gradients = slots @ degrees
     return {
         "slowest_site_update_fraction": (updates / slots).min(),
         "updates_per_s": (updates / durations_s).sum(),
         "gradient_fraction": gradients.sum() / scheduled_gradients if scheduled_gradients else 1.0,
+        "gradient_fraction_of_updates": gradients.sum() / max(1, updates @ degrees),
+        "max_status_s": max(each.status.received_at - each.status.sent_at for each in after),
+        "server_cores_used": (server_cpu_s / durations_s).sum(),
+        "written_gb_per_day": (written_bytes / durations_s).mean() * 86400 / 1e9,
         "cores_used": (cpu_s / durations_s).sum(),
         "cpu_ms_per_update": 1000 * cpu_s.sum() / max(1, updates.sum()),
         "mean_peer_bytes_per_s": (peer_bytes / durations_s).mean(),
         "max_peer_bytes_per_s": (peer_bytes / durations_s).max(),
     }
+
+
+@contextmanager
+def generate_surge(region: Region, workload: Workload, factor: float) -> Iterator[dict]:
+    """Enter just before the recovery from a surge ends. The plain rate continues until then."""
+    figures = {}
+    if factor == 1:
+        yield figures
+        return
+    start = time.time() + 3  # after the connections are open
+    phases = {
+        "plain": (workload.rate, SURGE_S + RECOVERY_S),
+        "surge": ((factor - 1) * workload.rate, SURGE_S),
+    }
+    with tempfile.TemporaryDirectory() as directory:
+        with ExitStack() as stack, ThreadPoolExecutor() as executor:
+
+            def start_phase(name: str) -> None:
+                rate, duration_s = phases[name]
+                phase = replace(
+                    workload, rate=rate, duration_s=duration_s, start_at=start, name=name
+                )
+                stack.enter_context(generate_load(region, phase, Path(directory)))
+
+            list(executor.map(start_phase, phases))
+            time.sleep(max(start + SURGE_S + RECOVERY_S - 0.5 - time.time(), 0))
+            yield figures
+        latency = summarize_histogram(build_histogram(load_timeline(Path(directory)).requests))
+    figures |= {"surge_p99_ms": latency["p99_ms"], "surge_error_count": latency["error_count"]}
 
 
 def measure_region(
@@ -117,6 +166,7 @@ def measure_region(
     site_cpus: list[int],
     record_directory: Path,
     restart_fraction: float = 0.0,
+    surge_factor: float = 1.0,
 ) -> dict:
     """Measure idle_s seconds without forecast requests, and then workload.
 
@@ -136,6 +186,7 @@ def measure_region(
     idle_figures = summarize_samples(region, idle_samples, sample_sites())
     probed_sites = random.sample(region.sites, min(FRESHNESS_PROBE_COUNT, len(region.sites)))
     with (
+        generate_surge(whole_region, workload, surge_factor) as surge_figures,
         generate_load(whole_region, workload, record_directory) as load,
         ThreadPoolExecutor(len(probed_sites) + 1) as executor,
     ):
@@ -154,16 +205,19 @@ def measure_region(
     timeline = load_timeline(record_directory)
     requests = timeline.requests[np.isin(timeline.requests["site_index"], indexes)]
     latency = summarize_histogram(build_histogram(requests))
+    max_freshness_s, max_post_to_forecast_s = np.max(list(freshness_s), axis=0)
     findings = list(check_responses(timeline))
     return {
         **latency,
+        **surge_figures,
         **summarize_restart(timeline.requests, killed_indexes, kill.result()),
         **summarize_samples(region, before, after),
         "error_fraction": latency["error_count"] / max(1, latency["request_count"]),
         "neighbor_use_fraction": get_neighbor_use(
             timeline, {site.site_id for site in region.sites}
         ),
-        "max_freshness_s": max(freshness_s),
+        "max_freshness_s": float(max_freshness_s),
+        "max_post_to_forecast_s": float(max_post_to_forecast_s),
         "violation_count": sum(finding.violation_count for finding in findings),
         "violations": [f"{f.description}: {example}" for f in findings for example in f.examples],
         "busy_site_cores": busy_cores,

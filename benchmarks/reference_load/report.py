@@ -35,9 +35,18 @@ SECTIONS = {
         Row("p99.9", "p999_ms", "{:.2f} ms"),
         Row("maximum", "max_ms", "{:.2f} ms"),
         Row("p99 of the worst site", "worst_site_p99_ms", "{:.2f} ms"),
+        Row("p99 during the surge", "surge_p99_ms", "{:.2f} ms"),
+        Row("errors during the surge", "surge_error_count", "{:,}"),
+        Row("slowest status request", "max_status_s", "{:.3f} s", "<=", 1),
+        Row("post to forecast, worst probe", "max_post_to_forecast_s", "{:.2f} s", "<=", 5),
+    ],
+    "Training": [
+        Row("saved updates of all sites", "updates_per_s", "{:.0f}/s"),
+        Row("gradients applied, of those updates", "gradient_fraction_of_updates", "{:.1%}"),
     ],
     "Resources": [
         Row("cores used by site processes", "cores_used", "{:.2f}", "<=", 4),
+        Row("of these, by the servers", "server_cores_used", "{:.2f}"),
         Row("busy site CPUs, all processes and kernel", "busy_site_cores", "{:.2f}"),
         Row("cores used without requests", "idle_cores_used", "{:.2f}"),
         Row(
@@ -48,8 +57,9 @@ SECTIONS = {
             2.5,
         ),
         Row("CPU per saved update, with requests", "cpu_ms_per_update", "{:.2f} ms"),
+        Row("disk writes per site", "written_gb_per_day", "{:.1f} GB/day"),
         Row("PSS per site, mean", "mean_pss_mb", "{:.1f} MB"),
-        Row("PSS per site, maximum", "max_pss_mb", "{:.1f} MB", "<=", 100),
+        Row("PSS per site, maximum", "max_pss_mb", "{:.1f} MB", "<=", 75),
         Row("peer traffic by own count, mean", "mean_peer_bytes_per_s", "{:,.0f} B/s"),
         Row(
             "peer traffic by own count, maximum",

@@ -19,7 +19,7 @@ MAX_P99_MS = 10.0
 LATE_SEND_DELAY_US = 1000
 FAILURE_EXAMPLE_COUNT = 4
 NETWORK_KINDS = ("partition", "network", "reconfiguration")  # sites must serve and train
-DISK_KINDS = ("full_disk", "stalled_disk")  # the sites must keep serving
+SERVING_KINDS = ("full_disk", "stalled_disk", "worker")  # the sites must keep serving
 
 
 @dataclass(frozen=True)
@@ -180,8 +180,10 @@ def check_faults(reports: list[FaultReport]) -> Iterator[Finding]:
     """Findings labeled "target" depend on the hardware; they are no promises."""
     training = Finding("P8", "healthy sites keep 95% of their update rate during each fault")
     serving = Finding("P8", "healthy sites answer every request during each fault")
-    disk = Finding("target", "a site with a full or stalled disk answers every forecast request")
-    writes = Finding("target", "a probe write to a full or stalled disk gets 200, 503 or 507")
+    disk = Finding(
+        "target", "a site whose disk or worker has failed answers every forecast request"
+    )
+    writes = Finding("target", "a probe write to such a site gets 200, 503 or 507")
     tail = Finding("target", "healthy sites hold p99 <= 10 ms during each fault")
     restart = Finding("target", "a restarted site serves within 5 s")
     joint = Finding("target", "affected sites train and are joint within 10 s")
@@ -198,7 +200,7 @@ def check_faults(reports: list[FaultReport]) -> Iterator[Finding]:
         if report.kind in RESTART_KINDS:
             delay_s = report.serving_delay_s
             restart.add_results(name, [delay_s], [delay_s > MAX_SERVING_DELAY_S])
-        if report.kind in DISK_KINDS:
+        if report.kind in SERVING_KINDS:
             affected = report.affected_requests
             disk.add_results(name, [affected], [affected["error_count"] > 0])
             statuses = report.affected_write_statuses

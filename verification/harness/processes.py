@@ -3,14 +3,14 @@
 import os
 import signal
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager
 from pathlib import Path
 
 from verification.harness.commands import SPLITCAST, start_process
 from verification.harness.network import Network
 from verification.region import Site, list_replicas
-from verification.signals import signal_site
+from verification.signals import list_descendants, signal_site, wait_for_exit
 
 KEY_LOG_FILE = "tls-keys.log"
 
@@ -66,18 +66,21 @@ class SiteProcesses:
 
 
 @contextmanager
-def pause_processes(pids: list[int]) -> Iterator[None]:
+def pause_processes(pids: list[int], send_signal: Callable = signal_site) -> Iterator[None]:
     for pid in pids:
-        signal_site(pid, signal.SIGSTOP)
+        send_signal(pid, signal.SIGSTOP)
     try:
         yield
     finally:
         for pid in pids:
-            signal_site(pid, signal.SIGCONT)
+            send_signal(pid, signal.SIGCONT)
 
 
 def kill_processes(processes: list[subprocess.Popen]) -> None:
+    """Kill the servers alone, and wait until their workers have ended with them."""
+    workers = [worker for process in processes for worker in list_descendants(process.pid)]
     for process in processes:
         process.kill()
     for process in processes:
         process.wait()
+    wait_for_exit(workers)

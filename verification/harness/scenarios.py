@@ -1,9 +1,15 @@
 """The faults that a run can inject. Each scenario returns once it has lifted its fault."""
 
+import os
+import random
+import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
+
+import psutil
 
 from verification.harness import disk_scenarios, replica_scenarios
 from verification.harness.deployment import Deployment, select_sites
@@ -16,9 +22,11 @@ from verification.harness.operator_scenarios import (
 )
 from verification.harness.processes import pause_processes
 from verification.region import Site
+from verification.signals import list_descendants
 
 DELAY_SPIKE_COUNT = 3
 DELAY_SPIKE_GAP_S = 10.0
+WORKER_FAULT_GAP_S = 7.0
 
 Selector = Callable[[Deployment], list[Site]]
 
@@ -81,6 +89,34 @@ def kill_sites(select: Selector, deployment: Deployment, duration_s: float) -> N
         time.sleep(duration_s)
 
 
+def signal_workers(signal_number: int, deployment: Deployment, duration_s: float) -> None:
+    """Hit each worker and its successors, at random points of their start and of their steps."""
+    sites = select_tenth(deployment)
+    with deployment.record_fault("worker", sites):
+        for pid in iterate_random_turns(deployment, sites, duration_s):
+            for worker in list_descendants(pid):
+                with suppress(psutil.NoSuchProcess):
+                    worker.send_signal(signal_number)
+
+
+def pause_servers(deployment: Deployment, duration_s: float) -> None:
+    """The workers go on saving steps and sending embeddings."""
+    sites = select_tenth(deployment)
+    pids = [deployment.processes.get_process(site).pid for site in sites]
+    with deployment.record_fault("pause", sites), pause_processes(pids, os.kill):
+        time.sleep(duration_s)
+
+
+def iterate_random_turns(
+    deployment: Deployment, sites: list[Site], duration_s: float
+) -> Iterator[int]:
+    """Yield each site's pid about every WORKER_FAULT_GAP_S."""
+    generator, deadline = random.Random(deployment.scenario_name), time.monotonic() + duration_s
+    while time.monotonic() < deadline:
+        time.sleep(generator.uniform(0, 2 * WORKER_FAULT_GAP_S / len(sites)))
+        yield deployment.processes.get_process(generator.choice(sites)).pid
+
+
 def upgrade_sites(select: Selector, deployment: Deployment, duration_s: float) -> None:
     """Restart sites from the installed package instead of --source."""
     deployment.processes.set_source(None)
@@ -123,6 +159,9 @@ SCENARIOS = {
     "pause-tenth": Scenario(partial(pause_sites, select_tenth), 60),
     "pause-all": Scenario(partial(pause_sites, select_all), 90),
     "pause-machine": Scenario(pause_machine, 90),
+    "pause-servers": Scenario(pause_servers, 20),
+    "pause-workers": Scenario(partial(signal_workers, signal.SIGSTOP), 40),
+    "kill-workers": Scenario(partial(signal_workers, signal.SIGKILL), 40),
     "kill-hub": Scenario(partial(kill_sites, select_hub), 0),
     "kill-tenth": Scenario(partial(kill_sites, select_tenth), 10),
     "kill-all": Scenario(partial(kill_sites, select_all), 2),
