@@ -34,8 +34,8 @@ class StoreRemovedError(SplitcastError):
         )
 
 
-class NoMajorityError(StorageError):
-    """Too few of the site's replicas answered. The change may still take effect."""
+class ReplicaUnavailableError(StorageError):
+    """This replica has no majority, or is behind. A change may still take effect."""
 
 
 class WorkerUnavailableError(StorageError):

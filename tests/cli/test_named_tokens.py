@@ -12,6 +12,7 @@ from splitcast.region.site_configuration import read_settings, write_settings
 @pytest.fixture
 def invoke_command(tmp_path):
     write_settings(tmp_path, create_settings(site_id="a", peer_port=1, api_port=2))
+    (tmp_path / "identity.pem").touch()  # commands lock it
     return lambda command, *arguments: CliRunner().invoke(command, [str(tmp_path), *arguments])
 
 

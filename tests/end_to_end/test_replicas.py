@@ -151,15 +151,18 @@ def test_lost_majority_needs_the_recovery_command(tmp_path, timestamp):
         step = get_json(survivor, "/v1/forecast")["step"]
         for replica in (trainer, *followers):
             kill_replica(replica)
-        csv_path = write_readings(tmp_path / "queued.csv", timestamp + 600, 43)
-        assert "queued" in run_command("site", "import", survivor.directory, csv_path).stderr
+        csv_path = write_readings(tmp_path / "later.csv", timestamp + 600, 43)
+        for command, argument in (("import", csv_path), ("block", "b")):
+            refused = run_command("site", command, survivor.directory, argument, check=False)
+            assert "nothing was changed" in refused.stderr
         assert run_command("replica", "recover", survivor.directory, check=False).returncode == 1
         run_command("replica", "recover", survivor.directory, "--yes")
         for replica in (trainer, survivor):  # the former one can no longer reach the survivor
             stack.enter_context(start_command("site", "run", replica.directory))
         assert wait_until_mode(survivor, "joint")["step"] > step
         assert get_role(trainer) == "unreachable"
-        wait_until(lambda: ",a1,43" in export_readings(survivor))
+        run_command("site", "import", survivor.directory, csv_path)
+        assert ",a1,43" in export_readings(survivor)
         assert ",a0,42" in export_readings(survivor)
 
 

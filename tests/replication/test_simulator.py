@@ -1,19 +1,24 @@
 """The simulator passes the protocol, and catches each safeguard's removal."""
 
 import inspect
-import sys
 import textwrap
 
 import pytest
 
+from splitcast.replication import handover, log
+from splitcast.replication.access import AccessGrantor
+from splitcast.replication.applier import Applier
+from splitcast.replication.core import ReplicaCore
 from splitcast.replication.follower import Follower
+from splitcast.replication.handover import Succession
 from splitcast.replication.leader import Leader
 from splitcast.replication.leases import LeaseGrantor, LeaseHolder
 from splitcast.replication.node import Node
+from splitcast.replication.requests import Requests
 from splitcast.simulation.replicas.schedule import generate_schedule
 from splitcast.simulation.replicas.simulator import run_schedule
 
-# name: (class, method, source text, replacement, first seed to try).
+# name: (class or module, function, source text, replacement, first seed to try).
 # After a change of the protocol, run with -rP and enter the printed seeds, to keep this quick.
 BROKEN_BUILDS = {
     "no_lease_wait_in_election": (
@@ -21,7 +26,7 @@ BROKEN_BUILDS = {
         "_make_promise",
         "now + self._timing.lease_s",
         "now + 0.3",
-        2,
+        10,
     ),
     "no_lease_wait_in_switch": (LeaseGrantor, "advance_switch", "not self._grants or", "1 or", 0),
     "no_lease_wait_after_restart": (
@@ -29,7 +34,7 @@ BROKEN_BUILDS = {
         "__init__",
         "started_at + timing",
         "started_at - 9 + timing",
-        1051,
+        0,
     ),
     "no_revocation": (
         LeaseHolder,
@@ -38,18 +43,58 @@ BROKEN_BUILDS = {
         "generation, self.lease",
         0,
     ),
-    "no_fencing": (Node, "receive_message", "message.epoch == self.log.vote.epoch", "True", 44),
-    "no_drift_margin": (Leader, "_renew_lease", "* self._timing.drift_factor", "* 1.02", 220),
-    "minority_acknowledgment": (Leader, "_commit_entries", "get_majority_value(", "max(", 1),
+    "no_fencing": (Node, "receive_message", "message.epoch == self.log.vote.epoch", "True", 6),
+    "no_drift_margin": (Leader, "_renew_lease", "* self._timing.drift_factor", "* 1.02", 86),
+    "minority_acknowledgment": (Leader, "_commit_entries", "get_majority_value(", "max(", 11),
     "acknowledgment_before_write": (
         Follower,
         "build_acknowledgment",
         "min(self._matched_index, log.durable_index)",
         "self._matched_index",
-        917,
+        124,
     ),
-    "vote_without_admission": (Node, "get_standing", "self.log.vote.standing", "Standing(2)", 1426),
-    "no_restart_grace": (Node, "get_standing", "now < self._grace_end", "False", 766),
+    "vote_without_admission": (Node, "get_standing", "self.log.vote.standing", "Standing(2)", 186),
+    "no_restart_grace": (Node, "get_standing", "now < self._grace_end", "False", 391),
+    "no_compare_and_set": (
+        log,
+        "apply_change",
+        "change.expected_version != current.version",
+        "False",
+        6,
+    ),
+    "success_before_settlement": (
+        Requests,
+        "_find_change_status",
+        "if access.is_settled",
+        "if True",
+        0,
+    ),
+    "no_wait_for_outdated_leases": (AccessGrantor, "advance_state", "= holder.expiry", "= 0", 0),
+    "no_lease_wait_in_handover": (
+        Succession,
+        "take_handover",
+        "(leader.lease_expiry - now)",
+        "0",
+        4,
+    ),
+    "no_handover": (Succession, "_get_fault", "else fault", "else None", 93),
+    "no_clock_comparison": (handover, "find_wrong_clocks", "if agreeing", "if False", 273),
+    "no_merge_of_configuration": (
+        ReplicaCore,
+        "_merge_orphan",
+        "current.includes_history(orphan)",
+        "True",
+        9,
+    ),
+    "no_merge_of_readings": (Applier, "_plan_snapshot", "self._has_diverged(base)", "False", 9),
+    "no_merge_of_truncated_entries": (
+        Follower,
+        "_replaces_acknowledged_entry",
+        "return any(",
+        "return False and any(",
+        419,
+    ),
+    "no_new_era": (Node, "_count_votes", "is_verified_quorum(log.group, standings)", "True", 179),
     "input_expiry_from_arrival": (
         LeaseGrantor,
         "grant_lease",
@@ -74,7 +119,7 @@ def test_broken_build_is_caught(name, monkeypatch):
     owner, method_name, text, replacement, first_seed = BROKEN_BUILDS[name]
     source = textwrap.dedent(inspect.getsource(getattr(owner, method_name)))
     assert text in source
-    namespace = dict(vars(sys.modules[owner.__module__]))
+    namespace = dict(getattr(owner, method_name).__globals__)
     exec(source.replace(text, replacement), namespace)
     monkeypatch.setattr(owner, method_name, namespace[method_name])
     for seed in range(first_seed, first_seed + MAX_SEED_COUNT):

@@ -2,9 +2,10 @@ import random
 import shutil
 from contextlib import closing
 
-from splitcast.replication.log import VoteRecord, build_first_base
+from splitcast.replication.configuration import Change
+from splitcast.replication.log import StoreMark, VoteRecord, build_first_base
 from splitcast.replication.messages import Entry, Group, Standing, Step
-from splitcast.storage.replica_log import AppliedState, ReplicaLogStore
+from splitcast.storage.replica_log import ReplicaLogStore
 
 ADMITTED = VoteRecord(3, "r2", Standing.ADMITTED)
 
@@ -16,8 +17,8 @@ def list_entries(log):
 def test_stored_log_equals_the_log_in_memory(tmp_path):
     generator = random.Random(0)
     with closing(ReplicaLogStore(tmp_path)) as store:
-        store.reset_log(ADMITTED, build_first_base(Group()), AppliedState(1))
-        log, _ = store.load_log()
+        store.reset_log(ADMITTED, build_first_base(Group()), StoreMark(1))
+        log = store.load_log()
         for epoch in range(4, 100):
             log.commit_entries(generator.randint(log.commit_index, log.durable_index))
             log.drop_entries(generator.randint(log.base.index, log.commit_index))
@@ -25,25 +26,32 @@ def test_stored_log_equals_the_log_in_memory(tmp_path):
             for index in range(first_index, first_index + generator.randint(1, 4)):
                 parts = (b"constant", b"", generator.randbytes(5000))
                 step = Step(index, b"forecast", parts) if generator.random() < 0.7 else None
-                log.put_entry(index, Entry(epoch, b"%d" % index, step=step))
+                change = Change("", log.configuration.version, {f"key{index % 7}": b"%d" % index})
+                log.put_entry(index, Entry(epoch, b"%d" % index, step=step, change=change))
             store.write_log(log.take_write())
             log.confirm_write()
-            stored, _ = store.load_log()
+            stored = store.load_log()
             assert (stored.vote, stored.base) == (ADMITTED, log.base)
+            assert (stored.commit_index, stored.configuration) == (
+                log.commit_index,
+                log.configuration,
+            )
             assert list_entries(stored) == list_entries(log)
     assert (tmp_path / "replication" / "data.mdb").stat().st_size < 400_000  # parts are deleted
 
 
 def test_copied_state_is_suspect_until_it_is_admitted_again(tmp_path):
     with closing(ReplicaLogStore(tmp_path / "state")) as store:
-        store.reset_log(ADMITTED, build_first_base(Group()), AppliedState(1))
+        store.reset_log(ADMITTED, build_first_base(Group()), StoreMark(1))
     shutil.copytree(tmp_path / "state", tmp_path / "copy")
     (tmp_path / "state").rename(tmp_path / "moved")
+    for path in (tmp_path / "moved").rglob("*"):
+        path.chmod(0o700)  # which changes its ctime
     with closing(ReplicaLogStore(tmp_path / "moved")) as store:
-        assert store.load_log()[0].vote == ADMITTED
+        assert store.load_log().vote == ADMITTED
     for _ in range(2):
         with closing(ReplicaLogStore(tmp_path / "copy")) as store:
-            log, _ = store.load_log()
+            log = store.load_log()
             assert log.vote.standing is Standing.SUSPECT
             log.put_entry(log.last_index + 1, Entry(3))
             store.write_log(log.take_write())

@@ -129,6 +129,7 @@ class FakeBackend:
         self.forecast_call_count = 0
         self.forecast_future = None
         self.is_outdated = False
+        self.is_access_current = True
         self.store_call_count = 0
         self.stored_blocks = []
         self.storage_error = None
@@ -154,6 +155,12 @@ class FakeBackend:
 
     def get_tags(self):
         return Tags.from_forecast(self.get_forecast())
+
+    def has_current_access(self):
+        return self.is_access_current
+
+    def wait_for_access(self):
+        return None
 
     def wait_for_forecast(self):
         return self.forecast_future

@@ -47,6 +47,12 @@ class ServingBackend(Protocol):
     def wait_for_forecast(self) -> asyncio.Future[None] | None:
         """Without a forecast, requests wait for the returned future. With None they get 503."""
 
+    def has_current_access(self) -> bool:
+        """Return False while a replica may lack a change of the tokens."""
+
+    def wait_for_access(self) -> asyncio.Future[None] | None:
+        """Like `wait_for_forecast`, for requests that arrive without current access settings."""
+
     def is_forecast_outdated(self) -> bool:
         """Return whether no worker has renewed the forecast, and its origin is 2 intervals old."""
 

@@ -11,7 +11,7 @@ import msgspec
 
 from splitcast.errors import (
     InputError,
-    NoMajorityError,
+    ReplicaUnavailableError,
     SplitcastError,
     StorageError,
     StoreRemovedError,
@@ -66,7 +66,7 @@ def encode_error_response(error: BaseException) -> bytes:
         status, headers = error.status, error.headers
     elif isinstance(error, InputError):
         status = HTTPStatus.BAD_REQUEST
-    elif isinstance(error, NoMajorityError | WorkerUnavailableError):
+    elif isinstance(error, ReplicaUnavailableError | WorkerUnavailableError):
         status, headers = HTTPStatus.SERVICE_UNAVAILABLE, RETRY_HEADER
     elif isinstance(error, StorageError | StoreRemovedError):
         status, headers = HTTPStatus.INSUFFICIENT_STORAGE, RETRY_HEADER

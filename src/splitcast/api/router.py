@@ -20,6 +20,7 @@ from splitcast.api.limits import ApiCounters
 from splitcast.api.openapi import build_openapi_document
 from splitcast.api.request_parser import Request
 from splitcast.api.responses import (
+    RETRY_HEADER,
     HttpError,
     encode_error_response,
     encode_response,
@@ -33,6 +34,7 @@ MAX_LIVE_BODY_BYTES = 1 << 20  # a larger body has its own queue, so that the li
 BULK_TIMEOUT_FACTOR = 12
 MAX_CONCURRENT_POSTS = 8  # on a replicated site, each waits for a round trip
 RATE_ERROR_DELAY_S = 0.25  # a 429 costs as much as a forecast, so a prompt one would limit nothing
+DIAGNOSTIC_PATHS = (b"/v1/status", b"/metrics")
 
 Response = bytes | asyncio.Future[bytes] | Retry | EventStream
 
@@ -87,6 +89,10 @@ class Router:
         try:
             if request.method == b"OPTIONS":
                 return encode_options_response(self._find_methods(request))
+            if not self._backend.has_current_access() and self._find_endpoint(request).permission:
+                if future := self._backend.wait_for_access():
+                    return Retry(future)
+                self._require_diagnostic(request)
             endpoint = self._authorize_request(request)
             if request.grant and not request.grant.take_request():
                 return _delay_response(encode_error_response(request.grant.build_rate_error()))
@@ -114,18 +120,41 @@ class Router:
             raise build_not_found_error(request.path)
         return methods
 
-    def _authorize_request(self, request: Request) -> Endpoint:
+    def _find_endpoint(self, request: Request) -> Endpoint:
         methods = self._find_methods(request)
         if (endpoint := methods.get(request.method)) is None:
             allowed = b", ".join(methods)
             message = f"the method {request.method.decode()} is not allowed; use {allowed.decode()}"
             raise HttpError(HTTPStatus.METHOD_NOT_ALLOWED, message, b"Allow: %b\r\n" % allowed)
-        if endpoint.permission is not None:
+        return endpoint
+
+    def _authorize_request(self, request: Request) -> Endpoint:
+        if (endpoint := self._find_endpoint(request)).permission is not None:
             request.grant = self._verify_token(endpoint.permission, request)
         return endpoint
 
     def _verify_token(self, permission: Permission, request: Request) -> Grant:
-        return self._verifier.verify_header(request.headers.get(b"authorization", b""), permission)
+        header = request.headers.get(b"authorization", b"")
+        try:
+            return self._verifier.verify_header(header, permission)
+        except HttpError:
+            if header and not self._backend.has_current_access():  # the token may be a new one
+                raise self._build_access_error() from None
+            raise
+
+    def _require_diagnostic(self, request: Request) -> None:
+        """A replica without a majority tells its own operator why, and answers nothing else."""
+        if request.path not in DIAGNOSTIC_PATHS or self._verify_token("read", request).name:
+            raise self._build_access_error()
+
+    def _build_access_error(self) -> HttpError:
+        """Its message is public, so it has only the codes of the problems."""
+        codes = [each.code for each in self._backend.get_status().problem_details]
+        message = (
+            "this replica hears no majority of the site's replicas, so its access settings may be "
+            f"outdated; use another replica, and see `splitcast site doctor`: {', '.join(codes)}"
+        )
+        return HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
 
     def _submit_job(self, endpoint: Endpoint, request: Request) -> asyncio.Future[bytes]:
         start_job: StartJob = partial(self._backend.forward_request, request)

@@ -18,8 +18,9 @@ from splitcast.region.annotations import (
     remove_annotation,
 )
 from splitcast.region.site_configuration import load_site_configuration
-from splitcast.region.site_files import update_site_file
+from splitcast.region.site_files import transform_file
 from splitcast.site.history_loader import create_history_loader
+from splitcast.site.replica.editing import edit_site
 from splitcast.storage.readings import ReadingStore
 
 note_option = click.option("--note", default="", help="Free text to keep with it.")
@@ -69,7 +70,7 @@ def list_annotations(directory: Path) -> None:
 def delete_annotation(directory: Path, annotation_id: str) -> None:
     """Remove an annotation. Its readings are screened as if it had never existed."""
     transform = partial(remove_annotation, annotation_id=annotation_id)
-    update_site_file(load_site_configuration(directory).directory, ANNOTATIONS_FILE, transform)
+    edit_site(directory, partial(transform_file, name=ANNOTATIONS_FILE, transform=transform))
     click.echo(f"Removed {annotation_id}.")
 
 
@@ -85,7 +86,7 @@ def _add_annotation(directory: Path, detectors: str | None, **fields: Any) -> No
         loader = create_history_loader(configuration, store)
         loader.load_changes()
     annotation, transform = plan_annotation(request, loader.history)
-    update_site_file(directory, ANNOTATIONS_FILE, transform)
+    edit_site(directory, partial(transform_file, name=ANNOTATIONS_FILE, transform=transform))
     click.echo(f"Added {_format_annotation(annotation)}")
 
 

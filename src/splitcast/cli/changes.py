@@ -16,7 +16,7 @@ from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.local_time import parse_local_time
 from splitcast.region.readings import ReadingBlock
 from splitcast.region.site_configuration import SiteConfiguration, load_site_configuration
-from splitcast.site.replica.writer import CommandWriter
+from splitcast.site.replica.editing import ReadingWriter, update_replica_stores
 from splitcast.storage.changes import ChangePlanner, OperationWriter, run_operations
 from splitcast.storage.operations import Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
@@ -58,10 +58,14 @@ class ReadingEditor:
 
 
 @contextmanager
-def open_editor(configuration: SiteConfiguration) -> Iterator[ReadingEditor]:
+def open_editor(
+    configuration: SiteConfiguration, is_read_only: bool = False
+) -> Iterator[ReadingEditor]:
     interval_s = configuration.manifest.parameters.interval_s
+    if not is_read_only:  # before the store is opened, since a snapshot may replace it
+        update_replica_stores(configuration.directory)
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
-        writer = CommandWriter(configuration.directory, store)
+        writer = ReadingWriter(configuration.directory, store)
         yield ReadingEditor(configuration, store, writer.apply_operation)
 
 
@@ -87,7 +91,7 @@ def require_consent(action: str, option: str, is_given: bool) -> None:
 @click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 def list_changes(directory: Path, as_json: bool) -> None:
     """List the imports, deletions and overwriting posts that can be undone."""
-    with open_editor(load_site_configuration(directory)) as editor:
+    with open_editor(load_site_configuration(directory), is_read_only=True) as editor:
         changes = editor.store.list_changes()
     if as_json:
         entries = msgspec.to_builtins(changes)

@@ -13,11 +13,12 @@ from splitcast.region.membership import CARD_FILE, read_card
 from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import (
     API_CERTIFICATE_FILE,
+    SiteSettings,
     compute_fingerprint,
     generate_token,
     read_settings,
-    write_settings,
 )
+from splitcast.site.replica.editing import edit_settings, edit_site
 
 scope_argument = click.argument("scope", type=click.Choice(["read", "write", "operator"]))
 
@@ -42,12 +43,14 @@ def rotate_token(directory: Path, scope: str, keep_old: bool, finish: bool) -> N
     """Print a new read, write or operator token and revoke the old ones."""
     if keep_old and finish:
         raise click.UsageError("--keep-old and --finish are mutually exclusive")
-    settings = read_settings(directory)
-    old_tokens = getattr(settings, f"{scope}_tokens")
-    token = old_tokens[0] if finish and old_tokens else generate_token()
-    tokens = (token, *old_tokens) if keep_old else (token,)
-    write_settings(directory, replace(settings, **{f"{scope}_tokens": tokens}))
-    click.echo(token)
+    name = f"{scope}_tokens"
+
+    def replace_tokens(settings: SiteSettings) -> SiteSettings:
+        old_tokens = getattr(settings, name)
+        token = old_tokens[0] if finish and old_tokens else generate_token()
+        return replace(settings, **{name: (token, *old_tokens) if keep_old else (token,)})
+
+    click.echo(getattr(edit_settings(directory, replace_tokens), name)[0])
 
 
 @click.command()
@@ -56,10 +59,10 @@ def rotate_token(directory: Path, scope: str, keep_old: bool, finish: bool) -> N
 def rotate_certificate(directory: Path, finish: bool) -> None:
     """Replace the key that identifies the site to its neighbors."""
     if finish:
-        certificate = site_directory.finish_certificate_rotation(directory)
+        certificate = edit_site(directory, site_directory.finish_certificate_rotation)
         next_step = "Neighbors that join the new manifest stop trusting the old key."
     else:
-        certificate = site_directory.start_certificate_rotation(directory)
+        certificate = edit_site(directory, site_directory.start_certificate_rotation)
         next_step = "After this site and its neighbors have joined, repeat with --finish."
     click.echo(f"Fingerprint: {compute_fingerprint(certificate)}")
     click.echo(f"Send {directory / CARD_FILE} to the manifest's maintainer. {next_step}")

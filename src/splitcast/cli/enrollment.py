@@ -1,6 +1,7 @@
 """`splitcast site init`, `update`, `join`, `block` and `unblock`: a site's membership."""
 
 import sys
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -31,6 +32,7 @@ from splitcast.region.site_configuration import (
     write_settings,
 )
 from splitcast.region.topology_files import read_detectors
+from splitcast.site.replica.editing import edit_site
 
 DETECTORS_HELP = (
     "CSV of all the site's detectors: detector_id, optional latitude and longitude, and name, "
@@ -121,10 +123,14 @@ def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **ad
         changes |= card_fields
     if not changes:
         raise click.UsageError("pass --detectors, --advertise-host or --advertise-port")
-    update_card(directory, **changes)
-    if detectors:
-        write_detector_details(directory, details, changes["detectors"])
-    if read_card(directory / CARD_FILE) == previous_card:
+
+    def update_files(files: Path) -> SiteCard:
+        update_card(files, **changes)
+        if detectors:
+            write_detector_details(files, details, changes["detectors"])
+        return read_card(files / CARD_FILE)
+
+    if edit_site(directory, update_files) == previous_card:
         click.echo("The card is unchanged, so the manifest needs no change.")
         return
     click.echo(f"Send {directory / CARD_FILE} to the manifest's maintainer, then run `site join`.")
@@ -168,8 +174,7 @@ def join_region(directory: Path, manifest_path: Path, approve: tuple[str, ...], 
             )
         if yes or click.confirm(f"Approve {recipient.site_id} ({recipient.fingerprint})?"):
             selected.add(recipient.fingerprint)
-    install_manifest(directory, excerpt, selected)
-    _print_peers(directory)
+    _change_peers(directory, lambda files: install_manifest(files, excerpt, selected))
 
 
 @click.command()
@@ -177,13 +182,16 @@ def join_region(directory: Path, manifest_path: Path, approve: tuple[str, ...], 
 @click.argument("neighbor_id")
 def block_neighbor(directory: Path, neighbor_id: str) -> None:
     """Stop all exchange with a neighbor, whatever later manifests say."""
-    configuration = load_site_configuration(directory)
-    neighbors = configuration.manifest.sites[configuration.site_id].neighbors
-    if neighbor_id not in neighbors:
-        raise InputError(f"{neighbor_id!r} is not among the neighbors {list(neighbors)}")
-    blocked = tuple(sorted({*configuration.settings.blocked_neighbors, neighbor_id}))
-    write_settings(directory, replace(configuration.settings, blocked_neighbors=blocked))
-    _print_peers(directory)
+
+    def add_block(files: Path) -> None:
+        configuration = load_site_configuration(files)
+        neighbors = configuration.manifest.sites[configuration.site_id].neighbors
+        if neighbor_id not in neighbors:
+            raise InputError(f"{neighbor_id!r} is not among the neighbors {list(neighbors)}")
+        blocked = tuple(sorted({*configuration.settings.blocked_neighbors, neighbor_id}))
+        write_settings(files, replace(configuration.settings, blocked_neighbors=blocked))
+
+    _change_peers(directory, add_block)
 
 
 @click.command()
@@ -191,16 +199,23 @@ def block_neighbor(directory: Path, neighbor_id: str) -> None:
 @click.argument("neighbor_id")
 def unblock_neighbor(directory: Path, neighbor_id: str) -> None:
     """Resume the exchange with a blocked neighbor."""
-    settings = read_settings(directory)
-    if neighbor_id not in settings.blocked_neighbors:
-        raise InputError(
-            f"{neighbor_id!r} is not in blocked_neighbors {list(settings.blocked_neighbors)}"
-        )
-    blocked = tuple(key for key in settings.blocked_neighbors if key != neighbor_id)
-    write_settings(directory, replace(settings, blocked_neighbors=blocked))
-    _print_peers(directory)
+
+    def remove_block(files: Path) -> None:
+        settings = read_settings(files)
+        if neighbor_id not in settings.blocked_neighbors:
+            raise InputError(
+                f"{neighbor_id!r} is not in blocked_neighbors {list(settings.blocked_neighbors)}"
+            )
+        blocked = tuple(key for key in settings.blocked_neighbors if key != neighbor_id)
+        write_settings(files, replace(settings, blocked_neighbors=blocked))
+
+    _change_peers(directory, remove_block)
 
 
-def _print_peers(directory: Path) -> None:
-    peer_ids = ", ".join(load_site_configuration(directory).peers)
+def _change_peers(directory: Path, edit: Callable[[Path], None]) -> None:
+    def list_new_peers(files: Path) -> str:
+        edit(files)
+        return ", ".join(load_site_configuration(files).peers)
+
+    peer_ids = edit_site(directory, list_new_peers)
     click.echo(f"This site exchanges embeddings and gradients with: {peer_ids or 'no other site'}")

@@ -11,7 +11,12 @@ from msgspec.structs import replace
 from splitcast.cli.options import directory_argument
 from splitcast.errors import InputError
 from splitcast.region.api_access import DEFAULT_REQUESTS_PER_S, NamedToken, TokenName
-from splitcast.region.site_configuration import generate_token, read_settings, write_settings
+from splitcast.region.site_configuration import (
+    SiteSettings,
+    generate_token,
+    read_settings,
+)
+from splitcast.site.replica.editing import edit_settings
 
 
 @click.command()
@@ -28,9 +33,7 @@ from splitcast.region.site_configuration import generate_token, read_settings, w
 )
 def add_token(directory: Path, name: str, rate: float, expires: datetime | None) -> None:
     """Create a named read token with a rate limit, and print it once."""
-    settings, token = read_settings(directory), generate_token()
-    if name in settings.named_tokens:
-        raise InputError(f"a token named {name!r} exists; revoke it or choose another name")
+    token = generate_token()
     if expires:
         expires = expires.replace(tzinfo=expires.tzinfo or UTC)
         if expires <= datetime.now(UTC):
@@ -43,7 +46,13 @@ def add_token(directory: Path, name: str, rate: float, expires: datetime | None)
         raise InputError(
             "NAME must be 1 to 64 letters, digits, spaces or _.@-, and --rate 0.001 to 1000000"
         ) from error
-    write_settings(directory, replace(settings, named_tokens=settings.named_tokens | added))
+
+    def add_named_token(settings: SiteSettings) -> SiteSettings:
+        if name in settings.named_tokens:
+            raise InputError(f"a token named {name!r} exists; revoke it or choose another name")
+        return replace(settings, named_tokens=settings.named_tokens | added)
+
+    edit_settings(directory, add_named_token)
     click.echo(token)
 
 
@@ -64,8 +73,11 @@ def list_tokens(directory: Path) -> None:
 @click.argument("name")
 def revoke_token(directory: Path, name: str) -> None:
     """Revoke a named read token, on open connections and streams too."""
-    settings = read_settings(directory)
-    tokens = dict(settings.named_tokens)
-    if tokens.pop(name, None) is None:
-        raise InputError(f"no token is named {name!r}; the names are {list(tokens)}")
-    write_settings(directory, replace(settings, named_tokens=tokens))
+
+    def remove_named_token(settings: SiteSettings) -> SiteSettings:
+        tokens = dict(settings.named_tokens)
+        if tokens.pop(name, None) is None:
+            raise InputError(f"no token is named {name!r}; the names are {list(tokens)}")
+        return replace(settings, named_tokens=tokens)
+
+    edit_settings(directory, remove_named_token)

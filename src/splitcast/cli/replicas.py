@@ -2,6 +2,7 @@
 
 import shlex
 import shutil
+from functools import partial
 from pathlib import Path
 
 import click
@@ -19,13 +20,15 @@ from splitcast.region.replica_settings import (
     read_replica_settings,
 )
 from splitcast.region.site_configuration import is_loopback, load_site_configuration
-from splitcast.replication.messages import Member
+from splitcast.replication.messages import Member, MemberChange
+from splitcast.replication.status import MemberStatus
 from splitcast.site.replica.control import (
-    ChangeMember,
+    ChangeConfiguration,
     GetStatus,
     send_request,
     send_when_started,
 )
+from splitcast.site.replica.editing import edit_site
 from splitcast.site.replica.link import open_replication_listener
 from splitcast.storage.lock import is_site_running
 
@@ -71,8 +74,10 @@ def add_replica(
         _check_port(configuration.settings.peer_host, port)
         settings = ReplicaSettings(name=FIRST_REPLICA_NAME, host=first_host, port=port)
         convert_site(directory, settings)
-    members = send_when_started(directory, settings, GetStatus()).status.replicas
-    numbers = [int(key[1:]) for key in members if key[0] == "r" and key[1:].isdecimal()]
+    # Its reply follows the first election, and has the newest removals.
+    status = send_when_started(directory, settings, ChangeConfiguration()).status
+    members, used_names = status.replicas, [*status.replicas, *status.removed]
+    numbers = [int(key[1:]) for key in used_names if key[0] == "r" and key[1:].isdecimal()]
     fields = {
         "name": name or f"r{max(numbers, default=1) + 1}",
         "host": host,
@@ -82,6 +87,8 @@ def add_replica(
         added = msgspec.convert(fields, ReplicaSettings)
     except msgspec.ValidationError as error:
         raise InputError(f"--name must be up to 32 letters, digits, - and _: {error}") from error
+    if added.name in status.removed:
+        raise InputError(f"{added.name} is the name of a removed replica; choose another --name")
     for key, other in members.items():
         if key == added.name or (other.host, other.port) == (added.host, added.port):
             raise InputError(f"replica {key} has this name or address; remove it first")
@@ -89,15 +96,12 @@ def add_replica(
     write_api_identity(new_directory, [host])
     member = Member(host=host, port=added.port, is_voter=not serving_only)
     try:
-        send_request(directory, settings, ChangeMember(added.name, member))
+        send_request(directory, settings, MemberChange(added.name, member))
     except SplitcastError:
         shutil.rmtree(new_directory)
         raise
     if not serving_only:
-        addresses = read_card(directory / CARD_FILE).replica_addresses
-        update_card(
-            directory, replica_addresses=tuple(dict.fromkeys((*addresses, (host, base_port))))
-        )
+        edit_site(directory, partial(_add_address, (host, base_port)))
     click.echo(
         f"Added {added.name}. Move {new_directory} to {host}, and start it there: "
         f"splitcast site run {shlex.quote(str(new_directory))}"
@@ -120,14 +124,14 @@ def remove_replica(directory: Path, name: str) -> None:
             f"without {name}, {len(running)} of {len(voters)} voters would be running, which is no "
             "majority; remove an unreachable replica first, or add one"
         )
-    if name == settings.name:  # a removed replica does not learn of its removal
+    if name == settings.name:  # no replica can confirm its own removal
         other = members[running[0]]
         settings = ReplicaSettings(name=running[0], host=other.host, port=other.port)
-    send_request(directory, settings, ChangeMember(name, None))
-    address = members[name].host, members[name].port - 2  # as `replica add` chose it
-    addresses = read_card(directory / CARD_FILE).replica_addresses
-    update_card(directory, replica_addresses=tuple(each for each in addresses if each != address))
+    send_request(directory, settings, MemberChange(name, None))
+    is_card_changed = edit_site(directory, partial(_remove_address, name, members[name]), settings)
     click.echo(f"Removed {name}. Stop it and delete its directory, which holds keys and readings.")
+    if is_card_changed:
+        click.echo(f"Send a remaining replica's {CARD_FILE} to the manifest's maintainer.")
 
 
 @click.command()
@@ -160,6 +164,22 @@ def recover_site(directory: Path, yes: bool) -> None:
         f"{settings.name} is now the only replica. Start it, send recent readings again, "
         "and run `splitcast replica add`."
     )
+
+
+def _add_address(address: tuple[str, int], files: Path) -> None:
+    addresses = read_card(files / CARD_FILE).replica_addresses
+    update_card(files, replica_addresses=tuple(dict.fromkeys((*addresses, address))))
+
+
+def _remove_address(name: str, member: MemberStatus, files: Path) -> bool:
+    """Return whether the card has changed. Its own address is the first replica's at the start."""
+    card = read_card(files / CARD_FILE)
+    addresses = [(card.host, card.peer_port), *card.replica_addresses]
+    # `replica add` and `region create` put any later replica's peer port two below this one.
+    removed = addresses[0] if name == FIRST_REPLICA_NAME else (member.host, member.port - 2)
+    (host, port), *others = [each for each in addresses if each != removed] or addresses
+    update_card(files, host=host, peer_port=port, replica_addresses=tuple(others))
+    return read_card(files / CARD_FILE) != card
 
 
 def _read_settings(directory: Path) -> ReplicaSettings:

@@ -1,7 +1,7 @@
 """The options that describe a source of readings, and `site source`, which saves them."""
 
 from collections.abc import Callable, Collection
-from functools import reduce
+from functools import partial, reduce
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +13,7 @@ from splitcast.cli.options import directory_argument
 from splitcast.ingest import source
 from splitcast.ingest.source import SourceDescription
 from splitcast.region.site_configuration import read_settings
+from splitcast.site.replica.editing import edit_site
 
 PARAMETER_PREFIX = "source_field_"
 
@@ -87,9 +88,15 @@ def save_source(directory: Path, name: str | None, delete: bool, **options: Any)
             "\n".join(source.read_saved_descriptions(directory)) or "No description is saved."
         )
     elif delete:
-        source.find_description(directory, name)
-        source.save_description(directory, name, None)
+        edit_site(directory, partial(_delete_description, name))
     else:
         if is_given:
-            source.save_description(directory, name, description)
-        click.echo(msgspec.toml.encode(source.find_description(directory, name)), nl=False)
+            edit_site(directory, lambda files: source.save_description(files, name, description))
+        else:
+            description = source.find_description(directory, name)
+        click.echo(msgspec.toml.encode(description), nl=False)
+
+
+def _delete_description(name: str, directory: Path) -> None:
+    source.find_description(directory, name)
+    source.save_description(directory, name, None)

@@ -125,7 +125,7 @@ def _check_stores(configuration: SiteConfiguration, is_running: bool) -> Iterato
                 latest_timestamp = readings.get_latest_timestamp() or 0
         if (directory / LOG_DIRECTORY / DATA_FILE).exists():
             with closing(ReplicaLogStore(directory)) as log_store:
-                last_step = log_store.load_log()[0].find_last_step()
+                last_step = log_store.load_log().find_last_step()
                 step = last_step.number if last_step else step
     except CorruptStoreError as error:
         yield Finding("state", False, "corrupt", f"{error}; {error.remedy}")

@@ -24,16 +24,19 @@ from splitcast.region.site_configuration import (
     read_settings,
     write_settings,
 )
-from splitcast.replication.log import Base, VoteRecord, build_first_base
+from splitcast.replication.applier import ApplyEntries
+from splitcast.replication.election import compute_recovery_epoch
+from splitcast.replication.log import Base, Log, StoreMark, VoteRecord, build_first_base
 from splitcast.replication.messages import Group, Member, Standing
-from splitcast.site.replica.shared_files import list_shared_files, record_digests
-from splitcast.site.replica.stores import ReplicaStores, StoreAccess
+from splitcast.site.replica.configuration_files import read_unedited_origins, write_origins
+from splitcast.site.replica.control import find_running_replicas
+from splitcast.site.replica.documents import list_shared_files
+from splitcast.site.replica.migration import migrate_files
+from splitcast.site.replica.stores import StoreAccess
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
-from splitcast.storage.replica_log import AppliedState, ReplicaLogStore
-
-EPOCH_BITS_PER_SECOND = 20  # a recovered epoch is at least the Unix time, shifted by this
+from splitcast.storage.replica_log import ReplicaLogStore
 
 
 def get_listen_host(host: str) -> str:
@@ -48,7 +51,7 @@ def found_group(directory: Path, settings: ReplicaSettings, members: dict[str, M
     """Make the new site in `directory` the first of `members`. The others start empty."""
     base = build_first_base(Group(members, is_founding=True))
     with closing(ReplicaLogStore(directory / STATE_DIRECTORY)) as log_store:
-        log_store.reset_log(VoteRecord(base.epoch), base, AppliedState(base.index))
+        log_store.reset_log(VoteRecord(base.epoch), base, StoreMark(base.index))
     _mark_as_replica(directory, settings)
 
 
@@ -62,14 +65,15 @@ def convert_site(directory: Path, settings: ReplicaSettings) -> None:
         closing(ReplicaLogStore(state_directory)) as log_store,
     ):
         # A restored site's store has the index of its former group.
-        _start_sole_group(log_store, settings, AppliedState(readings.get_applied_index()), 0)
+        empty_log = Log(VoteRecord(), Base(), [], 0, None)
+        _start_sole_group(log_store, settings, StoreMark(readings.get_applied_index()), empty_log)
     _mark_as_replica(directory, settings)
 
 
 def _mark_as_replica(directory: Path, settings: ReplicaSettings) -> None:
     _write_replication_identity(directory)
     write_replica_settings(directory, settings)  # a running site acts on it at once
-    record_digests(directory)
+    write_origins(directory, read_unedited_origins(directory))
 
 
 def copy_replica(
@@ -90,7 +94,7 @@ def copy_replica(
         site_settings = replace(site_settings, https="auto")  # plain HTTP was meant for loopback
     write_settings(directory, replace(site_settings, **addresses))
     write_replica_settings(directory, settings)
-    record_digests(directory)
+    write_origins(directory, read_unedited_origins(directory))
     sync_directory(directory.parent)
 
 
@@ -98,39 +102,49 @@ def recover_replica(directory: Path, settings: ReplicaSettings) -> None:
     """Make a stopped replica the site's only one, with all of its log, committed or not."""
     configuration = load_site_configuration(directory)
     state_directory = configuration.state_directory
+    interval_s = configuration.manifest.parameters.interval_s
     with (
         lock_site_directory(directory),
         closing(CheckpointStore(state_directory)) as checkpoints,
-        closing(
-            ReadingStore(state_directory, configuration.manifest.parameters.interval_s)
-        ) as readings,
+        closing(ReadingStore(state_directory, interval_s)) as readings,
         closing(ReplicaLogStore(state_directory)) as log_store,
     ):
-        access = StoreAccess(checkpoints, readings, lambda: None)
-        stores = ReplicaStores(
-            state_directory,
-            log_store,
-            lambda method, /, *args, **kwargs: method(access, *args, **kwargs),
-        )
-        log = stores.load_log(*access.get_store_versions())
-        indexes = range(stores.applied.index + 1, log.last_index + 1)
-        stores.apply_entries(indexes.start, [log.get_entry(index) for index in indexes])
-        index = max(log.last_index, readings.get_applied_index())
-        applied = replace(stores.flush_state(), index=index)
+        log = log_store.load_log()
+        _check_recovery(directory, settings, log)
+        migrate_files(directory, log_store, log)
+        first_index = (log.mark or log.base).index + 1
+        job = ApplyEntries(first_index, log.list_entries(first_index, log.last_index), True)
+        mark = StoreAccess(checkpoints, readings).run_job(job).mark
+        assert mark
+        mark = replace(mark, index=max(log.last_index, readings.get_applied_index()))
         _write_replication_identity(directory)  # which excludes the former replicas
-        _start_sole_group(log_store, settings, applied, log.vote.epoch)
+        _start_sole_group(log_store, settings, mark, log)
+
+
+def _check_recovery(directory: Path, settings: ReplicaSettings, log: Log) -> None:
+    """A second trainer would take the site's place at its neighbors."""
+    if log.vote.is_removed or settings.name in log.committed_group.removed_names:
+        raise InputError(
+            f"nothing was changed, because {settings.name} was removed from the site and its state "
+            "is outdated; if all replicas are lost, restore a backup into a new directory"
+        )
+    if running := find_running_replicas(directory, log.group):
+        raise InputError(
+            f"nothing was changed, because replica {running[0].name} at {running[0].host}, port "
+            f"{running[0].port}, is running; recovery needs all others to be stopped for good"
+        )
 
 
 def _start_sole_group(
-    log_store: ReplicaLogStore, settings: ReplicaSettings, applied: AppliedState, known_epoch: int
+    log_store: ReplicaLogStore, settings: ReplicaSettings, mark: StoreMark, former_log: Log
 ) -> None:
-    # Neighbors refuse an epoch below one that former replicas may have reached.
-    generation = max((known_epoch >> EPOCH_BITS_PER_SECOND) + 1, int(time.time()))
-    epoch, index = generation << EPOCH_BITS_PER_SECOND, applied.index + 1
-    member = Member(host=settings.host, port=settings.port, has_vote=True)
-    base = Base(index, epoch, Group({settings.name: member}), index)
+    epoch, index = compute_recovery_epoch(former_log.vote.epoch, time.time()), mark.index + 1
+    member, former = Member(host=settings.host, port=settings.port, has_vote=True), former_log.group
+    names = (name for name in (*former.removed_names, *former.members) if name != settings.name)
+    group = Group({settings.name: member}, removed_names=tuple(names))
+    base = Base(index, epoch, group, index, former_log.find_configuration(former_log.last_index))
     vote = VoteRecord(epoch, None, Standing.ADMITTED)
-    log_store.reset_log(vote, base, replace(applied, index=index))
+    log_store.reset_log(vote, base, replace(mark, index=index))
 
 
 def _write_replication_identity(directory: Path) -> None:

@@ -20,6 +20,7 @@ from splitcast.region.site_configuration import (
     API_CERTIFICATE_FILE,
     API_KEY_FILE,
     IDENTITY_FILE,
+    NEXT_IDENTITY_FILE,
     SETTINGS_FILE,
     STATE_DIRECTORY,
     SiteSettings,
@@ -28,8 +29,6 @@ from splitcast.region.site_configuration import (
     write_settings,
 )
 from splitcast.storage.checkpoints import initialize_checkpoints
-
-NEXT_IDENTITY_FILE = "identity-next.pem"
 
 
 def create_settings(**fields: Any) -> SiteSettings:

@@ -44,30 +44,30 @@ def insert_annotation(content: bytes, annotation: Annotation, expiry: datetime) 
     """Return the file's content with annotation, and without those that ended before expiry."""
     kept = [
         item
-        for item in _decode_annotations(content)
+        for item in decode_annotations(content)
         if item.id != annotation.id and (item.end or item.start) >= expiry
     ]
     if len(kept) >= MAX_ANNOTATIONS:
         raise InputError(f"the site has the maximum of {MAX_ANNOTATIONS} annotations; remove some")
-    return _encode_annotations([*kept, annotation])
+    return encode_annotations([*kept, annotation])
 
 
 def remove_annotation(content: bytes, annotation_id: str) -> bytes:
     """Return the file's content without that annotation."""
-    annotations = _decode_annotations(content)
+    annotations = decode_annotations(content)
     if all(item.id != annotation_id for item in annotations):
         raise InputError(f"no annotation has the id {annotation_id!r:.100}")
-    return _encode_annotations([item for item in annotations if item.id != annotation_id])
+    return encode_annotations([item for item in annotations if item.id != annotation_id])
 
 
-def _decode_annotations(content: bytes) -> tuple[Annotation, ...]:
+def decode_annotations(content: bytes) -> tuple[Annotation, ...]:
     try:
         return msgspec.convert(msgspec.toml.decode(content), AnnotationList).annotations
     except (msgspec.DecodeError, UnicodeError) as error:
         raise InputError(f"{ANNOTATIONS_FILE}: {error}") from error
 
 
-def _encode_annotations(annotations: Sequence[Annotation]) -> bytes:
+def encode_annotations(annotations: Sequence[Annotation]) -> bytes:
     ordered = tuple(sorted(annotations, key=lambda item: (item.start, item.id)))
     # Times are written as strings, which every TOML parser reads alike.
     return msgspec.toml.encode(msgspec.to_builtins(AnnotationList(annotations=ordered)))

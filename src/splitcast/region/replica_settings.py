@@ -11,7 +11,7 @@ from splitcast.region.site_configuration import REPLICA_FILE, Port
 
 REPLICA_VERSION = 1
 REPLICATION_IDENTITY_FILE = "replication.pem"  # the same on all of a site's replicas
-DIGEST_FILE = ".shared-files.json"  # what each shared file held when it was last replicated
+ORIGINS_FILE = ".shared-files.json"  # the state from which each shared file was last written
 LOG_DIRECTORY = "replication"  # in state/
 FIRST_REPLICA_NAME = "r1"
 
@@ -30,7 +30,7 @@ def read_replica_settings(directory: Path) -> ReplicaSettings | None:
     path = directory / REPLICA_FILE
     if path.exists():
         return read_toml(path, ReplicaSettings, REPLICA_VERSION)
-    if (directory / DIGEST_FILE).exists():  # on its own, it would be a second trainer
+    if (directory / ORIGINS_FILE).exists():  # on its own, it would be a second trainer
         raise InputError(
             f"{path} is missing; write it again, with this replica's name, host and port"
         )

@@ -25,6 +25,7 @@ from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 SETTINGS_VERSION = 1
 SETTINGS_FILE = "site.toml"
 IDENTITY_FILE = "identity.pem"
+NEXT_IDENTITY_FILE = "identity-next.pem"
 API_CERTIFICATE_FILE = "api-certificate.pem"
 API_KEY_FILE = "api-key.pem"
 REPLICA_FILE = "replica.toml"

@@ -1,6 +1,40 @@
-"""A candidate's campaign, and the rule that decides it."""
+"""A candidate's campaign, the rule that decides it, and the choice of its epoch.
 
-from splitcast.replication.messages import Group, Standing, Vote
+An epoch has three parts, from its highest bits:
+
+    generation  raised by `replica recover`, so that neighbors refuse the former replicas for good
+    era         raised by a random amount when a rolled-back disk could have decided the election
+    count       raised by every other election
+
+So two leaders of diverged logs have different epochs, and a replica knows that an entry was never
+committed if a leader of the same era replaces it.
+"""
+
+import random
+
+from splitcast.replication.messages import Group, Handover, Standing, Vote
+
+COUNT_BITS = 8
+GENERATION_SHIFT = 32
+MAX_ERA_INCREMENT = 1 << 14
+
+
+def get_era(epoch: int) -> int:
+    return epoch >> COUNT_BITS
+
+
+def draw_next_era(epoch: int, generator: random.Random) -> int:
+    """Return the first epoch of a later era."""
+    return (get_era(epoch) + generator.randint(1, MAX_ERA_INCREMENT)) << COUNT_BITS
+
+
+def compute_recovery_epoch(known_epoch: int, wall_time: float) -> int:
+    """Return an epoch that is far above any that the former replicas may have reached."""
+    return max((known_epoch >> GENERATION_SHIFT) + 3, int(wall_time)) << GENERATION_SHIFT
+
+
+def is_same_generation(epoch: int, other_epoch: int) -> bool:
+    return abs(epoch - other_epoch) < 1 << GENERATION_SHIFT
 
 
 def get_majority_value(values: list[float]) -> float:
@@ -9,7 +43,10 @@ def get_majority_value(values: list[float]) -> float:
 
 
 class Campaign:
-    def __init__(self, epoch: int, is_prevote: bool, started_at: float) -> None:
+    def __init__(
+        self, epoch: int, is_prevote: bool, started_at: float, handover: Handover | None = None
+    ) -> None:
+        self.handover = handover
         self.epoch = epoch
         self.is_prevote = is_prevote
         self.started_at = started_at
@@ -40,8 +77,14 @@ def is_quorum(group: Group, standings: dict[str, Standing]) -> bool:
     voters = group.list_voters()
     majority = len(voters) // 2 + 1
     present = [standings[voter] for voter in voters if voter in standings]
-    if present.count(Standing.ADMITTED) >= majority:
+    if sum(standing >= Standing.ADMITTED for standing in present) >= majority:
         return True
     # An old copy of a sole voter cannot know that others have joined since.
     is_unanimous = len(present) == len(voters) > 1
     return is_unanimous and (group.is_founding or present.count(Standing.EMPTY) < majority)
+
+
+def is_verified_quorum(group: Group, standings: dict[str, Standing]) -> bool:
+    """Return whether a majority has every committed entry, even if disk images were rolled back."""
+    voters = group.list_voters()
+    return 2 * sum(standings.get(voter) is Standing.VERIFIED for voter in voters) > len(voters)

@@ -4,9 +4,14 @@ import math
 
 from msgspec.structs import replace
 
+from splitcast.replication.configuration import Position
+from splitcast.replication.election import get_era
+from splitcast.replication.health import Health
 from splitcast.replication.leases import LeaseHolder
 from splitcast.replication.log import Base, Log
-from splitcast.replication.messages import Acknowledgment, Append, Standing
+from splitcast.replication.messages import Acknowledgment, Append, Entry, Standing
+
+MAX_LOG_BYTES = 48 << 20  # in memory; reached only while the disk or the worker fails
 
 
 class Follower:
@@ -14,7 +19,9 @@ class Follower:
         self.leader = leader
         self.leases = LeaseHolder()
         self.needs_snapshot = False
-        self.leader_commit_index = 0
+        self.has_lost_commits = False  # the leader's log lacks an entry that was committed here
+        # From here the log differs from the leader's, in entries that may have been acknowledged.
+        self.divergence_index: int | None = None
         self._log = log
         self._incarnation = incarnation
         self._matched_index = log.commit_index  # committed entries are in every later leader's log
@@ -25,44 +32,65 @@ class Follower:
 
     @property
     def has_caught_up(self) -> bool:
-        return min(self._matched_index, self._log.durable_index) >= self._admission_index
+        index = min(self._matched_index, self._log.durable_index)
+        return index >= self._admission_index and self._log.durable_mark is not None
+
+    @property
+    def accepts_entries(self) -> bool:
+        log = self._log
+        is_full = log.byte_count > MAX_LOG_BYTES and log.commit_index > log.base.index
+        return self.divergence_index is None and not is_full
 
     def receive_append(self, message: Append) -> None:
         log = self._log
         self._append_sent_at = max(self._append_sent_at, message.sent_at)
-        self.leader_commit_index = max(self.leader_commit_index, message.commit_index)
         self.leases.observe_generation(message.lease_generation)
-        if log.get_position(message.base_entry[1]) == message.base_entry:
-            self._matched_index = max(self._matched_index, message.base_entry[1])
+        self.match_entry(message.base_entry)
         if message.incarnation != self._incarnation:
             return
         # needs_snapshot refers to the index that this replica reported, which may be outdated.
         if message.first_index == self._matched_index + 1:
             self.needs_snapshot = message.needs_snapshot
+            is_comparable = message.base_entry[1] <= self._matched_index
+            self.has_lost_commits |= message.needs_snapshot and is_comparable
         if message.needs_snapshot or message.first_index > self._matched_index + 1:
             return
         self._admission_index = min(self._admission_index, message.last_index)
         for index, entry in enumerate(message.entries, message.first_index):
             if index > self._matched_index:
+                if self._replaces_acknowledged_entry(index, entry):
+                    self.divergence_index = index
+                    break
                 log.put_entry(index, entry)
                 self._matched_index = index
         log.commit_entries(min(message.commit_index, self._matched_index))
 
-    def install_snapshot(self, base: Base, snapshot: object) -> bool:
-        """Return False if the log has the snapshot's last entry, so that it is not needed."""
-        self.needs_snapshot = False
-        if self._log.get_position(base.index) == (base.epoch, base.index):
-            self._matched_index = max(self._matched_index, base.index)
-            return False
-        self._log.install_snapshot(base, snapshot)
-        self._matched_index = base.index
-        return True
+    def match_entry(self, position: Position) -> bool:
+        """The leader's log has `position`. Return whether this one has it too."""
+        is_present = self._log.get_position(position[1]) == position and not self.has_lost_commits
+        if is_present:
+            self._matched_index = max(self._matched_index, position[1])
+        return is_present
+
+    def can_reset_log(self, base: Base) -> bool:
+        """Return False if a reset would discard entries that the leader's log has too."""
+        return self.has_lost_commits or base.index > self._matched_index
+
+    def reset_log(self, base: Base) -> None:
+        log = self._log
+        if self.has_lost_commits:  # `base` may precede entries that this replica has acknowledged
+            log.vote = replace(log.vote, standing=min(log.vote.standing, Standing.SUSPECT))
+        log.reset_entries(base)
+        self.has_lost_commits = False
+        self._matched_index, self.needs_snapshot, self.divergence_index = base.index, False, None
 
     def record_admission(self) -> None:
         if self.has_caught_up and self._log.vote.standing is not Standing.ADMITTED:
             self._log.vote = replace(self._log.vote, standing=Standing.ADMITTED)
 
-    def build_acknowledgment(self, now: float) -> Acknowledgment:
+    def build_acknowledgment(
+        self, health: Health, configuration_version: Position, now: float
+    ) -> Acknowledgment:
         log = self._log
         matched_entry = log.get_position(self._matched_index)
         assert matched_entry is not None
@@ -76,4 +104,17 @@ class Follower:
             is_admitted=self.has_caught_up and log.durable_vote.standing is Standing.ADMITTED,
             lease_generation=self.leases.generation,
             publication_version=self.leases.publication_version,
+            configuration_version=configuration_version,
+            accepts_entries=self.accepts_entries,
+            fault=health.get_recent_fault(now),
+            wall_time=now + health.wall_offset,
         )
+
+    def _replaces_acknowledged_entry(self, index: int, entry: Entry) -> bool:
+        """Return whether `entry` conflicts with a client's entry that a rollback may have lost."""
+        log = self._log
+        if log.get_position(index) in (None, (entry.epoch, index)):
+            return False
+        era = get_era(log.vote.epoch)
+        replaced = log.list_entries(index, log.last_index)
+        return any(each.is_awaited and get_era(each.epoch) != era for each in replaced)

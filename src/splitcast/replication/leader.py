@@ -6,10 +6,21 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from splitcast.replication.access import AccessGrantor
+from splitcast.replication.configuration import Change
 from splitcast.replication.election import get_majority_value
 from splitcast.replication.leases import LeaseGrantor, Publication
 from splitcast.replication.log import Log
-from splitcast.replication.messages import Acknowledgment, Append, Entry, Group, Outbox, Step
+from splitcast.replication.messages import (
+    Acknowledgment,
+    Append,
+    Entry,
+    Group,
+    MemberChange,
+    Outbox,
+    Removal,
+    Step,
+)
 from splitcast.replication.timing import Timing
 
 MAX_BATCH_BYTES = 1 << 20
@@ -42,12 +53,19 @@ class Leader:
         outbox: Outbox,
         promise_times: dict[str, float],
         inherited_step: Step | None,
+        inherited_expiry: float,
+        first_change: Change | None,
     ) -> None:
-        """`inherited_step` is served until the first step of this epoch is published."""
+        """`inherited_step` is served until the first step of this epoch is published.
+
+        The predecessor's leases last until `inherited_expiry`, if it has handed over.
+        """
         self.epoch = log.vote.epoch
         self.followers = {voter: Progress(time) for voter, time in promise_times.items()}
         self.leases = LeaseGrantor(timing)
-        self.lease_expiry = self.commit_time = -math.inf
+        self.access = AccessGrantor(timing, inherited_expiry)
+        self.inherited_expiry = inherited_expiry
+        self.lease_expiry = -math.inf
         self._name = name
         self._log = log
         self._timing = timing
@@ -55,29 +73,52 @@ class Leader:
         self._inherited_step = inherited_step
         self._heartbeat_time = -math.inf
         self._awaited_indexes: deque[int] = deque()  # their proposers wait for the commit
-        self._committed_group = log.find_group(log.commit_index)[1]
-        self._first_index = self.append_entry(Entry(self.epoch))
+        self._first_index = self.append_entry(Entry(self.epoch, change=first_change))
+
+    @property
+    def has_committed(self) -> bool:
+        """Whether the whole log of earlier epochs is committed."""
+        return self._log.commit_index >= self._first_index
 
     @property
     def is_ready(self) -> bool:
-        """Whether the whole log of earlier epochs is committed, and data may be added."""
-        return self._log.commit_index >= self._first_index and not self._log.group.is_founding
+        """Whether data may be added."""
+        return self.has_committed and not self._log.group.is_founding
 
     def append_entry(self, entry: Entry) -> int:
         self._log.put_entry(self._log.last_index + 1, entry)
-        if entry.command and not entry.step:
+        if entry.is_awaited or entry.group:
             self._awaited_indexes.append(self._log.last_index)
         return self._log.last_index
 
-    def change_group(self, group: Group) -> None:
-        """Ignored unless the previous change is committed, and at most one voter differs."""
-        log = self._log
-        changed_voters = set(group.list_voters()) ^ set(log.group.list_voters())
-        if log.commit_index >= max(self._first_index, log.group_index) and len(changed_voters) < 2:
+    def change_member(self, change: MemberChange, now: float) -> None:
+        """Ignored if it is done, reuses a name, or would leave no majority of running voters."""
+        group, name = self._log.group, change.name
+        if change.member is None and name in group.members:
+            members = {key: member for key, member in group.members.items() if key != name}
+            group = Group(members, removed_names=(*group.removed_names, name))
+            running = {self._name, *self.list_responsive_followers(now)}
+            if 2 * len(running.intersection(group.list_voters())) > len(group.list_voters()):
+                self._change_group(group)
+        elif change.member and name not in (*group.members, *group.removed_names):
+            member = replace(change.member, has_vote=False)
+            self._change_group(replace(group, members=group.members | {name: member}))
+
+    def list_responsive_followers(self, now: float) -> dict[str, Progress]:
+        return {
+            name: progress
+            for name, progress in self.followers.items()
+            if progress.is_admitted and now - progress.received_at < self._timing.lease_s
+        }
+
+    def _change_group(self, group: Group) -> None:
+        """Ignored unless the previous change is committed. At most one voter may differ."""
+        if self._log.commit_index >= max(self._first_index, self._log.group_index):
             self.append_entry(Entry(self.epoch, group=group))
 
     def receive_acknowledgment(self, sender: str, message: Acknowledgment, now: float) -> None:
         self.leases.observe_request(message, now)
+        self.access.observe_request(message)
         if (progress := self.followers.get(sender)) is None:
             return
         previous = progress.acknowledgment
@@ -97,14 +138,12 @@ class Leader:
 
     def advance_state(self, now: float) -> None:
         """Act on all changes. The lease must not have expired before `now`."""
-        self._commit_entries(now)
+        self._commit_entries()
         self._admit_voters()
-        self.followers = {
-            name: self.followers.get(name) or Progress()
-            for name in self._log.group.members
-            if name != self._name
-        }
+        self._update_followers()
         self._renew_lease(now)
+        if self.is_ready:
+            self.access.advance_state(self._log.configuration, now)
         if self.is_ready and (step := self._inherited_step):
             self.leases.publish(Publication(step.number, step.forecast, input_expiry=-math.inf))
             self._inherited_step = None
@@ -119,13 +158,28 @@ class Leader:
                 self._send_append(name, progress, [], now)
             if entries := self._select_entries(progress, now):
                 self._send_append(name, progress, entries, now)
-            if (request := progress.acknowledgment) and request.is_admitted:
-                received_at = progress.received_at
-                if grant := self.leases.grant_lease(request, received_at, self.lease_expiry, now):
+            if request := progress.acknowledgment:
+                arguments = request, progress.received_at, self.lease_expiry, now
+                if self.is_ready and (access_grant := self.access.grant_lease(*arguments)):
+                    self._outbox.append((name, access_grant))
+                if request.is_admitted and (grant := self.leases.grant_lease(*arguments)):
                     self._outbox.append((name, grant))
 
     def get_deadline(self) -> float:
         return min(self._heartbeat_time, self.lease_expiry, self.leases.get_deadline())
+
+    def _update_followers(self) -> None:
+        """A removed replica gets entries until its removal is committed, which may need it."""
+        log = self._log
+        names = log.committed_group.members | log.group.members
+        self._outbox += [
+            (name, Removal(self.epoch))
+            for name in self.followers
+            if name in log.committed_group.removed_names
+        ]
+        self.followers = {
+            name: self.followers.get(name) or Progress() for name in names if name != self._name
+        }
 
     def _renew_lease(self, now: float) -> None:
         promise_times = [
@@ -135,7 +189,7 @@ class Leader:
         duration_s = self._timing.lease_s * self._timing.drift_factor
         self.lease_expiry = max(self.lease_expiry, get_majority_value(promise_times) + duration_s)
 
-    def _commit_entries(self, now: float) -> None:
+    def _commit_entries(self) -> None:
         log = self._log
         if log.commit_index == log.last_index:
             return
@@ -144,24 +198,22 @@ class Leader:
         # The replaced group must hold a change too, or its old disks could elect a second leader.
         index = min(
             get_majority_value([durable_indexes.get(voter, 0) for voter in group.list_voters()])
-            for group in (log.group, self._committed_group)
+            for group in (log.group, log.committed_group)
         )
         if index >= self._first_index and index > log.commit_index:
-            self.commit_time = now
             log.commit_entries(int(index))
-            if log.commit_index >= log.group_index:
-                self._committed_group = log.group
 
     def _admit_voters(self) -> None:
         group = self._log.group
         admitted = {name for name, progress in self.followers.items() if progress.is_admitted}
         if group.is_founding:
             if admitted | {self._name} >= set(group.list_voters()):
-                self.change_group(Group(group.members))
+                self._change_group(replace(group, is_founding=False))
             return
         for name, member in group.members.items():
             if member.is_voter and not member.has_vote and name in admitted:
-                self.change_group(Group(group.members | {name: replace(member, has_vote=True)}))
+                members = group.members | {name: replace(member, has_vote=True)}
+                self._change_group(replace(group, members=members))
                 return
 
     def _select_entries(self, progress: Progress, now: float) -> list[Entry]:
@@ -170,7 +222,8 @@ class Leader:
         is_in_flight = progress.sent_index > progress.matched_index and now < progress.resend_time
         is_responsive = now - progress.received_at < self._timing.lease_s
         is_continuable = progress.matched_index >= log.base.index and not progress.needs_snapshot
-        if is_in_flight or not (is_responsive and is_continuable):
+        is_accepting = progress.acknowledgment and progress.acknowledgment.accepts_entries
+        if is_in_flight or not (is_responsive and is_continuable and is_accepting):
             return []
         entries, byte_count = [], 0
         for index in range(progress.matched_index + 1, log.last_index + 1):

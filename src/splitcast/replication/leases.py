@@ -75,6 +75,15 @@ class LeaseGrantor:
         self._revoked_at: float | None = None  # None outside the revoke phase
         self._resume_time = math.inf
 
+    def inherit_leases(self, publication: Publication | None, expiry: float) -> None:
+        """A predecessor's leases on `publication` cannot be revoked, and last until `expiry`."""
+        self.active, self._version = publication, 1
+        self._grants[0], self._late_holders = _Grant(expiry, 0, 0), {0}
+
+    def cancel_publication(self) -> None:
+        if self._revoked_at is None:
+            self._pending = None
+
     def publish(self, publication: Publication) -> None:
         """The step of `publication` must be committed, and no lower than any earlier one."""
         self._pending = publication
@@ -95,7 +104,7 @@ class LeaseGrantor:
         if not self._grants or (self.active and self.active.step == self._pending.step):
             self.active, self._pending = self._pending, None
             self._version += 1
-            self._end_revocation(late_holders=set())
+            self._end_revocation(self._late_holders & self._grants.keys())
         elif self._revoked_at is None and self._late_holders.isdisjoint(self._grants):
             self.generation += 1
             self._revoked_at = now

@@ -5,13 +5,26 @@ from typing import NamedTuple
 from msgspec import Struct
 from msgspec.structs import replace
 
+from splitcast.replication.configuration import Configuration, Position, apply_change
 from splitcast.replication.messages import Entry, Group, Standing, Step
+
+MAX_EPOCH_COUNT = 128
 
 
 class VoteRecord(Struct, frozen=True):
     epoch: int = 0
     voted_for: str | None = None
     standing: Standing = Standing.EMPTY
+    is_removed: bool = False
+
+
+class StoreMark(Struct, frozen=True):
+    """The site's stores durably hold the effect of the entries up to `index`."""
+
+    index: int = 0
+    # What they held then. If one holds less at a start, it was lost or is an old copy.
+    readings_version: int = 0
+    step: int = 0
 
 
 class Base(Struct, frozen=True):
@@ -21,6 +34,14 @@ class Base(Struct, frozen=True):
     epoch: int = 0
     group: Group = Group()
     group_index: int = 0
+    configuration: Configuration = Configuration()
+    epoch_ends: dict[int, int] = {}  # the last index of each of the newest epochs
+
+    def includes_entry(self, position: Position) -> bool:
+        """An entry of an epoch that is too old to be listed counts as included."""
+        epoch, index = position
+        epoch_ends = self.epoch_ends | {self.epoch: self.index}
+        return epoch < min(epoch_ends) or index <= epoch_ends.get(epoch, 0)
 
 
 def build_first_base(group: Group) -> Base:
@@ -31,26 +52,42 @@ def build_first_base(group: Group) -> Base:
 class Write(NamedTuple):
     """One atomic, durable change of the stored log."""
 
-    snapshot: object | None  # to install in the site's stores first
     vote: VoteRecord
     base: Base  # entries up to it are deleted
     first_index: int  # entries from it on are replaced by `entries`
     entries: list[Entry]
     step_index: int  # earlier entries lose their `step`
+    commit_index: int
+    mark: StoreMark | None
+    orphans: tuple[Configuration, ...]
 
 
 class Log:
     def __init__(
-        self, vote: VoteRecord, base: Base, entries: list[Entry], commit_index: int
+        self,
+        vote: VoteRecord,
+        base: Base,
+        entries: list[Entry],
+        commit_index: int,
+        mark: StoreMark | None,
+        orphans: tuple[Configuration, ...] = (),
     ) -> None:
+        """`mark` is None while the stores belong to a discarded log.
+
+        `orphans` are the configurations of discarded logs, until they are merged.
+        """
+        self.mark = self.durable_mark = mark
+        self.orphans = orphans
         self.vote = self.durable_vote = vote
         self.base = base
         self._entries = entries
-        self.commit_index = commit_index
+        self.commit_index = self.durable_commit_index = commit_index
+        self.configuration = self.find_configuration(commit_index)
+        self.committed_group_index, self.committed_group = self.find_group(commit_index)
+        self.byte_count = sum(entry.count_retained_bytes() for entry in entries)
         self.durable_index = self.last_index
         self.group_index, self.group = self.find_group(self.last_index)
         self._unwritten_index = self.last_index + 1
-        self._snapshot: object | None = None
         self._is_changed = False
         self._write: Write | None = None
         self._committed_step_index = 0
@@ -59,18 +96,29 @@ class Log:
     def last_index(self) -> int:
         return self.base.index + len(self._entries)
 
-    def get_position(self, index: int) -> tuple[int, int] | None:
+    def get_position(self, index: int) -> Position | None:
         """Return (epoch, index), or None if the log does not reach `index` or has dropped it."""
         if not self.base.index <= index <= self.last_index:
             return None
         return (self.base if index == self.base.index else self.get_entry(index)).epoch, index
 
-    def get_last_position(self) -> tuple[int, int]:
+    def get_last_position(self) -> Position:
         return (self._entries[-1] if self._entries else self.base).epoch, self.last_index
 
     def get_entry(self, index: int) -> Entry:
         assert index > self.base.index
         return self._entries[index - self.base.index - 1]
+
+    def list_entries(self, first_index: int, last_index: int) -> list[Entry]:
+        assert first_index > self.base.index
+        return self._entries[first_index - self.base.index - 1 : last_index - self.base.index]
+
+    def find_configuration(self, last_index: int) -> Configuration:
+        configuration, first_index = self.base.configuration, self.base.index + 1
+        for index, entry in enumerate(self.list_entries(first_index, last_index), first_index):
+            if entry.change:
+                configuration = apply_change(configuration, entry.change, (entry.epoch, index))
+        return configuration
 
     def find_group(self, last_index: int) -> tuple[int, Group]:
         """Return the newest group up to `last_index`, with its index."""
@@ -87,23 +135,48 @@ class Log:
         position = self.get_position(index)
         assert position is not None
         group_index, group = self.find_group(index)
-        return Base(index, position[0], group, group_index)
+        epoch_ends, first_index = {self.base.epoch: self.base.index}, self.base.index + 1
+        for entry_index, entry in enumerate(self.list_entries(first_index, index), first_index):
+            epoch_ends[entry.epoch] = entry_index
+        epoch_ends = dict(sorted((self.base.epoch_ends | epoch_ends).items())[-MAX_EPOCH_COUNT:])
+        configuration = self.find_configuration(index)
+        return Base(index, position[0], group, group_index, configuration, epoch_ends)
 
     def put_entry(self, index: int, entry: Entry) -> None:
         """Store `entry` at `index`. A conflicting entry is dropped, with all later ones."""
         if self.get_position(index) == (entry.epoch, index):
             return
-        assert self.commit_index < index <= self.last_index + 1
-        del self._entries[index - self.base.index - 1 :]
+        self.truncate_entries(index)
         self._entries.append(entry)
-        self._mark_unwritten(index)
-        if entry.group or self.group_index >= index:
-            self.group_index, self.group = self.find_group(index)
+        self.byte_count += entry.count_retained_bytes()
+        if entry.group:
+            self.group_index, self.group = index, entry.group
+
+    def truncate_entries(self, first_index: int) -> None:
+        assert self.commit_index < first_index <= self.last_index + 1
+        self._delete_entries(slice(first_index - self.base.index - 1, None))
+        self._mark_unwritten(first_index)
+        if self.group_index >= first_index:
+            self.group_index, self.group = self.find_group(self.last_index)
+
+    def set_mark(self, mark: StoreMark | None, is_urgent: bool) -> None:
+        """Unless `is_urgent`, the mark waits for the next write."""
+        self.mark = mark
+        self._is_changed |= is_urgent
+
+    def set_orphans(self, orphans: tuple[Configuration, ...]) -> None:
+        self.orphans, self._is_changed = orphans, True
 
     def commit_entries(self, last_index: int) -> None:
         for index in range(self.commit_index + 1, last_index + 1):
-            self.commit_index = index
-            if self.get_entry(index).step:
+            self.commit_index, entry = index, self.get_entry(index)
+            if entry.change:
+                position = entry.epoch, index
+                self.configuration = apply_change(self.configuration, entry.change, position)
+            if entry.group:  # after a restart, no commit may wait for the replaced group
+                self.committed_group_index, self.committed_group = index, entry.group
+                self._is_changed = True
+            if entry.step:
                 offset = self._committed_step_index - self.base.index - 1
                 if offset >= 0:
                     self._entries[offset] = replace(self._entries[offset], step=None)
@@ -113,13 +186,16 @@ class Log:
         """The site's stores must durably hold the effect of all entries up to `last_index`."""
         assert self.base.index <= last_index <= min(self.commit_index, self.durable_index)
         base = self.build_base(last_index)
-        del self._entries[: last_index - self.base.index]
+        self._delete_entries(slice(last_index - self.base.index))
         self.base = base
 
-    def install_snapshot(self, base: Base, snapshot: object) -> None:
-        self.base, self._entries, self._snapshot = base, [], snapshot
+    def reset_entries(self, base: Base) -> None:
+        """Continue after `base`. The stores are invalid until its snapshot is installed."""
+        self._delete_entries(slice(None))
+        self.base, self.mark, self.configuration = base, None, base.configuration
         self.commit_index = base.index
-        self.group_index, self.group = base.group_index, base.group
+        self.group_index = self.committed_group_index = base.group_index
+        self.group = self.committed_group = base.group
         self._committed_step_index = 0
         self._mark_unwritten(0)
 
@@ -130,20 +206,33 @@ class Log:
         first_index = max(self._unwritten_index, self.base.index + 1)
         entries = self._entries[first_index - self.base.index - 1 :]
         self._write = Write(
-            self._snapshot, self.vote, self.base, first_index, entries, self._committed_step_index
+            self.vote,
+            self.base,
+            first_index,
+            entries,
+            self._committed_step_index,
+            self.commit_index,
+            self.mark,
+            self.orphans,
         )
-        self._unwritten_index, self._snapshot, self._is_changed = self.last_index + 1, None, False
+        self._unwritten_index, self._is_changed = self.last_index + 1, False
         return self._write
 
     def confirm_write(self) -> None:
         assert self._write is not None
-        self.durable_vote, self._write = self._write.vote, None
+        write, self._write = self._write, None
+        self.durable_vote, self.durable_mark = write.vote, write.mark
+        self.durable_commit_index = write.commit_index
         self.durable_index = max(self._unwritten_index - 1, 0)
 
     def is_vote_durable(self) -> bool:
         return self.vote == self.durable_vote and not (
             self._write and self._write.vote != self.vote
         )
+
+    def _delete_entries(self, offsets: slice) -> None:
+        self.byte_count -= sum(entry.count_retained_bytes() for entry in self._entries[offsets])
+        del self._entries[offsets]
 
     def _mark_unwritten(self, index: int) -> None:
         self._is_changed = True

@@ -4,8 +4,15 @@ A time in a message is a reading of one replica's monotonic clock. Other replica
 """
 
 from enum import IntEnum
+from typing import Literal
 
 from msgspec import Struct
+
+from splitcast.replication.configuration import Change, Configuration, Position
+
+ENTRY_OVERHEAD_BYTES = 200
+
+Fault = Literal["disk_failed", "slow_disk", "store_corrupt", "worker_stalled", "wrong_clock"]
 
 
 class Member(Struct, frozen=True, kw_only=True):
@@ -20,6 +27,7 @@ class Group(Struct, frozen=True):
 
     members: dict[str, Member] = {}
     is_founding: bool = False  # a voter has yet to be admitted, so the log holds no data
+    removed_names: tuple[str, ...] = ()  # never used again
 
     def list_voters(self) -> list[str]:
         return [name for name, member in self.members.items() if member.has_vote]
@@ -33,9 +41,14 @@ class Step(Struct, frozen=True, array_like=True):
 
 class Entry(Struct, frozen=True, array_like=True):
     epoch: int
-    command: bytes = b""
+    command: bytes = b""  # for the site's stores
     group: Group | None = None
     step: Step | None = None  # removed once a later step is committed
+    change: Change | None = None
+    is_awaited: bool = False  # a client waits for it, so it is announced and applied at once
+
+    def count_retained_bytes(self) -> int:
+        return ENTRY_OVERHEAD_BYTES + len(self.command)
 
     def count_bytes(self) -> int:
         return len(self.command) + sum(map(len, self.step.checkpoint if self.step else ()))
@@ -47,6 +60,7 @@ class Standing(IntEnum):
     EMPTY = 0
     SUSPECT = 1  # it may be an old copy
     ADMITTED = 2
+    VERIFIED = 3  # it has caught up since its start; never stored
 
 
 class _Message(Struct, frozen=True, array_like=True, tag=True):
@@ -56,7 +70,8 @@ class _Message(Struct, frozen=True, array_like=True, tag=True):
 class VoteRequest(_Message, frozen=True):
     is_prevote: bool  # changes no state, so that an isolated replica cannot raise the epoch
     sent_at: float
-    last_entry: tuple[int, int]  # (epoch, index)
+    last_entry: Position
+    is_successor: bool = False  # the leader of the preceding epoch has handed over to the sender
 
 
 class Vote(_Message, frozen=True):
@@ -70,7 +85,7 @@ class Append(_Message, frozen=True):
 
     sent_at: float
     incarnation: int  # of the follower, as far as the leader knows; else 0
-    base_entry: tuple[int, int]  # (epoch, index) of the last entry that the leader has dropped
+    base_entry: Position  # of the last entry that the leader has dropped
     first_index: int
     entries: list[Entry]
     last_index: int
@@ -80,16 +95,31 @@ class Append(_Message, frozen=True):
 
 
 class Acknowledgment(_Message, frozen=True):
-    """The answer to `Append`, and a request for a read lease."""
+    """The answer to `Append`, and a request for a read lease and an access lease."""
 
     incarnation: int
     sent_at: float
     append_sent_at: float  # the promise lasts for Timing.lease_s from no earlier than this
-    matched_entry: tuple[int, int]  # (epoch, index) up to which the log equals the leader's
+    matched_entry: Position  # up to which the log equals the leader's
     durable_index: int
     is_admitted: bool
     lease_generation: int
     publication_version: int
+    configuration_version: Position
+    accepts_entries: bool
+    fault: Fault | None
+    wall_time: float
+
+
+class AccessGrant(_Message, frozen=True):
+    """Permission to accept the tokens of one configuration, for `duration_s` from the request."""
+
+    incarnation: int
+    requested_at: float
+    duration_s: float
+    version: Position
+    is_settled: bool
+    configuration: Configuration | None  # None if the follower has this version
 
 
 class LeaseGrant(_Message, frozen=True):
@@ -105,13 +135,41 @@ class LeaseGrant(_Message, frozen=True):
     forecast: bytes | None  # None if the follower has this version
 
 
+class MemberChange(Struct, frozen=True, array_like=True, tag=True):
+    name: str
+    member: Member | None  # None removes it
+
+
 class Proposal(_Message, frozen=True):
     """A follower's request for an entry. It may be lost, so the follower repeats it."""
 
-    command: bytes
-    group: Group | None = None
-    group_index: int = 0  # of the group that `group` replaces
+    command: bytes = b""
+    change: Change | None = None
+    member_change: MemberChange | None = None
 
 
-Message = VoteRequest | Vote | Append | Acknowledgment | LeaseGrant | Proposal
+class Handover(_Message, frozen=True):
+    """The leader has resigned. The recipient has its whole log, and may campaign at once."""
+
+    incarnation: int
+    lease_duration_s: float  # for which the leader's leases may last
+    step: int  # that they name
+    forecast: bytes | None  # None if no step is served
+
+
+class Removal(_Message, frozen=True):
+    """The recipient's removal from the group is committed."""
+
+
+Message = (
+    VoteRequest
+    | Vote
+    | Append
+    | Acknowledgment
+    | AccessGrant
+    | LeaseGrant
+    | Proposal
+    | Handover
+    | Removal
+)
 Outbox = list[tuple[str, Message]]  # (recipient, message)

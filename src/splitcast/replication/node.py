@@ -10,11 +10,11 @@ A replica that answers a leader or votes for a candidate *promises* not to vote 
 `Timing.lease_s`. A leader resigns the moment it lacks the promises of a majority, and a starting
 replica is silent for that long. So two leaders never exist at once, whatever a disk has forgotten,
 and all read leases of a leader have expired when its successor is elected. `election.is_quorum`
-says when the vote of a doubtful disk counts, and `leases.py` how the served step changes.
+says when the vote of a doubtful disk counts, `leases.py` how the served step changes, and
+`handover.py` how a leader is replaced before its lease ends.
 
-The driver calls `advance_state` after every other call and at `get_deadline`. It then sends
-`outbox`, which may lose, delay, repeat and reorder messages, and performs `take_write`. `now` is
-the local monotonic time.
+`core.py` drives it. Messages may be lost, delayed, repeated and reordered. `now` is the local
+monotonic time.
 """
 
 import math
@@ -22,20 +22,32 @@ import random
 
 from msgspec.structs import replace
 
-from splitcast.replication.election import Campaign, is_quorum
+from splitcast.replication.access import AccessLease, accept_access_grant
+from splitcast.replication.configuration import Change, Values
+from splitcast.replication.election import (
+    Campaign,
+    draw_next_era,
+    is_quorum,
+    is_same_generation,
+    is_verified_quorum,
+)
 from splitcast.replication.follower import Follower
+from splitcast.replication.handover import Succession
+from splitcast.replication.health import Health
 from splitcast.replication.leader import Leader
 from splitcast.replication.leases import Publication, ReadLease
-from splitcast.replication.log import Base, Log, VoteRecord, Write
+from splitcast.replication.log import Log, Write
 from splitcast.replication.messages import (
+    AccessGrant,
     Acknowledgment,
     Append,
     Entry,
-    Group,
+    Handover,
     LeaseGrant,
     Message,
     Outbox,
     Proposal,
+    Removal,
     Standing,
     Step,
     Vote,
@@ -46,17 +58,29 @@ from splitcast.replication.timing import Timing
 
 class Node:
     def __init__(
-        self, name: str, log: Log, timing: Timing, incarnation: int, started_at: float
+        self,
+        name: str,
+        log: Log,
+        timing: Timing,
+        incarnation: int,
+        started_at: float,
+        initial_values: Values,
     ) -> None:
         """`incarnation` is a random nonzero id that differs on every start.
 
-        No earlier process of this replica may have run after `started_at`.
+        No earlier process of this replica may have run after `started_at`. The group's first leader
+        makes its `initial_values` the configuration.
         """
         self.name = name
         self.log = log
         self.outbox: Outbox = []
         self.leader: Leader | None = None
         self.follower: Follower | None = None
+        self.health = Health(timing)
+        self.access = AccessLease(log.configuration)
+        self._succession: Succession | None = None
+        self._previous_lease: ReadLease | None = None  # of an earlier epoch
+        self._initial_values = initial_values
         self._campaign: Campaign | None = None
         self._timing = timing
         self._incarnation = incarnation
@@ -64,48 +88,79 @@ class Node:
         self._silence_end = self._promise_expiry = started_at + timing.lease_s
         self._promised_to: str | None = None
         self._grace_end = started_at + timing.restart_grace_s
+        self._is_verified = False
         self._vote_time = -math.inf  # of the next vote request
         self._backoff_s = timing.mean_vote_period_s
-        self._write_time = math.inf  # at which the write in progress began
         self._step_time = -math.inf  # at which a step last entered the log
         self._deferred_vote: tuple[str, VoteRequest] | None = None
+
+    @property
+    def is_handing_over(self) -> bool:
+        return self._succession is not None and self._succession.successor is not None
 
     def get_read_lease(self) -> ReadLease | None:
         """Return what this replica may serve until the lease's expiry."""
         if self.leader and self.leader.leases.active:
             return ReadLease(self.leader.leases.active, self.leader.lease_expiry)
-        return self.follower.leases.lease if self.follower else None
+        return (self.follower.leases.lease if self.follower else None) or self._previous_lease
 
-    def get_ready_leader(self, now: float) -> Leader | None:
-        self._check_leadership(now)
-        return self.leader if self.leader and self.leader.is_ready else None
+    def get_trainer(self, now: float) -> Leader | None:
+        """Return the leader if this replica may train now."""
+        leader = self.leader
+        if leader and leader.is_ready and leader.inherited_expiry <= now < leader.lease_expiry:
+            return leader
+        return None
 
     def propose_step(self, epoch: int, step: Step, command: bytes, now: float) -> int | None:
         """Return the entry's index, or None unless this replica is the leader of `epoch`."""
-        if not (leader := self.get_ready_leader(now)) or leader.epoch != epoch:
+        if not (leader := self.get_trainer(now)) or leader.epoch != epoch or self.is_handing_over:
             return None
         self._step_time = now
         return leader.append_entry(Entry(epoch, command, step=step))
 
     def publish_forecast(self, epoch: int, publication: Publication, now: float) -> None:
-        if (leader := self.get_ready_leader(now)) and leader.epoch == epoch:
+        if (leader := self.get_trainer(now)) and leader.epoch == epoch:
             leader.leases.publish(publication)
 
-    def propose_command(self, command: bytes, now: float) -> None:
-        self._route_proposal(Proposal(self.log.vote.epoch, command), now)
+    def route_proposal(self, proposal: Proposal, now: float) -> None:
+        self._check_leadership(now)
+        leader, member_change = self.leader, proposal.member_change
+        if self.follower:
+            self.outbox.append((self.follower.leader, proposal))
+        elif not (leader and self._succession and leader.is_ready) or self.is_handing_over:
+            return
+        elif member_change is None:
+            entry = Entry(leader.epoch, proposal.command, change=proposal.change, is_awaited=True)
+            leader.append_entry(entry)
+        elif member_change.name != self.name:
+            leader.change_member(member_change, now)
+        elif member_change.member is None:  # only a successor can remove this replica
+            self._succession.is_requested = True
 
-    def propose_group(self, group: Group, now: float) -> None:
-        """`group` adds a member without a vote to the log's group, or removes one member."""
-        self._route_proposal(Proposal(self.log.vote.epoch, b"", group, self.log.group_index), now)
+    def observe_epoch(self, epoch: int) -> None:
+        """A neighbor remembers `epoch` of this site, whose disks may all be rolled back."""
+        own_epoch = self.log.vote.epoch
+        if self.leader and epoch > own_epoch and is_same_generation(epoch, own_epoch):
+            self._enter_epoch(draw_next_era(epoch, self._random))
 
     def receive_message(self, sender: str, message: Message, now: float) -> None:
         self._check_leadership(now)
         if now < self._silence_end:
             return
+        if sender in self.log.committed_group.removed_names:
+            if isinstance(message, VoteRequest):
+                self.outbox.append((sender, Removal(self.log.vote.epoch)))
+            return
+        if isinstance(message, Removal):
+            self._resign()
+            self.log.vote = replace(self.log.vote, is_removed=True)
+        if self.log.vote.is_removed:
+            self.follower = self._campaign = None
+            return
         if isinstance(message, VoteRequest):
             self._answer_vote_request(sender, message, now)
             return
-        # A leader ignores the epoch of a replica that it has removed.
+        # A leader ignores the epoch of a replica that is no member.
         if message.epoch > self.log.vote.epoch and (
             not self.leader or sender in self.leader.followers
         ):
@@ -117,29 +172,29 @@ class Node:
             case Append() if is_current:
                 self._receive_append(sender, message, now)
             case Append():
-                refusal = Follower(sender, self.log, self._incarnation).build_acknowledgment(now)
-                self.outbox.append((sender, refusal))
+                self._send_acknowledgment(Follower(sender, self.log, self._incarnation), now)
             case Acknowledgment() if is_current and self.leader:
                 self.leader.receive_acknowledgment(sender, message, now)
             case LeaseGrant() if is_current and self.follower:
                 if message.incarnation == self._incarnation:
                     self.follower.leases.accept_grant(message)
+            case AccessGrant() if is_current and self.follower:
+                if message.incarnation == self._incarnation:
+                    previous, self.access = self.access, accept_access_grant(self.access, message)
+                    if self.access.configuration is not previous.configuration:
+                        self._send_acknowledgment(self.follower, now)
             case Proposal() if is_current and self.leader:
-                self._route_proposal(message, now)
-
-    def install_snapshot(self, follower: Follower, base: Base, snapshot: object) -> bool:
-        """Offer the snapshot that `follower` needed. Return whether a `Write` will carry it."""
-        if follower is not self.follower or not follower.needs_snapshot:
-            return False
-        return follower.install_snapshot(base, snapshot)
+                self.route_proposal(message, now)
+            case Handover() if is_current and message.incarnation == self._incarnation:
+                self._start_campaign(message.epoch + 1, now, message)
 
     def take_write(self, now: float) -> Write | None:
         if write := self.log.take_write():
-            self._write_time = now
+            self.health.write_time = now
         return write
 
     def confirm_write(self, now: float) -> None:
-        self._write_time = math.inf
+        self.health.end_write(now)
         self.log.confirm_write()
         if self._deferred_vote:
             (sender, request), self._deferred_vote = self._deferred_vote, None
@@ -151,13 +206,28 @@ class Node:
 
     def advance_state(self, now: float) -> None:
         self._check_leadership(now)
-        if not self.leader:
+        if not (self.leader or self.log.vote.is_removed):
             self._advance_election(now)
-        if self.leader:
-            self.leader.advance_state(now)
+        if not ((leader := self.leader) and self._succession):
+            return
+        self._succession.select_successor(now)
+        if self.is_handing_over:
+            leader.leases.cancel_publication()
+        leader.advance_state(now)
+        if leader.is_ready:
+            access = leader.access
+            expiry = max(leader.lease_expiry, self.access.expiry)
+            self.access = AccessLease(access.configuration, expiry, access.is_settled, leader.epoch)
+        if handover := self._succession.take_handover(now):
+            self.outbox.append(handover)
+            self._resign()
+            self._make_promise(handover[0], now)
 
-    def get_deadline(self) -> float:
-        return self.leader.get_deadline() if self.leader else self._vote_time
+    def get_deadline(self, now: float) -> float:
+        if leader := self.leader:
+            is_waiting = now < leader.inherited_expiry
+            return min(leader.get_deadline(), leader.inherited_expiry if is_waiting else math.inf)
+        return math.inf if self.log.vote.is_removed else self._vote_time
 
     def is_promised(self, now: float) -> bool:
         """Return whether this replica has recently heard from a leader or a candidate."""
@@ -165,47 +235,32 @@ class Node:
 
     def get_standing(self, now: float) -> Standing:
         standing = self.log.vote.standing
+        if self._is_verified and standing is Standing.ADMITTED:
+            return Standing.VERIFIED
         return min(standing, Standing.SUSPECT) if now < self._grace_end else standing
 
     def _check_leadership(self, now: float) -> None:
-        if self.leader and len(self.log.group.list_voters()) > 1:
-            # A stalled disk is a reason to resign only while a majority of the others can write.
-            is_replaceable = (
-                self.leader.commit_time > self._write_time + self._timing.disk_timeout_s
-            )
-            if now >= self.leader.lease_expiry or is_replaceable:
-                self._resign()
+        is_expired = self.leader and now >= self.leader.lease_expiry
+        if is_expired and len(self.log.group.list_voters()) > 1:
+            self._resign()
 
     def _resign(self) -> None:
         """The followers' read leases last until the leader's own would have ended."""
+        self._previous_lease = self.get_read_lease()
         if self.leader:
-            self._promised_to, self._promise_expiry = None, self.leader.lease_expiry
-            self.leader = None
+            self._promised_to = None
+            self._promise_expiry = max(self._promise_expiry, self.leader.lease_expiry)
+            self.leader = self._succession = None
 
     def _enter_epoch(self, epoch: int) -> None:
         self._resign()
         self.follower = self._campaign = None
-        self.log.vote = VoteRecord(epoch, None, self.log.vote.standing)
+        self.log.vote = replace(self.log.vote, epoch=epoch, voted_for=None)
 
     def _make_promise(self, recipient: str, now: float) -> None:
         self._campaign = None
         self._promised_to = recipient
         self._promise_expiry = max(self._promise_expiry, now + self._timing.lease_s)
-
-    def _route_proposal(self, proposal: Proposal, now: float) -> None:
-        if self.follower:
-            self.outbox.append((self.follower.leader, proposal))
-        elif not (leader := self.get_ready_leader(now)):
-            return
-        elif proposal.group is None:
-            leader.append_entry(Entry(leader.epoch, proposal.command))
-        elif proposal.group_index != self.log.group_index:
-            return
-        elif self.name in proposal.group.members:
-            leader.change_group(proposal.group)
-        else:  # only a successor can remove this replica, so it lets another campaign first
-            self._resign()
-            self._vote_time = now + self._timing.election_timeout_s
 
     def _receive_append(self, sender: str, message: Append, now: float) -> None:
         assert self.leader is None, f"epoch {message.epoch} has two leaders"
@@ -224,12 +279,17 @@ class Node:
     def _acknowledge_append(self, follower: Follower, now: float) -> None:
         follower.record_admission()
         if follower.has_caught_up:
-            self._grace_end = -math.inf
-        self.outbox.append((follower.leader, follower.build_acknowledgment(now)))
+            self._grace_end, self._is_verified = -math.inf, True
+        self._send_acknowledgment(follower, now)
+
+    def _send_acknowledgment(self, follower: Follower, now: float) -> None:
+        message = follower.build_acknowledgment(self.health, self.access.configuration.version, now)
+        self.outbox.append((follower.leader, message))
 
     def _answer_vote_request(self, sender: str, request: VoteRequest, now: float) -> None:
         vote = self.log.vote
-        is_bound = now < self._promise_expiry and self._promised_to != sender
+        is_released = request.is_successor and request.epoch == vote.epoch + 1
+        is_bound = now < self._promise_expiry and self._promised_to != sender and not is_released
         is_candidate = self._campaign is not None and not self._campaign.is_prevote
         is_granted = (
             not (self.leader or is_bound or (is_candidate and request.is_prevote))
@@ -263,18 +323,29 @@ class Node:
         timing, log = self._timing, self.log
         if self._campaign and now - self._campaign.started_at > timing.election_timeout_s:
             self._campaign = None
-        if now < self._promise_expiry:
+        if now < self._promise_expiry and not (self._campaign and self._campaign.handover):
             if self._vote_time < self._promise_expiry:
                 self._vote_time = self._promise_expiry + self._draw_vote_delay()
             return
         if now >= self._vote_time:
             self._vote_time = now + self._draw_vote_delay()
-            is_disk_stalled = now - self._write_time > timing.lease_s
-            if self.name in log.group.list_voters() and not (self._campaign or is_disk_stalled):
+            is_disk_stalled = now - self.health.write_time > timing.lease_s
+            if self.name not in log.group.list_voters():  # its request only elicits a Removal
+                self._vote_time = now + timing.election_timeout_s
+                request = VoteRequest(0, True, now, (0, 0))
+                self.outbox += [(voter, request) for voter in log.group.list_voters()]
+            elif not (self._campaign or is_disk_stalled):
                 self._campaign = Campaign(log.vote.epoch + 1, is_prevote=True, started_at=now)
             self._request_votes(now)
         if self._campaign and (self._campaign.is_prevote or log.is_vote_durable()):
             self._count_votes(self._campaign, now)
+
+    def _start_campaign(self, epoch: int, now: float, handover: Handover | None = None) -> None:
+        self._enter_epoch(epoch)
+        self.log.vote = replace(self.log.vote, voted_for=self.name)
+        if handover:  # should this campaign fail, the next waits for the predecessor's leases
+            self._make_promise(self.name, now)
+        self._campaign = Campaign(epoch, is_prevote=False, started_at=now, handover=handover)
 
     def _draw_vote_delay(self) -> float:
         return self._random.uniform(0.1, 1.9) * self._timing.mean_vote_period_s
@@ -282,7 +353,10 @@ class Node:
     def _request_votes(self, now: float) -> None:
         if (campaign := self._campaign) and (campaign.is_prevote or self.log.is_vote_durable()):
             last_entry = self.log.get_last_position()
-            request = VoteRequest(campaign.epoch, campaign.is_prevote, now, last_entry)
+            is_successor = campaign.handover is not None
+            request = VoteRequest(
+                campaign.epoch, campaign.is_prevote, now, last_entry, is_successor
+            )
             voters = self.log.group.list_voters()
             self.outbox += [(voter, request) for voter in voters if voter != self.name]
 
@@ -290,16 +364,33 @@ class Node:
         timing, log = self._timing, self.log
         votes = campaign.get_promises(now - timing.lease_s * timing.drift_factor)
         standings = {voter: vote.standing for voter, vote in votes.items()}
-        if not is_quorum(log.group, standings | {self.name: self.get_standing(now)}):
+        standings[self.name] = self.get_standing(now)
+        if not is_quorum(log.group, standings):
             return
-        if campaign.is_prevote:
-            self._enter_epoch(campaign.epoch)
-            log.vote = replace(log.vote, voted_for=self.name)
-            self._campaign = Campaign(campaign.epoch, is_prevote=False, started_at=now)
-            return
-        self._campaign, self._grace_end = None, -math.inf
+        if not campaign.is_prevote:
+            promise_times = {voter: vote.request.sent_at for voter, vote in votes.items()}
+            self._become_leader(campaign, promise_times, now)
+        elif is_verified_quorum(log.group, standings):
+            self._start_campaign(campaign.epoch, now)
+        else:
+            self._start_campaign(draw_next_era(campaign.epoch, self._random), now)
+
+    def _become_leader(
+        self, campaign: Campaign, promise_times: dict[str, float], now: float
+    ) -> None:
+        timing, log, handover = self._timing, self.log, campaign.handover
+        self._campaign, self._grace_end, self._is_verified = None, -math.inf, True
         log.vote = replace(log.vote, standing=Standing.ADMITTED)
-        promise_times = {voter: vote.request.sent_at for voter, vote in votes.items()}
         is_recent = now - self._step_time < timing.max_forecast_age_s
-        inherited_step = log.find_last_step() if is_recent else None
-        self.leader = Leader(self.name, log, timing, self.outbox, promise_times, inherited_step)
+        step = log.find_last_step() if is_recent else None
+        configuration, change = log.find_configuration(log.last_index), None
+        if not configuration.items:
+            change = Change("initial", configuration.version, dict(self._initial_values))
+        expiry = campaign.started_at + handover.lease_duration_s if handover else -math.inf
+        leader = Leader(self.name, log, timing, self.outbox, promise_times, step, expiry, change)
+        if handover:
+            step_number, forecast = handover.step, handover.forecast
+            served = None if forecast is None else Publication(step_number, forecast, -math.inf)
+            leader.leases.inherit_leases(served, expiry)
+        self.leader = leader
+        self._succession = Succession(self.name, log, leader, self.health, timing)

@@ -14,7 +14,9 @@ class Timing:
     election_timeout_s: float = 3.0  # includes two durable writes
     resend_timeout_s: float = 1.0
     switch_timeout_s: float = 0.01  # for the slowest follower, after the fastest has answered
-    disk_timeout_s: float = 3.0  # a leader whose write takes longer resigns
+    progress_timeout_s: float = 2.5  # a leader whose worker or disk stalls for longer hands over
+    handover_timeout_s: float = 1.0  # without proposals, while its successor catches up
+    min_tenure_s: float = 10.0  # before a successor's stalled worker causes another handover
     # A restarted replica's disk may be an old image that passes every local check. For this long,
     # its vote counts only in a unanimous election.
     restart_grace_s: float = 3.0

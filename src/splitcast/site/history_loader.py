@@ -55,8 +55,10 @@ class HistoryLoader:
         Its profiles and screening then equal those of a restarted site. Posts are not delayed.
         """
         has_future_reading = (self.history.latest_timestamp or 0) >= get_loadable_end()
-        if self._store.get_rewrite_version() == self._rewrite_version and not has_future_reading:
-            return
+        if self._store.get_rewrite_version() != self._rewrite_version or has_future_reading:
+            self.rebuild_history()
+
+    def rebuild_history(self) -> None:
         rebuilt = HistoryLoader(self._store, self._create_history)
         rebuilt.load_changes()
         with self._lock:

@@ -55,6 +55,7 @@ async def _serve_site(
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         site.channel.loop.add_signal_handler(signal_number, site.stop_requested.set)
     api = ApiServer(site)
+    site.on_reconfigured = api.reload
     prioritize_serving_thread()
     supervisor.check_progress(site.channel)
     tasks = [
@@ -93,8 +94,7 @@ async def _run_api(site: SiteServer, api: ApiServer) -> None:
     site.channel.loop.add_signal_handler(signal.SIGIO, files_changed.set)
     watch_directory(site.configuration.directory)
     await site.worker_started.wait()
-    if await site.reload_configuration():
-        api.reload()
+    await site.reload_configuration()
     await api.start()
     logger.info("site started", extra={"site_id": site.configuration.site_id})
     while True:
@@ -102,5 +102,4 @@ async def _run_api(site: SiteServer, api: ApiServer) -> None:
             async with asyncio.timeout(CONFIGURATION_POLL_PERIOD_S):
                 await files_changed.wait()
         files_changed.clear()
-        if await site.reload_configuration():
-            api.reload()
+        await site.reload_configuration()

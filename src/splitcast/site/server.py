@@ -4,7 +4,7 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -19,7 +19,9 @@ from splitcast.region.site_configuration import (
     SiteConfiguration,
     get_configuration_version,
     load_site_configuration,
+    read_settings,
 )
+from splitcast.replication.log import StoreMark
 from splitcast.site.channel import Channel
 from splitcast.site.post_monitor import PostMonitor
 from splitcast.site.publication import PublicationReader
@@ -56,6 +58,7 @@ class SiteServer(ServerInterface):
         self.replica: Replica | None = None
         self.worker_started = asyncio.Event()
         self.worker_error: SplitcastError | OSError | None = None  # that ended the last worker
+        self.on_reconfigured: Callable[[], object] = lambda: None
         self.stop_requested = asyncio.Event()
         self.thread_error: SplitcastError | None = None
         self._configuration_version = configuration_version
@@ -79,6 +82,12 @@ class SiteServer(ServerInterface):
 
     def wait_for_forecast(self) -> asyncio.Future[None] | None:
         return self.replica.wait_for_forecast() if self.replica else None
+
+    def has_current_access(self) -> bool:
+        return self.replica is None or self.replica.has_current_access()
+
+    def wait_for_access(self) -> asyncio.Future[None] | None:
+        return self.replica.wait_for_access() if self.replica else None
 
     def is_forecast_outdated(self) -> bool:
         if (forecast := self.get_forecast()) is None:
@@ -111,7 +120,12 @@ class SiteServer(ServerInterface):
         return self._supervisor.pid
 
     def forward_request(self, request: Request) -> asyncio.Future[bytes]:
-        return self.channel.start_call(Worker.answer_request, request)
+        def start_call() -> asyncio.Future[bytes]:
+            return self.channel.start_call(Worker.answer_request, request)
+
+        if self.replica:
+            return asyncio.ensure_future(self.replica.run_request(start_call))
+        return start_call()
 
     def get_worker_silence_s(self) -> float:
         return self._reader.get_silence_s()
@@ -120,21 +134,21 @@ class SiteServer(ServerInterface):
         self._worker_configuration = self.configuration
         return self.configuration
 
-    def start_replica(self, store_versions: tuple[int, int]) -> None:
+    def start_replica(self, stores: StoreMark) -> None:
         from splitcast.site.replica.replica import Replica  # a site without replicas pays nothing
 
-        if self.replica:
-            return
-        if (settings := read_replica_settings(self.configuration.directory)) is None:
-            raise InputError("replica.toml was deleted while the replica started")
-        # A running site that gets its first replica has promised nothing.
-        started_at = -math.inf if self.worker_started.is_set() else self._start_time
-        lease_record = self._supervisor.lease_record
-        self.replica = Replica(
-            self.configuration, settings, self.channel, lease_record, started_at, store_versions
-        )
-        self.channel.add_target(self.replica)
-        self.replica.start_threads(partial(start_thread, self._stop_after_failure))
+        if self.replica is None:
+            if (settings := read_replica_settings(self.configuration.directory)) is None:
+                raise InputError("replica.toml was deleted while the replica started")
+            # A running site that gets its first replica has promised nothing.
+            started_at = -math.inf if self.worker_started.is_set() else self._start_time
+            records = self._supervisor.publication_record, self._supervisor.lease_record
+            self.replica = Replica(
+                self.configuration, settings, self.channel, records, started_at, self._apply_access
+            )
+            self.channel.add_target(self.replica)
+            self.replica.start_threads(partial(start_thread, self._stop_after_failure))
+        self.replica.attach_worker(stores)
 
     def report_start(self) -> None:
         self.worker_error = None
@@ -151,25 +165,33 @@ class SiteServer(ServerInterface):
         if self.worker_started.is_set():
             logger.error("the worker failed", extra={"cause": str(error)})
 
-    async def reload_configuration(self) -> bool:
-        """Apply the files if they have changed, and return whether they had."""
+    async def reload_configuration(self) -> None:
+        """Apply the files if they have changed."""
         directory = self.configuration.directory
+        if self.replica:
+            self.replica.configuration.update_needed.set()
         if (version := get_configuration_version(directory)) == self._configuration_version:
-            return False
+            return
         self._configuration_version = version
         with report_failure(self._failures, CONFIGURATION_REJECTED):
-            edited = await asyncio.to_thread(load_site_configuration, directory)
+            # Access changes apply even if another file is invalid.
+            settings = await asyncio.to_thread(read_settings, directory)
             try:
+                edited = await asyncio.to_thread(load_site_configuration, directory)
                 validate_change(self.configuration, edited)
             except SplitcastError:
-                self.configuration = apply_access_settings(self.configuration, edited.settings)
+                self.configuration = apply_access_settings(self.configuration, settings)
                 raise
             self.configuration = edited
             logger.info("configuration reloaded")
-        if self.replica:
-            self.replica.files_changed.set()
+        self._apply_access()
+
+    def _apply_access(self) -> None:
+        """A replica's tokens and neighbors are the committed ones, whatever its files say."""
+        if self.replica and (settings := self.replica.site_settings):
+            self.configuration = apply_access_settings(self.configuration, settings)
+        self.on_reconfigured()
         self.channel.send_notification(Worker.set_configuration, self.configuration)
-        return True
 
     def _list_worker_problems(self) -> list[Problem]:
         is_silent = self.get_worker_silence_s() >= MAX_SILENCE_S

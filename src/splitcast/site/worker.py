@@ -6,19 +6,20 @@ import os
 import signal
 import threading
 import time
-from collections.abc import Callable, Mapping
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, Protocol
 
 from splitcast.api.request_parser import Request
 from splitcast.api.worker_endpoints import answer_worker_request
 from splitcast.engine.status import SiteStatus
-from splitcast.errors import SplitcastError
+from splitcast.errors import CorruptStoreError, SplitcastError
 from splitcast.history.history import History
 from splitcast.problems import Problem
 from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import SiteConfiguration
-from splitcast.region.site_files import update_site_file
+from splitcast.region.site_files import lock_site_files, transform_file
+from splitcast.replication.log import StoreMark
 from splitcast.site.channel import Channel
 from splitcast.site.monitor import SiteMonitor
 from splitcast.site.post_monitor import PostMonitor
@@ -33,6 +34,7 @@ from splitcast.site.runtime import SiteRuntime, TrainingEndedError
 from splitcast.site.screening_file import ScreeningFile
 from splitcast.site.screening_monitor import ScreeningMonitor
 from splitcast.site.shared_record import SharedRecord
+from splitcast.site.threads import start_thread
 from splitcast.storage.changes import run_operations
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.operations import Operation, OperationResult
@@ -58,7 +60,7 @@ class ServerInterface(Protocol):
 
     def get_configuration(self) -> SiteConfiguration: ...
 
-    def start_replica(self, store_versions: tuple[int, int]) -> None: ...
+    def start_replica(self, stores: StoreMark) -> None: ...
 
     def report_start(self) -> None: ...
 
@@ -121,7 +123,8 @@ class Worker:
         if self._training:
             self._training.update_file(name, transform)
         else:
-            update_site_file(self.configuration.directory, name, transform)
+            with lock_site_files(self.configuration.directory):
+                transform_file(self.configuration.directory, name, transform)
         self._screening.apply_annotations()
 
     def preview_operation(self, operation: Operation) -> OperationResult:
@@ -180,7 +183,7 @@ class Worker:
         while True:
             # What a recovery has found is saved soon after the first step.
             is_serving = self._runtime.engine.publisher.snapshot or not self._runtime.network
-            with report_failure(self._failures, READING_STORE_FAILED):
+            with report_failure(self._failures, READING_STORE_FAILED), self._request_repair():
                 self._runtime.load_readings()
                 self._runtime.loader.rebuild_if_outdated()
                 self._screening.observe_history(self.get_origin())
@@ -196,6 +199,16 @@ class Worker:
             if signal.sigtimedwait([signal.SIGIO], timeout_s):
                 time.sleep(MIN_MAINTENANCE_PERIOD_S)
                 signal.sigtimedwait([signal.SIGIO], 0)
+
+    @contextmanager
+    def _request_repair(self) -> Iterator[None]:
+        """A replica replaces a corrupt store by the trainer's."""
+        try:
+            yield
+        except CorruptStoreError:
+            if self._training:
+                self._training.report_corruption()
+            raise
 
     def _publish_forecast(self) -> None:
         data = self._publisher.publish_state()
@@ -232,17 +245,27 @@ class Worker:
 
     def _start_replica(self) -> None:
         # A site without replicas does not pay for these modules.
+        from splitcast.site.replica.reading_recovery import ReadingRecovery
         from splitcast.site.replica.stores import StoreAccess
         from splitcast.site.replica.training import Training
 
         checkpoints, readings, channel = self._checkpoints, self._readings, self._channel
-        training = Training(channel, self._lease_record, self._runtime, checkpoints)
+        training = Training(
+            channel, self._lease_record, self._runtime, checkpoints, self._publish_forecast
+        )
         channel.add_target(training)
-        access = StoreAccess(checkpoints, readings, request_maintenance)
+        access = StoreAccess(
+            checkpoints,
+            readings,
+            request_maintenance,
+            lambda: self._runtime.loader.rebuild_history(),
+        )
         channel.add_target(access)
         with self._write_lock:
-            channel.call_method(ServerInterface.start_replica, access.get_store_versions())
+            channel.call_method(ServerInterface.start_replica, access.build_mark())
             self._training = training
+        recovery = ReadingRecovery(self.configuration, channel, access, readings)
+        start_thread(lambda _: os._exit(1), "recovery", recovery.run_recovery)
 
 
 def request_maintenance() -> None:

@@ -13,7 +13,7 @@ from typing import NamedTuple, NoReturn
 import uvloop
 from setproctitle import setproctitle
 
-from splitcast.errors import SplitcastError
+from splitcast.errors import CorruptStoreError, SplitcastError
 from splitcast.site.channel import Channel
 from splitcast.site.logs import configure_logging
 from splitcast.site.priority import WorkerPriority, end_with_parent, lower_own_priority
@@ -71,7 +71,14 @@ def _open_channel(descriptor: int) -> Channel:
 def _run_worker(channel: Channel, arguments: WorkerArguments) -> None:
     configuration = channel.call_method(ServerInterface.get_configuration)
     records = map(SharedRecord, (arguments.publication_descriptor, arguments.lease_descriptor))
-    worker = Worker(configuration, channel, *records)
+    try:
+        worker = Worker(configuration, channel, *records)
+    except CorruptStoreError as error:
+        from splitcast.site.replica.stores import discard_corrupt_store
+
+        if not discard_corrupt_store(configuration.state_directory, error):
+            raise
+        return  # the server starts another worker
     failures: list[SplitcastError] = []
 
     def stop_worker(*_: object) -> None:

@@ -8,7 +8,7 @@ import os
 import tempfile
 import threading
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import lmdb
@@ -52,6 +52,7 @@ class Environment:
         # Two locks, so that a commit on a stalled disk does not block readers.
         self._read_lock = threading.Lock()
         self._write_lock = threading.Lock()
+        self._copy_lock = threading.Lock()  # keeps the map and the handle during a long read
         self._needs_reopen = False
         self._marker = CommitMarker(directory)
         with _translate_errors(directory):
@@ -69,7 +70,7 @@ class Environment:
     def verify_structure(self, value_limit: int | None = None) -> None:
         """Check LMDB's own pages, and that no confirmed commit is missing."""
         # The snapshot keeps writers from reusing the pages of its own and all later commits.
-        with self._begin_snapshot(), self._data_path.open("rb") as file:
+        with self._hold_handle() as handle, handle.begin(), self._data_path.open("rb") as file:
             confirmed_id = self._marker.read_id()
             meta = read_meta_page(file.fileno(), self._map_size)
             self._check_commit_id(int(meta["commit_id"]), confirmed_id)
@@ -102,27 +103,33 @@ class Environment:
     def unmap_pages(self) -> None:
         """Replace the memory map, so that pages read once do not stay in the resident set.
 
-        Does nothing while another thread writes.
+        Does nothing while another thread writes or copies.
         """
-        if self._write_lock.acquire(blocking=False):
-            try:
-                with self._read_lock, _translate_errors(self.directory):
-                    self._get_handle().set_mapsize(self._map_size)
-            finally:
-                self._write_lock.release()
+        with ExitStack() as stack:
+            for lock in (self._copy_lock, self._write_lock):
+                if not lock.acquire(blocking=False):
+                    return
+                stack.callback(lock.release)
+            with self._read_lock, _translate_errors(self.directory):
+                self._get_handle().set_mapsize(self._map_size)
 
     def copy_snapshot(self, destination: Path) -> None:
         """Copy one consistent snapshot into a new directory, without blocking writers."""
         self.verify_structure()
-        with self._read_lock, _translate_errors(self.directory):
+        with self._hold_handle() as handle:
             destination.mkdir(mode=0o700, parents=True)
             # lmdb.Environment.copy writes with O_DIRECT, which holds the snapshot for seconds.
             with (destination / DATA_FILE).open("xb") as file:
-                self._get_handle().copyfd(file.fileno(), compact=True)
+                handle.copyfd(file.fileno(), compact=True)
+
+    def sync_data(self) -> None:
+        """Make a store durable whose file is a `copy_snapshot`."""
+        with self._lock_handle() as handle:
+            handle.sync(force=True)
 
     def replace_data(self, data_path: Path) -> None:
         """Atomically replace the content by a durable `copy_snapshot` file, which is moved."""
-        with self._write_lock, self._read_lock, _translate_errors(self.directory):
+        with self._copy_lock, self._write_lock, self._read_lock, _translate_errors(self.directory):
             self._handle.close()
             self._marker.close()
             self._needs_reopen = True
@@ -135,7 +142,7 @@ class Environment:
             sync_directory(self.directory)
 
     def close(self) -> None:
-        with self._write_lock, self._read_lock:
+        with self._copy_lock, self._write_lock, self._read_lock:
             self._needs_reopen = False
             self._handle.close()
             self._marker.close()
@@ -148,6 +155,14 @@ class Environment:
             self._get_handle().begin() as transaction,
         ):
             yield transaction
+
+    @contextmanager
+    def _hold_handle(self) -> Iterator[lmdb.Environment]:
+        """For a read of the whole store, which must delay no other thread's transaction."""
+        with self._copy_lock, _translate_errors(self.directory):
+            with self._read_lock:
+                handle = self._get_handle()
+            yield handle
 
     @contextmanager
     def _begin_exclusive(self) -> Iterator[lmdb.Transaction]:

@@ -30,6 +30,7 @@ class ImportReadings(_Operation, frozen=True, kw_only=True):
     change_id: str
     description: str
     block: ReadingBlock
+    expected: ReadingBlock | None = None  # if set, only cells that still have these values change
 
 
 class DeleteReadings(_Operation, frozen=True, kw_only=True):

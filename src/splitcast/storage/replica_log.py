@@ -1,15 +1,20 @@
 """A replica's durable log. One LMDB database holds records that are told apart by key prefix:
 
-a           how far the site's other stores have applied the log
+b           the log's base, without its configuration
+c           the base's configuration
 e INDEX     an entry, without its step
-h           the format version, the vote, the log's base and the seal
+h           the format version, the vote, the commit index, the stores' mark and the seal
+o           the configurations of discarded logs, until they are merged
 p DIGEST    one part of a checkpoint, shared by the steps in which it is the same
 s INDEX     an entry's step, with the digests of its parts
+
+Version 1 had the base in `h`, the mark and whole shared files in a record `a`, and the change time
+of the seal's file as the seal. The first write migrates it.
 """
 
 from itertools import chain
 from pathlib import Path
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple, TypeVar, cast
 
 import lmdb
 import xxhash
@@ -19,41 +24,37 @@ from msgspec.structs import replace
 from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.region.files import replace_file
 from splitcast.region.replica_settings import LOG_DIRECTORY
-from splitcast.replication.log import Base, Log, VoteRecord, Write
+from splitcast.replication.configuration import Configuration
+from splitcast.replication.log import Base, Log, StoreMark, VoteRecord, Write
 from splitcast.replication.messages import Entry, Standing, Step
 from splitcast.storage.checksums import add_checksum, verify_checksum
 from splitcast.storage.environment import Environment
+from splitcast.storage.seal import read_seal
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 SEAL_FILE = "seal"
 MAP_SIZE = 4 << 30
-APPLIED_KEY, ENTRY_PREFIX, HEADER_KEY, PART_PREFIX, STEP_PREFIX = b"a", b"e", b"h", b"p", b"s"
+APPLIED_KEY, BASE_KEY, CONFIGURATION_KEY, HEADER_KEY, ORPHANS_KEY = b"a", b"b", b"c", b"h", b"o"
+ENTRY_PREFIX, PART_PREFIX, STEP_PREFIX = b"e", b"p", b"s"
 
 Record = TypeVar("Record")
 
 
-class SharedFile(Struct, frozen=True, array_like=True):
-    version: int = 0  # the index of the entry that wrote it
-    content: bytes = b""
+class _Version1Files(Struct, frozen=True):
+    files: dict[str, tuple[int, bytes]] = {}  # each one's version and content
 
 
-class AppliedState(Struct, frozen=True):
-    index: int = 0
-    files: dict[str, SharedFile] = {}
-    # What the other stores held. If one holds less at a start, it was lost or is an old copy.
-    readings_version: int = 0
-    step: int = 0
-
-
-class _Header(Struct, frozen=True):
-    format_version: int = FORMAT_VERSION
+class _Header(Struct, frozen=True, omit_defaults=True):
+    format_version: int
     vote: VoteRecord = VoteRecord()
-    base: Base = Base()
     seal: int = 0
+    commit_index: int = 0
+    mark: StoreMark | None = StoreMark()
+    base: Base | None = None  # only in version 1
 
 
 class _Contents(NamedTuple):
-    header: _Header | None
+    records: dict[bytes, object]  # those without a prefix, as this object has last written them
     indexes: range  # of the entries
     steps: dict[int, tuple[bytes, ...]]  # the digests of each step's parts
 
@@ -63,40 +64,55 @@ class ReplicaLogStore:
         self._directory = state_directory / LOG_DIRECTORY
         self._environment = Environment(self._directory, MAP_SIZE)
         self._contents: _Contents | None = None
-        # No copy of a file has the original's change time, so a restored directory breaks the seal.
-        seal_path = self._directory / SEAL_FILE
-        if not seal_path.exists():
-            replace_file(seal_path, b"")
-        self._seal = seal_path.stat().st_ctime_ns
+        self._seal_path = self._directory / SEAL_FILE
+        if not self._seal_path.exists():
+            replace_file(self._seal_path, b"")
+        self._seal = read_seal(self._seal_path)
 
-    def load_log(self) -> tuple[Log, AppliedState]:
+    def load_log(self) -> Log:
+        """A copy of the directory breaks the seal, and its replica's standing is then SUSPECT."""
         with self._environment.begin_read() as transaction:
-            stored_header, indexes, _ = self._read_contents(transaction)
-            header = stored_header or _Header()
-            applied = self._read_record(transaction, APPLIED_KEY, AppliedState) or AppliedState()
+            header, base = self._read_header(transaction)
+            indexes = self._read_contents(transaction).indexes
             entries = [self._read_entry(transaction, index) for index in indexes]
+            orphans = self._read_record(transaction, ORPHANS_KEY, tuple[Configuration, ...]) or ()
         vote = header.vote
-        if header.seal != self._seal:
+        seal = self._seal_path.stat().st_ctime_ns if header.format_version == 1 else self._seal
+        if header.seal != seal:
             vote = replace(vote, standing=min(vote.standing, Standing.SUSPECT))
-        return Log(vote, header.base, entries, applied.index), applied
+        return Log(vote, base, entries, header.commit_index, header.mark, orphans)
 
-    def reset_log(self, vote: VoteRecord, base: Base, applied: AppliedState) -> None:
-        self.write_log(Write(None, vote, base, base.index + 1, [], 0), applied)
+    def read_version_1_files(self) -> dict[str, tuple[int, bytes]]:
+        with self._environment.begin_read() as transaction:
+            return (
+                self._read_record(transaction, APPLIED_KEY, _Version1Files) or _Version1Files()
+            ).files
 
-    def write_log(self, write: Write, applied: AppliedState | None = None) -> None:
+    def reset_log(self, vote: VoteRecord, base: Base, mark: StoreMark) -> None:
+        self.write_log(Write(vote, base, base.index + 1, [], 0, base.index, mark, ()))
+
+    def write_log(self, write: Write) -> None:
         """Each LMDB call hands the GIL to the serving thread and back, so this makes few."""
-        header = _Header(FORMAT_VERSION, write.vote, write.base, self._seal)
+        records: dict[bytes, object] = {
+            HEADER_KEY: _Header(
+                FORMAT_VERSION, write.vote, self._seal, write.commit_index, write.mark
+            ),
+            BASE_KEY: replace(write.base, configuration=Configuration()),
+            CONFIGURATION_KEY: write.base.configuration,
+            ORPHANS_KEY: write.orphans,
+        }
         indexes = range(write.base.index + 1, write.first_index + len(write.entries))
         kept_indexes = range(max(indexes.start, write.step_index), write.first_index)
         contents, self._contents = self._contents, None  # unknown after a failed commit
         with self._environment.begin_write() as transaction:
-            contents = contents or self._read_contents(transaction)
+            if contents is None:
+                contents = self._read_contents(transaction)
+                transaction.delete(APPLIED_KEY)
             steps = {index: each for index, each in contents.steps.items() if index in kept_indexes}
             stored_parts = set(chain(*contents.steps.values()))
-            if header != contents.header:
-                _put_record(transaction, HEADER_KEY, header)
-            if applied:
-                _put_record(transaction, APPLIED_KEY, applied)
+            for key, record in records.items():
+                if record != contents.records.get(key):
+                    _put_record(transaction, key, record)
             start, stop = contents.indexes.start, contents.indexes.stop
             dropped = range(start, min(stop, indexes.start)), range(max(start, indexes.stop), stop)
             for index in chain(*dropped):
@@ -109,14 +125,9 @@ class ReplicaLogStore:
                     steps[index] = _put_step(transaction, index, entry.step, stored_parts)
             for digest in stored_parts.difference(*steps.values()):
                 transaction.delete(PART_PREFIX + digest)
-        self._contents = _Contents(header, indexes, steps)
-
-    def write_applied_state(self, applied: AppliedState) -> None:
-        with self._environment.begin_write() as transaction:
-            _put_record(transaction, APPLIED_KEY, applied)
-
-    def unmap_pages(self) -> None:
-        self._environment.unmap_pages()
+        self._contents = _Contents(records, indexes, steps)
+        if contents.records and write.mark != cast(_Header, contents.records[HEADER_KEY]).mark:
+            self._environment.unmap_pages()
 
     def close(self) -> None:
         self._environment.close()
@@ -137,28 +148,36 @@ class ReplicaLogStore:
             raise CorruptStoreError(f"store {self._directory} is corrupt at entry {index}")
         return replace(entry, step=replace(step, checkpoint=parts)) if step else entry
 
-    def _read_contents(self, transaction: lmdb.Transaction) -> _Contents:
-        header = self._read_record(transaction, HEADER_KEY, _Header)
-        if header and header.format_version != FORMAT_VERSION:
+    def _read_header(self, transaction: lmdb.Transaction) -> tuple[_Header, Base]:
+        header = self._read_record(transaction, HEADER_KEY, _Header) or _Header(FORMAT_VERSION)
+        if header.format_version > FORMAT_VERSION:
             raise StorageError(
                 f"store {self._directory} has format version {header.format_version}, "
-                f"expected {FORMAT_VERSION}"
+                f"expected at most {FORMAT_VERSION}"
             )
-        first_index = header.base.index + 1 if header else 1
+        if header.base:
+            mark = self._read_record(transaction, APPLIED_KEY, StoreMark) or StoreMark()
+            return replace(header, commit_index=mark.index, mark=mark), header.base
+        base = self._read_record(transaction, BASE_KEY, Base) or Base()
+        configuration = self._read_record(transaction, CONFIGURATION_KEY, Configuration)
+        return header, replace(base, configuration=configuration or Configuration())
+
+    def _read_contents(self, transaction: lmdb.Transaction) -> _Contents:
+        first_index = self._read_header(transaction)[1].index + 1
         indexes = range(first_index, first_index + len(_list_keys(transaction, ENTRY_PREFIX)))
         steps = {
             int.from_bytes(key[1:]): step.checkpoint
             for key in _list_keys(transaction, STEP_PREFIX)
             if (step := self._read_record(transaction, key, Step))
         }
-        return _Contents(header, indexes, steps)
+        return _Contents({}, indexes, steps)
 
 
 def _get_key(prefix: bytes, index: int) -> bytes:
     return prefix + index.to_bytes(8, "big")
 
 
-def _put_record(transaction: lmdb.Transaction, key: bytes, record: Struct) -> None:
+def _put_record(transaction: lmdb.Transaction, key: bytes, record: object) -> None:
     transaction.put(key, add_checksum(msgpack.encode(record)))
 
 

@@ -7,6 +7,7 @@ See journal/reversible-data.md.
 
 from typing import NamedTuple
 
+import numpy as np
 import xxhash
 from msgspec.structs import replace
 
@@ -16,9 +17,12 @@ from splitcast.storage.chunks import (
     count_differences,
     create_chunk,
     create_tombstones,
+    expand_block,
     merge_chunks,
+    remove_empty_rows,
     remove_tombstones,
     split_block,
+    unite_axes,
 )
 from splitcast.storage.operations import (
     DeleteReadings,
@@ -89,8 +93,24 @@ class StateMachine:
         return self._commit_writes(writes, change, result, operation.time)
 
     def _import_readings(self, operation: ImportReadings) -> OperationResult:
-        writes = self._prepare_writes([operation.block], imported=True)
-        return self._extend_change(operation, writes)
+        blocks = [operation.block]
+        if operation.expected:
+            parts = split_block(operation.block, self._records.chunk_span_s)
+            blocks = [self._select_unchanged(part, operation.expected) for part in parts]
+        return self._extend_change(operation, self._prepare_writes(blocks, imported=True))
+
+    def _select_unchanged(self, block: ReadingBlock, expected: ReadingBlock) -> ReadingBlock:
+        """Return the cells of one chunk's `block` whose stored values are those of `expected`."""
+        stored = self._records.read_chunk(block.timestamps.item(0) // self._records.chunk_span_s)
+        blocks = [block, expected, *([stored.get_block()] if stored else [])]
+        axes = unite_axes(blocks)
+        new, old, *current = (expand_block(each, *axes).values for each in blocks)
+        values = {}
+        for quantity, array in new.items():
+            present = current[0].get(quantity, np.nan) if current else np.nan
+            is_unchanged = np.isclose(old[quantity], present, rtol=0, atol=0, equal_nan=True)
+            values[quantity] = np.where(is_unchanged, array, np.float32(np.nan))
+        return remove_empty_rows(ReadingBlock(*axes, values))
 
     def _delete_readings(self, operation: DeleteReadings) -> OperationResult:
         records, start, end = self._records, operation.start, operation.end

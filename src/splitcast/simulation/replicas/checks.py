@@ -2,7 +2,9 @@
 
 from collections.abc import Iterable
 
-from splitcast.replication.messages import Entry
+from splitcast.replication.configuration import BLOCK_PREFIX, GRANT_PREFIX, Configuration
+from splitcast.replication.core import Conflicts
+from splitcast.replication.messages import Entry, Group
 from splitcast.replication.node import Node
 from splitcast.simulation.replicas.replica import Replica
 
@@ -12,58 +14,125 @@ class ReplicationViolationError(Exception):
 
 
 class Checker:
-    def __init__(self) -> None:
+    def __init__(self, requires_right_clock: bool) -> None:
         self.highest_step = 0
         self.acknowledged: set[bytes] = set()
-        self.max_serving_gap_s = 0.0
+        self.expected_keys: dict[str, bool] = {}  # whether each must be present
+        self.expected_members: dict[str, bool] = {}
+        self.removal_names: set[str] = set()  # whose removal was requested
+        self.change_count = 0
+        self.max_serving_gap_s = self.max_training_gap_s = 0.0
+        # A rollback has removed committed entries from a majority. Until then, nothing is required.
+        self.merge_deadline: float | None = None
+        self._requires_right_clock = requires_right_clock
+        self._increment_count = 0
+        self._reported_keys: set[str] = set()
+        self._checked: dict[str, tuple[Configuration, int]] = {}  # by replica, with change_count
         self._served_until: float | None = None
+        self._step_time: float | None = None
         self._lease_ends: list[float] = []
         self._applied: dict[int, tuple[int, bytes]] = {}
         self._leaders: dict[int, Node] = {}
 
+    def expect_key(self, key: str, is_present: bool) -> None:
+        self.expected_keys[key] = is_present
+        self.change_count += 1
+
+    def count_increment(self) -> None:
+        self._increment_count += 1
+        self.change_count += 1
+
+    def expect_member(self, name: str, is_member: bool) -> None:
+        if not (is_member and name in self.removal_names):
+            self.expected_members[name] = is_member
+
+    def record_conflicts(self, conflicts: Conflicts) -> None:
+        """A revocation, a block and an annotation's addition may never be among them."""
+        for key in conflicts.keys:
+            is_added = conflicts.orphan.items[key].value is not None
+            prefix = GRANT_PREFIX if is_added else BLOCK_PREFIX
+            if not (key == "counter" or key.startswith(prefix)):
+                raise ReplicationViolationError(f"the merge does not repeat the change of {key}")
+        if self.merge_deadline is not None:
+            self._reported_keys.update(conflicts.keys)
+
     def check_replicas(self, replicas: Iterable[Replica], time: float) -> None:
         """Call it after every event. A paused replica counts: it could resume and answer now."""
-        steps, leaders, lease_ends = [], [], []
+        steps, trainers, lease_ends = [], [], []
         for replica in replicas:
-            if (node := replica.node) is None:
+            if (core := replica.core) is None or (ready := replica.ready) is None:
                 continue
-            now = replica.read_clock(time)
-            if node.leader and now < node.leader.lease_expiry:
-                leaders.append(replica.name)
-                self._check_leader(node, node.leader.epoch)
-            if (lease := node.get_read_lease()) and now < lease.expiry:
+            node, now = core.node, replica.read_clock(time)
+            if ready.trainer_lease and now < ready.trainer_lease.expiry:
+                trainers.append(replica.name)
+                self._check_leader(node, ready.trainer_lease.epoch)
+            access_expiry = ready.access_lease.expiry
+            if now < access_expiry and time >= (self.merge_deadline or 0):
+                self._check_configuration(replica.name, ready.access_lease.configuration)
+            if (lease := ready.read_lease) and now < lease.expiry:
                 step, forecast, input_expiry = lease.publication
                 steps.append(step)
                 if replica.is_damaged and node.follower and not node.follower.has_caught_up:
                     raise ReplicationViolationError(f"{replica.name} serves before its admission")
+                true_expiry, has_wrong_clock = map(float, forecast.split())
                 if now < input_expiry and (
-                    replica.convert_to_real_time(input_expiry) > float(forecast) + 1e-9
+                    replica.convert_to_real_time(input_expiry) > true_expiry + 1e-9
                 ):
                     raise ReplicationViolationError(f"P4: {replica.name} extends an input's life")
-                if time >= replica.pause_end:
-                    lease_ends.append(replica.convert_to_real_time(lease.expiry))
-        if len(leaders) > 1:
-            raise ReplicationViolationError(f"P2, P7: {leaders} are all trainers")
-        self.highest_step = max([self.highest_step, *steps])
-        if steps and min(steps) < self.highest_step:
+                if has_wrong_clock and self._requires_right_clock:
+                    raise ReplicationViolationError(f"{replica.name} serves a wrong origin")
+                if time >= replica.pause_end and now < access_expiry:
+                    lease_ends.append(
+                        replica.convert_to_real_time(min(lease.expiry, access_expiry))
+                    )
+        if len(trainers) > 1:
+            raise ReplicationViolationError(f"P2, P7: {trainers} are all trainers")
+        if self._step_time is not None:
+            self.max_training_gap_s = max(self.max_training_gap_s, time - self._step_time)
+        if steps and max(steps) > self.highest_step:
+            self.highest_step, self._step_time = max(steps), time
+        if steps and min(steps) < self.highest_step and self.merge_deadline is None:
             raise ReplicationViolationError(f"P5: step {min(steps)} follows {self.highest_step}")
         self._measure_gap(lease_ends, time)
 
-    def check_applied(self, name: str, index: int, entry: Entry) -> None:
-        if self._applied.setdefault(index, (entry.epoch, entry.command)) != (
-            entry.epoch,
-            entry.command,
-        ):
-            raise ReplicationViolationError(f"P1, P9: {name} applies another entry {index}")
-        if entry.command:
-            self.acknowledged.add(entry.command)
+    def check_applied(self, name: str, first_index: int, entries: list[Entry]) -> None:
+        for index, entry in enumerate(entries, first_index):
+            content = entry.epoch, entry.command
+            if self._applied.setdefault(index, content) != content and self.merge_deadline is None:
+                raise ReplicationViolationError(f"P1, P9: {name} applies another entry {index}")
 
     def check_new_step(self, name: str, step: int) -> None:
-        if step <= self.highest_step:
+        if step <= self.highest_step and self.merge_deadline is None:
             raise ReplicationViolationError(f"P1: {name} runs the served step {step} again")
 
+    def check_readings(self, replica: Replica, commands: set[bytes]) -> None:
+        if missing := commands.difference(replica.disk.stores.commands):
+            raise ReplicationViolationError(f"P9: {replica.name} lacks {min(missing).decode()}")
+
+    def check_group(self, group: Group) -> None:
+        for name, is_member in self.expected_members.items():
+            if (name in group.members) != is_member:
+                raise ReplicationViolationError(f"the change of member {name} is lost")
+
+    def _check_configuration(self, name: str, configuration: Configuration) -> None:
+        checked, change_count = self._checked.get(name, (None, 0))
+        if checked is configuration and change_count == self.change_count:
+            return
+        self._checked[name], values = (configuration, self.change_count), configuration.get_values()
+        lost = {key for key, expected in self.expected_keys.items() if (key in values) != expected}
+        # The counters of two branches may be equal, and are then not reported.
+        if int(values["counter"]) < self._increment_count and self.merge_deadline is None:
+            lost.add("counter")
+        lost -= {
+            key
+            for key in self._reported_keys & lost
+            if key.startswith(GRANT_PREFIX if self.expected_keys[key] else BLOCK_PREFIX)
+        }
+        if lost:
+            raise ReplicationViolationError(f"{name} answers without the change of {min(lost)}")
+
     def _check_leader(self, node: Node, epoch: int) -> None:
-        if epoch not in self._leaders:
+        if epoch not in self._leaders and self.merge_deadline is None:
             index = max(self._applied, default=0)
             if index > node.log.base.index and node.log.get_position(index) != (
                 self._applied[index][0],

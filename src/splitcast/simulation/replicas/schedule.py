@@ -1,7 +1,7 @@
 """Seeded fault schedules for one replicated site."""
 
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal, get_args
 
 FaultKind = Literal[
@@ -13,13 +13,29 @@ FaultKind = Literal[
     "cut_outbound",
     "cut_random_links",
     "delay_links",
+    "stall_worker",
+    "kill_worker",
+    "wrong_clock",
     "stall_disk",
+    "fill_disk",
+    "corrupt_store",
     "empty_disk",
     "old_disk",
     "add_replica",
     "remove_replica",
+    "lose_entries",
 ]
+FAULT_KINDS: tuple[FaultKind, ...] = get_args(FaultKind)[:-1]
+DISK_KEEPING_KINDS = FAULT_KINDS[: FAULT_KINDS.index("corrupt_store")]
 SINGLE_FAULT_KINDS: tuple[FaultKind, ...] = ("crash", "pause", "isolate", "empty_disk")
+PARTIAL_FAULT_KINDS: tuple[FaultKind, ...] = (
+    "stall_worker",
+    "kill_worker",
+    "wrong_clock",
+    "stall_disk",
+    "fill_disk",
+    "corrupt_store",
+)
 FAULT_START_S = 3.0
 
 
@@ -46,13 +62,13 @@ class Schedule:
     max_clock_error: float = 0.01
     # Old disks pass every local check. The restart grace is then unlimited.
     has_silent_rollbacks: bool = False
-    max_serving_gap_s: float = float("inf")
+    has_single_fault: bool = False  # which limits the gaps in serving and training
 
 
 def generate_schedule(seed: int) -> Schedule:
-    """Every fifth schedule has one fault in a healthy site, and limits the serving gap."""
+    """Of ten schedules, three have one fault in a healthy site, and two lose committed entries."""
     generator = random.Random(seed)
-    voter_count, reader_count = generator.choice([3, 3, 5]), generator.choice([0, 0, 1, 2])
+    voter_count, reader_count = generator.choice([2, 3, 3, 3, 5, 5]), generator.choice([0, 0, 1, 2])
 
     def draw_fault(kinds: tuple[FaultKind, ...], latest_time: float) -> Fault:
         return Fault(
@@ -65,8 +81,16 @@ def generate_schedule(seed: int) -> Schedule:
 
     if seed % 5 == 0:
         fault = draw_fault(SINGLE_FAULT_KINDS, FAULT_START_S + 1)
-        return Schedule(seed, 3, reader_count, (fault,), fault_end=10.0, max_serving_gap_s=1.0)
-    kinds = tuple(generator.sample(get_args(FaultKind), generator.randint(2, 9)))
+        return Schedule(seed, 3, reader_count, (fault,), fault_end=10.0, has_single_fault=True)
+    if seed % 10 == 3:
+        fault = replace(draw_fault(PARTIAL_FAULT_KINDS, FAULT_START_S + 1), duration_s=7.0)
+        return Schedule(seed, 3, reader_count, (fault,), fault_end=12.0, has_single_fault=True)
+    if seed % 10 >= 8:
+        fault = replace(draw_fault(("lose_entries",), 8.0), duration_s=generator.uniform(2, 9))
+        count = generator.randint(1, 8) if seed % 10 == 9 else 0
+        others = (draw_fault(DISK_KEEPING_KINDS, 18.0) for _ in range(count))
+        return Schedule(seed, 3, reader_count, (fault, *others), fault_end=20.0)
+    kinds = tuple(generator.sample(FAULT_KINDS, generator.randint(2, 9)))
     faults = [draw_fault(kinds, 18.0) for _ in range(generator.randint(3, 24))]
     if generator.random() < 0.2:
         faults.append(Fault(generator.choice(kinds), generator.uniform(0.8, 1.3), 1.0, True, None))

@@ -1,10 +1,14 @@
 """What a log entry's `command` can be, and how a step is stored in an entry."""
 
+import secrets
+
 from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from splitcast.engine.checkpoint import AuditRecord, Checkpoint
+from splitcast.errors import InputError
 from splitcast.replication.messages import Step
+from splitcast.storage.operations import Operation, OperationResult, encode_operation
 
 
 class _Command(Struct, frozen=True, array_like=True, tag=True):
@@ -20,8 +24,14 @@ class ChangeReadings(_Command, frozen=True):
     operation: bytes  # has a request_id, so that a repeated proposal changes nothing
 
 
+class Barrier(_Command, frozen=True):
+    """Once its proposer has applied it, that replica's stores have every earlier command."""
+
+    command_id: str
+
+
 class ChangeFile(_Command, frozen=True):
-    """Replace a shared file, unless it no longer has `expected_version`."""
+    """Only in the entries of log format 1. `migration.py` applies it."""
 
     command_id: str
     name: str
@@ -29,8 +39,26 @@ class ChangeFile(_Command, frozen=True):
     content: bytes
 
 
-Command = RecordAudit | ChangeReadings | ChangeFile
+Command = RecordAudit | ChangeReadings | Barrier | ChangeFile
 COMMAND_DECODER: msgpack.Decoder[Command] = msgpack.Decoder(Command)
+_RESULT_DECODER: msgpack.Decoder[OperationResult | str] = msgpack.Decoder(OperationResult | str)
+
+
+def create_command_id() -> str:
+    return secrets.token_hex(12)
+
+
+def build_readings_command(operation: Operation) -> ChangeReadings:
+    command_id = create_command_id()
+    operation = replace(operation, request_id=operation.request_id or command_id)
+    return ChangeReadings(command_id, encode_operation(operation))
+
+
+def decode_result(data: bytes) -> OperationResult:
+    """Raise the failure of a `ChangeReadings`."""
+    if isinstance(result := _RESULT_DECODER.decode(data), str):
+        raise InputError(result)
+    return result
 
 
 def encode_checkpoint(checkpoint: Checkpoint) -> tuple[bytes, ...]:

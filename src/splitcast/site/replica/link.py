@@ -4,7 +4,7 @@ import asyncio
 import socket
 import ssl
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from itertools import compress
 from pathlib import Path
 from typing import Literal, TypeVar, cast
@@ -17,7 +17,7 @@ from splitcast.region.replica_settings import REPLICATION_IDENTITY_FILE, Replica
 from splitcast.replication.messages import Append, Entry, Message
 from splitcast.transport.identity import VERIFY_NO_CHECK_TIME
 
-WIRE_VERSION = 1
+WIRE_VERSION = 2
 CONNECT_TIMEOUT_S = 2.0
 DELIVERY_TIMEOUT_S = 3.0  # a new connection recovers from an outage sooner than TCP's backoff
 MAX_BUFFERED_BYTES = 4 << 20
@@ -53,11 +53,14 @@ class Link(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        timeout_ms = int(1000 * DELIVERY_TIMEOUT_S)
-        raw_socket = transport.get_extra_info("socket")
-        raw_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)
-        raw_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        self._socket = transport.get_extra_info("socket")
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        self.set_delivery_timeout(DELIVERY_TIMEOUT_S)
         self._on_connected(self)
+
+    def set_delivery_timeout(self, timeout_s: float) -> None:
+        """It also limits how long the peer may leave its receive window closed."""
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * timeout_s))
 
     def connection_lost(self, error: Exception | None) -> None:
         self._error = ConnectionResetError(str(error or "the connection was closed"))
@@ -105,23 +108,24 @@ class Link(asyncio.Protocol):
         finally:
             self.abort()
 
-    def write_frame(self, payload: bytes) -> int:
+    def write_frame(self, *payloads: bytes) -> int:
         if self._transport.is_closing():
             raise ConnectionResetError("the connection was closed")
-        self._transport.write(len(payload).to_bytes(LENGTH_SIZE) + payload)
-        return LENGTH_SIZE + len(payload)
+        data = b"".join(
+            part for each in payloads for part in (len(each).to_bytes(LENGTH_SIZE), each)
+        )
+        self._transport.write(data)
+        return len(data)
 
     async def wait_until_writable(self) -> None:
         await self._wait_until(lambda: self._is_writable)
 
-    def write_message(self, message: Message) -> int:
+    def write_messages(self, messages: Iterable[Message]) -> int:
         """Return the bytes written. The protocol repeats a message that a full buffer drops."""
         transport = self._transport
         if transport.is_closing() or transport.get_write_buffer_size() > MAX_BUFFERED_BYTES:
             return 0
-        if isinstance(message, Append) and message.entries:
-            message = replace(message, entries=list(map(self._omit_parts, message.entries)))
-        return self.write_frame(msgpack.encode(message))
+        return self.write_frame(*map(self._encode_message, messages))
 
     def close(self) -> None:
         self._transport.close()
@@ -135,6 +139,11 @@ class Link(asyncio.Protocol):
                 raise self._error
             self._state_changed.clear()
             await self._state_changed.wait()
+
+    def _encode_message(self, message: Message) -> bytes:
+        if isinstance(message, Append) and message.entries:
+            message = replace(message, entries=list(map(self._omit_parts, message.entries)))
+        return msgpack.encode(message)
 
     def _decode_message(self, frame: bytes | memoryview) -> Message:
         message = _MESSAGE_DECODER.decode(frame)

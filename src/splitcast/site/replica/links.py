@@ -15,7 +15,16 @@ from functools import partial
 from pathlib import Path
 
 from splitcast.region.replica_settings import ReplicaSettings
-from splitcast.replication.messages import Acknowledgment, Append, Member, Message, Proposal, Vote
+from splitcast.replication.messages import (
+    Acknowledgment,
+    Append,
+    Member,
+    Message,
+    Outbox,
+    Proposal,
+    Removal,
+    Vote,
+)
 from splitcast.site.replica.link import (
     CONNECT_TIMEOUT_S,
     LINK_ERRORS,
@@ -36,16 +45,14 @@ logger = logging.getLogger(__name__)
 class ReplicaLinks:
     """Carries the protocol's messages. All methods must be called on the event loop."""
 
-    def __init__(
-        self,
-        directory: Path,
-        settings: ReplicaSettings,
-        receive_message: Callable[[str, Message], None],
-    ) -> None:
+    receive_message: Callable[[str, Message], None]  # gets the sender's name
+
+    def __init__(self, directory: Path, settings: ReplicaSettings) -> None:
         self.services: dict[Purpose, Callable[[Link], Awaitable[None]]] = {}
         self.bytes_sent = 0
+        self.version_error: str | None = None  # of the last connection that was refused for it
         self._settings = settings
-        self._receive_message = receive_message
+        self._members: dict[str, Member] = {}  # including former ones
         self._client_context = create_tls_context(directory, ssl.PROTOCOL_TLS_CLIENT)
         self._server_context = create_tls_context(directory, ssl.PROTOCOL_TLS_SERVER)
         self._senders: dict[str, ReplicaSettings] = {}
@@ -66,23 +73,33 @@ class ReplicaLinks:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
-    def send_message(self, recipient: str, member: Member | None, message: Message) -> None:
-        is_bulk = isinstance(message, Proposal) or (isinstance(message, Append) and message.entries)
-        purpose: Purpose = "bulk" if is_bulk else "control"
-        if isinstance(message, Acknowledgment | Vote | Proposal):
-            if link := self._inbound.get((recipient, purpose)):
-                self.bytes_sent += link.write_message(message)
-        elif member:
-            if isinstance(message, Append):  # proposals need this connection too
-                self._get_outbound(recipient, member, "bulk")
-            if isinstance(outbound := self._get_outbound(recipient, member, purpose), Link):
-                self.bytes_sent += outbound.write_message(message)
-            else:
-                outbound.append(message)
+    def send_messages(self, messages: Outbox, members: dict[str, Member]) -> None:
+        """Write once to each connection, so that its recipient wakes once."""
+        self._members |= members
+        batches: dict[Link, list[Message]] = {}
+        for recipient, message in messages:
+            route = self._find_route(recipient, message)
+            if isinstance(route, Link):
+                batches.setdefault(route, []).append(message)
+            elif route is not None:
+                route.append(message)
+        self.bytes_sent += sum(link.write_messages(batch) for link, batch in batches.items())
 
     async def open_snapshot_link(self, leader: str) -> Link:
         sender, greeting = self._senders[leader], Greeting("snapshot", self._settings, leader)
         return await open_link(self._client_context, sender.host, sender.port, greeting)
+
+    def _find_route(self, recipient: str, message: Message) -> Link | deque[Message] | None:
+        is_bulk = isinstance(message, Proposal) or (isinstance(message, Append) and message.entries)
+        purpose: Purpose = "bulk" if is_bulk else "control"
+        inbound = self._inbound.get((recipient, purpose))
+        if isinstance(message, Acknowledgment | Vote | Proposal):
+            return inbound
+        if (isinstance(message, Removal) and inbound) or recipient not in self._members:
+            return inbound
+        if isinstance(message, Append):  # proposals need this connection too
+            self._get_outbound(recipient, self._members[recipient], "bulk")
+        return self._get_outbound(recipient, self._members[recipient], purpose)
 
     def _get_outbound(self, name: str, member: Member, purpose: Purpose) -> Link | deque[Message]:
         key = name, member.host, member.port, purpose
@@ -98,9 +115,9 @@ class ReplicaLinks:
         try:
             greeting = Greeting(purpose, self._settings, name)
             link = self._outbound[key] = await open_link(self._client_context, host, port, greeting)
-            self.bytes_sent += sum(map(link.write_message, queue))
+            self.bytes_sent += link.write_messages(queue)
             queue.clear()
-            await link.deliver_messages(partial(self._receive_message, name))
+            await link.deliver_messages(partial(self.receive_message, name))
         except LINK_ERRORS:
             self._outbound[key] = deque(maxlen=0)
             await asyncio.sleep(RECONNECT_DELAY_S)
@@ -110,7 +127,12 @@ class ReplicaLinks:
     async def _accept_link(self, link: Link) -> None:
         with suppress(*LINK_ERRORS), closing(link):
             greeting = await link.read_record(Greeting)
-            if (greeting.version, greeting.recipient) != (WIRE_VERSION, self._settings.name):
+            if greeting.version != WIRE_VERSION:
+                self.version_error = (
+                    f"replica {greeting.sender.name} has used wire version {greeting.version}, and "
+                    f"this one has {WIRE_VERSION}: upgrade all of them"
+                )
+            elif greeting.recipient != self._settings.name:
                 logger.warning("replica connection refused", extra={"cause": repr(greeting)})
             elif service := self.services.get(greeting.purpose):
                 await service(link)
@@ -119,4 +141,8 @@ class ReplicaLinks:
                 if previous := self._inbound.get((name, greeting.purpose)):
                     previous.abort()
                 self._senders[name], self._inbound[name, greeting.purpose] = greeting.sender, link
-                await link.deliver_messages(partial(self._receive_message, name))
+                try:
+                    await link.deliver_messages(partial(self.receive_message, name))
+                finally:
+                    if self._inbound.get((name, greeting.purpose)) is link:
+                        del self._inbound[name, greeting.purpose]

@@ -4,44 +4,52 @@ import asyncio
 import secrets
 import struct
 import threading
-from collections.abc import Callable, Iterator
-from contextlib import suppress
+from collections.abc import Callable
+from contextlib import ExitStack, closing
 from functools import partial
 from math import inf
+from pathlib import Path
+from typing import NamedTuple
 
 from msgspec import msgpack
 from msgspec.structs import replace
 
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
-from splitcast.errors import SplitcastError
-from splitcast.problems import Problem
-from splitcast.region.replica_settings import ReplicaSettings
-from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.errors import CorruptStoreError, ReplicaUnavailableError
+from splitcast.region.replica_settings import LOG_DIRECTORY, ReplicaSettings
+from splitcast.region.site_configuration import SiteConfiguration, SiteSettings
 from splitcast.replication import leases
-from splitcast.replication.messages import Step
-from splitcast.replication.status import MemberStatus, ReplicationStatus, Role, describe_members
+from splitcast.replication.core import Ready, ReplicaCore, TrainerLease
+from splitcast.replication.log import Log, StoreMark
+from splitcast.replication.messages import Standing, Step
+from splitcast.replication.status import ReplicationStatus
 from splitcast.site.channel import Channel
 from splitcast.site.publication import ForecastDecoder, Publication, decode_publication
-from splitcast.site.replica.commands import ChangeFile, ChangeReadings
-from splitcast.site.replica.control import answer_request
+from splitcast.site.replica import problems
+from splitcast.site.replica.commands import Barrier, ChangeReadings
+from splitcast.site.replica.configuration_service import ConfigurationService
+from splitcast.site.replica.control_server import answer_request
+from splitcast.site.replica.documents import join_settings
 from splitcast.site.replica.link import open_replication_listener
-from splitcast.site.replica.service import NO_MAJORITY_MESSAGE, ReplicaService
-from splitcast.site.replica.shared_files import SharedFiles
-from splitcast.site.replica.stores import CommandResult, ReplicaStores
-from splitcast.site.replica.writer import take_queued_commands
+from splitcast.site.replica.links import ReplicaLinks
+from splitcast.site.replica.migration import migrate_files
+from splitcast.site.replica.service import ReplicaService
+from splitcast.site.replica.snapshots import SnapshotTransfer
+from splitcast.site.replica.stores import set_store_aside
 from splitcast.site.shared_record import SharedRecord
 from splitcast.site.threads import StartThread
 from splitcast.storage.replica_log import ReplicaLogStore
 from splitcast.transport.system_clock import read_monotonic
 
-COMMAND_TIMEOUT_S = 10.0
-ELECTION_TIMEOUT_S = 2.0  # without a trainer for this long, a command fails at once
-POLL_PERIOD_S = 1.0
-FILE_SCAN_PERIOD_S = 10.0  # for shared files whose edits the site does not report
-SNAPSHOT_PROBLEM_DURATION_S = 60.0
 FLUSH_TIMEOUT_S = 1.0
+COMMIT_POLL_PERIOD_S = 0.5  # at which a waiting trainer publishes its forecast
 TRAINER_LEASE = struct.Struct("Qd")  # its epoch and expiry, in the record that the worker reads
+
+
+class StepState(NamedTuple):
+    entry_index: int
+    is_committed: bool
 
 
 class RoleListener:
@@ -62,48 +70,65 @@ class Replica:
         configuration: SiteConfiguration,
         settings: ReplicaSettings,
         channel: Channel,
-        lease_record: SharedRecord,
+        records: tuple[SharedRecord, SharedRecord],
         started_at: float,
-        store_versions: tuple[int, int],
+        on_settings: Callable[[], object],
     ) -> None:
-        """`store_versions` is the version of the reading store and the last saved step."""
+        """`records` are the worker's publication and the trainer lease.
+
+        `on_settings` must apply the access of `site_settings` before it returns.
+        """
+        directory, state_directory = configuration.directory, configuration.state_directory
         self._listener = open_replication_listener(configuration.settings.peer_host, settings.port)
-        self._state_directory = state_directory = configuration.state_directory
-        stores = ReplicaStores(
-            state_directory, ReplicaLogStore(state_directory), channel.call_method
+        log_store, log = _open_log(state_directory)
+        migrate_files(directory, log_store, log)
+        self.site_settings: SiteSettings | None = None  # as committed; None until the first lease
+        self.configuration = ConfigurationService(configuration)
+        values, incarnation = (
+            self.configuration.files.read_initial_values(),
+            secrets.randbits(63) + 1,
         )
-        self._channel, self._lease_record, self._trainer_epoch = channel, lease_record, 0
-        self.files_changed = threading.Event()
-        self._service = service = ReplicaService(
-            configuration.directory,
-            settings,
-            stores,
-            stores.load_log(*store_versions),
-            channel.loop,
-            started_at,
-            self.files_changed.set,
-            self._share_trainer_lease,
+        core = ReplicaCore(settings.name, log, incarnation, started_at, values, read_monotonic())
+        links = ReplicaLinks(directory, settings)
+        self._snapshots = SnapshotTransfer(state_directory, core, links, channel)
+        self._service = self.configuration.service = ReplicaService(
+            core,
+            log_store,
+            links,
+            self._snapshots,
+            channel,
+            records[0],
+            self._observe_ready,
+            is_serving=started_at == -inf,
         )
-        service.links.services["request"] = partial(
-            answer_request, service, self._describe_replicas
+        links.services["request"] = partial(
+            answer_request, self.configuration, self._describe_replicas
         )
-        self._files = SharedFiles(
-            configuration.directory, lambda: stores.applied.files, self._commit_file
-        )
-        self._file_error: str | None = None
+        self._settings, self._local_settings = settings, configuration.settings
+        self._channel, self._lease_record = channel, records[1]
+        self._on_settings = on_settings
+        self._trainer_lease: TrainerLease | None = None
+        self._recent_publications = b"", b""  # newest first
         self._published = b"", Publication()
         self._decoder = ForecastDecoder()
 
     def start_threads(self, start_thread: StartThread) -> None:
-        start_thread("replica-log", self._service.log_storage.run_jobs)
-        start_thread("replica-storage", self._service.storage.run_jobs)
-        start_thread("replica-files", self._synchronize_files)
+        start_thread("replica-log", self._service.log_writer.run_writes)
+        start_thread("replica-files", self.configuration.run_file_updates)
         self._service.loop.call_soon(self._service.start_protocol, self._listener)
+
+    def attach_worker(self, stores: StoreMark) -> None:
+        """`stores` says what a starting worker has found in them."""
+        mark = self._service.node.log.mark or stores
+        is_valid = stores.readings_version >= mark.readings_version and stores.step >= mark.step
+        self._service.attach_worker(is_valid)
 
     async def stop_replica(self) -> None:
         """Bring the checkpoint store up to date for commands that read a stopped replica."""
-        with suppress(TimeoutError):
-            await asyncio.wait_for(self._service.flush_stores(), FLUSH_TIMEOUT_S)
+        service, log = self._service, self._service.node.log
+        index = min(log.commit_index, log.durable_index)
+        service.run_core(lambda _: service.core.applier.request_flush())
+        await service.wait_until(lambda: not log.mark or log.mark.index >= index, FLUSH_TIMEOUT_S)
 
     def get_forecast(self) -> Forecast | None:
         lease, now = self._service.lease, read_monotonic()
@@ -116,7 +141,7 @@ class Replica:
 
     def get_publication_data(self) -> bytes:
         """Return the newest publication, whether or not it may be served now."""
-        return self._service.recent_forecasts[0]
+        return self._recent_publications[0]
 
     def get_served_publication(self) -> tuple[bytes, bool] | None:
         """Return what `get_forecast` serves, and whether its inputs have expired."""
@@ -126,131 +151,134 @@ class Replica:
         return lease.publication[1], now >= lease.publication[2]
 
     def wait_for_forecast(self) -> asyncio.Future[None] | None:
-        return self._service.wait_for_lease()
+        return self._service.serving_gap.wait_for_lease()
+
+    def has_current_access(self) -> bool:
+        return read_monotonic() < self._service.access.expiry
+
+    def wait_for_access(self) -> asyncio.Future[None] | None:
+        return self._service.access_gap.wait_for_lease()
+
+    def has_current_stores(self) -> bool:
+        """A replica that only lags for a moment counts as current."""
+        node, applier = self._service.node, self._service.core.applier
+        is_failing = node.health.has_disk_error or applier.is_corrupt
+        is_admitted = node.get_standing(read_monotonic()) is Standing.VERIFIED
+        return is_admitted and not (
+            applier.has_lost_stores or (is_failing and not applier.is_current)
+        )
+
+    async def run_request(self, start_request: Callable[[], asyncio.Future[bytes]]) -> bytes:
+        """The worker answers from the stores and the files, so both must be current."""
+        await self.configuration.wait_for_files()
+        if not await self._service.wait_until(self.has_current_stores, COMMIT_POLL_PERIOD_S):
+            message = f"the stores of replica {self._settings.name} are behind; use another replica"
+            raise ReplicaUnavailableError(message)
+        return await start_request()
 
     def build_status(self, local_status: SiteStatus) -> SiteStatus:
         """Return the trainer's status, with this replica's role and problems."""
-        status, lease = local_status, self._service.trainer_lease
-        if not (lease and read_monotonic() < lease[1]):
+        status, lease = local_status, self._trainer_lease
+        if not (lease and read_monotonic() < lease.expiry):
             status = self._decode_trainer_status() or local_status
             if self.get_forecast() is None or status is local_status:
                 status.problem_details = []
-        if data := self._service.recent_forecasts[0]:
+        if data := self._recent_publications[0]:
             decode_publication(data).update_counters(status)
-        status.replication = self._describe_replicas()
-        status.add_problems(self._list_problems(status.replication))
+        status.replication = replication = self._describe_replicas()
+        status.add_problems(
+            problems.list_member_problems(replication, self._settings, self._service)
+        )
+        failure = self._snapshots.failure
+        status.add_problems(
+            problems.list_local_problems(replication.name, self.configuration, failure)
+        )
         return status
 
     def find_last_step(self) -> Step | None:
         return self._service.node.log.find_last_step()
 
-    def commit_step(self, epoch: int, step: Step, command: bytes) -> asyncio.Future[bool]:
-        return self._service.submit_step(epoch, step, command)
+    async def commit_step(self, epoch: int, step: Step, command: bytes) -> StepState | None:
+        """Return None unless this replica is the trainer of `epoch`."""
+        index = await self._service.propose_step(epoch, step, command)
+        return None if index is None else await self.wait_for_step(epoch, index)
+
+    async def wait_for_step(self, epoch: int, index: int) -> StepState | None:
+        log = self._service.node.log
+
+        def has_lease() -> bool:
+            return self._trainer_lease is not None and self._trainer_lease.epoch == epoch
+
+        await self._service.wait_until(
+            lambda: log.commit_index >= index or not has_lease(), COMMIT_POLL_PERIOD_S
+        )
+        return StepState(index, log.commit_index >= index) if has_lease() else None
 
     def publish_forecast(self, epoch: int, data: bytes) -> None:
         publication = decode_publication(data)
         # Each replica has its own clock, so the lease carries the expiry.
         shared = replace(publication, expiry_time=inf, replication=self._describe_replicas())
-        self._service.publish_forecast(
-            epoch,
-            leases.Publication(publication.step, msgpack.encode(shared), publication.expiry_time),
+        leased = leases.Publication(
+            publication.step, msgpack.encode(shared), publication.expiry_time
         )
+        self._service.run_core(partial(self._service.node.publish_forecast, epoch, leased))
 
-    async def commit_command(self, command: ChangeReadings | ChangeFile) -> CommandResult:
-        return await self._service.commit_command(command, COMMAND_TIMEOUT_S, ELECTION_TIMEOUT_S)
+    def report_epoch(self, epoch: int) -> None:
+        self._service.run_core(lambda _: self._service.node.observe_epoch(epoch))
+
+    def report_corruption(self) -> None:
+        self._service.core.applier.is_corrupt = True
+
+    async def commit_command(self, command: ChangeReadings | Barrier) -> bytes:
+        outcome = await self._service.submit_request(command.command_id, msgpack.encode(command))
+        return outcome.result
 
     async def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
-        await asyncio.to_thread(self._files.update_file, name, transform)
+        await self.configuration.update_file(name, transform)
 
-    def _share_trainer_lease(self, epoch: int, expiry: float) -> None:
-        self._lease_record.write_record(TRAINER_LEASE.pack(epoch, expiry))
-        if epoch != self._trainer_epoch:
-            self._trainer_epoch = epoch
-            self._channel.send_notification(RoleListener.notice_role_change)
+    def _observe_ready(self, ready: Ready) -> None:
+        access, previous = ready.access_lease, self._service.access
+        if access.expiry > -inf and (
+            access.configuration is not previous.configuration or self.site_settings is None
+        ):
+            values = access.configuration.get_values()
+            self.site_settings = join_settings(values, self._local_settings)
+            self._on_settings()
+            self._service.loop.call_soon(self.configuration.update_needed.set)
+        if ready.conflicts:
+            self.configuration.conflicts.append(ready.conflicts)
+            self.configuration.update_needed.set()
+        recent = self._recent_publications
+        if (lease := ready.read_lease) and lease.publication.forecast is not recent[0]:
+            self._recent_publications = lease.publication.forecast, recent[0]
+        if ready.trainer_lease != self._trainer_lease:
+            previous_epoch = self._trainer_lease.epoch if self._trainer_lease else 0
+            self._trainer_lease = ready.trainer_lease
+            epoch, expiry = ready.trainer_lease or (0, 0.0)
+            self._lease_record.write_record(TRAINER_LEASE.pack(epoch, expiry))
+            if epoch != previous_epoch:
+                self._channel.send_notification(RoleListener.notice_role_change)
 
     def _decode_trainer_status(self) -> SiteStatus | None:
         """A new trainer publishes no status before its first step."""
-        for data in self._service.recent_forecasts:
+        for data in self._recent_publications:
             if data and (status := decode_publication(data).decode_status()):
                 return status
         return None
 
     def _describe_replicas(self) -> ReplicationStatus:
-        service, now = self._service, read_monotonic()
-        node = service.node
-        members: dict[str, MemberStatus] = describe_members(node, now)
-        role: Role = "trainer" if service.trainer_lease else "unreachable"
-        if not node.leader and node.is_promised(now):
-            role = "follower" if service.is_current else "catching_up"
-            status = self._decode_trainer_status()
-            if status and status.replication and status.replication.epoch == node.log.vote.epoch:
-                members |= {
-                    name: member
-                    for name, member in status.replication.replicas.items()
-                    if name in members
-                }
-            elif node.follower:
-                roles: dict[str, Role] = {node.follower.leader: "trainer", node.name: role}
-                members = {
-                    name: replace(member, role=roles.get(name, "catching_up"))
-                    for name, member in members.items()
-                }
-        return ReplicationStatus(
-            name=node.name,
-            role=role,
-            epoch=node.log.vote.epoch,
-            bytes_sent=service.links.bytes_sent,
-            replicas=members,
-        )
+        status = None if self._service.node.leader else self._decode_trainer_status()
+        return problems.describe_replicas(self._service, status.replication if status else None)
 
-    def _list_problems(self, status: ReplicationStatus) -> Iterator[Problem]:
-        if error := self._service.log_storage.error or self._service.storage.error:
-            message = f"replica {status.name} cannot write to its disk: {error}"
-            yield Problem(
-                "replica_disk_failed", "critical", message, "repair the disk", status.name
-            )
-        failure = self._service.snapshot_failure
-        if failure and read_monotonic() - failure[0] < SNAPSHOT_PROBLEM_DURATION_S:
-            message = f"replica {status.name} could not transfer a copy of the stores: {failure[1]}"
-            remedy = "the trainer and the receiver each need room for a second copy of state/"
-            yield Problem("replica_transfer_failed", "warning", message, remedy, status.name)
-        if self._file_error:
-            message = f"the configuration is not replicated: {self._file_error}"
-            yield Problem("replica_files_differ", "warning", message, "correct the file")
-        if status.role == "unreachable":
-            remedy = "start or reconnect the others; if their disks are lost, `replica recover`"
-            yield Problem("replica_no_majority", "critical", NO_MAJORITY_MESSAGE, remedy)
-            return
-        for name, member in status.replicas.items():
-            if member.role == "unreachable":
-                message = f"replica {name} at {member.host}, port {member.port}, does not answer"
-                remedy = "start it, or replace it with `replica remove` and `replica add`"
-                yield Problem("replica_unreachable", "warning", message, remedy, name)
-        if status.role == "catching_up":
-            message = f"replica {status.name} is catching up with the trainer"
-            yield Problem("replica_catching_up", "warning", message, "wait", status.name)
 
-    def _commit_command(self, command: ChangeReadings | ChangeFile) -> CommandResult:
-        coroutine = self.commit_command(command)
-        return asyncio.run_coroutine_threadsafe(coroutine, self._service.loop).result()
-
-    def _commit_file(self, name: str, expected_version: int, content: bytes) -> bool:
-        command = ChangeFile(secrets.token_hex(12), name, expected_version, content)
-        return self._commit_command(command) is True
-
-    def _synchronize_files(self) -> None:
-        has_queue, timeout_s = True, POLL_PERIOD_S  # only a stopped replica's queue grows
-        while True:
-            self.files_changed.wait(timeout_s)
-            self.files_changed.clear()
-            timeout_s = POLL_PERIOD_S
-            if not (self._service.is_current and self._service.has_applied_commands):
-                continue
-            try:
-                for command in take_queued_commands(self._state_directory) if has_queue else ():
-                    self._commit_command(command)
-                has_queue = False
-                self._files.synchronize_files(self._service.trainer_lease is not None)
-                self._file_error, timeout_s = None, FILE_SCAN_PERIOD_S
-            except (SplitcastError, OSError) as error:
-                self._file_error = str(error)
+def _open_log(state_directory: Path) -> tuple[ReplicaLogStore, Log]:
+    """A replica with a corrupt log starts as an empty one."""
+    try:
+        with ExitStack() as stack:
+            store = stack.enter_context(closing(ReplicaLogStore(state_directory)))
+            log = store.load_log()
+            stack.pop_all()
+            return store, log
+    except CorruptStoreError as error:
+        set_store_aside(state_directory / LOG_DIRECTORY, error)
+        return _open_log(state_directory)

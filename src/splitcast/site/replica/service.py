@@ -1,47 +1,75 @@
-"""Drives a replica's `Node` on the API's event loop, so that a step switch needs no lock."""
+"""Drives a `ReplicaCore` on the API's event loop, so that a step switch needs no lock."""
 
 import asyncio
 import logging
 import math
 import os
-import secrets
 import socket
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from pathlib import Path
+from typing import Any
 
-from msgspec import msgpack
-from msgspec.structs import replace
-
-from splitcast.errors import NoMajorityError, StorageError
-from splitcast.region.replica_settings import ReplicaSettings
+from splitcast.errors import (
+    CorruptStoreError,
+    ReplicaUnavailableError,
+    SplitcastError,
+    WorkerUnavailableError,
+)
+from splitcast.replication.applier import StoreJob
+from splitcast.replication.configuration import Configuration
+from splitcast.replication.core import Ready, ReplicaCore
 from splitcast.replication.follower import Follower
-from splitcast.replication.leases import Publication, ReadLease
-from splitcast.replication.log import Log
-from splitcast.replication.messages import Group, Message, Step
-from splitcast.replication.node import Node
+from splitcast.replication.leases import ReadLease
+from splitcast.replication.messages import Message, Step
+from splitcast.replication.requests import Outcome, Request
 from splitcast.replication.timing import Timing
-from splitcast.site.replica.commands import ChangeFile, ChangeReadings
-from splitcast.site.replica.link import LINK_ERRORS, Link
+from splitcast.site.channel import Channel
 from splitcast.site.replica.links import ReplicaLinks
-from splitcast.site.replica.snapshots import receive_snapshot, send_snapshot
-from splitcast.site.replica.storage_thread import StorageThread
-from splitcast.site.replica.stores import CommandResult, ReplicaStores
-from splitcast.storage.replica_log import AppliedState
+from splitcast.site.replica.log_writer import LogWriter
+from splitcast.site.replica.snapshots import SnapshotTransfer
+from splitcast.site.replica.stores import StoreAccess
+from splitcast.site.shared_record import SharedRecord
+from splitcast.storage.replica_log import ReplicaLogStore
 from splitcast.transport.system_clock import read_monotonic
 
-FLUSH_PERIOD_S = 10.0
-RETAINED_ENTRY_COUNT = 1200  # 10 minutes of steps; a longer absence needs a snapshot
-RETAINED_BYTES = 4 << 20
-MAX_RETAINED_BYTES = 32 << 20  # for a follower that is catching up
+COMMAND_TIMEOUT_S = 10.0
+ELECTION_TIMEOUT_S = 2.0  # without a trainer for this long, a command fails at once
 MAX_HOLD_S = 1.0  # for which requests wait for a lease, before they get 503
-PROPOSAL_POLL_PERIOD_S = 0.1
-PROPOSAL_RESEND_PERIOD_S = 2.0
-SNAPSHOT_RETRY_DELAY_S = 2.0
 NO_MAJORITY_MESSAGE = "no majority of the site's replicas is reachable"
 
 logger = logging.getLogger(__name__)
+
+
+class LeaseGap:
+    """Holds requests while a lease is briefly missing."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop, held_until: float) -> None:
+        self._loop = loop
+        self._held_until = held_until  # the end of the last lease
+        self._waiter: asyncio.Future[None] | None = None
+
+    def observe_lease(self, expiry: float, now: float) -> None:
+        if now < expiry:
+            self._held_until = expiry
+            self._release_requests()
+        else:
+            self._held_until = min(self._held_until, now)
+
+    def wait_for_lease(self) -> asyncio.Future[None] | None:
+        """Return a future that ends with the present gap, or None after a long gap."""
+        remaining_s = self._held_until + MAX_HOLD_S - read_monotonic()
+        if self._waiter is None and remaining_s > 0:
+            waiter = self._waiter = self._loop.create_future()
+            timer = self._loop.call_later(remaining_s + 0.001, self._release_requests)
+            waiter.add_done_callback(lambda _: timer.cancel())
+        return self._waiter
+
+    def _release_requests(self) -> None:
+        if self._waiter:
+            self._waiter.set_result(None)
+            self._waiter = None
 
 
 class ReplicaService:
@@ -49,269 +77,177 @@ class ReplicaService:
 
     def __init__(
         self,
-        directory: Path,
-        settings: ReplicaSettings,
-        stores: ReplicaStores,
-        log: Log,
-        loop: asyncio.AbstractEventLoop,
-        started_at: float,
-        on_applied: Callable[[], object],
-        on_trainer_lease: Callable[[int, float], object],
+        core: ReplicaCore,
+        log_store: ReplicaLogStore,
+        links: ReplicaLinks,
+        snapshots: SnapshotTransfer,
+        channel: Channel,
+        worker_record: SharedRecord,
+        on_ready: Callable[[Ready], object],
+        is_serving: bool,
     ) -> None:
-        """`on_trainer_lease` gets each new epoch and expiry, and zeros when the lease ends."""
-        self.loop = loop
-        self.node = Node(settings.name, log, Timing(), secrets.randbits(63) + 1, started_at)
-        self.links = ReplicaLinks(directory, settings, self._receive_message)
-        self.links.services["snapshot"] = self._serve_snapshot
-        self.storage = StorageThread(self.loop)  # its jobs wait for the worker
-        self.log_storage = StorageThread(self.loop)
-        self.lease: ReadLease | None = None
-        self.recent_forecasts = b"", b""  # of the last two publications, newest first
-        self.trainer_lease: tuple[int, float] | None = None  # (epoch, expiry) while it may train
-        self.snapshot_failure: tuple[float, str] | None = None  # the last one's time and cause
-        self._stores = stores
-        self._on_applied = on_applied
-        self._on_trainer_lease = on_trainer_lease
+        """`on_ready` is called before any message is sent. A running worker writes `worker_record`.
+
+        A site that `is_serving` already holds its requests until its first lease.
+        """
+        self.core, self.node, self.loop, self.links = core, core.node, channel.loop, links
+        self.log_writer = LogWriter(log_store, self.loop, self._confirm_write)
+        self.access = self.node.access
+        self.lease: ReadLease | None = None  # it ends no later than the access lease
+        self.store_error: str | None = None  # of the worker's last job
+        now = read_monotonic()
+        self.serving_gap = LeaseGap(self.loop, now if is_serving else -math.inf)
+        self.access_gap = LeaseGap(self.loop, now + Timing.lease_s)  # a start begins with silence
+        self._snapshots = snapshots
+        self._channel = channel
+        self._worker_record, self._worker_version = worker_record, 0
+        self._worker_number = 0
+        self._on_ready = on_ready
+        self._has_disk_error = False
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
-        # A running site that becomes replicated holds its requests until its first lease.
-        self._served_until = read_monotonic() if started_at == -math.inf else -math.inf
-        self._led_until = read_monotonic()  # when this replica last knew of a leader
-        self._lease_waiter: asyncio.Future[None] | None = None
-        self._step_waiter: tuple[int, int, asyncio.Future[bool]] | None = None
-        self._result_waiters: dict[str, asyncio.Future[CommandResult]] = {}
-        self._submitted_index = self._scanned_index = log.commit_index
-        self._unflushed_bytes = self._apply_job_count = 0
-        self._flush_time = read_monotonic() + FLUSH_PERIOD_S
-        self._is_fetching = False
-
-    @property
-    def is_current(self) -> bool:
-        """Whether this replica is admitted by a live leader. Any thread may ask."""
-        follower = self.node.follower
-        is_following = (
-            follower and follower.has_caught_up and self.node.is_promised(read_monotonic())
-        )
-        return bool(is_following or self.trainer_lease)
-
-    @property
-    def has_applied_commands(self) -> bool:
-        return (
-            not self._apply_job_count and self.node.log.durable_index >= self.node.log.commit_index
-        )
+        self._outcomes: dict[str, asyncio.Future[Outcome]] = {}
+        self._conditions: dict[asyncio.Future[None], Callable[[], object]] = {}
+        links.receive_message = self._receive_message
 
     def start_protocol(self, listener: socket.socket) -> None:
         self.links.start_task(self.links.listen(listener))
-        self._run_node()
+        self.run_core()
 
-    def wait_for_lease(self) -> asyncio.Future[None] | None:
-        """Return a future that ends with the present gap in the lease, or None after a long gap."""
-        remaining_s = self._served_until + MAX_HOLD_S - read_monotonic()
-        if self._lease_waiter is None and remaining_s > 0:
-            waiter = self._lease_waiter = self.loop.create_future()
-            timer = self.loop.call_later(remaining_s + 0.001, self._release_requests)
-            waiter.add_done_callback(lambda _: timer.cancel())
-        return self._lease_waiter
+    def attach_worker(self, has_valid_stores: bool) -> None:
+        self._worker_number += 1
+        self.core.applier.attach_worker(has_valid_stores)
+        self.core.applier.request_flush()
 
-    def submit_step(self, epoch: int, step: Step, command: bytes) -> asyncio.Future[bool]:
-        """The result is whether the step was committed within `epoch`."""
-        future: asyncio.Future[bool] = self.loop.create_future()
-
-        def propose_step(now: float) -> None:
-            if (index := self.node.propose_step(epoch, step, command, now)) is None:
-                future.set_result(False)
-            else:
-                self._step_waiter = epoch, index, future
-
-        self._run_node(propose_step)
-        return future
-
-    def publish_forecast(self, epoch: int, publication: Publication) -> None:
-        self._run_node(partial(self.node.publish_forecast, epoch, publication))
-
-    def propose_group(self, group: Group) -> None:
-        self._run_node(partial(self.node.propose_group, group))
-
-    async def commit_command(
-        self, command: ChangeReadings | ChangeFile, timeout_s: float, election_timeout_s: float
-    ) -> CommandResult:
-        """Return the result once this replica has applied the command, or raise NoMajorityError."""
-        data, deadline = msgpack.encode(command), read_monotonic() + timeout_s
-        future: asyncio.Future[CommandResult] = self.loop.create_future()
-        self._result_waiters[command.command_id] = future
-        sent_epoch, resend_time = 0, -math.inf
-        try:
-            while not future.done():
-                now, epoch = read_monotonic(), self.node.log.vote.epoch
-                if now > min(deadline, self._led_until + election_timeout_s):
-                    cause = "the replicas are too slow" if now > deadline else NO_MAJORITY_MESSAGE
-                    raise NoMajorityError(
-                        f"{cause}; the change is not confirmed, and can be repeated"
-                    )
-                if self.is_current and (epoch != sent_epoch or now > resend_time):
-                    self._run_node(partial(self.node.propose_command, data))
-                    sent_epoch, resend_time = epoch, now + PROPOSAL_RESEND_PERIOD_S
-                await asyncio.wait([future], timeout=PROPOSAL_POLL_PERIOD_S)
-        finally:
-            del self._result_waiters[command.command_id]
-        return future.result()
-
-    async def flush_stores(self) -> None:
-        self._submit_entries()
-        await self.storage.run_job(self._stores.flush_state)
-
-    def _run_node(self, action: Callable[[float], object] | None = None) -> None:
+    def run_core(self, action: Callable[[float], object] | None = None) -> None:
         try:
             now = read_monotonic()
+            self._observe_health(now)
             if action:
                 action(now)
-            self._advance_node(now)
-        except Exception:  # the loop would log it, and go on with a node in an unknown state
+            self._perform_ready(self.core.take_ready(now), now)
+        except Exception:  # the loop would log it, and go on with a core in an unknown state
             logger.exception("replication failed")
             os._exit(1)
 
-    def _advance_node(self, now: float) -> None:
-        node = self.node
-        node.advance_state(now)
-        self._update_leases(now)  # before a message says that a lease is returned
-        for recipient, message in node.outbox:
-            self.links.send_message(recipient, node.log.group.members.get(recipient), message)
-        node.outbox.clear()
-        if write := node.take_write(now):
-            storage = self.storage if write.snapshot else self.log_storage
-            storage.submit_job(partial(self._stores.write_log, write), self._confirm_write)
-        self._apply_entries(now)
-        if node.follower and node.follower.needs_snapshot and not self._is_fetching:
-            self._is_fetching = True
-            self.links.start_task(self._fetch_snapshot(node.follower))
-        if (deadline := node.get_deadline()) != self._timer_deadline:
+    async def wait_until(self, condition: Callable[[], object], timeout_s: float) -> bool:
+        """Return whether `condition` has held, which is tested whenever the core has run."""
+        if condition():
+            return True
+        future: asyncio.Future[None] = self.loop.create_future()
+        self._conditions[future] = condition
+        try:
+            await asyncio.wait([future], timeout=timeout_s)
+        finally:
+            del self._conditions[future]
+        return future.done()
+
+    async def wait_for_configuration(self, timeout_s: float) -> Configuration:
+        """Return a configuration that has every change that has succeeded."""
+
+        def is_current() -> bool:
+            return self.access.is_settled and read_monotonic() < self.access.expiry
+
+        if not await self.wait_until(is_current, timeout_s):
+            raise ReplicaUnavailableError(f"{NO_MAJORITY_MESSAGE}; nothing was changed")
+        return self.access.configuration
+
+    async def submit_request(
+        self,
+        request_id: str,
+        request: Request,
+        timeout_s: float = COMMAND_TIMEOUT_S,
+        election_timeout_s: float = ELECTION_TIMEOUT_S,
+    ) -> Outcome:
+        """Raise ReplicaUnavailableError if the outcome is unknown."""
+        future = self._outcomes.setdefault(request_id, self.loop.create_future())
+        deadline = read_monotonic() + timeout_s
+        self.core.requests.add_request(request_id, request, deadline, election_timeout_s)
+        self.run_core()
+        outcome = await asyncio.shield(future)
+        if outcome.status in ("done", "conflict"):
+            return outcome
+        cause = "the replicas are too slow" if outcome.status == "timeout" else NO_MAJORITY_MESSAGE
+        raise ReplicaUnavailableError(f"{cause}; the change is not confirmed, and can be repeated")
+
+    async def propose_step(self, epoch: int, step: Step, command: bytes) -> int | None:
+        """Return the entry's index, or None unless this replica is the trainer of `epoch`."""
+        await self.wait_until(lambda: not self.node.is_handing_over, COMMAND_TIMEOUT_S)
+        index = self.node.propose_step(epoch, step, command, read_monotonic())
+        self.run_core()
+        return index
+
+    def _observe_health(self, now: float) -> None:
+        health = self.node.health
+        health.wall_offset = time.time() - now
+        health.has_disk_error = self._has_disk_error or self.log_writer.error is not None
+        if (version := self._worker_record.version[0]) != self._worker_version:
+            self._worker_version = version
+            health.observe_worker(now)
+
+    def _perform_ready(self, ready: Ready, now: float) -> None:
+        self._on_ready(ready)
+        access, lease = ready.access_lease, ready.read_lease
+        if lease and lease.expiry > access.expiry:
+            lease = lease._replace(expiry=access.expiry)
+        self.access, self.lease = access, lease
+        self.serving_gap.observe_lease(lease.expiry if lease else -math.inf, now)
+        if access.expiry > -math.inf:
+            self.access_gap.observe_lease(access.expiry, now)
+        log = self.node.log
+        self.links.send_messages(ready.messages, log.committed_group.members | log.group.members)
+        if ready.write:
+            self.log_writer.writes.put(ready.write)
+        if ready.job:
+            self._start_job(ready.job)
+        if ready.snapshot_source:
+            self.links.start_task(self._fetch_snapshot(ready.snapshot_source))
+        for outcome in ready.outcomes:
+            if waiter := self._outcomes.pop(outcome.request_id, None):
+                waiter.set_result(outcome)
+        for future, condition in self._conditions.items():
+            if not future.done() and condition():
+                future.set_result(None)
+        if ready.deadline < self._timer_deadline or self._timer_deadline <= now:
             if self._timer:
                 self._timer.cancel()
-            self._timer_deadline = deadline
-            self._timer = self.loop.call_later(max(deadline - now, 0) + 0.001, self._handle_timer)
+            self._timer_deadline, delay_s = ready.deadline, min(ready.deadline - now, 3600)
+            self._timer = self.loop.call_later(max(delay_s, 0) + 0.001, self._handle_timer)
 
     def _handle_timer(self) -> None:
         self._timer_deadline = math.inf
-        self._run_node()
+        self.run_core()
 
     def _receive_message(self, sender: str, message: Message) -> None:
-        self._run_node(partial(self.node.receive_message, sender, message))
+        self.run_core(partial(self.node.receive_message, sender, message))
 
-    def _confirm_write(self, _: None) -> None:
-        self._run_node(self.node.confirm_write)
+    def _confirm_write(self) -> None:
+        self.run_core(self.node.confirm_write)
 
-    def _update_leases(self, now: float) -> None:
-        leader = self.node.leader
-        self.lease = self.node.get_read_lease()
-        if self.lease and now < self.lease.expiry:
-            self._served_until = self._led_until = self.lease.expiry
-            if (forecast := self.lease.publication.forecast) is not self.recent_forecasts[0]:
-                self.recent_forecasts = forecast, self.recent_forecasts[0]
-            self._release_requests()
+    def _start_job(self, job: StoreJob) -> None:
+        future = self._channel.start_call(StoreAccess.run_job, job)
+        finish_job = partial(self._finish_job, self._worker_number, future)
+        future.add_done_callback(lambda _: self.run_core(finish_job))
+
+    def _finish_job(self, worker_number: int, future: asyncio.Future[Any], now: float) -> None:
+        error, applier = future.exception(), self.core.applier
+        if worker_number != self._worker_number:
+            return
+        if isinstance(error, WorkerUnavailableError):
+            applier.detach_worker()
+            return
+        if error and str(error) != self.store_error:
+            logger.error("replica storage failed", extra={"cause": str(error)})
+        is_corrupt = isinstance(error, CorruptStoreError)
+        self.store_error = str(error) if error else None
+        self._has_disk_error = error is not None and not is_corrupt
+        if error:
+            applier.fail_job(is_corrupt, now)
         else:
-            self._served_until = min(self._served_until, now)
-            self.lease = None
-        previous_lease = self.trainer_lease
-        is_trainer = leader is not None and leader.is_ready
-        self.trainer_lease = (leader.epoch, leader.lease_expiry) if leader and is_trainer else None
-        epoch = self.trainer_lease and self.trainer_lease[0]
-        if self.is_current:
-            self._led_until = max(self._led_until, now)
-        if self.trainer_lease != previous_lease:
-            self._on_trainer_lease(*self.trainer_lease or (0, 0.0))
-        if self._step_waiter:
-            step_epoch, index, future = self._step_waiter
-            if step_epoch != epoch or self.node.log.commit_index >= index:
-                self._step_waiter = None
-                future.set_result(step_epoch == epoch)
-
-    def _release_requests(self) -> None:
-        if self._lease_waiter:
-            self._lease_waiter.set_result(None)
-            self._lease_waiter = None
-
-    def _apply_entries(self, now: float) -> None:
-        """Steps wait for the next flush; any other command is applied at once."""
-        log, has_command = self.node.log, False
-        while self._scanned_index < min(log.commit_index, log.durable_index):
-            self._scanned_index += 1
-            entry = log.get_entry(self._scanned_index)
-            has_command |= bool(entry.command and not entry.step)
-            self._unflushed_bytes += len(entry.command)
-        if has_command:
-            self._submit_entries()
-        is_flush_due = now >= self._flush_time or self._unflushed_bytes > RETAINED_BYTES
-        if is_flush_due and self._unflushed_bytes:
-            self._flush_time, self._unflushed_bytes = now + FLUSH_PERIOD_S, 0
-            self._submit_entries()
-            self.storage.submit_job(self._stores.flush_state, self._compact_log)
-
-    def _submit_entries(self) -> None:
-        first_index, self._submitted_index = self._submitted_index + 1, self._scanned_index
-        entries = list(map(self.node.log.get_entry, range(first_index, self._scanned_index + 1)))
-        self._apply_job_count += 1
-        job = partial(self._stores.apply_entries, first_index, entries)
-        self.storage.submit_job(job, self._deliver_results)
-
-    def _deliver_results(self, results: dict[str, CommandResult]) -> None:
-        self._apply_job_count -= 1
-        for command_id, result in results.items():
-            if (future := self._result_waiters.get(command_id)) and not future.done():
-                future.set_result(result)
-        if results:
-            self._on_applied()
-
-    def _compact_log(self, applied: AppliedState) -> None:
-        log, leader, now = self.node.log, self.node.leader, read_monotonic()
-        followers = leader.followers.values() if leader else ()
-        needed_index = min(
-            (each.matched_index for each in followers if now - each.received_at < FLUSH_PERIOD_S),
-            default=math.inf,
-        )
-        index, byte_count = min(applied.index, log.durable_index), 0
-        while index > max(log.base.index, applied.index - RETAINED_ENTRY_COUNT):
-            byte_count += len(log.get_entry(index).command)
-            if byte_count > (MAX_RETAINED_BYTES if index > needed_index else RETAINED_BYTES):
-                break
-            index -= 1
-        if index > log.base.index:
-            log.drop_entries(index)
-
-    async def _serve_snapshot(self, link: Link) -> None:
-        self._submit_entries()
-        header = await self.storage.run_job(self._stores.build_snapshot_header)
-        if self.node.leader and self.node.log.get_position(header.applied.index):
-            header = replace(header, base=self.node.log.build_base(header.applied.index))
-            try:
-                byte_count = await send_snapshot(link, header, self._stores)
-                self.links.bytes_sent += byte_count
-            except StorageError as error:
-                self._record_snapshot_error(error)
-
-    def _record_snapshot_error(self, error: Exception) -> None:
-        logger.warning("snapshot transfer failed", extra={"cause": repr(error)})
-        self.snapshot_failure = read_monotonic(), str(error) or type(error).__name__
+            self.core.finish_job(future.result(), now)
 
     async def _fetch_snapshot(self, follower: Follower) -> None:
-        path = self._stores.transfer_directory / secrets.token_hex(8)
-        try:
-            link = await self.links.open_snapshot_link(follower.leader)
-            try:
-                snapshot = await receive_snapshot(link, path)
-            finally:
-                link.abort()
-            if self.node.install_snapshot(follower, snapshot.header.base, snapshot):
-                self.snapshot_failure = None
-                self._submitted_index = self._scanned_index = snapshot.header.base.index
-                self._run_node()
-                while self.node.log.durable_index < snapshot.header.base.index:
-                    await asyncio.sleep(PROPOSAL_POLL_PERIOD_S)
-                logger.info("snapshot installed", extra={"index": snapshot.header.base.index})
-                self._on_applied()
-        except LINK_ERRORS as error:
-            self._record_snapshot_error(error)
-            await asyncio.sleep(SNAPSHOT_RETRY_DELAY_S)
-        finally:
-            with suppress(OSError):
-                await asyncio.to_thread(path.unlink)
-            self._is_fetching = False
+        snapshot = None
+        with suppress(SplitcastError):
+            snapshot = await self._snapshots.fetch_snapshot(follower)
+        self.run_core(partial(self.core.applier.end_fetch, snapshot))

@@ -1,178 +1,217 @@
-"""Applies a replica's log to the site's stores. The worker owns those, and runs `StoreAccess`.
+"""The worker's jobs on a replica's stores. Each can be repeated after a failure.
 
-Each method can be repeated after a failure. A step is durable in the log, so the checkpoint store
-takes only the newest one at each flush.
+A step is durable in the log, so the checkpoint store takes only the newest one at each flush.
 """
 
 import logging
+import secrets
 import shutil
+import threading
+import time
 from collections.abc import Callable
+from contextlib import closing, suppress
 from pathlib import Path
-from typing import NamedTuple
 
-from msgspec import Struct
-from msgspec.structs import replace
+from msgspec import Struct, msgpack
 
 from splitcast.engine.checkpoint import AuditRecord, PendingStep, SavedState
-from splitcast.replication.log import Base, Log, VoteRecord, Write
+from splitcast.errors import CorruptStoreError, StorageError, StoreRemovedError
+from splitcast.region.files import PRIVATE_MODE, replace_file, sync_directory
+from splitcast.region.replica_settings import LOG_DIRECTORY
+from splitcast.replication.applier import (
+    ApplyEntries,
+    InstallSnapshot,
+    JobResult,
+    PreserveReadings,
+    StoreJob,
+)
+from splitcast.replication.log import StoreMark
 from splitcast.replication.messages import Entry, Step
-from splitcast.site.channel import CallMethod
 from splitcast.site.replica.commands import (
     COMMAND_DECODER,
-    ChangeFile,
+    Barrier,
     ChangeReadings,
     RecordAudit,
     decode_checkpoint,
 )
 from splitcast.storage.checkpoints import AUDIT_RECORD_LIMIT, CheckpointStore
-from splitcast.storage.operations import OperationResult, decode_operation
+from splitcast.storage.checksums import add_checksum, verify_checksum
+from splitcast.storage.environment import DATA_FILE
+from splitcast.storage.operations import decode_operation
 from splitcast.storage.readings import ReadingStore
-from splitcast.storage.replica_log import AppliedState, ReplicaLogStore, SharedFile
+from splitcast.storage.replica_log import ReplicaLogStore
 
 TRANSFER_DIRECTORY = "transfers"
-
-CommandResult = OperationResult | bool
+PRESERVED_DIRECTORY = "diverged"
+HEADER_FILE = "header"
+READINGS_FILE = f"readings/{DATA_FILE}"
+SNAPSHOT_FILES = (HEADER_FILE, READINGS_FILE)
 
 logger = logging.getLogger(__name__)
 
 
-class SnapshotHeader(Struct, frozen=True):
+class _SnapshotHeader(Struct, frozen=True):
     """All of a snapshot but the reading store, which may have applied later entries too."""
 
-    base: Base
-    applied: AppliedState
+    mark: StoreMark
     saved_state: SavedState
     audit_records: list[AuditRecord]
 
 
-class Snapshot(NamedTuple):
-    header: SnapshotHeader
-    readings_path: Path
-
-
 class StoreAccess:
-    """Has no state of its own, so that a new worker continues where its predecessor stopped."""
-
-    def __init__(
-        self, checkpoints: CheckpointStore, readings: ReadingStore, on_changed: Callable[[], object]
-    ) -> None:
-        self.checkpoints = checkpoints
-        self.readings = readings
-        self._on_changed = on_changed
-
-    def get_store_versions(self) -> tuple[int, int]:
-        """Return the version of the reading store, and the last saved step."""
-        checkpoint = self.checkpoints.load().checkpoint
-        return self.readings.get_version(), checkpoint.step if checkpoint else 0
-
-    def get_readings_version(self) -> int:
-        return self.readings.get_version()
-
-    def apply_operation(self, data: bytes, index: int) -> OperationResult | None:
-        """Return None if the entry `index` was applied before."""
-        if index <= self.readings.get_applied_index():
-            return None
-        result = self.readings.apply_operation(decode_operation(data), index)
-        self._on_changed()
-        return result
-
-    def save_step(self, pending: PendingStep, earlier_records: list[AuditRecord]) -> None:
-        self.checkpoints.save(pending, earlier_records)
-
-    def build_snapshot_header(self, applied: AppliedState) -> SnapshotHeader:
-        checkpoints = self.checkpoints
-        return SnapshotHeader(Base(), applied, checkpoints.load(), checkpoints.read_audit_records())
-
-    def copy_readings(self, directory: Path) -> None:
-        self.readings.environment.copy_snapshot(directory)
-
-    def install_snapshot(self, snapshot: Snapshot) -> None:
-        header, readings_path = snapshot
-        if readings_path.exists():
-            self.readings.install_snapshot(readings_path)
-        if (checkpoint := header.saved_state.checkpoint) and header.audit_records:
-            *earlier_records, record = header.audit_records
-            self.checkpoints.save(PendingStep(checkpoint, record), earlier_records)
-        self.checkpoints.set_provenance(header.saved_state.provenance)
-        self._on_changed()
-
-
-class ReplicaStores:
-    """The server's. Only its storage threads call the methods."""
-
     def __init__(
         self,
-        state_directory: Path,
-        log_store: ReplicaLogStore,
-        call_worker: CallMethod,
+        checkpoints: CheckpointStore,
+        readings: ReadingStore,
+        on_changed: Callable[[], object] = lambda: None,
+        on_replaced: Callable[[], object] = lambda: None,
     ) -> None:
-        self.call_worker = call_worker
-        self.transfer_directory = state_directory / TRANSFER_DIRECTORY
-        self._log_store = log_store
+        self.readings_preserved = threading.Event()
+        self._checkpoints = checkpoints
+        self._readings = readings
+        self._state_directory = checkpoints.directory.parent
+        self._on_changed = on_changed
+        self._on_replaced = on_replaced
+        self._lock = threading.Lock()
+        self._applied_index = 0
         self._audit_records: dict[int, AuditRecord] = {}  # by index; not flushed yet
         self._unflushed_step: tuple[int, Step] | None = None
-        self.applied = AppliedState()
+        checkpoint = checkpoints.load().checkpoint
+        self._saved_step = checkpoint.step if checkpoint else 0
 
-    def load_log(self, readings_version: int, saved_step: int) -> Log:
-        shutil.rmtree(self.transfer_directory, ignore_errors=True)
-        log, self.applied = self._log_store.load_log()
-        if readings_version < self.applied.readings_version or saved_step < self.applied.step:
-            logger.warning("a store is older than the log, so this replica starts as an empty one")
-            self._log_store.reset_log(VoteRecord(log.vote.epoch), Base(), AppliedState())
-            log, self.applied = self._log_store.load_log()
-        return log
+    def build_mark(self) -> StoreMark:
+        """Its index is 0 until a job has run."""
+        return StoreMark(self._applied_index, self._readings.get_version(), self._saved_step)
 
-    def write_log(self, write: Write) -> None:
-        if not isinstance(write.snapshot, Snapshot):
-            self._log_store.write_log(write)
-            return
-        # After a crash in between, the stores are ahead of the log, which is harmless.
-        header = write.snapshot.header
-        self.call_worker(StoreAccess.install_snapshot, write.snapshot)
-        self._log_store.write_log(write, header.applied)
-        self.applied, self._audit_records, self._unflushed_step = header.applied, {}, None
+    def run_job(self, job: StoreJob) -> JobResult:
+        with self._lock:
+            match job:
+                case ApplyEntries(first_index, entries, is_flushed):
+                    results = self._apply_entries(first_index, entries)
+                    return JobResult(results, self._flush_step() if is_flushed else None)
+                case PreserveReadings(first_index, entries):
+                    self._preserve_readings(first_index, entries)
+                    return JobResult(readings_index=self._readings.get_applied_index())
+                case InstallSnapshot(name):
+                    directory = self._state_directory / TRANSFER_DIRECTORY / name
+                    try:
+                        return JobResult(mark=self._install_snapshot(directory))
+                    finally:
+                        shutil.rmtree(directory, ignore_errors=True)
 
-    def apply_entries(self, first_index: int, entries: list[Entry]) -> dict[str, CommandResult]:
+    def create_snapshot(self, name: str, applied_index: int) -> int:
+        """Write a verified copy to the transfer directory. Return its index in the log."""
+        directory, checkpoints = (
+            self._state_directory / TRANSFER_DIRECTORY / name,
+            self._checkpoints,
+        )
+        with self._lock:
+            self._applied_index = max(self._applied_index, applied_index)
+            mark = self._flush_step()
+            header = _SnapshotHeader(mark, checkpoints.load(), checkpoints.read_audit_records())
+        self._readings.environment.copy_snapshot((directory / READINGS_FILE).parent)
+        self._verify_readings(directory)
+        replace_file(directory / HEADER_FILE, add_checksum(msgpack.encode(header)), PRIVATE_MODE)
+        return mark.index
+
+    def _apply_entries(self, first_index: int, entries: list[Entry]) -> dict[str, bytes]:
         """Return the first result of each command id."""
-        results: dict[str, CommandResult] = {}
+        results: dict[str, bytes] = {}
         for index, entry in enumerate(entries, first_index):
-            if index <= self.applied.index:
-                continue
-            files = self.applied.files
             match COMMAND_DECODER.decode(entry.command) if entry.command else None:
                 case RecordAudit(record):
                     self._audit_records[index] = record
                     if entry.step:
                         self._unflushed_step = index, entry.step
-                case ChangeReadings(command_id, data):
-                    if result := self.call_worker(StoreAccess.apply_operation, data, index):
-                        results.setdefault(command_id, result)
-                case ChangeFile(command_id, name, expected_version, content):
-                    is_current = files.get(name, SharedFile()).version == expected_version
-                    if is_current:
-                        files = files | {name: SharedFile(index, content)}
-                    results.setdefault(command_id, is_current)
-            self.applied = replace(self.applied, index=index, files=files)
+                case ChangeReadings(command_id, data) if index > self._readings.get_applied_index():
+                    results.setdefault(command_id, _apply_operation(self._readings, data, index))
+                    self._on_changed()
+                case Barrier(command_id):
+                    results[command_id] = b""
+        self._applied_index = first_index + len(entries) - 1
         return results
 
-    def flush_state(self) -> AppliedState:
-        """Make the applied entries durable outside the log."""
-        readings_version = self.call_worker(StoreAccess.get_readings_version)
-        applied = replace(self.applied, readings_version=readings_version)
+    def _flush_step(self) -> StoreMark:
         if self._unflushed_step:
             step_index, step = self._unflushed_step
             indexes = [index for index in self._audit_records if index <= step_index]
             *earlier_records, record = (self._audit_records[index] for index in indexes)
             pending = PendingStep(decode_checkpoint(step), record)
-            self.call_worker(StoreAccess.save_step, pending, earlier_records[-AUDIT_RECORD_LIMIT:])
-            applied = replace(applied, step=step.number)
+            self._checkpoints.save(pending, earlier_records[-AUDIT_RECORD_LIMIT:])
+            self._saved_step, self._unflushed_step = step.number, None
             for index in indexes:
                 del self._audit_records[index]
-        self.applied, self._unflushed_step = applied, None
-        self._log_store.write_applied_state(applied)
-        self._log_store.unmap_pages()
-        return applied
+        return self.build_mark()
 
-    def build_snapshot_header(self) -> SnapshotHeader:
-        """The caller fills in the base."""
-        return self.call_worker(StoreAccess.build_snapshot_header, self.flush_state())
+    def _preserve_readings(self, first_index: int, entries: list[Entry]) -> None:
+        """If the store is too corrupt to copy, the entries are still kept."""
+        name, interval_s = secrets.token_hex(8), self._readings.interval_s
+        directory = self._state_directory / TRANSFER_DIRECTORY / name
+        try:
+            with suppress(CorruptStoreError):
+                self._readings.environment.copy_snapshot((directory / READINGS_FILE).parent)
+            with closing(ReadingStore(directory, interval_s)) as copy:
+                for index, entry in enumerate(entries, first_index):
+                    command = entry.command and COMMAND_DECODER.decode(entry.command)
+                    if isinstance(command, ChangeReadings) and index > copy.get_applied_index():
+                        with suppress(CorruptStoreError):
+                            _apply_operation(copy, command.operation, index)
+                copy.environment.sync_data()
+            parent = self._state_directory / PRESERVED_DIRECTORY
+            parent.mkdir(mode=0o700, exist_ok=True)
+            directory.rename(parent / name)
+            for path in (parent / name, parent, self._state_directory):
+                sync_directory(path)
+        finally:
+            shutil.rmtree(directory, ignore_errors=True)
+        logger.warning("this replica's log has diverged; its readings are kept for a merge")
+        self.readings_preserved.set()
+
+    def _install_snapshot(self, directory: Path) -> StoreMark:
+        content = verify_checksum((directory / HEADER_FILE).read_bytes(), directory)
+        header = msgpack.decode(content, type=_SnapshotHeader)
+        self._verify_readings(directory)
+        self._readings.install_snapshot(directory / READINGS_FILE)
+        if (checkpoint := header.saved_state.checkpoint) and header.audit_records:
+            *earlier_records, record = header.audit_records
+            self._checkpoints.save(PendingStep(checkpoint, record), earlier_records)
+            self._saved_step = checkpoint.step
+        self._checkpoints.set_provenance(header.saved_state.provenance)
+        self._applied_index, self._audit_records, self._unflushed_step = header.mark.index, {}, None
+        self._on_replaced()
+        logger.info("snapshot installed", extra={"index": header.mark.index})
+        return header.mark
+
+    def _verify_readings(self, directory: Path) -> None:
+        with closing(ReadingStore(directory, self._readings.interval_s)) as copy:
+            copy.verify_content()
+
+
+def discard_corrupt_store(state_directory: Path, error: CorruptStoreError) -> bool:
+    """Set the store that `error` names aside, if the site has another replica. Return whether."""
+    if not (state_directory / LOG_DIRECTORY).exists():
+        return False
+    with closing(ReplicaLogStore(state_directory)) as log_store:
+        if len(log_store.load_log().group.members) == 1:
+            return False
+    stores = (state_directory / name for name in ("readings", "checkpoints"))
+    if directory := next((each for each in stores if str(each) in str(error)), None):
+        set_store_aside(directory, error)
+    return directory is not None
+
+
+def set_store_aside(directory: Path, error: CorruptStoreError) -> None:
+    """Rename a corrupt store, so that the other replicas replace it."""
+    path = directory.rename(directory.with_name(f"{directory.name}.corrupt-{time.time_ns()}"))
+    logger.error("a corrupt store is set aside", extra={"path": str(path), "cause": str(error)})
+
+
+def _apply_operation(readings: ReadingStore, data: bytes, index: int) -> bytes:
+    """A failure that the disk has not caused occurs on every replica, and so is the result."""
+    try:
+        return msgpack.encode(readings.apply_operation(decode_operation(data), index))
+    except (StorageError, StoreRemovedError, OSError, MemoryError):
+        raise
+    except Exception as error:
+        logger.exception("a change of the readings failed")
+        return msgpack.encode(f"the change failed, and has no effect: {error!r:.300}")

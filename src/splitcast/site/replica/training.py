@@ -10,8 +10,13 @@ from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.replication.messages import Step
 from splitcast.site.channel import Channel
 from splitcast.site.publication import ForecastDecoder, PublicationEncoder, decode_publication
-from splitcast.site.replica.commands import RecordAudit, decode_checkpoint, encode_checkpoint
-from splitcast.site.replica.control import build_readings_command
+from splitcast.site.replica.commands import (
+    RecordAudit,
+    build_readings_command,
+    decode_checkpoint,
+    decode_result,
+    encode_checkpoint,
+)
 from splitcast.site.replica.replica import TRAINER_LEASE, Replica, RoleListener
 from splitcast.site.runtime import SiteRuntime, TrainingEndedError
 from splitcast.site.shared_record import SharedRecord
@@ -25,7 +30,7 @@ logger = logging.getLogger(__name__)
 
 
 class Training(RoleListener):
-    """It is the runtime's store of steps. Other threads may call only the first two methods."""
+    """It is the runtime's store of steps. Other threads may call only the first three methods."""
 
     def __init__(
         self,
@@ -33,24 +38,28 @@ class Training(RoleListener):
         lease_record: SharedRecord,
         runtime: SiteRuntime,
         checkpoints: CheckpointStore,
+        refresh_publication: Callable[[], object],
     ) -> None:
+        """`refresh_publication` is called while a step waits for its commit."""
         super().__init__()
         self.epoch = 0  # while the engine runs
         self._channel = channel
         self._lease_record = lease_record
         self._runtime = runtime
         self._checkpoints = checkpoints
+        self._refresh_publication = refresh_publication
         self._encoder = PublicationEncoder()
         self._decoders = ForecastDecoder(), ForecastDecoder()
 
     def apply_operation(self, operation: Operation) -> OperationResult:
         command = build_readings_command(operation)
-        result = self._channel.call_method(Replica.commit_command, command)
-        assert isinstance(result, OperationResult)
-        return result
+        return decode_result(self._channel.call_method(Replica.commit_command, command))
 
     def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
         self._channel.call_method(Replica.update_file, name, transform)
+
+    def report_corruption(self) -> None:
+        self._channel.send_notification(Replica.report_corruption)
 
     @property
     def is_trainer(self) -> bool:
@@ -77,6 +86,8 @@ class Training(RoleListener):
             self._runtime.start_training(configuration, self, epoch)
             self.epoch = epoch
             logger.info("elected as trainer", extra={"epoch": epoch})
+        if (remembered_epoch := self._runtime.engine.recovery.remembered_epoch) > epoch:
+            self._channel.send_notification(Replica.report_epoch, remembered_epoch)
         return expiry
 
     def publish_forecast(self, epoch: int, data: bytes) -> None:
@@ -93,8 +104,11 @@ class Training(RoleListener):
         forecast = self._encoder.encode_saved_publication(fallback, pending.checkpoint)
         step = Step(pending.checkpoint.step, forecast, encode_checkpoint(pending.checkpoint))
         command = msgpack.encode(RecordAudit(pending.audit_record))
-        is_committed = self._channel.call_method(Replica.commit_step, self.epoch, step, command)
-        if not (is_committed and self.is_trainer):
+        state = self._channel.call_method(Replica.commit_step, self.epoch, step, command)
+        while state and not state.is_committed:
+            self._refresh_publication()
+            state = self._channel.call_method(Replica.wait_for_step, self.epoch, state.entry_index)
+        if not (state and self.is_trainer):
             self._stop_training()
             raise TrainingEndedError
 

@@ -1,0 +1,97 @@
+"""A leader that cannot train hands over to a voter that can, without a gap in the leases.
+
+It stops taking proposals and appends one entry, whose commit proves that a majority can write. Once
+the successor has the whole log, the leader resigns and tells it so, which releases the voters from
+their promises. The successor renews the leases on the served step at once. It trains only after the
+predecessor's lease would have ended.
+"""
+
+import math
+
+from splitcast.replication.health import Health
+from splitcast.replication.leader import Leader
+from splitcast.replication.log import Log
+from splitcast.replication.messages import Entry, Fault, Handover
+from splitcast.replication.timing import Timing
+
+MAX_CLOCK_DIFFERENCE_S = 10.0  # between wall clocks that agree
+
+
+def find_wrong_clocks(name: str, log: Log, leader: Leader, health: Health, now: float) -> set[str]:
+    """Return the replicas whose wall clocks differ from those of a majority of the voters."""
+    offsets = {name: health.wall_offset} | {
+        key: progress.acknowledgment.wall_time - progress.received_at
+        for key, progress in leader.list_responsive_followers(now).items()
+        if progress.acknowledgment
+    }
+    limit_s = MAX_CLOCK_DIFFERENCE_S
+    if max(offsets.values()) - min(offsets.values()) < limit_s:
+        return set()
+    voters = log.group.list_voters()
+    agreeing = {
+        key
+        for key, offset in offsets.items()
+        if 2 * sum(abs(offset - offsets.get(voter, math.inf)) < limit_s for voter in voters)
+        > len(voters)
+    }
+    return offsets.keys() - agreeing if agreeing else set()
+
+
+class Succession:
+    def __init__(self, name: str, log: Log, leader: Leader, health: Health, timing: Timing) -> None:
+        self.successor: str | None = None  # while a handover is in progress
+        self.is_requested = False  # the leader is to be removed from the group
+        self._name = name
+        self._log = log
+        self._leader = leader
+        self._health = health
+        self._timing = timing
+        self._start_time = -math.inf  # of the last attempt
+
+    def select_successor(self, now: float) -> None:
+        leader, timing = self._leader, self._timing
+        if now - self._start_time > timing.handover_timeout_s:
+            self.successor = None
+        if now - self._start_time < 2 * timing.handover_timeout_s or not leader.has_committed:
+            return
+        wrong_clocks = find_wrong_clocks(self._name, self._log, leader, self._health, now)
+        fault = "wrong_clock" if self._name in wrong_clocks else self._get_fault(now)
+        if not (fault or self.is_requested) or now < leader.inherited_expiry:
+            return
+        accepted: tuple[Fault | None, ...] = (
+            (None,) if fault == "slow_disk" else (None, "slow_disk")
+        )
+        voters = self._log.group.list_voters()
+        candidates = [
+            (request.fault is None, progress.durable_index, name)
+            for name, progress in leader.list_responsive_followers(now).items()
+            if name in voters and name not in wrong_clocks
+            if (request := progress.acknowledgment) and request.fault in accepted
+        ]
+        self.is_requested = False  # the proposal is repeated
+        if candidates:
+            self.successor, self._start_time = max(candidates)[-1], now
+            leader.append_entry(Entry(leader.epoch))
+
+    def take_handover(self, now: float) -> tuple[str, Handover] | None:
+        """Return the recipient and the message, after which the leader must resign."""
+        leader, log = self._leader, self._log
+        if self.successor is None or (progress := leader.followers.get(self.successor)) is None:
+            return None
+        if min(progress.durable_index, log.commit_index) < log.last_index:
+            return None
+        assert progress.acknowledgment
+        served = leader.leases.active
+        return self.successor, Handover(
+            epoch=leader.epoch,
+            incarnation=progress.acknowledgment.incarnation,
+            lease_duration_s=(leader.lease_expiry - now) / self._timing.drift_factor,
+            step=served.step if served else 0,
+            forecast=served.forecast if served else None,
+        )
+
+    def _get_fault(self, now: float) -> Fault | None:
+        """A successor gets time to start its engine, so that overload causes no series of them."""
+        fault = self._health.get_present_fault(now)
+        is_new = now < self._leader.inherited_expiry + self._timing.min_tenure_s
+        return None if fault == "worker_stalled" and is_new else fault

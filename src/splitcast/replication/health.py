@@ -1,0 +1,59 @@
+"""What a replica knows about its own ability to train."""
+
+import math
+
+from splitcast.replication.messages import Fault
+from splitcast.replication.timing import Timing
+
+SLOW_WRITE_S = 0.5
+APPLY_TIMEOUT_S = 10.0
+FAULT_RETENTION_S = 10.0  # an intermittent fault counts as present for this long
+
+
+class Health:
+    """The driver sets `wall_offset` and `has_disk_error`, and calls `observe_worker`."""
+
+    def __init__(self, timing: Timing) -> None:
+        self.wall_offset = 0.0  # the wall clock minus the monotonic clock
+        self.has_disk_error = False  # the last write of the log or of a store failed
+        self.needs_repair = False  # a store is corrupt, lost or older than the log
+        self.write_time = math.inf  # at which the log write in progress began
+        self.apply_time = math.inf  # likewise for the entries that the worker is applying
+        self._timeout_s = timing.progress_timeout_s
+        self._worker_time = -math.inf
+        self._slow_write_time = self._stall_end_time = -math.inf
+        self.corruption_time = -math.inf  # at which a store was last known to be corrupt
+
+    def observe_worker(self, time: float) -> None:
+        """The worker's training loop was running at `time`."""
+        if self._timeout_s < time - self._worker_time < math.inf:
+            self._stall_end_time = time
+        self._worker_time = max(self._worker_time, time)
+
+    def end_write(self, now: float) -> None:
+        if now - self.write_time > SLOW_WRITE_S:
+            self._slow_write_time = now
+        self.write_time = math.inf
+
+    def get_present_fault(self, now: float) -> Fault | None:
+        """Return why a leader must hand over now."""
+        if self.has_disk_error:
+            return "disk_failed"
+        if now - self.write_time > self._timeout_s:
+            return "slow_disk"
+        if self.needs_repair:
+            return "store_corrupt"
+        if now - self._worker_time > self._timeout_s or now - self.apply_time > APPLY_TIMEOUT_S:
+            return "worker_stalled"
+        return None
+
+    def get_recent_fault(self, now: float) -> Fault | None:
+        """Return why this replica would be a poor successor."""
+        if fault := self.get_present_fault(now):
+            return fault
+        if now - self.corruption_time < FAULT_RETENTION_S:
+            return "store_corrupt"
+        if now - self._stall_end_time < FAULT_RETENTION_S:
+            return "worker_stalled"
+        is_slow = now - self._slow_write_time < FAULT_RETENTION_S
+        return "slow_disk" if is_slow or now - self.write_time > SLOW_WRITE_S else None

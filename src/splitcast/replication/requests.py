@@ -1,0 +1,119 @@
+"""The changes that clients have asked this replica for. Each is proposed until it ends."""
+
+import math
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+from msgspec.structs import replace
+
+from splitcast.replication.configuration import Change
+from splitcast.replication.messages import MemberChange, Proposal
+from splitcast.replication.node import Node
+
+POLL_PERIOD_S = 0.1
+RESEND_PERIOD_S = 2.0
+MEMBER_RESEND_PERIOD_S = 0.25  # the leader takes one change of the group at a time
+
+Request = bytes | Change | MemberChange  # bytes are a command for the site's stores
+Status = Literal[
+    "done",
+    "conflict",  # it has no effect: the configuration has another version, or the name is taken
+    "no_majority",  # like a timeout, it leaves open whether the change takes effect
+    "timeout",
+]
+
+
+class Outcome(NamedTuple):
+    request_id: str
+    status: Status
+    result: bytes = b""  # of a command
+
+
+@dataclass
+class _Pending:
+    request: Request
+    deadline: float
+    election_timeout_s: float
+    sent_epoch: int = 0
+    resend_time: float = -math.inf
+
+
+class Requests:
+    def __init__(self, node: Node, now: float) -> None:
+        self._node = node
+        self._pending: dict[str, _Pending] = {}
+        self._outcomes: list[Outcome] = []
+        self._led_until = now  # when this replica last knew of a leader
+        self._poll_time = math.inf
+
+    def add_request(
+        self, request_id: str, request: Request, deadline: float, election_timeout_s: float
+    ) -> None:
+        """It fails early once this replica has known no leader for `election_timeout_s`."""
+        self._pending[request_id] = _Pending(request, deadline, election_timeout_s)
+
+    def deliver_results(self, results: dict[str, bytes]) -> None:
+        for request_id, result in results.items():
+            if self._pending.pop(request_id, None):
+                self._outcomes.append(Outcome(request_id, "done", result))
+
+    def send_proposals(self, now: float) -> None:
+        node, epoch = self._node, self._node.log.vote.epoch
+        if now >= node.access.expiry or node.access.epoch != epoch or node.is_handing_over:
+            return
+        for pending in self._pending.values():
+            if epoch == pending.sent_epoch and now < pending.resend_time:
+                continue
+            pending.sent_epoch, pending.resend_time = epoch, now + RESEND_PERIOD_S
+            match request := pending.request:
+                case bytes():
+                    node.route_proposal(Proposal(epoch, request), now)
+                case Change() if request.expected_version == node.access.configuration.version:
+                    node.route_proposal(Proposal(epoch, change=request), now)
+                case MemberChange():
+                    pending.resend_time = now + MEMBER_RESEND_PERIOD_S
+                    node.route_proposal(Proposal(epoch, member_change=request), now)
+
+    def take_outcomes(self, now: float) -> list[Outcome]:
+        self._led_until = max(self._led_until, min(now, self._node.access.expiry))
+        outcomes, self._outcomes = self._outcomes, []
+        for request_id, pending in list(self._pending.items()):
+            if status := self._find_status(pending, now):
+                outcomes.append(Outcome(request_id, status))
+                del self._pending[request_id]
+        if not self._pending:
+            self._poll_time = math.inf
+        elif not now < self._poll_time < math.inf:
+            self._poll_time = now + POLL_PERIOD_S
+        return outcomes
+
+    def get_deadline(self) -> float:
+        return self._poll_time
+
+    def _find_status(self, pending: _Pending, now: float) -> Status | None:
+        request, status = pending.request, None
+        if now < self._node.access.expiry:
+            if isinstance(request, Change):
+                status = self._find_change_status(request)
+            elif isinstance(request, MemberChange):
+                status = self._find_member_status(request)
+        if status is None and now > self._led_until + pending.election_timeout_s:
+            return "no_majority"
+        return status or ("timeout" if now > pending.deadline else None)
+
+    def _find_change_status(self, change: Change) -> Status | None:
+        access = self._node.access
+        if change.change_id in access.configuration.change_ids:
+            return "done" if access.is_settled else None
+        return None if access.configuration.version == change.expected_version else "conflict"
+
+    def _find_member_status(self, change: MemberChange) -> Status | None:
+        log = self._node.log
+        group = log.committed_group
+        if log.durable_commit_index < log.committed_group_index:
+            return None
+        if change.name in group.removed_names:
+            return "conflict" if change.member else "done"
+        if change.member and (present := group.members.get(change.name)):
+            return "done" if replace(present, has_vote=False) == change.member else "conflict"
+        return None

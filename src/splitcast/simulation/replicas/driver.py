@@ -1,0 +1,218 @@
+"""Does for simulated replicas what the live driver does, on events and a faulty network."""
+
+import heapq
+import itertools
+import math
+import random
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
+
+from splitcast.errors import CorruptStoreError
+from splitcast.replication.applier import ApplyEntries, Retention, Snapshot, StoreJob
+from splitcast.replication.core import ReplicaCore
+from splitcast.replication.follower import Follower
+from splitcast.replication.log import Write
+from splitcast.replication.messages import Message, Standing
+from splitcast.replication.timing import Timing
+from splitcast.simulation.replicas.checks import Checker
+from splitcast.simulation.replicas.clients import Clients
+from splitcast.simulation.replicas.disk import Disk
+from splitcast.simulation.replicas.replica import Replica
+from splitcast.simulation.replicas.schedule import Schedule
+
+WRITE_RETRY_DELAY_S = 0.3
+
+Action = Callable[[ReplicaCore, float], object]  # gets the core and its local time
+Link = tuple[str, str]  # (sender, recipient)
+
+
+class Driver:
+    def __init__(self, schedule: Schedule) -> None:
+        self.time = 0.0
+        self.random = generator = random.Random(schedule.seed)
+        self.checker = Checker(requires_right_clock=schedule.has_single_fault)
+        self.clients = Clients(self.checker, generator)
+        self.counts: Counter[str] = Counter()
+        self.replicas: dict[str, Replica] = {}
+        self.cut_ends: dict[Link, float] = {}
+        self.hold_ends: dict[Link, float] = {}
+        self.on_step: Callable[[], object] = lambda: None
+        self._schedule = schedule
+        self._timing = (
+            Timing(restart_grace_s=math.inf) if schedule.has_silent_rollbacks else Timing()
+        )
+        self._retention = Retention(generator.choice([0, 1, 10]), generator.choice([0, 3, 1000]))
+        self._events: list[tuple[float, int, Callable[[], object]]] = []
+        self._sequence = itertools.count()
+
+    def call_at(self, time: float, callback: Callable[[], object]) -> None:
+        heapq.heappush(self._events, (max(time, self.time), next(self._sequence), callback))
+
+    def run_next_event(self) -> None:
+        self.time, _, callback = heapq.heappop(self._events)
+        callback()
+        self.counts["events"] += 1
+
+    def add_replica(self, disk: Disk) -> Replica:
+        clock_rate = 1 + self._schedule.max_clock_error * self.random.choice([-1, 0, 1])
+        replica = Replica(f"r{len(self.replicas)}", disk, clock_rate)
+        self.replicas[replica.name] = replica
+        self.start_replica(replica)
+        return replica
+
+    def start_replica(self, replica: Replica) -> None:
+        if replica.core is None and self.time >= replica.restart_time:
+            replica.start_server(self._timing, self._retention, self.time, self.random)
+            self.run_core(replica, replica.core, None)
+
+    def find_leader(self) -> Replica | None:
+        leaders = {
+            replica.core.node.leader.epoch: replica
+            for replica in self.replicas.values()
+            if replica.core and replica.core.node.leader
+        }
+        return leaders[max(leaders)] if leaders else None
+
+    def run_core(self, replica: Replica, core: ReplicaCore | None, action: Action | None) -> None:
+        """Do nothing if the process of `core` has ended."""
+        if core is None or core is not replica.core:
+            return
+        if self.time < replica.pause_end:
+            resume_time = replica.pause_end + self.random.uniform(0, 0.001)
+            self.call_at(resume_time, partial(self.run_core, replica, core, action))
+            return
+        now, node = replica.read_clock(self.time), core.node
+        replica.observe_health(core, self.time)
+        if action:
+            action(core, now)
+        self._perform_ready(replica, core, now)
+        is_verified = node.leader or (node.follower and node.follower.has_caught_up)
+        if is_verified and replica.disk.vote.standing is Standing.ADMITTED:
+            replica.is_damaged = False
+        if node.leader:
+            if step := replica.run_trainer(core, self.time):
+                self.checker.check_new_step(replica.name, step.number)
+                self.on_step()
+            self._perform_ready(replica, core, now)
+
+    def merge_readings(self, replica: Replica, core: ReplicaCore, now: float) -> None:
+        """Post what a discarded log had and the stores lack, as the worker does."""
+        disk = replica.disk
+        if disk.preserved_commands and core.applier.is_current and core.node.log.mark:
+            follower = core.node.follower
+            if core.node.leader or (follower and follower.has_caught_up):
+                missing = disk.preserved_commands.difference(disk.stores.commands)
+                replica.disk = replace(disk, preserved_commands=missing)
+                self.counts["merged_readings"] += len(missing)
+                for command in sorted(missing):
+                    self.clients.post_reading(core, command, lambda: None, now)
+
+    def _perform_ready(self, replica: Replica, core: ReplicaCore, now: float) -> None:
+        ready = replica.ready = core.take_ready(now)
+        for recipient, message in ready.messages:
+            self._send_message(replica.name, recipient, message)
+        if ready.write:
+            finish_write = partial(self._finish_write, replica, core, ready.write)
+            self.call_at(self._draw_write_end(replica), finish_write)
+        if ready.job:
+            finish_job = partial(self._finish_job, replica, core, replica.worker_id, ready.job)
+            self.call_at(self._draw_write_end(replica), finish_job)
+        if ready.snapshot_source:
+            self._fetch_snapshot(replica, core, ready.snapshot_source)
+        if ready.conflicts:
+            self.checker.record_conflicts(ready.conflicts)
+        for outcome in ready.outcomes:
+            self.clients.receive_outcome(outcome)
+        deadline = now if ready.outcomes else ready.deadline  # a conflict is planned again
+        wake_time = replica.convert_to_real_time(deadline) + 1e-7
+        if wake_time < replica.wake_time or replica.wake_time <= self.time:
+            replica.wake_time = wake_time
+            if wake_time < math.inf:
+                self.call_at(wake_time, partial(self._wake_core, replica, core, wake_time))
+
+    def _wake_core(self, replica: Replica, core: ReplicaCore, wake_time: float) -> None:
+        if replica.wake_time == wake_time:
+            self.run_core(replica, core, None)
+
+    def _draw_write_end(self, replica: Replica) -> float:
+        duration_s = self.random.expovariate(1 / self._schedule.mean_write_s)
+        return max(self.time, replica.stall_end) + duration_s
+
+    def _finish_write(self, replica: Replica, core: ReplicaCore, write: Write) -> None:
+        if core is not replica.core:
+            return
+        if self.time < replica.full_end:
+            core.node.health.has_disk_error = True
+            retry_write = partial(self._finish_write, replica, core, write)
+            self.call_at(self.time + WRITE_RETRY_DELAY_S, retry_write)
+            return
+        replica.disk = replica.disk.apply_write(write)
+        if self.random.random() < 0.1:
+            replica.old_disks.append(replica.disk)
+        self.run_core(replica, core, lambda core, now: core.node.confirm_write(now))
+
+    def _finish_job(
+        self, replica: Replica, core: ReplicaCore, worker_id: int, job: StoreJob
+    ) -> None:
+        if worker_id != replica.worker_id:
+            return
+        if self.time < replica.worker_stall_end:
+            retry_job = partial(self._finish_job, replica, core, worker_id, job)
+            self.call_at(replica.worker_stall_end, retry_job)
+            return
+        result, is_corrupt = None, False
+        try:
+            result = replica.run_job(job) if self.time >= replica.full_end else None
+        except CorruptStoreError:
+            is_corrupt = True
+        if isinstance(job, ApplyEntries):
+            self.checker.check_applied(replica.name, job.first_index, job.entries)
+        else:
+            self.counts[f"jobs_{type(job).__name__}"] += 1
+
+        def report_result(core: ReplicaCore, now: float) -> None:
+            if worker_id != replica.worker_id:
+                return
+            if result:
+                core.finish_job(result, now)
+            else:
+                core.applier.fail_job(is_corrupt, now)
+
+        self.run_core(replica, core, report_result)
+
+    def _fetch_snapshot(self, replica: Replica, core: ReplicaCore, follower: Follower) -> None:
+        source, snapshot = self.replicas[follower.leader], None
+        if (sender := source.core) and self.time >= max(source.worker_stall_end, source.full_end):
+            applier, index = sender.applier, sender.applier.applied_index
+            applier.is_corrupt |= source.disk.stores.is_corrupt  # the sender verifies its copy
+            if index is not None and sender.node.leader and not applier.is_corrupt:
+                mark = source.run_job(ApplyEntries(index + 1, [], is_flushed=True)).mark
+                assert mark
+                snapshot = Snapshot("", sender.node.log.build_base(index), follower)
+                replica.snapshot = source.disk.stores, mark
+
+        def end_fetch(core: ReplicaCore, now: float) -> None:
+            core.applier.end_fetch(snapshot, now)
+
+        end_time = self.time + self.random.uniform(0, 0.2)
+        self.call_at(end_time, partial(self.run_core, replica, core, end_fetch))
+
+    def _send_message(self, sender: str, recipient: str, message: Message) -> None:
+        link, schedule = (sender, recipient), self._schedule
+        loss_rate = schedule.loss_rate if self.time < schedule.fault_end else 0.0
+        if self.time < self.cut_ends.get(link, 0.0) or self.random.random() < loss_rate:
+            return
+
+        def receive_message(core: ReplicaCore, now: float) -> None:
+            core.node.receive_message(sender, message, now)
+
+        def deliver_message() -> None:
+            replica = self.replicas[recipient]
+            self.run_core(replica, replica.core, receive_message)
+
+        arrival = max(self.time, self.hold_ends.get(link, 0.0))
+        self.call_at(arrival + self.random.expovariate(1 / schedule.mean_delay_s), deliver_message)
+        if self.random.random() < loss_rate:  # a late duplicate
+            self.call_at(arrival + self.random.expovariate(1.0), deliver_message)

@@ -1,0 +1,174 @@
+"""Writes the committed configuration to a replica's files, and finds the hand edits in them.
+
+The files are a copy. For each, the replica records the state from which it was last written. A hand
+edit is the difference from that state, and is proposed key by key as a compare-and-set. A file with
+a change that is not applied is kept as NAME.rejected, which is a problem until it is deleted.
+"""
+
+import logging
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec import MsgspecError, Struct, json
+
+from splitcast.errors import InputError
+from splitcast.region.files import PRIVATE_MODE, PUBLIC_MODE, replace_file, sync_directory
+from splitcast.region.manifest_file import MANIFEST_FILE
+from splitcast.region.membership import CARD_FILE
+from splitcast.region.replica_settings import ORIGINS_FILE
+from splitcast.region.site_configuration import SETTINGS_FILE, SiteSettings, read_settings
+from splitcast.replication.configuration import Configuration, Edits, Item, Values, rebase_edits
+from splitcast.replication.core import Conflicts
+from splitcast.site.replica import documents
+
+ORIGINS_VERSION = 2
+REJECTED_SUFFIX = ".rejected"
+EDIT_DELAY_S = 0.2  # for which an edited file must not change, since editors write in several steps
+
+Plan = Callable[[Configuration], Edits]
+
+logger = logging.getLogger(__name__)
+
+
+class Origin(Struct, frozen=True):
+    """The state from which a file was last written."""
+
+    values: Values = {}
+    history: dict[int, int] | None = None  # of that configuration; None before the first
+
+
+class _Origins(Struct, frozen=True):
+    format_version: int
+    files: dict[str, Origin]
+
+
+def read_origins(directory: Path) -> dict[str, Origin] | None:
+    """Return None unless the record is intact and of this version."""
+    try:
+        return json.decode((directory / ORIGINS_FILE).read_bytes(), type=_Origins).files
+    except (FileNotFoundError, MsgspecError):
+        return None
+
+
+def write_origins(directory: Path, origins: dict[str, Origin]) -> None:
+    content = json.encode(_Origins(ORIGINS_VERSION, origins))
+    replace_file(directory / ORIGINS_FILE, content, PRIVATE_MODE)
+
+
+def read_unedited_origins(directory: Path) -> dict[str, Origin]:
+    origins = {}
+    for name in documents.list_shared_files(directory):
+        with suppress(InputError):
+            origins[name] = Origin(documents.read_values(directory, name))
+    return origins
+
+
+def write_values(directory: Path, name: str, values: Values, settings: SiteSettings) -> None:
+    if values:
+        mode = PUBLIC_MODE if name in (MANIFEST_FILE, CARD_FILE) else PRIVATE_MODE
+        replace_file(directory / name, documents.encode_file(name, values, settings), mode)
+    else:
+        (directory / name).unlink(missing_ok=True)
+        sync_directory(directory)
+
+
+def keep_rejected_file(directory: Path, name: str, content: bytes, causes: list[str]) -> None:
+    """An earlier file with other content stays too."""
+    path, number = directory / f"{name}{REJECTED_SUFFIX}", 1
+    while path.exists() and path.read_bytes() != content:
+        number += 1
+        path = directory / f"{name}.{number}{REJECTED_SUFFIX}"
+    replace_file(path, content, PRIVATE_MODE)
+    logger.error("a change is not applied", extra={"path": str(path), "cause": ", ".join(causes)})
+
+
+class ConfigurationFiles:
+    """Only one thread may call the methods."""
+
+    def __init__(
+        self,
+        directory: Path,
+        settings: SiteSettings,
+        commit_plan: Callable[[Plan], Configuration],
+    ) -> None:
+        """`commit_plan` returns the configuration once the plan's edits are committed."""
+        self.errors: dict[str, str] = {}  # of invalid files, by name
+        self._directory = directory
+        self._settings = settings
+        self._commit_plan = commit_plan
+        self._origins = read_origins(directory) or read_unedited_origins(directory)
+        # The content and the committed items with which each file was last found to be in order.
+        self._checked: dict[str, tuple[bytes | None, dict[str, Item]]] = {}
+
+    def read_initial_values(self) -> Values:
+        origins = self._origins | read_unedited_origins(self._directory)
+        names = [name for name in origins if (self._directory / name).exists()]
+        return {key: value for name in names for key, value in origins[name].values.items()}
+
+    def keep_conflicts(self, conflicts: Conflicts) -> None:
+        files = documents.group_by_file(conflicts.orphan.get_values())
+        for name in set(map(documents.get_file_name, conflicts.keys)):
+            content = documents.encode_file(name, files.get(name, {}), self._settings)
+            keys = [key for key in conflicts.keys if documents.get_file_name(key) == name]
+            causes = list(map(documents.describe_key, keys))
+            keep_rejected_file(self._directory, name, content, causes)
+
+    def update_files(self, configuration: Configuration) -> None:
+        committed = documents.group_by_file(configuration.items)
+        names = {*committed, *self._origins, *documents.list_shared_files(self._directory)}
+        # A new neighbor's approval precedes the manifest that lists it.
+        for name in sorted(names, key=lambda name: (name != SETTINGS_FILE, name)):
+            if self._checked.get(name) != (self._read_content(name), committed.get(name, {})):
+                configuration = self._update_file(name, configuration)
+                committed = documents.group_by_file(configuration.items)
+
+    def _update_file(self, name: str, configuration: Configuration) -> Configuration:
+        """Return the configuration with the file's edits."""
+        directory, origin = self._directory, self._origins.get(name, Origin())
+        content, edited = self._read_content(name), None
+        conflicts: list[str] = []
+        self.errors.pop(name, None)
+        try:
+            edited = documents.read_values(directory, name)
+        except InputError as error:
+            self.errors[name] = str(error)
+        is_restored = content is None and name in documents.REQUIRED_FILES
+        if edited not in (None, origin.values) and not is_restored:
+            time.sleep(EDIT_DELAY_S)
+            if self._read_content(name) != content:
+                return self._update_file(name, configuration)
+
+            def plan_edits(current: Configuration) -> Edits:
+                edits, keys = rebase_edits(origin.values, origin.history, edited or {}, current)
+                conflicts[:] = map(documents.describe_key, keys)
+                return edits
+
+            configuration = self._commit_plan(plan_edits)
+        values = documents.group_by_file(configuration.get_values()).get(name, {})
+        items = documents.group_by_file(configuration.items).get(name, {})
+        if edited is None and values == origin.values:  # the operator may still be correcting it
+            self._checked[name] = content, items
+            return configuration
+        if self._read_content(name) != content:
+            return self._update_file(name, configuration)
+        if edited is None or conflicts:
+            keep_rejected_file(directory, name, content or b"", conflicts or [self.errors[name]])
+            self.errors.pop(name, None)
+        if name == SETTINGS_FILE and edited:
+            self._settings = read_settings(directory)
+        if edited != values:
+            write_values(directory, name, values, self._settings)
+            content = documents.encode_file(name, values, self._settings) if values else None
+        if (new_origin := Origin(values, configuration.history)) != origin:
+            write_origins(directory, self._origins | {name: new_origin})
+            self._origins[name] = new_origin
+        self._checked[name] = content, items
+        return configuration
+
+    def _read_content(self, name: str) -> bytes | None:
+        try:
+            return (self._directory / name).read_bytes()
+        except FileNotFoundError:
+            return None

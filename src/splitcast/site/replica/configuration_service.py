@@ -1,0 +1,104 @@
+"""Commits changes of the replicated configuration, and updates the files."""
+
+import asyncio
+import secrets
+import threading
+from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+
+from splitcast.errors import ReplicaUnavailableError, SplitcastError
+from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.replication.configuration import Change, Configuration, Edits, compute_edits
+from splitcast.replication.core import Conflicts
+from splitcast.site.replica import documents
+from splitcast.site.replica.configuration_files import REJECTED_SUFFIX, ConfigurationFiles, Plan
+from splitcast.site.replica.service import ELECTION_TIMEOUT_S, ReplicaService
+from splitcast.transport.system_clock import read_monotonic
+
+RETRY_DELAY_S = 1.0
+SCAN_PERIOD_S = 30.0  # for edits that the kernel does not report
+FILE_TIMEOUT_S = 2.0
+
+
+class ConfigurationService:
+    """`run_file_updates` has its own thread. The other methods run on the event loop."""
+
+    service: ReplicaService  # which needs the initial values of `files` first
+
+    def __init__(self, configuration: SiteConfiguration) -> None:
+        self.files = ConfigurationFiles(
+            configuration.directory, configuration.settings, self._commit_from_thread
+        )
+        self.update_needed = threading.Event()
+        self.conflicts: deque[Conflicts] = deque()
+        self.error: str | None = None  # of the last update of the files
+        self.rejected_names: list[str] = []
+        self._directory, self._settings = configuration.directory, configuration.settings
+        self._written: Configuration | None = None
+        self._file_waiters: list[asyncio.Event] = []
+
+    @property
+    def has_current_files(self) -> bool:
+        return self._written is self.service.access.configuration
+
+    async def commit_change(self, change: Change) -> bool:
+        """Return False if it was planned on another version, and has no effect."""
+        outcome = await self.service.submit_request(change.change_id, change)
+        return outcome.status == "done"
+
+    async def commit_plan(self, plan: Plan) -> Configuration:
+        while True:
+            current = await self.service.wait_for_configuration(ELECTION_TIMEOUT_S)
+            if not (edits := plan(current)):
+                return current
+            if await self.commit_change(Change(secrets.token_hex(12), current.version, edits)):
+                return self.service.access.configuration
+
+    async def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
+        await self.commit_plan(partial(self._plan_transformation, name, transform))
+        await self.wait_for_files()
+
+    async def wait_for_files(self) -> None:
+        """Return once this replica's files have the configuration that it knows now."""
+        if not self.has_current_files:
+            event = asyncio.Event()
+            self._file_waiters.append(event)
+            self.update_needed.set()
+            with suppress(TimeoutError):
+                await asyncio.wait_for(event.wait(), FILE_TIMEOUT_S)
+            if self.error or not event.is_set():
+                cause = self.error or "its disk is stalled"
+                raise ReplicaUnavailableError(f"this replica cannot update its files: {cause}")
+
+    def run_file_updates(self) -> None:
+        timeout_s = RETRY_DELAY_S
+        while True:
+            self.update_needed.wait(timeout_s)
+            self.update_needed.clear()
+            waiters = [self._file_waiters.pop() for _ in range(len(self._file_waiters))]
+            access, timeout_s = self.service.access, RETRY_DELAY_S
+            try:
+                while self.conflicts:
+                    self.files.keep_conflicts(self.conflicts[0])
+                    self.conflicts.popleft()
+                if read_monotonic() < access.expiry:
+                    self.files.update_files(access.configuration)
+                    self._written, self.error, timeout_s = access.configuration, None, SCAN_PERIOD_S
+            except (SplitcastError, OSError) as error:
+                self.error = str(error)
+            paths = self._directory.glob(f"*{REJECTED_SUFFIX}")
+            self.rejected_names = sorted(path.name for path in paths)
+            for event in waiters:
+                self.service.loop.call_soon_threadsafe(event.set)
+
+    def _plan_transformation(
+        self, name: str, transform: Callable[[bytes], bytes], current: Configuration
+    ) -> Edits:
+        values = documents.group_by_file(current.get_values()).get(name, {})
+        content = transform(documents.encode_file(name, values, self._settings))
+        return compute_edits(values, documents.decode_file(name, content))
+
+    def _commit_from_thread(self, plan: Plan) -> Configuration:
+        return asyncio.run_coroutine_threadsafe(self.commit_plan(plan), self.service.loop).result()

@@ -1,0 +1,54 @@
+"""A running replica's answers to the requests of `control.py`."""
+
+from collections.abc import Callable
+from contextlib import suppress
+
+from msgspec import msgpack
+
+from splitcast.errors import InputError, ReplicaUnavailableError, SplitcastError
+from splitcast.replication.configuration import Change, Configuration
+from splitcast.replication.messages import MemberChange
+from splitcast.replication.status import ReplicationStatus
+from splitcast.site.replica.commands import Barrier, ChangeReadings, create_command_id
+from splitcast.site.replica.configuration_service import ConfigurationService
+from splitcast.site.replica.control import (
+    REQUEST_TIMEOUT_S,
+    START_TIMEOUT_S,
+    ChangeConfiguration,
+    Reply,
+    Request,
+)
+from splitcast.site.replica.link import Link
+
+_REQUEST_DECODER: msgpack.Decoder[Request] = msgpack.Decoder(Request)
+_TIMEOUTS = REQUEST_TIMEOUT_S, START_TIMEOUT_S
+
+
+async def answer_request(
+    configuration: ConfigurationService, get_status: Callable[[], ReplicationStatus], link: Link
+) -> None:
+    service, result, current, cause = configuration.service, b"", None, None
+    try:
+        match request := _REQUEST_DECODER.decode(await link.read_frame()):
+            case ChangeReadings() | Barrier():
+                data = msgpack.encode(request)
+                result = (await service.submit_request(request.command_id, data, *_TIMEOUTS)).result
+            case MemberChange():
+                outcome = await service.submit_request(create_command_id(), request, *_TIMEOUTS)
+                if outcome.status == "conflict":
+                    raise InputError(f"the site has or had another replica named {request.name}")
+            case ChangeConfiguration(change):
+                current = await _change_configuration(configuration, change)
+    except SplitcastError as error:
+        cause = str(error)
+    link.write_frame(msgpack.encode(Reply(get_status(), result, current, cause)))
+
+
+async def _change_configuration(
+    configuration: ConfigurationService, change: Change | None
+) -> Configuration | None:
+    if not (change and await configuration.commit_change(change)):
+        return await configuration.service.wait_for_configuration(START_TIMEOUT_S)
+    with suppress(ReplicaUnavailableError):  # the change holds, even if this disk is full
+        await configuration.wait_for_files()
+    return None

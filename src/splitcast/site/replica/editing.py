@@ -1,0 +1,150 @@
+"""How a command changes a site: directly, or on a replicated site through its log."""
+
+import tempfile
+import time
+from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
+from typing import TypeVar
+
+from splitcast.errors import InputError, ReplicaUnavailableError
+from splitcast.region.replica_settings import ReplicaSettings, read_replica_settings
+from splitcast.region.site_configuration import (
+    STATE_DIRECTORY,
+    SiteSettings,
+    read_settings,
+    write_settings,
+)
+from splitcast.region.site_files import lock_site_files
+from splitcast.replication.configuration import Change, Configuration, Edits, Values, compute_edits
+from splitcast.replication.log import Log
+from splitcast.site.replica import documents
+from splitcast.site.replica.commands import (
+    Barrier,
+    build_readings_command,
+    create_command_id,
+    decode_result,
+)
+from splitcast.site.replica.control import (
+    REQUEST_TIMEOUT_S,
+    ChangeConfiguration,
+    find_running_replicas,
+    send_when_started,
+)
+from splitcast.storage.lock import is_site_running, lock_site_directory
+from splitcast.storage.operations import Operation, OperationResult
+from splitcast.storage.readings import ReadingStore
+from splitcast.storage.replica_log import ReplicaLogStore
+
+Result = TypeVar("Result")
+
+
+def edit_site(
+    directory: Path, edit: Callable[[Path], Result], replica: ReplicaSettings | None = None
+) -> Result:
+    """Call `edit` with a directory of the site's current shared files, and commit its changes.
+
+    No concurrent change is lost. On a replicated site, `edit` gets a copy, and may be called again.
+    The command goes to `replica`, or to that of `directory`, or if that is stopped, to another.
+    """
+    if (replica := replica or _find_replica(directory)) is None:
+        with lock_site_files(directory):
+            return edit(directory)
+    settings, deadline = read_settings(directory), time.monotonic() + REQUEST_TIMEOUT_S
+    current = send_when_started(directory, replica, ChangeConfiguration()).configuration
+    while time.monotonic() < deadline:
+        assert current
+        result, edits = _edit_copy(directory, current, settings, edit)
+        if not edits:
+            return result
+        request = ChangeConfiguration(Change(create_command_id(), current.version, edits))
+        if (current := send_when_started(directory, replica, request).configuration) is None:
+            return result
+    raise ReplicaUnavailableError("nothing was changed, because other changes kept coming first")
+
+
+def edit_settings(
+    directory: Path, transform: Callable[[SiteSettings], SiteSettings]
+) -> SiteSettings:
+    """Like `edit_site`, for site.toml. Return the new settings."""
+
+    def replace_settings(files: Path) -> SiteSettings:
+        write_settings(files, settings := transform(read_settings(files)))
+        return settings
+
+    return edit_site(directory, replace_settings)
+
+
+def update_replica_stores(directory: Path) -> None:
+    """Commands plan on the local reading store, so a replica's must have every committed change."""
+    if (replica := read_replica_settings(directory)) is None:
+        return
+    if is_site_running(directory):
+        send_when_started(directory, replica, Barrier(create_command_id()))
+    elif not _is_unstarted(log := _read_log(directory)) or find_running_replicas(
+        directory, log.group
+    ):
+        raise InputError(
+            f"nothing was changed, because replica {replica.name} is stopped and its readings "
+            "may be outdated; start it, or run the command on a running replica"
+        )
+
+
+class ReadingWriter:
+    def __init__(self, directory: Path, store: ReadingStore) -> None:
+        self._directory = directory
+        self._store = store
+
+    def apply_operation(self, operation: Operation) -> OperationResult:
+        # Read for each operation, since a site can get its first replica during a long import.
+        if (replica := read_replica_settings(self._directory)) is None:
+            return self._store.apply_operation(operation)
+        if not is_site_running(self._directory):
+            with lock_site_directory(self._directory):
+                if _is_unstarted(_read_log(self._directory)):  # the others will copy this store
+                    return self._store.apply_operation(operation)
+        command = build_readings_command(operation)
+        return decode_result(send_when_started(self._directory, replica, command).result)
+
+
+def _find_replica(directory: Path) -> ReplicaSettings | None:
+    """Return None for a site without replicas, and before a replicated site's first start."""
+    replica = read_replica_settings(directory)
+    if replica is None or is_site_running(directory):
+        return replica
+    log = _read_log(directory)
+    if running := find_running_replicas(directory, log.group):
+        return running[0]
+    if _is_unstarted(log):
+        return None
+    raise InputError(
+        f"nothing was changed, because replica {replica.name} is stopped and reaches no other; "
+        "start a majority of the replicas first"
+    )
+
+
+def _read_log(directory: Path) -> Log:
+    with closing(ReplicaLogStore(directory / STATE_DIRECTORY)) as log_store:
+        return log_store.load_log()
+
+
+def _is_unstarted(log: Log) -> bool:
+    return log.group.is_founding and log.last_index == 1 and log.vote.voted_for is None
+
+
+def _edit_copy(
+    directory: Path, current: Configuration, settings: SiteSettings, edit: Callable[[Path], Result]
+) -> tuple[Result, Edits]:
+    values = current.get_values()
+    with tempfile.TemporaryDirectory(dir=directory, prefix=".edit-") as copy_name:
+        copy = Path(copy_name)
+        for name, file_values in documents.group_by_file(values).items():
+            (copy / name).write_bytes(documents.encode_file(name, file_values, settings))
+        try:
+            result = edit(copy)
+            edited: Values = {}
+            for name in documents.list_shared_files(copy):
+                edited |= documents.read_values(copy, name)
+        except InputError as error:
+            raise InputError(str(error).replace(copy_name, str(directory))) from error
+    return result, compute_edits(values, edited)

@@ -1,0 +1,138 @@
+"""What a replica reports about itself and the others."""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from splitcast.problems import Problem, Severity
+from splitcast.region.replica_settings import ReplicaSettings
+from splitcast.replication.messages import Fault
+from splitcast.replication.status import ReplicationStatus, Role, describe_members
+from splitcast.site.replica.configuration_service import ConfigurationService
+from splitcast.site.replica.service import NO_MAJORITY_MESSAGE, ReplicaService
+from splitcast.transport.system_clock import read_monotonic
+
+TRANSFER_PROBLEM_DURATION_S = 60.0
+
+# The problem's code, severity, message and remedy.
+_FAULTS: dict[Fault, tuple[str, Severity, str, str]] = {
+    "disk_failed": (
+        "replica_disk_failed",
+        "critical",
+        "cannot write to its disk",
+        "free space on that disk, or repair it",
+    ),
+    "slow_disk": (
+        "slow_disk",
+        "warning",
+        "has a slow disk",
+        "move its state/ to a faster disk, or stop what else uses this one",
+    ),
+    "store_corrupt": (
+        "replica_store_corrupt",
+        "warning",
+        "has found a corrupt or lost store",
+        "it copies the trainer's stores by itself; check its disk",
+    ),
+    "worker_stalled": (
+        "replica_stalled",
+        "warning",
+        "has a worker that makes no progress",
+        "if this lasts, see that replica's log and its machine's load",
+    ),
+    "wrong_clock": (
+        "replica_wrong_clock",
+        "warning",
+        "has a wall clock that differs from the majority's",
+        "synchronize that machine's clock",
+    ),
+}
+
+
+def describe_replicas(
+    service: ReplicaService, trainer_view: ReplicationStatus | None
+) -> ReplicationStatus:
+    """`trainer_view` is what a trainer has last published."""
+    node, now = service.node, read_monotonic()
+    members = describe_members(node, now)
+    role: Role = "trainer" if node.leader and node.leader.is_ready else "unreachable"
+    if node.log.vote.is_removed:
+        role = "removed"
+    elif not node.leader and node.is_promised(now):
+        role = "follower" if node.follower and node.follower.has_caught_up else "catching_up"
+        if trainer_view and trainer_view.epoch == node.log.vote.epoch:
+            members |= {key: each for key, each in trainer_view.replicas.items() if key in members}
+        elif node.follower:
+            roles: dict[str, Role] = {node.follower.leader: "trainer", node.name: role}
+            members = {
+                name: replace(member, role=roles.get(name, "catching_up"))
+                for name, member in members.items()
+            }
+        if (own := members.get(node.name)) and own.fault != "wrong_clock":
+            members[node.name] = replace(own, fault=node.health.get_recent_fault(now))
+    return ReplicationStatus(
+        name=node.name,
+        role=role,
+        epoch=node.log.vote.epoch,
+        bytes_sent=service.links.bytes_sent,
+        replicas=members,
+        removed=node.log.group.removed_names,
+    )
+
+
+def list_member_problems(
+    status: ReplicationStatus, settings: ReplicaSettings, service: ReplicaService
+) -> Iterator[Problem]:
+    name, own = status.name, status.replicas.get(status.name)
+    if status.role == "removed":
+        message = f"replica {name} was removed from the site"
+        remedy = "stop it and delete its directory; `replica add` creates a new one"
+        yield Problem("replica_removed", "critical", message, remedy, name)
+        return
+    error = service.log_writer.error or service.store_error
+    for key, member in status.replicas.items():
+        if member.fault and not (member.fault == "store_corrupt" and member.lag_entries is None):
+            code, severity, message, remedy = _FAULTS[member.fault]
+            cause = f": {error}" if error and key == name else ""
+            yield Problem(code, severity, f"replica {key} {message}{cause}", remedy, key)
+        elif member.role == "unreachable" and status.role != "unreachable":
+            message = f"replica {key} at {member.host}, port {member.port}, does not answer"
+            remedy = "start it, or replace it with `replica remove` and `replica add`"
+            yield Problem("replica_unreachable", "warning", message, remedy, key)
+    if own and own.fault == "slow_disk":  # which explains its role
+        return
+    if status.role == "catching_up":
+        message = f"replica {name} is catching up with the trainer"
+        yield Problem("replica_catching_up", "warning", message, "wait", name)
+    elif status.role != "unreachable":
+        return
+    elif own and (own.host, own.port) != (settings.host, settings.port):
+        message = (
+            f"replica.toml has host {settings.host}, port {settings.port}, but the other replicas "
+            f"connect to {name} at {own.host}, port {own.port}"
+        )
+        remedy = (
+            f"restore that address, or run `replica remove` for {name} and `replica add` with the "
+            "new one; if all addresses have changed, stop all and run `replica recover` on one"
+        )
+        yield Problem("replica_address_changed", "critical", message, remedy, name)
+    else:
+        message = "; ".join(filter(None, [NO_MAJORITY_MESSAGE, service.links.version_error]))
+        remedy = "start or reconnect the others; if their disks are lost, `replica recover`"
+        yield Problem("replica_no_majority", "critical", message, remedy)
+
+
+def list_local_problems(
+    name: str, configuration: ConfigurationService, transfer_failure: tuple[float, str] | None
+) -> Iterator[Problem]:
+    if transfer_failure and read_monotonic() - transfer_failure[0] < TRANSFER_PROBLEM_DURATION_S:
+        message = f"replica {name} could not transfer a copy of the stores: {transfer_failure[1]}"
+        remedy = "the trainer and the receiver each need room for a second copy of state/"
+        yield Problem("replica_transfer_failed", "warning", message, remedy, name)
+    if causes := list(filter(None, [configuration.error, *configuration.files.errors.values()])):
+        message = f"the files of replica {name} differ from the site's: {'; '.join(causes)}"
+        yield Problem("replica_files_differ", "warning", message, "correct the cause", name)
+    if names := configuration.rejected_names:
+        message = f"changes that are not applied are kept at replica {name}: {', '.join(names)}"
+        remedy = "repeat the changes that should hold, and delete those files"
+        yield Problem("replica_change_rejected", "warning", message, remedy, name)

@@ -1,0 +1,87 @@
+"""The worker's thread that commits readings which this replica holds outside the log."""
+
+import io
+import logging
+import shutil
+import time
+from contextlib import closing
+from pathlib import Path
+
+from splitcast.errors import SplitcastError
+from splitcast.history.time_grid import DAY_S
+from splitcast.ingest.csv_export import write_csv
+from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.site.channel import Channel
+from splitcast.site.replica.commands import (
+    Barrier,
+    ChangeReadings,
+    build_readings_command,
+    create_command_id,
+    decode_result,
+)
+from splitcast.site.replica.configuration_files import keep_rejected_file
+from splitcast.site.replica.migration import take_queued_commands
+from splitcast.site.replica.replica import Replica
+from splitcast.site.replica.stores import PRESERVED_DIRECTORY, StoreAccess
+from splitcast.storage.merging import merge_readings
+from splitcast.storage.operations import Operation, OperationResult
+from splitcast.storage.readings import ReadingStore
+
+RETRY_DELAY_S = 0.2
+
+logger = logging.getLogger(__name__)
+
+
+class ReadingRecovery:
+    def __init__(
+        self,
+        configuration: SiteConfiguration,
+        channel: Channel,
+        access: StoreAccess,
+        readings: ReadingStore,
+    ) -> None:
+        self._configuration = configuration
+        self._channel = channel
+        self._access = access
+        self._readings = readings
+
+    def run_recovery(self) -> None:
+        state_directory, cause = self._configuration.state_directory, None
+        while True:
+            self._access.readings_preserved.clear()
+            try:
+                for command in take_queued_commands(state_directory):
+                    self._commit_command(command)
+                for directory in sorted(state_directory.glob(f"{PRESERVED_DIRECTORY}/*")):
+                    self._merge_store(directory)
+            except (SplitcastError, OSError) as error:
+                if cause != (cause := str(error)):
+                    logger.warning("readings are not merged yet", extra={"cause": cause})
+                time.sleep(RETRY_DELAY_S)
+            else:
+                self._access.readings_preserved.wait()
+
+    def _merge_store(self, directory: Path) -> None:
+        if not self._channel.call_method(Replica.has_current_stores):
+            raise SplitcastError("this replica is catching up")
+        self._commit_command(Barrier(create_command_id()))
+        expiry = int(time.time()) - self._configuration.settings.retention_days * DAY_S
+        with closing(ReadingStore(directory, self._readings.interval_s)) as source:
+            merge = merge_readings(source, self._readings, self._apply_operation, expiry)
+        site_directory = self._configuration.directory
+        if merge.conflicts:
+            write_csv(merge.conflicts, output := io.BytesIO())
+            cause = "the site has other values for these readings"
+            keep_rejected_file(site_directory, "readings.csv", output.getvalue(), [cause])
+        if merge.unrepeated:
+            content = "".join(f"{line}\n" for line in merge.unrepeated).encode()
+            keep_rejected_file(site_directory, "changes.txt", content, merge.unrepeated)
+        removed = directory.rename(directory.parent.with_name(f"merged-{directory.name}"))
+        shutil.rmtree(removed)
+        logger.info("readings merged", extra={"added": merge.result.added})
+
+    def _apply_operation(self, operation: Operation) -> OperationResult:
+        return decode_result(self._commit_command(build_readings_command(operation)))
+
+    def _commit_command(self, command: ChangeReadings | Barrier) -> bytes:
+        return self._channel.call_method(Replica.commit_command, command)

@@ -1,0 +1,136 @@
+"""Two replicas' directories, and a `Configuration` in place of the log."""
+
+import itertools
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from splitcast.cluster.inventory import build_inventory
+from splitcast.region.annotations import read_annotations
+from splitcast.region.site_configuration import read_settings, write_settings
+from splitcast.replication.configuration import Change, Configuration, apply_change
+from splitcast.site.replica import configuration_files
+from splitcast.site.replica.configuration_files import ConfigurationFiles
+from tests.support.cluster import create_two_site_region
+
+ANNOTATION = """[[annotations]]
+id = "{}"
+kind = "closure"
+detectors = ["a0"]
+start = "2027-01-08T07:00:00Z"
+end = "2027-01-08T08:00:00Z"
+"""
+
+
+class Site:
+    def __init__(self, directories):
+        self.directories = directories
+        self.configuration, self._indexes = Configuration(), itertools.count(1)
+        self.restart_replicas()
+        self.commit_plan(lambda _: self.replicas[0].read_initial_values())
+        self.update_files()
+
+    def restart_replicas(self):
+        self.replicas = [
+            ConfigurationFiles(path, read_settings(path), self.commit_plan)
+            for path in self.directories
+        ]
+
+    def commit_plan(self, plan):
+        if edits := plan(self.configuration):
+            change = Change("", self.configuration.version, edits)
+            self.configuration = apply_change(self.configuration, change, (1, next(self._indexes)))
+        return self.configuration
+
+    def update_files(self):
+        for replica in self.replicas * 2:
+            replica.update_files(self.configuration)
+
+    def list_rejected_files(self):
+        return [path for directory in self.directories for path in directory.glob("*.rejected")]
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch):
+    monkeypatch.setattr(configuration_files, "EDIT_DELAY_S", 0)
+    region = create_two_site_region(tmp_path, "--site-replicas", "a", 2)
+    return Site([Path(replica.directory) for replica in build_inventory(region)[0].replicas])
+
+
+def edit_settings(directory, **changes):
+    write_settings(directory, replace(read_settings(directory), **changes))
+
+
+def test_edits_of_different_keys_both_hold_and_addresses_stay_local(site):
+    before = list(map(read_settings, site.directories))
+    tokens = ("n" * 16, "m" * 16, *before[0].read_tokens)
+    edit_settings(site.directories[0], retention_days=50, read_tokens=tokens)
+    edit_settings(site.directories[1], blocked_neighbors=("b",), write_tokens=())
+    site.update_files()
+    for directory, settings in zip(site.directories, before, strict=True):
+        assert read_settings(directory) == replace(
+            settings,
+            retention_days=50,
+            read_tokens=tokens,
+            blocked_neighbors=("b",),
+            write_tokens=(),
+        )
+    assert not site.list_rejected_files()
+
+
+def test_second_edit_of_a_key_is_kept_as_rejected_but_its_revocation_holds(site):
+    edit_settings(site.directories[0], retention_days=50)
+    edit_settings(site.directories[1], retention_days=51, read_tokens=())
+    site.update_files()
+    for settings in map(read_settings, site.directories):
+        assert (settings.retention_days, settings.read_tokens) == (50, ())
+    (rejected,) = site.list_rejected_files()
+    assert "retention_days = 51" in rejected.read_text()
+
+
+def test_edit_that_is_proposed_again_after_a_crash_does_not_undo_a_revocation(site):
+    first, second = site.directories
+    edit_settings(first, read_tokens=("n" * 16,))
+    files = {
+        path: path.read_bytes() for path in (first / "site.toml", first / ".shared-files.json")
+    }
+    site.update_files()
+    edit_settings(second, read_tokens=("m" * 16,))
+    site.update_files()
+    for path, content in files.items():
+        path.write_bytes(content)
+    site.restart_replicas()
+    site.update_files()
+    assert read_settings(first).read_tokens == ("m" * 16,)
+
+
+def test_invalid_file_is_reported_and_delays_no_other(site):
+    first, second = site.directories
+    manifest = (first / "region.toml").read_text()
+    (second / "region.toml").write_text(manifest[:200])
+    (second / "annotations.toml").write_text("broken = [")
+    edit_settings(second, read_tokens=())
+    site.update_files()
+    assert site.replicas[1].errors.keys() == {"region.toml", "annotations.toml"}
+    assert read_settings(first).read_tokens == ()
+    assert not (first / "annotations.toml").exists()
+
+    (second / "region.toml").unlink()
+    (first / "annotations.toml").write_text(ANNOTATION.format("x"))
+    site.update_files()
+    assert not site.replicas[1].errors
+    assert (second / "region.toml").read_text() == manifest
+    assert [item.id for item in read_annotations(second)] == ["x"]
+    assert (second / "annotations.toml.rejected").read_text() == "broken = ["
+
+
+def test_concurrent_annotations_both_hold_and_deleting_the_file_removes_them(site):
+    for directory, annotation_id in zip(site.directories, "xy", strict=True):
+        (directory / "annotations.toml").write_text(ANNOTATION.format(annotation_id))
+    site.update_files()
+    for directory in site.directories:
+        assert [item.id for item in read_annotations(directory)] == ["x", "y"]
+    (site.directories[1] / "annotations.toml").unlink()
+    site.update_files()
+    assert not any(map(read_annotations, site.directories))
