@@ -87,6 +87,9 @@ class Region:
         for duration_s in (self.response_s, 900, 900, 900):
             self.feed(duration_s, is_shared, columns=columns, **change)
             served = self.predict()
+            assert {x.dtype.name for x in (served.values, served.lower, served.speed)} == {
+                "float32"
+            }
             labels = self.site.generate_labels(quantity, columns=columns, **change)
             is_target = quantity == self.site.history.parameters.target
             errors.append(((served.values if is_target else served.speed)[:, 0] - labels)[columns])
@@ -274,3 +277,41 @@ def test_fractional_counts_prove_only_a_known_unit(unit, flag):
     region = Region()
     region.feed(HOUR_S, is_shared=False, unit=unit)
     assert list(region.predict().detector_flags) == [flag]
+
+
+def test_drop_is_followed_while_readings_arrive_late():
+    region = Region(interval_s=60)
+    site, generator = region.site, np.random.default_rng(0)
+    block = site.generate_readings(HOUR_S, flow=0.2)
+    arrivals = np.arange(60)[:, None] + generator.integers(2, 9, (60, DETECTOR_COUNT))
+    for minute in range(45):
+        values = {x: np.where(arrivals == minute, y, np.nan) for x, y in block.values.items()}
+        site.history.add_readings(ReadingBlock(block.timestamps, site.ids, values))
+        site.now += 60
+        if minute >= 14:
+            served = region.predict(uses_neighbor=False)
+            assert served.values[:, 0].mean() == pytest.approx(0.2 * 45.6, rel=0.25)
+            assert served.detector_flags == {"undecided": list(site.ids)}
+
+
+def test_speed_shifts_are_the_same_live_in_bulk_and_after_a_restart():
+    site = Region().site
+    site.now, blocks = NOON - 4 * DAY_S, []
+    for duration_s, factor in [(3 * DAY_S, 1)] + [
+        (2 * HOUR_S, x) for x in (0.6, 1, 1.6, 1, 0.5)
+    ] * 3:
+        blocks.append(site.generate_readings(duration_s, speed=factor))
+        site.now += duration_s
+    values = {x: np.concatenate([block.values[x] for block in blocks]) for x in blocks[0].values}
+    timestamps = np.concatenate([block.timestamps for block in blocks])
+    live, bulk, restarted = (History(site.history.parameters, site.ids) for _ in range(3))
+    for start, stop in pairwise([0, *range(3 * 288, len(timestamps) + 1, 3)]):
+        rows = {quantity: array[start:stop] for quantity, array in values.items()}
+        live.add_readings(ReadingBlock(timestamps[start:stop], site.ids, rows))
+    restarted.import_snapshot(live.export_snapshot())
+    expected = live.read_means(timestamps, "speed")
+    assert np.isnan(expected[1:]).all(axis=1).sum() >= 6 * 24
+    for history in (bulk, restarted):
+        history.add_readings(ReadingBlock(timestamps, site.ids, values))
+        assert_array_equal(history.read_means(timestamps, "speed"), expected)
+    assert restarted.export_snapshot() is None

@@ -17,7 +17,7 @@ from splitcast.region.manifest import Quantity
 BIN_WEIGHTS = np.array([1, 0.5, 0.25, 0.125], np.float32)  # newest first
 POOLING_COUNT = 15.0  # vehicles, at which a detector's own factor weighs as much as the site's
 MIN_EVENT_DEVIATIONS = 2.0  # of noise; a declared event that shows less is left to the model
-SPEED_ROOT_STEP = 0.1
+SPEED_ROOT_STEP = 0.1  # resolution of the root of a followed speed beside flow
 RECOVERY_WIDENING = 0.15  # of the interval, in the hour after a disruption
 # Half of an 80% interval, in square roots of the unit: counting noise, and a drift of the level.
 NOISE_FACTOR = 0.8
@@ -36,7 +36,7 @@ class Estimates(NamedTuple):
 class Adjusted(NamedTuple):
     estimates: Estimates
     detector_flags: dict[str, list[str]]
-    is_overridden: bool  # the values of some detectors are not the model's
+    is_overridden: bool  # the whole site's values are not the model's
 
 
 def adjust_forecasts(history: History, origin: int, model: Estimates, is_shared: bool) -> Adjusted:
@@ -74,9 +74,8 @@ def adjust_forecasts(history: History, origin: int, model: Estimates, is_shared:
         if speed is not None:
             speed = np.where(health.has_traffic, speed, np.float32(np.nan))
     estimates = Estimates(values, lower, upper, values if target == "speed" else speed)
-    return Adjusted(
-        estimates, history.get_detector_flags(origin, is_shared), target in health.disruptions
-    )
+    is_overridden = target in health.disruptions and health.disruptions[target].is_site_wide
+    return Adjusted(estimates, history.get_detector_flags(origin, is_shared), is_overridden)
 
 
 def _follow_readings(

@@ -1,44 +1,27 @@
-"""What screening concludes at an origin: flags, counts and spans, and the ongoing disruptions."""
+"""What screening concludes at an origin: each detector's flags, and the ongoing disruptions."""
 
-import math
 from collections.abc import Sequence
-from dataclasses import dataclass
 from functools import cached_property
-from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 
 from splitcast.history.arrays import Booleans, Floats, Integers, average_present
 from splitcast.history.periods import find_period_starts, mark_periods
+from splitcast.history.reports import ScreeningReport, build_report
 from splitcast.history.screened_readings import ScreenedReadings
-from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
+from splitcast.history.screening.causes import Cause, Causes
 from splitcast.history.screening.rules import UNKNOWN_NOISE
-from splitcast.history.screening.shifts import LevelState, Shift
+from splitcast.history.screening.shifts import Shift
 from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.region.manifest import Quantity
 
 STALE_AFTER_S = 900
 WARM_UP_DAYS = 1.5
 MIN_CONSTANT_ROWS = 16
-MIN_PERIOD_ROWS = 4  # rows with readings that prove a period
 UNDECIDED_ZEROS_S = (
     6 * HOUR_S
 )  # after which an undeclared stop of one detector counts as its failure
-
-
-class Span(NamedTuple):
-    start: int  # Unix seconds
-    end: int
-    cause: str
-
-
-@dataclass(frozen=True, slots=True)
-class ScreeningReport:
-    masked_counts: dict[str, int]  # readings of the last 24 hours, by cause
-    scale_factors: dict[Quantity, float]  # by which the whole feed is wrong now
-    last_wrong_scale_time: int | None  # of the last 24 hours
-    reading_period_s: int | None  # the spacing of the newest readings, if above the interval
 
 
 class Disruption(NamedTuple):
@@ -93,7 +76,7 @@ class FeedHealth:
         self.open_shares: Floats | None = None  # [D, 3] of each label, outside declared closures
         self._is_unexplained: Booleans | None = None  # [D] in a shift without evidence of traffic
         self._flag_lists: dict[bool, dict[str, list[str]]] = {}
-        shifts = self._get_shifts() if is_present.any() else {}
+        shifts = self._readings.get_shifts() if is_present.any() else {}
         if screener.periods or shifts:
             self._add_disruptions(shifts, self._stop_row + np.arange(hour_rows))
         # The highest forecast of each detector, NaN for none; None if no detector is restricted.
@@ -114,7 +97,7 @@ class FeedHealth:
 
     def get_shift_start(self) -> int | None:
         """Return the Unix time at which the site's ongoing shift began, or None."""
-        first_rows = [shift.first_row for shift in self._get_shifts().values()]
+        first_rows = [shift.first_row for shift in self._readings.get_shifts().values()]
         return min(first_rows) * self._readings.grid.interval_s if first_rows else None
 
     def list_flags(self, detector_ids: Sequence[str], is_shared: bool) -> dict[str, list[str]]:
@@ -138,12 +121,6 @@ class FeedHealth:
         assert reference is not None
         noise = reference.noise[self.origin % DAY_S // HOUR_S]
         return np.where(noise >= 0, noise, np.float32(UNKNOWN_NOISE))
-
-    def _get_shifts(self) -> dict[Quantity, Shift]:
-        state = self._readings.screener.state
-        levels: dict[Quantity, LevelState] = {"speed": state.speed_level}
-        levels[self._readings.target] = state.level
-        return {quantity: level.shift for quantity, level in levels.items() if level.shift}
 
     def _add_disruptions(self, shifts: dict[Quantity, Shift], next_rows: Integers) -> None:
         readings, flags, width = self._readings, self._flags, len(self.may_be_closed)
@@ -179,31 +156,7 @@ class FeedHealth:
 
     @cached_property
     def report(self) -> ScreeningReport:
-        readings, interval_s = self._readings, self._readings.grid.interval_s
-        start = self._stop_row - DAY_S // interval_s
-        causes = readings.read_causes(start, self._stop_row)
-        indices = (causes.ravel() >= int(FIRST_SUSPECT)).nonzero()[0]
-        suspects = causes.take(indices)
-        counts = np.bincount(suspects, minlength=len(Cause)).tolist()
-        wrong_rows = start + indices[suspects == Cause.WRONG_SCALE] // causes.shape[1]
-        for row_count in (MIN_PERIOD_ROWS, len(causes)):  # the first suffices for most feeds
-            values = readings.targets.read_rows(range(self._stop_row - row_count, self._stop_row))
-            if len(present_rows := np.flatnonzero((values >= 0).any(axis=1))) >= MIN_PERIOD_ROWS:
-                break
-        spacings = np.diff(present_rows[-MIN_PERIOD_ROWS:])
-        is_periodic = len(spacings) == MIN_PERIOD_ROWS - 1 and 1 < spacings.min() == spacings.max()
-        return ScreeningReport(
-            masked_counts={
-                cause.name.lower(): counts[cause] for cause in Cause if cause >= FIRST_SUSPECT
-            },
-            scale_factors={
-                quantity: math.exp(shift.get_offset())
-                for quantity, shift in self._get_shifts().items()
-                if shift.is_wrong
-            },
-            last_wrong_scale_time=int(wrong_rows[-1]) * interval_s if len(wrong_rows) else None,
-            reading_period_s=int(spacings[0]) * interval_s if is_periodic else None,
-        )
+        return build_report(self._readings, self.origin)
 
 
 def _find_newest_causes(causes: Causes, is_present: Booleans) -> Causes:
@@ -217,21 +170,3 @@ def _find_newest_causes(causes: Causes, is_present: Booleans) -> Causes:
     newest: Causes = causes[is_known.argmax(axis=0), np.arange(causes.shape[1])]
     newest *= is_known.any(axis=0)
     return newest
-
-
-def find_suspect_spans(readings: ScreenedReadings, column: int, start: int, end: int) -> list[Span]:
-    """Return the runs of one suspect cause in a column. A missing reading does not end a run."""
-    interval_s, stop = readings.grid.interval_s, readings.targets.latest_row + 1
-    first_row = max(start // interval_s, stop - readings.window_rows)
-    rows = np.arange(first_row, min(-(-end // interval_s), stop))
-    if not len(rows):
-        return []
-    is_present = readings.targets.read_rows(rows, column)[:, 0] >= 0
-    causes = readings.read_causes(first_row, first_row + len(rows), column)[is_present, 0]
-    times = (rows[is_present] * interval_s).tolist()
-    changes = np.flatnonzero(np.diff(causes.astype(np.int64), prepend=-1, append=-1)).tolist()
-    return [
-        Span(times[first], times[stop - 1] + interval_s, Cause(causes[first]).name.lower())
-        for first, stop in pairwise(changes)
-        if causes[first] >= FIRST_SUSPECT
-    ]

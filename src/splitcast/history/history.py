@@ -7,8 +7,9 @@ from itertools import pairwise
 import numpy as np
 
 from splitcast.history.arrays import Booleans, Floats, Integers
-from splitcast.history.feed_health import FeedHealth, ScreeningReport, Span, find_suspect_spans
+from splitcast.history.feed_health import FeedHealth
 from splitcast.history.periods import mark_periods, resolve_annotations
+from splitcast.history.reports import ScreeningReport, Span, find_suspect_spans
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.closures import find_nearby_detectors
 from splitcast.history.screening.snapshot import decode_snapshot, encode_snapshot
@@ -138,9 +139,8 @@ class History:
         """
         screener, rows = self._readings.screener, end_times // self.grid.interval_s - 1
         is_unlearned = mark_periods(screener.periods, "event", rows, len(self.detector_ids))
-        for level in (screener.state.level, screener.state.speed_level):
-            if level.shift:
-                is_unlearned[rows >= level.shift.first_row] = True
+        for shift in self._readings.get_shifts().values():
+            is_unlearned[rows >= shift.first_row] = True
         return is_unlearned
 
     def get_observed_days(self) -> float:

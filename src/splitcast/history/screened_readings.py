@@ -9,6 +9,7 @@ from splitcast.history.periods import Period, find_period_starts
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
 from splitcast.history.screening.screener import BLOCK_SIZE, Screener
+from splitcast.history.screening.shifts import LevelState, Shift
 from splitcast.history.screening.snapshot import Snapshot
 from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
 from splitcast.region.manifest import Quantity, RegionParameters
@@ -154,6 +155,13 @@ class ScreenedReadings:
         values[rows <= self.targets.latest_row - self.window_rows] = np.nan
         values[self.screener.causes.read_rows(rows, column) >= FIRST_SUSPECT] = np.nan
         return average_present(values)
+
+    def get_shifts(self) -> dict[Quantity, Shift]:
+        """Return the ongoing shifts of the target and of speed."""
+        state = self.screener.state
+        levels: dict[Quantity, LevelState] = {"speed": state.speed_level}
+        levels[self.target] = state.level
+        return {quantity: level.shift for quantity, level in levels.items() if level.shift}
 
     def get_observed_days(self) -> Floats:
         """Return [D]: the days of usable readings in the window."""

@@ -6,8 +6,8 @@ from pathlib import Path
 
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import InputError
-from splitcast.history.feed_health import ScreeningReport
 from splitcast.history.history import History
+from splitcast.history.reports import ScreeningReport
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.problems import Problem
 from splitcast.region.annotations import ANNOTATIONS_FILE, read_annotations

@@ -5,7 +5,8 @@ any block size in which readings arrive. All run lengths and evidence sums are i
 
 reference   what earlier days say about each hour of this day
 rules       per detector: spikes, excess levels, repeats and zeros
-shifts      per site: a step of all detectors, and whether it is traffic or a fault
+levels      per site: its readings relative to the reference
+shifts      per site: a step of that level, and whether it is traffic or a fault
 evidence    what the counts and the other quantities say about a shift
 closures    which runs of zeros are a closed road
 screener    applies them in order, and resumes from checkpoints after a late reading

@@ -1,7 +1,6 @@
 """Finds a shift: all detectors of a site step by one factor within minutes.
 
-The site's level is the logarithm of the median ratio of its readings to their typical values, and
-a step of that level starts a shift. A shift is traffic unless there is evidence of a fault:
+A step of the site's level starts a shift. It is traffic unless there is evidence of a fault:
 
 - the counts have become multiples of a unit factor;
 - nearly every detector reads next to nothing;
@@ -9,26 +8,23 @@ a step of that level starts a shift. A shift is traffic unless there is evidence
 """
 
 import math
+from bisect import bisect_left
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles
+from splitcast.history.arrays import Booleans, Floats
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.evidence import find_rescaling, is_explained_by_others
+from splitcast.history.screening.levels import measure_levels
 from splitcast.history.screening.reference import TOLERANCES
 from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.region.manifest import Quantity
 
 MIN_DETECTORS = 3
 MIN_NETWORK_DETECTORS = 12  # fewer may all lie on one road that is closed or jammed
-MIN_TYPICAL_COUNT = 2.0  # the ratio of a smaller count is mostly noise
-# Divided by the root of the expected count: 6 deviations of the step between two Poisson medians.
-NOISE_STEP = 10.0
-MIN_RATIO = 1e-3
 DEAD_LEVEL = math.log(0.04)  # a lower level is that of a dead feed or a closed road
-DROP_QUANTILE = 0.8  # a drop must include this fraction of the detectors
 MIN_BASELINE = -0.6  # times the unit step; a rise from a lower level may be a return to normal
 MIN_RISE = 0.75  # times the step, above the typical level
 STEP_S = 600  # time constant of the level that a step is measured from
@@ -62,7 +58,7 @@ class LevelState(NamedTuple):
     level: float = math.nan
     recent_level: float = math.nan  # averaged over STEP_S
     recent_volume: float = 0.0
-    has_reference: bool = False  # if not, levels are relative to 1 instead of the typical values
+    has_reference: bool = False
     shift: Shift | None = None
     visible_row: int = NO_ROW  # the first row of an ongoing or accepted shift
 
@@ -77,13 +73,15 @@ class Verdicts(NamedTuple):
 
 
 class _Sample(NamedTuple):
+    """One row of Levels."""
+
     row: int
     is_declared: bool
     level: float
-    upper_level: float  # that DROP_QUANTILE of the detectors do not exceed
+    upper_level: float
     detector_count: int
-    volume: float  # logarithm of the mean typical count
-    noise_step: float  # that chance can explain
+    volume: float
+    noise_step: float
     has_reference: bool
 
 
@@ -110,80 +108,45 @@ class ShiftFinder:
 
         If is_confirmed, an operator has vouched for the site, so rows without a reference pass.
         """
-        samples = self._measure_levels(values, typical, is_confirmed)
+        samples = measure_levels(values, typical, self._is_count, is_confirmed)
         levels, upper_levels, counts, volumes, _, has_reference = samples
         is_sample = counts >= MIN_DETECTORS
         is_lower = is_sample & has_reference & (upper_levels > DEAD_LEVEL)
         factors = np.exp(np.minimum(upper_levels, 0), where=is_lower, out=np.ones(len(values)))
         masks = np.zeros((3, len(values)), np.bool_)
         verdicts = Verdicts(masks[0], masks[1], masks[2], factors.astype(np.float32))
-        # No shift can start at these rows, which are nearly all.
+        # No shift can start at a normal level, which nearly every row has.
         is_normal = is_sample & has_reference & (levels > -self._steps[0])
         is_normal &= levels < MIN_RISE * self._steps[1]
-        stops = [*(~is_normal).nonzero()[0].tolist(), len(values)]
-        level_list, volume_list, index = levels.tolist(), volumes.tolist(), 0
-        for stop in stops:
-            while index <= stop and index < len(values):
-                row = first_row + index
-                if (
-                    index < stop
-                    and state.row == row - 1
-                    and state.has_reference
-                    and not state.shift
-                ):
-                    state = self._skip_rows(state, level_list[index:stop], volume_list[index:stop])
-                    index = stop
-                    continue
-                if is_sample[index]:
-                    fields: list[Any] = [column.item(index) for column in samples]
-                    state = self._observe_sample(state, _Sample(row, is_declared[index], *fields))
-                if shift := state.shift:
-                    verdicts.is_shifted[index] = not shift.is_wrong
-                    verdicts.is_wrong[index] = shift.is_wrong
-                    verdicts.is_drop[index] = shift.get_offset() < 0
-                    has_factor = state.has_reference and not shift.is_wrong
-                    verdicts.factors[index] = math.exp(state.recent_level * has_factor)
-                index += 1
+        unusual_indices, index = [*(~is_normal).nonzero()[0].tolist(), len(values)], 0
+        while index < len(values):
+            row, stop = first_row + index, unusual_indices[bisect_left(unusual_indices, index)]
+            if index < stop and state.row == row - 1 and state.has_reference and not state.shift:
+                state = self._skip_rows(state, levels[index:stop], volumes[index:stop])
+                index = stop
+                continue
+            if is_sample[index]:
+                fields: list[Any] = [column.item(index) for column in samples]
+                state = self._observe_sample(state, _Sample(row, is_declared[index], *fields))
+            if shift := state.shift:
+                verdicts.is_shifted[index] = not shift.is_wrong
+                verdicts.is_wrong[index] = shift.is_wrong
+                verdicts.is_drop[index] = shift.get_offset() < 0
+                has_factor = state.has_reference and not shift.is_wrong
+                verdicts.factors[index] = math.exp(state.recent_level) if has_factor else 1
+            index += 1
         return verdicts, state
 
-    def _measure_levels(
-        self, values: Floats, typical: Floats, is_confirmed: bool
-    ) -> tuple[Floats, Floats, Integers, Floats, Floats, Booleans]:
-        """Return the fields of _Sample from level on, each [row]."""
-        has_reference = np.asarray((typical >= 0).any(axis=1))
-        minimum = MIN_TYPICAL_COUNT if self._is_count else 1e-6
-        ratios = values / np.where(typical >= minimum, typical, np.float32(np.nan))
-        if not (is_confirmed or has_reference.all()):
-            # Raw medians are comparable only between rows with nearly the same detectors.
-            is_raw = ~has_reference & ((values > 0).mean(axis=1) >= DROP_QUANTILE)
-            ratios[is_raw] = values[is_raw]
-            typical = np.where(is_raw[:, None], values, typical)
-        is_known = ratios >= 0
-        counts = is_known.sum(axis=1)
-        quantiles = np.array(compute_quantiles(ratios.T, (0.5, DROP_QUANTILE)), np.float64)
-        volumes = noise_steps = np.zeros(len(values))
-        if self._is_count:
-            divisors = np.maximum(counts, 1)
-            totals = np.maximum(np.where(is_known, typical, 0).sum(axis=1), divisors)
-            volumes, noise_steps = np.log(totals / divisors), NOISE_STEP / np.sqrt(totals)
-            if not quantiles[0].all():  # the median of small counts says nothing about their level
-                means = np.where(is_known, np.minimum(ratios, 1), 0).sum(axis=1) / divisors
-                np.copyto(quantiles, means, where=quantiles == 0)
-        levels, upper_levels = np.log(np.maximum(quantiles, MIN_RATIO))
-        return levels, upper_levels, counts, volumes, noise_steps, has_reference
-
-    def _skip_rows(
-        self, state: LevelState, levels: list[float], volumes: list[float]
-    ) -> LevelState:
+    def _skip_rows(self, state: LevelState, levels: Floats, volumes: Floats) -> LevelState:
         """Return what _observe_sample would after consecutive rows at a normal level."""
         recent_level, recent_volume = state.recent_level, state.recent_volume
         decay = math.exp(-self._interval_s / STEP_S)
-        for level, volume in zip(levels, volumes, strict=True):
+        for level, volume in zip(levels.tolist(), volumes.tolist(), strict=True):
             recent_level = level + (recent_level - level) * decay
             recent_volume = volume + (recent_volume - volume) * decay
         row = state.row + len(levels)
         return LevelState(
-            row, levels[-1], recent_level, recent_volume, True, None, state.visible_row
+            row, levels.item(-1), recent_level, recent_volume, True, None, state.visible_row
         )
 
     def _observe_sample(self, state: LevelState, sample: _Sample) -> LevelState:

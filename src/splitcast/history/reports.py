@@ -1,0 +1,76 @@
+"""What screening tells the operator about the past: counts and spans, without any reading."""
+
+import math
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from splitcast.history.screened_readings import ScreenedReadings
+from splitcast.history.screening.causes import FIRST_SUSPECT, Cause
+from splitcast.history.time_grid import DAY_S
+from splitcast.region.manifest import Quantity
+
+MIN_PERIOD_ROWS = 4  # rows with readings that prove a period
+
+
+class Span(NamedTuple):
+    start: int  # Unix seconds
+    end: int
+    cause: str
+
+
+@dataclass(frozen=True, slots=True)
+class ScreeningReport:
+    masked_counts: dict[str, int]  # readings of the last 24 hours, by cause
+    scale_factors: dict[Quantity, float]  # by which the whole feed is wrong now
+    last_wrong_scale_time: int | None  # of the last 24 hours
+    reading_period_s: int | None  # the spacing of the newest readings, if above the interval
+
+
+def build_report(readings: ScreenedReadings, origin: int) -> ScreeningReport:
+    interval_s = readings.grid.interval_s
+    stop_row = origin // interval_s
+    start = stop_row - DAY_S // interval_s
+    causes = readings.read_causes(start, stop_row)
+    indices = (causes.ravel() >= int(FIRST_SUSPECT)).nonzero()[0]
+    suspects = causes.take(indices)
+    counts = np.bincount(suspects, minlength=len(Cause)).tolist()
+    wrong_rows = start + indices[suspects == Cause.WRONG_SCALE] // causes.shape[1]
+    for row_count in (MIN_PERIOD_ROWS, len(causes)):  # the first suffices for most feeds
+        values = readings.targets.read_rows(range(stop_row - row_count, stop_row))
+        if len(present_rows := np.flatnonzero((values >= 0).any(axis=1))) >= MIN_PERIOD_ROWS:
+            break
+    spacings = np.diff(present_rows[-MIN_PERIOD_ROWS:])
+    is_periodic = len(spacings) == MIN_PERIOD_ROWS - 1 and 1 < spacings.min() == spacings.max()
+    return ScreeningReport(
+        masked_counts={
+            cause.name.lower(): counts[cause] for cause in Cause if cause >= FIRST_SUSPECT
+        },
+        scale_factors={
+            quantity: math.exp(shift.get_offset())
+            for quantity, shift in readings.get_shifts().items()
+            if shift.is_wrong
+        },
+        last_wrong_scale_time=int(wrong_rows[-1]) * interval_s if len(wrong_rows) else None,
+        reading_period_s=int(spacings[0]) * interval_s if is_periodic else None,
+    )
+
+
+def find_suspect_spans(readings: ScreenedReadings, column: int, start: int, end: int) -> list[Span]:
+    """Return the runs of one suspect cause in a column. A missing reading does not end a run."""
+    interval_s, stop = readings.grid.interval_s, readings.targets.latest_row + 1
+    first_row = max(start // interval_s, stop - readings.window_rows)
+    rows = np.arange(first_row, min(-(-end // interval_s), stop))
+    if not len(rows):
+        return []
+    is_present = readings.targets.read_rows(rows, column)[:, 0] >= 0
+    causes = readings.read_causes(first_row, first_row + len(rows), column)[is_present, 0]
+    times = (rows[is_present] * interval_s).tolist()
+    changes = np.flatnonzero(np.diff(causes.astype(np.int64), prepend=-1, append=-1)).tolist()
+    return [
+        Span(times[first], times[stop - 1] + interval_s, Cause(causes[first]).name.lower())
+        for first, stop in pairwise(changes)
+        if causes[first] >= FIRST_SUSPECT
+    ]

@@ -1,0 +1,49 @@
+"""A site's level: the logarithm of the median ratio of its readings to their typical values."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles
+
+MIN_TYPICAL_COUNT = 2.0  # the ratio of a smaller count is mostly noise
+# Divided by the root of the expected count: 6 deviations of the step between two Poisson medians.
+NOISE_STEP = 10.0
+MIN_RATIO = 1e-3
+DROP_QUANTILE = 0.8  # a drop must include this fraction of the detectors
+
+
+class Levels(NamedTuple):
+    """Each is [row]."""
+
+    levels: Floats
+    upper_levels: Floats  # that DROP_QUANTILE of the detectors do not exceed
+    detector_counts: Integers
+    volumes: Floats  # logarithm of the mean typical count
+    noise_steps: Floats  # that chance can explain
+    has_reference: Booleans  # if not, levels are relative to 1 instead of the typical values
+
+
+def measure_levels(values: Floats, typical: Floats, is_count: bool, is_confirmed: bool) -> Levels:
+    """Both arrays are [row, D]. If is_confirmed, a row without a reference has no level."""
+    has_reference = np.asarray((typical >= 0).any(axis=1))
+    minimum = MIN_TYPICAL_COUNT if is_count else 1e-6
+    ratios = values / np.where(typical >= minimum, typical, np.float32(np.nan))
+    if not (is_confirmed or has_reference.all()):
+        # Raw medians are comparable only between rows with nearly the same detectors.
+        is_raw = ~has_reference & ((values > 0).mean(axis=1) >= DROP_QUANTILE)
+        ratios[is_raw] = values[is_raw]
+        typical = np.where(is_raw[:, None], values, typical)
+    is_known = ratios >= 0
+    counts = is_known.sum(axis=1)
+    quantiles = np.array(compute_quantiles(ratios.T, (0.5, DROP_QUANTILE)), np.float64)
+    volumes = noise_steps = np.zeros(len(values))
+    if is_count:
+        divisors = np.maximum(counts, 1)
+        totals = np.maximum(np.where(is_known, typical, 0).sum(axis=1), divisors)
+        volumes, noise_steps = np.log(totals / divisors), NOISE_STEP / np.sqrt(totals)
+        if not quantiles[0].all():  # the median of small counts says nothing about their level
+            means = np.where(is_known, np.minimum(ratios, 1), 0).sum(axis=1) / divisors
+            np.copyto(quantiles, means, where=quantiles == 0)
+    levels, upper_levels = np.log(np.maximum(quantiles, MIN_RATIO))
+    return Levels(levels, upper_levels, counts, volumes, noise_steps, has_reference)
