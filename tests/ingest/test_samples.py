@@ -116,3 +116,10 @@ def test_time_meaning_of_datex_3(tmp_path, meaning, minute):
 def test_decimal_mark_applies_only_to_the_text_cells_of_a_workbook():
     [parsed] = parse_paths([SAMPLES / "numeric_cells.xlsx"], decimal_mark=",")
     assert get_cells(parsed.merge_blocks()) == {(0, "a"): 1.125, (0, "b"): 1125}
+
+
+def test_lane_that_the_site_table_lacks_rejects_the_measurement(tmp_path):
+    text = (SAMPLES / "datex3_two_payloads.xml").read_text()
+    (tmp_path / "data.xml").write_text(text.replace("trafficFlow", "other", 1))
+    [parsed] = parse_paths([tmp_path / "data.xml"], detector_ids=["EX_01", "EX_02"])
+    assert (parsed.accepted_count, parsed.rejection_counts["malformed"]) == (0, 1)

@@ -20,6 +20,7 @@ class MeasurementSite(NamedTuple):
     # The period of each flow index, which together count every vehicle once. May be empty.
     flow_periods: dict[str, str | None]
     lane_speeds: list[tuple[str, str]]  # flow and speed indexes that the mean speed weighs
+    flow_indexes: set[str]  # including those that are not counted
 
 
 SiteTable = dict[str, MeasurementSite]
@@ -69,7 +70,9 @@ def _parse_site(record: Element) -> MeasurementSite:
                 (flow.position, speed.position)
                 for flow, speed in zip(flows[lane], speeds, strict=True)
             ]
-    return MeasurementSite(record.get("version"), periods if all(counted) else {}, lane_speeds)
+    indexes = {entry.position for lane in lanes for entry in entries["trafficFlow", lane]}
+    periods = periods if all(counted) else {}
+    return MeasurementSite(record.get("version"), periods, lane_speeds, indexes)
 
 
 def _select_all_vehicles(entries: list[_Entry]) -> list[_Entry]:

@@ -104,6 +104,9 @@ def _parse_site_measurements(element: Element, site_table: SiteTable) -> Record:
             f"{quote_text(site.version)}"
         )
     measured = {value.get("index"): value for value in element if "index" in value.attrib}
+    others = (value for index, value in measured.items() if index not in site.flow_indexes)
+    if any(value.find(".//vehicleFlowRate") is not None for value in others):
+        raise ValueError(f"{name} has a flow at an index that is no trafficFlow in the site table")
     default_time = _get_time(element.find("measurementTimeDefault"))
     spans = set()
     for index, period in site.flow_periods.items():
