@@ -65,3 +65,13 @@ live input, and not what their gradients added or what training alone would have
 A running region replayed 17 hours of METR-LA speeds. At four sites, one of them with three replicas, the error
 recomputed from `/v1/archive` and the source file was within 0.1% of the report's (2.8233 against 2.8210 at the
 first). The report had up to 25 of about 30,000 labels fewer, since it omits readings that screening masks.
+
+## Corruption and deletion (0.5.0)
+Nearly all records share one layout row, so one flipped bit in it hid the whole archive, and queries by detector failed
+for new data too. Setting the archive aside would lose 35 days. The writer knows the right bytes, so it repairs a row
+that still has either their checksum or their content. An `UPDATE` is not enough where the unique index has an intact
+copy of the row, so it rebuilds the small table. With a flipped bit, 70 of 70 forecasts are returned again.
+
+A deleted file kept being written through its open descriptor. Reopening for each write would checkpoint and sync the
+log every minute at every site; comparing the inode costs one `stat`. A flipped bit in the format version still stops
+archiving with `archive_failed`, because it cannot be told from a newer release's archive.

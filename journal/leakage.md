@@ -77,3 +77,10 @@ gradient receives embeddings that were not trained for it, as in the `no_gradien
   which no pooling rule covered at first.
 - PEMS08 is unsuitable for this report: detectors of different sites have identical series, so 15%
   of the unaided estimates are exact.
+
+## `typical` of a sparse detector (0.5.0)
+With one day of history and one reading in three intervals, `typical` was exactly yesterday's reading, in 28 of 28
+cases, and a read token could get it. A minimum number of days would hide the field for every new detector, and is not
+enough: days of the other type are clipped to a single day of the same type. So the value is withheld where one bin has
+over half of the weight. The sparse detectors now give `null`; for a complete one, 1 of 58 values equals the reading
+by chance.
