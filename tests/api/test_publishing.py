@@ -131,6 +131,7 @@ def test_stream_sends_each_change_of_the_selected_values(start_api, https):
 def test_slow_stream_reader_skips_forecasts(api):
     api.backend.forecast = build_large_forecast()
     client = open_stream(api)
+    assert client.stream.peek(1)  # the first event has begun
     for step in (101, 102):
         call_count = api.backend.forecast_call_count
         api.backend.forecast = build_forecast(step=step, origin=60 * step)

@@ -5,6 +5,7 @@
     python journal/experiments/site_profile/sitecustomize.py /tmp/profile
 """
 
+import functools
 import importlib
 import json
 import os
@@ -21,7 +22,8 @@ site.runtime:SiteRuntime.run_step site.runtime:SiteRuntime._commit_step
 site.runtime:SiteRuntime.record_forecast site.runtime:SiteRuntime.load_readings
 site.history_loader:HistoryLoader.load_changes site.monitor:SiteMonitor.observe_site
 site.screening_monitor:ScreeningMonitor.observe_history
-site.worker:Worker.answer_request archive.recorder:ForecastRecorder.write_pending
+site.worker:Worker.answer_request storage.readings:ReadingStore.apply_operation
+api.readings_endpoint:parse_readings_request history.history:History.add_blocks archive.recorder:ForecastRecorder.write_pending
 transport.network:PeerNetwork.receive_frames transport.network:PeerNetwork.send_frames
 transport.network:PeerNetwork.poll_connections transport.network:PeerNetwork.__init__
 engine.engine:Engine.__init__ engine.engine:Engine.run_step engine.engine:Engine.receive_frame
@@ -38,6 +40,7 @@ CALLS, SECONDS = Counter(), Counter()
 def wrap_function(owner, name, label):
     function = getattr(owner, name)
 
+    @functools.wraps(function)
     def measure_call(*arguments, **keywords):
         start = time.thread_time()
         try:

@@ -54,7 +54,8 @@ class ForecastService:
         min_interval_s = call.parse_query(forecast_schema.StreamQuery).min_interval_s
         parameters = call.request.query.split(b"&")
         query = b"&".join(each for each in parameters if not each.startswith(b"min_interval_s="))
-        self.answer_query(query)  # an unknown detector is a 400, and not an event
+        if parse_forecast_query(query)[0] is not None:
+            self.answer_query(query)  # an unknown detector is a 400, and not an event
         authorize = partial(self._authorize, call.request)
         return EventStream(authorize, partial(self.answer_query, query), min_interval_s)
 

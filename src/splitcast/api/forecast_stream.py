@@ -5,6 +5,7 @@ reads slowly skips forecasts, and never gets queued ones.
 """
 
 import asyncio
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from math import inf
@@ -16,8 +17,8 @@ from splitcast.api.backend import ServingBackend
 from splitcast.api.forecast_encoding import get_entity_tag
 from splitcast.api.responses import encode_error_response, get_status_code
 
-POLL_INTERVAL_S = 0.1  # of one task for all streams, which runs only while there are any
-SLICE_S = 0.001
+POLL_INTERVAL_S = 0.1  # of one timer for all streams, which runs only while there are any
+SLICE_S = 0.0005
 HEARTBEAT_INTERVAL_S = 15.0  # below the idle timeouts of common proxies
 STREAM_HEAD = (
     b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nCache-Control: no-store\r\n"
@@ -74,20 +75,20 @@ class StreamHub:
     def __init__(self, backend: ServingBackend) -> None:
         self._backend = backend
         self._streams: dict[EventSink, EventStream] = {}
+        self._unvisited: deque[EventSink] = deque()  # of the present pass; new streams first
         self._content: object = False
-        self._task: asyncio.Task[None] | None = None
+        self._pass_time = 0.0
+        self._callback: asyncio.Handle | None = None
 
     def add_stream(self, sink: EventSink, stream: EventStream) -> None:
         self._streams[sink] = stream
-        stream.write_due_event(sink, self._get_content(), monotonic())
-        if self._task is None:
-            self._task = asyncio.create_task(self._poll_streams())
+        self._unvisited.appendleft(sink)
+        if self._callback:
+            self._callback.cancel()
+        self._callback = asyncio.get_running_loop().call_soon(self._visit_streams)
 
     def remove_stream(self, sink: EventSink) -> None:
         self._streams.pop(sink, None)
-        if self._task and not self._streams:
-            self._task.cancel()
-            self._task = None
 
     def _get_content(self) -> object:
         """Return a value that changes whenever an ETag may have. Streams compare it by identity."""
@@ -96,18 +97,20 @@ class StreamHub:
             self._content = content
         return self._content
 
-    async def _poll_streams(self) -> None:
-        while True:
-            await asyncio.sleep(POLL_INTERVAL_S)
-            content, now = self._get_content(), monotonic()
-            slice_end = now + SLICE_S
-            for sink in list(self._streams):
-                if stream := self._streams.get(sink):
-                    stream.write_due_event(sink, content, now)
-                if (now := monotonic()) > slice_end:
-                    await asyncio.sleep(0)
-                    content, slice_end = self._get_content(), monotonic() + SLICE_S
+    def _visit_streams(self) -> None:
+        content, now, loop = self._get_content(), monotonic(), asyncio.get_running_loop()
+        if not self._unvisited and now >= self._pass_time:
+            self._unvisited.extend(self._streams)
+            self._pass_time = now + POLL_INTERVAL_S
+        slice_end = now + SLICE_S
+        while self._unvisited and now < slice_end:
+            if stream := self._streams.get(sink := self._unvisited.popleft()):
+                stream.write_due_event(sink, content, now)
+            now = monotonic()
+        delay_s = 0 if self._unvisited else self._pass_time - now
+        self._callback = loop.call_later(delay_s, self._visit_streams) if self._streams else None
 
 
 def _encode_event(name: bytes, response: bytes) -> bytes:
-    return b"event: %b\ndata: %b\n\n" % (name, response.partition(b"\r\n\r\n")[2])
+    body = memoryview(response)[response.index(b"\r\n\r\n") + 4 :]
+    return b"".join((b"event: ", name, b"\ndata: ", body, b"\n\n"))

@@ -9,6 +9,7 @@ from splitcast.cli.changes import describe_counts, open_editor, require_consent
 from splitcast.cli.options import EXISTING_FILE, NEW_DIRECTORY, directory_argument
 from splitcast.cli.signals import interrupt_on_termination
 from splitcast.region.site_configuration import SETTINGS_FILE, load_site_configuration
+from splitcast.site.priority import yield_to_site
 from splitcast.storage.backup import (
     BackupIndex,
     create_backup,
@@ -28,6 +29,7 @@ def back_up_site(directory: Path, destination: Path) -> None:
 
     DESTINATION is a new file, or a directory in which a dated file is created.
     """
+    yield_to_site(directory)
     path, index = create_backup(directory, destination)
     click.echo(f"Wrote {path}: {_describe_backup(index)}")
     click.echo("It holds the site's private keys, tokens and readings. Store it privately.")

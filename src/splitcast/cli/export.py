@@ -14,6 +14,7 @@ from splitcast.ingest.samples import QUANTITIES
 from splitcast.ingest.source import split_list
 from splitcast.region.readings import select_detectors
 from splitcast.region.site_configuration import load_site_configuration
+from splitcast.site.priority import yield_to_site
 from splitcast.storage.readings import ReadingStore
 
 
@@ -34,6 +35,7 @@ def export_readings(
 
     TIME is ISO 8601, such as 2027-01-08T07:30. Without a UTC offset it is in the region's zone.
     """
+    yield_to_site(directory)
     configuration = load_site_configuration(directory)
     parameters = configuration.manifest.parameters
     first, last = parse_time_range(start, end, configuration)

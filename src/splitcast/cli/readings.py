@@ -17,6 +17,7 @@ from splitcast.ingest.files import parse_files
 from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.report import ParsedReadings
 from splitcast.region.site_configuration import load_site_configuration
+from splitcast.site.priority import yield_to_site
 
 MAX_LISTED_NAMES = 10
 
@@ -41,6 +42,7 @@ def import_readings(
     FILES are CSV, workbooks, JSON, .npz, SUMO loop output, or DATEX II measured data together
     with its site table. If one file is unusable, nothing is stored. Imported readings never expire.
     """
+    yield_to_site(directory)
     configuration = load_site_configuration(directory)
     parser = create_site_parser(pop_description(options, directory), configuration, time.time())
     with create_progress() as progress:

@@ -16,6 +16,8 @@ from contextlib import suppress
 from enum import IntEnum
 from pathlib import Path
 
+from splitcast.storage.lock import is_site_running
+
 WORKER_NICE = 10  # a tenth of a server's weight
 MAX_NICE_WORKERS_PER_CPU = 8  # more of them would outweigh a server
 AUTOGROUP_RETRY_DELAY_S = 1.0  # without root, all processes together may make 10 changes a second
@@ -56,6 +58,15 @@ def lower_own_priority(priority: WorkerPriority) -> None:
     if priority is WorkerPriority.OWN_GROUP:
         os.setsid()
         threading.Thread(target=_lower_group_weight, name="priority", daemon=True).start()
+
+
+def yield_to_site(directory: Path) -> None:
+    """Give a command's bulk work no more weight than the worker of the site, if that is running.
+
+    With less, the worker would wait for the locks that the command holds.
+    """
+    if is_site_running(directory):
+        lower_thread_priority(0, WorkerPriority.NICE)
 
 
 def prioritize_serving_thread() -> None:

@@ -7,6 +7,7 @@ import signal
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
+from concurrent import futures
 from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, Protocol
 
@@ -47,6 +48,7 @@ if TYPE_CHECKING:
 
 MIN_MAINTENANCE_PERIOD_S = 0.5  # during an import, which changes the store all the time
 MAX_MAINTENANCE_PERIOD_S = 5.0  # without a change
+LOAD_TIMEOUT_S = 1.0
 RETENTION_PERIOD_S = 3600
 READING_STORE_FAILED = Problem(
     "reading_store_failed", "critical", "reading store failed", "run `splitcast site doctor`"
@@ -88,6 +90,7 @@ class Worker:
         )
         is_replica = read_replica_settings(configuration.directory) is not None
         self._training: Training | None = None
+        self._loading_thread = futures.ThreadPoolExecutor(1, "loading")
         self._write_lock = threading.Lock()  # no local write is in progress when replication starts
         listener = None if is_replica else open_listener(configuration.settings)
         self._runtime = SiteRuntime(configuration, checkpoints, self._readings, listener)
@@ -143,7 +146,8 @@ class Worker:
         if result is None:
             assert training is not None
             result = training.apply_operation(operation)
-        self._runtime.load_readings()
+        # The loader may be busy with an import, and the readings are durable without it.
+        futures.wait([self._loading_thread.submit(self._runtime.load_readings)], LOAD_TIMEOUT_S)
         if result.overwritten:
             self._channel.send_notification(PostMonitor.count_overwrites, result)
         return result
