@@ -1,0 +1,74 @@
+# A server process and a worker process
+
+## Problem
+Release 0.4.0 failed the reference load on 8 idle cores: p99 0.5-1.9 s, with errors. A step was no dearer than in 0.3.0.
+Serving, the model, ingest, replication and the archive shared one GIL and one priority, and two pacing rules and three
+delays tried to keep them apart by sensing the load from inside (pacing.md). A probe with a separate server and a
+low-priority worker had a p99 of 0.7 ms. process-tuning.md had tried each half alone, without gain.
+
+## Decisions
+
+**Where replication runs.** The shortest change kept the whole replica in the worker, and gave the server only the
+shared record with the lease's expiry. It was rejected on paper: a starved or killed worker would then end read leases
+and cause elections. The node, its links and its log are in the server. The stores stay with the worker, behind
+`StoreAccess`, which has no state, so that a new worker needs no replay.
+
+**One record, two slots, a checksum.** The probe's first version read a forecast and its expiry separately, and served
+stale tags. A sequence lock needs memory ordering that Python does not give on Arm. Hashing 6 KB costs about 3 us. The
+writer never touches the current slot, so a writer killed at any point leaves a valid record. The probe kept content and
+tags in two records; one record and a `memcmp` of the content is simpler, and is what replicas send as well.
+
+**Fork the first worker, exec the later ones.** A fork shares the imported modules (66 MB of PSS per site against 60 for
+one process). A fork of the running server would inherit locks, connections and an LMDB handle. A third, idle process
+that only forks workers was designed and dropped: whoever kills "the worker" by killing the server's descendants kills it
+too, so the exec path was needed anyway. A successor costs about 0.6 s more to start, and does not share its modules.
+
+**The server loads the configuration and pushes it.** A revoked token must not wait for a worker. It also means that a
+worker which restarts while `site.toml` is invalid gets the running configuration.
+
+**Notification by dnotify.** inotify allows a user 128 instances by default, and a region has 800 processes. `F_NOTIFY`
+has no limit and is in the standard library. The worker takes the signal with `sigtimedwait` on its readings thread: a
+Python handler would run on the step thread, and `Event.set` in a handler can deadlock with itself.
+
+**Priority.** Weights count within a scheduler group.
+
+| Arrangement | Problem |
+|---|---|
+| `SCHED_IDLE` everywhere | 0.3% of a core against any busy program at nice 0. A start would take minutes. |
+| Nice 10 everywhere | 50 runnable workers on a core outweigh a server five times. |
+| `setsid` and `/proc/self/autogroup` everywhere | Without root the machine makes 10 such writes a second: 40 s for a region, during which each worker has a full weight. |
+| **Shipped:** one session under `cluster up`, with nice 10 up to 8 sites per CPU and `SCHED_IDLE` above; an own group of nice 10 under `site run` | Sites that a second supervisor adopts stay in the first one's session. |
+
+These were reasoned from the kernel's weights, and only the shipped one was measured.
+
+**When a worker is hung.** Silence alone would kill starved workers, and a restart is the largest piece of work that a
+site has: overload would make work. The server kills only a silent worker with no runnable thread and none in disk wait,
+or one that has used 120 s of CPU without publishing.
+
+**The status.** Asking the worker for it timed out in the probe. Building it after every step cost 0.20 ms of 5.8. Now
+its counters travel with every step, and the rest is rebuilt on a change and every 5 s. Three tests showed that clients
+read `latest_reading` right after a POST, so the worker sends that one field ahead of the reply.
+
+## What each change gained
+Three regions of 60 sites at the same time on the same six cores, 2,400 requests/s each, so that the host's noise hits
+all alike. Nearly every request finds cold caches.
+
+| Server | us per request | Worker's threads, ms per step |
+|---|---|---|
+| The split alone | 141 | 4.21 + 0.19 |
+| A connection keeps its header block; a step patches only the tags; one timer every 2 s; no polling of stores | 114 | 4.06 + 0.04 |
+| Floor: the same server, writing a fixed response | 82 | |
+
+`perf` shows 40% of the server's user time in the interpreter's loop, on loads: the cost follows the number of objects
+and code pages that a request touches, and not its instructions.
+
+## One client against the rest
+`python -m benchmarks.heavy_clients`, on a busy machine; docs/performance.md has the idle figures.
+
+| Case | After the split | Cause | Change | Then |
+|---|---|---|---|---|
+| 1,000 streams of 9 variants | p99 52 ms | Up to 128 new streams got their first event in one loop iteration | First events join the time-sliced pass | 17 ms (8 without streams) |
+| Import of 43 million readings | 5 of 12 live posts got 503 | A POST waited for the lock of the loader, which read the import for 30 s | It waits 1 s for that, and is durable without it | 19 of 19 within 1.1 s |
+
+The variant cache held 8 layouts and was cleared when full, so 9 variants missed every time. It now holds 32, and evicts
+at random, since any order is defeated by a cycle.
