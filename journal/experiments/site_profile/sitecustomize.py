@@ -23,7 +23,8 @@ site.runtime:SiteRuntime.record_forecast site.runtime:SiteRuntime.load_readings
 site.history_loader:HistoryLoader.load_changes site.monitor:SiteMonitor.observe_site
 site.screening_monitor:ScreeningMonitor.observe_history
 site.worker:Worker.answer_request storage.readings:ReadingStore.apply_operation
-api.readings_endpoint:parse_readings_request history.history:History.add_blocks archive.recorder:ForecastRecorder.write_pending
+api.readings_endpoint:parse_readings_request history.history:History.add_blocks
+archive.recorder:ForecastRecorder.write_pending
 transport.network:PeerNetwork.receive_frames transport.network:PeerNetwork.send_frames
 transport.network:PeerNetwork.poll_connections transport.network:PeerNetwork.__init__
 engine.engine:Engine.__init__ engine.engine:Engine.run_step engine.engine:Engine.receive_frame
