@@ -32,13 +32,15 @@ class SiteClient:
     def __exit__(self, *exception: object) -> None:
         self._connection.close()
 
-    def send_request(self, path: str, document: dict | None = None) -> tuple[int, dict]:
+    def send_request(
+        self, path: str, document: dict | None = None, token: str = "", method: str = ""
+    ) -> tuple[int, dict]:
         """GET path, or POST document to it. Return the HTTP status (or a Failure) and the JSON."""
-        token = self.site.write_token if document else self.site.read_token
+        token = token or (self.site.write_token if document else self.site.read_token)
         headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
         body = json.dumps(document).encode() if document else None
         try:
-            self._connection.request("POST" if document else "GET", path, body, headers)
+            self._connection.request(method or ("POST" if document else "GET"), path, body, headers)
             response = self._connection.getresponse()
             return response.status, json.loads(response.read())
         except (OSError, http.client.HTTPException) as error:
