@@ -1,8 +1,8 @@
 """A thread-safe client for the HTTP API of one site, with or without replicas.
 
 A request goes to the replica with the fewest unanswered requests. If that fails, or is silent for
-`HEDGE_DELAY_S`, it also goes to the next one, and the first answer is returned. The earlier attempt
-stays open, so a request that is slow on every replica, such as a deferred POST, still succeeds.
+several times the usual latency of its path, it also goes to the next one, and the first answer is
+returned. The earlier attempt stays open, so a request that is slow on every replica still succeeds.
 journal/client.md compares the alternatives.
 """
 
@@ -16,6 +16,7 @@ from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
+from functools import partial
 from os import PathLike
 from typing import Any, Self
 from urllib.parse import quote, urlencode, urlsplit
@@ -28,7 +29,9 @@ from splitcast.errors import InputError, SplitcastError
 
 __all__ = ["ApiError", "Client", "Forecast", "IngestReply", "Reading", "UnavailableError"]
 
-HEDGE_DELAY_S = 0.25
+MIN_HEDGE_DELAY_S = 0.25
+HEDGE_LATENCY_FACTOR = 3  # so that repeats add no load to a site that is merely slow
+LATENCY_WEIGHT = 0.2  # of the newest answer in a path's usual latency
 HEDGE_BYTES_PER_S = 1e6  # a large body takes longer, and should not be sent twice for that
 RETRY_DELAY_S = 0.1  # after every replica has been tried
 FAILURE_PENALTY_S = 1.0  # for which a replica that failed is tried last
@@ -54,6 +57,26 @@ class _Request:
     headers: dict[str, str]
     body: bytes | None
     deadline: float
+
+
+class _Latencies:
+    """The smoothed time from an attempt's submission to its answer, by path."""
+
+    def __init__(self) -> None:
+        self._latencies_s: dict[str, float] = {}
+
+    def observe_attempt(self, request: _Request, start_time: float, attempt: Future[bytes]) -> None:
+        if not (attempt.cancelled() or attempt.exception()):
+            key, usual_s = request.path.partition("?")[0], self._get_latency_s(request)
+            # An answer of a replica that was paused says little about the next request.
+            latency_s = min(time.monotonic() - start_time, 2 * self.get_hedge_delay_s(request))
+            self._latencies_s[key] = usual_s + LATENCY_WEIGHT * (latency_s - usual_s)
+
+    def get_hedge_delay_s(self, request: _Request) -> float:
+        return max(MIN_HEDGE_DELAY_S, HEDGE_LATENCY_FACTOR * self._get_latency_s(request))
+
+    def _get_latency_s(self, request: _Request) -> float:
+        return self._latencies_s.get(request.path.partition("?")[0], 0.0)
 
 
 class _ConnectionPool:
@@ -150,6 +173,7 @@ class Client:
             raise InputError("urls is empty; expected the URL of at least one replica")
         self._headers = {"Authorization": f"Bearer {token}"}
         self._timeout_s = timeout_s
+        self._latencies = _Latencies()
 
     def __enter__(self) -> Self:
         return self
@@ -235,8 +259,11 @@ class Client:
         while True:
             for pool in sorted(self._pools, key=_ConnectionPool.get_rank):
                 if pool not in attempts.values():
-                    attempts[pool.submit_request(request)] = pool
-                    yield HEDGE_DELAY_S + len(request.body or b"") / HEDGE_BYTES_PER_S
+                    attempts[attempt := pool.submit_request(request)] = pool
+                    observe = partial(self._latencies.observe_attempt, request, time.monotonic())
+                    attempt.add_done_callback(observe)
+                    delay_s = min(self._latencies.get_hedge_delay_s(request), self._timeout_s / 4)
+                    yield delay_s + len(request.body or b"") / HEDGE_BYTES_PER_S
             refusals = list(filter(_is_credential_error, errors.values()))
             if 2 * len(refusals) > len(self._pools):
                 raise refusals[0]

@@ -24,6 +24,7 @@ class Handler(BaseHTTPRequestHandler):
         server = self.server
         self.rfile.read(int(self.headers.get("Content-Length", 0)))
         server.requests.append((self.client_address, self.headers.get("Idempotency-Key")))
+        time.sleep(server.delay_s)
         if server.status == SILENT:
             server.released.wait()
         if server.status == DISCONNECT:
@@ -46,6 +47,7 @@ def start_servers():
         def start_server(status):
             server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
             server.status, server.requests, server.released = status, [], threading.Event()
+            server.delay_s = 0
             server.url = f"http://127.0.0.1:{server.server_port}"
             threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
             stack.callback(server.shutdown)
@@ -86,6 +88,17 @@ def test_a_held_request_keeps_its_connection(start_servers):
         servers[0].released.set()
         assert reply.result() == {"url": servers[0].url}
     assert [len(server.requests) for server in servers] == [1, 1]
+
+
+def test_requests_are_not_repeated_once_all_replicas_are_known_to_be_slow(start_servers):
+    client, servers = start_servers(200, 200)
+    for server in servers:
+        server.delay_s = 0.4
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(client.get_json, ["/"] * 8))
+        request_count = sum(len(server.requests) for server in servers)
+        list(executor.map(client.get_json, ["/"] * 4))
+    assert sum(len(server.requests) for server in servers) == request_count + 4
 
 
 def test_attempts_of_one_post_share_a_key_and_the_timeout_names_each_cause(start_servers):

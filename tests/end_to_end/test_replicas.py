@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import time
+import tomllib
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -139,7 +140,9 @@ def test_running_site_gains_and_loses_replicas(tmp_path, timestamp):
         assert list_voters() == ["r2", "r3"]
         assert get_json(trainer, "/v1/status")["model_id"] == model_id
         assert ",a0,42" in export_readings(trainer)
-        assert send_request(first, "/v1/forecast").status == 503
+        wait_until(lambda: send_request(first, "/v1/forecast").status == 503)
+        card = tomllib.loads((Path(trainer.directory) / "card.toml").read_text())
+        assert (card["peer_port"], card["replica_addresses"]) == (port, [["127.0.0.1", port + 4]])
 
 
 def test_lost_majority_needs_the_recovery_command(tmp_path, timestamp):

@@ -74,3 +74,10 @@ def create_sites(directory):
     (directory / "detectors.csv").write_text("detector_id,site_id\na,north\nb,north\nc,south\n")
     (directory / "links.csv").write_text("from_detector,to_detector\na,b\nb,c\n")
     return create_region(directory / "region", "--topology", directory) / "sites"
+
+
+def create_flows(flows):
+    """`flows` is keyed by (timestamp, detector_id)."""
+    timestamps, detector_ids = (sorted(set(axis)) for axis in zip(*flows, strict=True))
+    values = [[flows.get((time, name), np.nan) for name in detector_ids] for time in timestamps]
+    return ReadingBlock(np.array(timestamps), tuple(detector_ids), {"flow": np.float32(values)})

@@ -8,6 +8,7 @@ import struct
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import psutil
 
@@ -17,9 +18,34 @@ from verification.signals import signal_site
 
 DURATION_S = 7.0
 LOSS_DURATION_S = 3.0
+READINGS_FILE = "state/readings/data.mdb"
 CORRUPTED_TIME = "2020-01-01T00:00:00Z"
 
 Injector = Callable[[Process, list[Process]], None]  # gets the target and the other replicas
+
+
+def flip_bits(directory: Path, flow: float) -> int:
+    """Corrupt each stored copy of `flow`, and return their number."""
+    pattern, count, offset = struct.pack("<f", flow), 0, -1
+    with (directory / READINGS_FILE).open("r+b", buffering=0) as file:
+        content = file.read()
+        while (offset := content.find(pattern, offset + 1)) >= 0:
+            file.seek(offset)
+            count += file.write(bytes([pattern[0] ^ 1]))
+    return count
+
+
+def save_image(directory: Path, image: Path) -> None:
+    shutil.copytree(directory, image, ignore=shutil.ignore_patterns("seal", ".edit-*"))
+
+
+def restore_image(image: Path, directory: Path) -> None:
+    """Like a disk image, and unlike a copy of the files, it keeps the inode of the log's seal."""
+    for path in list(directory.rglob("*")):
+        if path.is_file() and path.name != "seal":
+            path.unlink(missing_ok=True)
+    shutil.copytree(image, directory, dirs_exist_ok=True)
+    shutil.rmtree(image)
 
 
 def list_processes(replica: Process) -> list[psutil.Process]:
@@ -74,14 +100,10 @@ def corrupt_store(target: Process, others: list[Process]) -> None:
         }
         return others[0].send_request("/v1/readings", {"readings": [reading]})[0] == 200
 
-    path, pattern = target.directory / "state/readings/data.mdb", struct.pack("<f", flow)
+    path, pattern = target.directory / READINGS_FILE, struct.pack("<f", flow)
     wait_until(lambda: post_reading(flow) and pattern in path.read_bytes(), DURATION_S)
     time.sleep(0.2)
-    with path.open("r+b", buffering=0) as file:
-        content, offset = file.read(), -1
-        while (offset := content.find(pattern, offset + 1)) >= 0:
-            file.seek(offset)
-            file.write(bytes([pattern[0] ^ 1]))
+    flip_bits(target.directory, flow)
     wait_until(lambda: post_reading(1), DURATION_S)
     time.sleep(DURATION_S)
 
@@ -91,16 +113,12 @@ def roll_back_disk(target: Process, others: list[Process]) -> None:
     lagging, holder = random.sample(others, 2)
     image = target.directory.with_name(f"{target.name}.image")
     with pause_replica(target):
-        shutil.copytree(target.directory, image, ignore=shutil.ignore_patterns("seal", ".edit-*"))
+        save_image(target.directory, image)
     lagging.kill_server()
     time.sleep(LOSS_DURATION_S)
     with pause_replica(holder):
         target.kill_server()
-        for path in list(target.directory.rglob("*")):
-            if path.is_file() and path.name != "seal":  # an image keeps the seal's inode
-                path.unlink(missing_ok=True)
-        shutil.copytree(image, target.directory, dirs_exist_ok=True)
-        shutil.rmtree(image)
+        restore_image(image, target.directory)
         for replica in (target, lagging):
             replica.start_server()
         wait_until(lambda: lagging.send_request("/readyz")[0] == 200, 60)

@@ -224,8 +224,7 @@ class Applier:
         first_index = log.base.index + 1
         entries = enumerate(log.list_entries(first_index, log.last_index), first_index)
         return not base.includes_entry((log.base.epoch, log.base.index)) or any(
-            entry.is_awaited
-            and (index <= log.commit_index or get_era(entry.epoch) != era)
+            (index <= log.commit_index or (entry.is_awaited and get_era(entry.epoch) != era))
             and not base.includes_entry((entry.epoch, index))
             for index, entry in entries
         )

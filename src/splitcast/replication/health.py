@@ -35,6 +35,10 @@ class Health:
             self._slow_write_time = now
         self.write_time = math.inf
 
+    def get_stall_time(self) -> float:
+        """Return when the worker counts as stalled, unless it is observed before."""
+        return self._worker_time + self._timeout_s
+
     def get_present_fault(self, now: float) -> Fault | None:
         """Return why a leader must hand over now."""
         if self.has_disk_error:
@@ -43,7 +47,7 @@ class Health:
             return "slow_disk"
         if self.needs_repair:
             return "store_corrupt"
-        if now - self._worker_time > self._timeout_s or now - self.apply_time > APPLY_TIMEOUT_S:
+        if now >= self.get_stall_time() or now - self.apply_time > APPLY_TIMEOUT_S:
             return "worker_stalled"
         return None
 

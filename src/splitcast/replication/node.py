@@ -225,8 +225,8 @@ class Node:
 
     def get_deadline(self, now: float) -> float:
         if leader := self.leader:
-            is_waiting = now < leader.inherited_expiry
-            return min(leader.get_deadline(), leader.inherited_expiry if is_waiting else math.inf)
+            times = leader.inherited_expiry, self.health.get_stall_time()
+            return min([leader.get_deadline(), *(time for time in times if time > now)])
         return math.inf if self.log.vote.is_removed else self._vote_time
 
     def is_promised(self, now: float) -> bool:

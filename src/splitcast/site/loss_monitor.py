@@ -96,6 +96,12 @@ def read_loss(state_directory: Path) -> Loss | None:
         return None
 
 
+def dismiss_loss(state_directory: Path, complete_until: int) -> None:
+    """A replica has returned with every reading that was acknowledged up to `complete_until`."""
+    if (loss := read_loss(state_directory)) and loss.end <= complete_until + 1:
+        (state_directory / LOSS_FILE).unlink(missing_ok=True)
+
+
 def list_loss_problems(loss: Loss | None) -> Iterator[Problem]:
     if loss:
         end = format_timestamp(loss.end)

@@ -30,6 +30,13 @@ class Barrier(_Command, frozen=True):
     command_id: str
 
 
+class ConfirmMerge(_Command, frozen=True):
+    """A diverged log is merged, so no reading that was acknowledged up to its last step is lost."""
+
+    command_id: str
+    step_time: int  # Unix seconds
+
+
 class ChangeFile(_Command, frozen=True):
     """Only in the entries of log format 1. `migration.py` applies it."""
 
@@ -39,7 +46,7 @@ class ChangeFile(_Command, frozen=True):
     content: bytes
 
 
-Command = RecordAudit | ChangeReadings | Barrier | ChangeFile
+Command = RecordAudit | ChangeReadings | Barrier | ConfirmMerge | ChangeFile
 COMMAND_DECODER: msgpack.Decoder[Command] = msgpack.Decoder(Command)
 _RESULT_DECODER: msgpack.Decoder[OperationResult | str] = msgpack.Decoder(OperationResult | str)
 

@@ -15,6 +15,7 @@ from splitcast.site.channel import Channel
 from splitcast.site.replica.commands import (
     Barrier,
     ChangeReadings,
+    ConfirmMerge,
     build_readings_command,
     create_command_id,
     decode_result,
@@ -22,7 +23,7 @@ from splitcast.site.replica.commands import (
 from splitcast.site.replica.configuration_files import keep_rejected_file
 from splitcast.site.replica.migration import take_queued_commands
 from splitcast.site.replica.replica import Replica
-from splitcast.site.replica.stores import PRESERVED_DIRECTORY, StoreAccess
+from splitcast.site.replica.stores import PRESERVED_DIRECTORY, TRANSFER_DIRECTORY, StoreAccess
 from splitcast.storage.merging import merge_readings
 from splitcast.storage.operations import Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
@@ -76,12 +77,14 @@ class ReadingRecovery:
         if merge.unrepeated:
             content = "".join(f"{line}\n" for line in merge.unrepeated).encode()
             keep_rejected_file(site_directory, "changes.txt", content, merge.unrepeated)
-        removed = directory.rename(directory.parent.with_name(f"merged-{directory.name}"))
-        shutil.rmtree(removed)
+        self._commit_command(ConfirmMerge(create_command_id(), int(directory.name.split("-")[0])))
+        transfers = directory.parent.with_name(TRANSFER_DIRECTORY)  # which a start empties
+        transfers.mkdir(mode=0o700, exist_ok=True)
+        shutil.rmtree(directory.rename(transfers / directory.name))
         logger.info("readings merged", extra={"added": merge.result.added})
 
     def _apply_operation(self, operation: Operation) -> OperationResult:
         return decode_result(self._commit_command(build_readings_command(operation)))
 
-    def _commit_command(self, command: ChangeReadings | Barrier) -> bytes:
+    def _commit_command(self, command: ChangeReadings | Barrier | ConfirmMerge) -> bytes:
         return self._channel.call_method(Replica.commit_command, command)

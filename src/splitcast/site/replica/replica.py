@@ -27,7 +27,7 @@ from splitcast.replication.status import ReplicationStatus
 from splitcast.site.channel import Channel
 from splitcast.site.publication import ForecastDecoder, Publication, decode_publication
 from splitcast.site.replica import problems
-from splitcast.site.replica.commands import Barrier, ChangeReadings
+from splitcast.site.replica.commands import Barrier, ChangeReadings, ConfirmMerge
 from splitcast.site.replica.configuration_service import ConfigurationService
 from splitcast.site.replica.control_server import answer_request
 from splitcast.site.replica.documents import join_settings
@@ -229,7 +229,7 @@ class Replica:
     def report_corruption(self) -> None:
         self._service.core.applier.is_corrupt = True
 
-    async def commit_command(self, command: ChangeReadings | Barrier) -> bytes:
+    async def commit_command(self, command: ChangeReadings | Barrier | ConfirmMerge) -> bytes:
         outcome = await self._service.submit_request(command.command_id, msgpack.encode(command))
         return outcome.result
 

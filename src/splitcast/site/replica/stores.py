@@ -27,10 +27,12 @@ from splitcast.replication.applier import (
 )
 from splitcast.replication.log import StoreMark
 from splitcast.replication.messages import Entry, Step
+from splitcast.site.loss_monitor import dismiss_loss
 from splitcast.site.replica.commands import (
     COMMAND_DECODER,
     Barrier,
     ChangeReadings,
+    ConfirmMerge,
     RecordAudit,
     decode_checkpoint,
 )
@@ -128,6 +130,10 @@ class StoreAccess:
                     self._on_changed()
                 case Barrier(command_id):
                     results[command_id] = b""
+                case ConfirmMerge(command_id, step_time):
+                    dismiss_loss(self._state_directory, step_time)
+                    self._on_changed()
+                    results[command_id] = b""
         self._applied_index = first_index + len(entries) - 1
         return results
 
@@ -144,15 +150,25 @@ class StoreAccess:
         return self.build_mark()
 
     def _preserve_readings(self, first_index: int, entries: list[Entry]) -> None:
-        """If the store is too corrupt to copy, the entries are still kept."""
-        name, interval_s = secrets.token_hex(8), self._readings.interval_s
+        """The copy's name begins with the time of the last step. A corrupt store is left out."""
+        commands = {
+            index: COMMAND_DECODER.decode(entry.command)
+            for index, entry in enumerate(entries, first_index)
+            if entry.command
+        }
+        times = [
+            each.record.wall_time for each in commands.values() if isinstance(each, RecordAudit)
+        ]
+        name, interval_s = (
+            f"{int(max(times, default=0))}-{secrets.token_hex(8)}",
+            self._readings.interval_s,
+        )
         directory = self._state_directory / TRANSFER_DIRECTORY / name
         try:
             with suppress(CorruptStoreError):
                 self._readings.environment.copy_snapshot((directory / READINGS_FILE).parent)
             with closing(ReadingStore(directory, interval_s)) as copy:
-                for index, entry in enumerate(entries, first_index):
-                    command = entry.command and COMMAND_DECODER.decode(entry.command)
+                for index, command in commands.items():
                     if isinstance(command, ChangeReadings) and index > copy.get_applied_index():
                         with suppress(CorruptStoreError):
                             _apply_operation(copy, command.operation, index)

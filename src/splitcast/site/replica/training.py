@@ -1,15 +1,22 @@
 """A replica's worker: starts and stops its engine with the lease, and commits its steps."""
 
 import logging
+import time
 from collections.abc import Callable
 
 from msgspec import msgpack
 
 from splitcast.engine.checkpoint import PendingStep, Provenance, SavedState
+from splitcast.engine.forecast import Forecast
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.replication.messages import Step
 from splitcast.site.channel import Channel
-from splitcast.site.publication import ForecastDecoder, PublicationEncoder, decode_publication
+from splitcast.site.publication import (
+    ForecastDecoder,
+    Publication,
+    PublicationEncoder,
+    decode_publication,
+)
 from splitcast.site.replica.commands import (
     RecordAudit,
     build_readings_command,
@@ -48,6 +55,7 @@ class Training(RoleListener):
         self._runtime = runtime
         self._checkpoints = checkpoints
         self._refresh_publication = refresh_publication
+        self._recorded_key: tuple[float, int | None] | None = None  # origin and latest reading
         self._encoder = PublicationEncoder()
         self._decoders = ForecastDecoder(), ForecastDecoder()
 
@@ -127,9 +135,26 @@ class Training(RoleListener):
         self._runtime.stop_training()
 
     def _record_served_forecast(self) -> None:
-        if served := self._channel.call_method(Replica.get_served_publication):
-            publication, (decoder, fallback_decoder) = decode_publication(served[0]), self._decoders
-            self._runtime.record_forecast(
-                lambda: decoder.get_forecast(publication, served[1]),
-                lambda: fallback_decoder.get_forecast(publication, True).values,
+        """A live site's follower asks the server only once per interval or new reading."""
+        runtime, (decoder, fallback_decoder) = self._runtime, self._decoders
+        publication = Publication()
+
+        def fetch_forecast() -> Forecast | None:
+            nonlocal publication
+            parameters, history = runtime.engine.parameters, runtime.loader.history
+            key = (
+                time.time() // parameters.interval_s * parameters.interval_s,
+                history.latest_timestamp,
             )
+            if key == self._recorded_key and not parameters.replay:
+                return None
+            if (served := self._channel.call_method(Replica.get_served_publication)) is None:
+                return None
+            publication = decode_publication(served[0])
+            forecast = decoder.get_forecast(publication, served[1])
+            self._recorded_key = forecast.origin, forecast.latest_reading
+            return forecast
+
+        runtime.record_forecast(
+            fetch_forecast, lambda: fallback_decoder.get_forecast(publication, True).values
+        )

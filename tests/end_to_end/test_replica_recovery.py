@@ -1,0 +1,174 @@
+"""Replicated sites whose members, disks or workers change or fail, as real processes."""
+
+import shutil
+import signal
+import time
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from types import SimpleNamespace
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from splitcast.cluster.inventory import build_inventory
+from splitcast.region.replica_settings import read_replica_settings, write_replica_settings
+from tests.support.cluster import (
+    create_two_site_region,
+    get_json,
+    reserve_ports,
+    run_command,
+    send_request,
+    start_command,
+    wait_until,
+    wait_until_mode,
+)
+from tests.support.replicas import export_readings, post_reading, wait_for_roles
+from verification.commands import faults
+from verification.signals import signal_site
+
+TIMESTAMP = int(time.time()) // 60 * 60 - 86_400
+
+
+@contextmanager
+def run_site(directory, replica_count):
+    region, servers = create_two_site_region(directory, "--site-replicas", "a", replica_count), {}
+    site, neighbor = build_inventory(region)
+    with ExitStack() as stack:
+
+        def start_replicas(*replicas):
+            for each in replicas:
+                servers[each.url] = stack.enter_context(
+                    start_command("site", "run", each.directory)
+                )
+
+        def kill_replicas(*replicas):
+            for each in replicas:
+                signal_site(servers[each.url].pid, signal.SIGKILL)
+                servers[each.url].wait()
+
+        start_replicas(neighbor, *site.list_replicas())
+        yield SimpleNamespace(
+            replicas=site.list_replicas(),
+            start_replicas=start_replicas,
+            kill_replicas=kill_replicas,
+            get_pid=lambda replica: servers[replica.url].pid,
+        )
+
+
+@pytest.fixture
+def site(tmp_path):
+    with run_site(tmp_path, 3) as site:
+        yield site
+
+
+def get_name(replica):
+    return read_replica_settings(Path(replica.directory)).name
+
+
+def wait_for_problem(replica, code, subject):
+    def list_problems():
+        details = get_json(replica, "/v1/status").get("problem_details", [])
+        return [(problem["code"], problem["subject"]) for problem in details]
+
+    wait_until(lambda: (code, get_name(subject)) in list_problems(), description=code)
+
+
+def get_token_status(replica, token):
+    return send_request(replica, "/v1/forecast", token=token).status
+
+
+def test_rolled_back_changes_return_with_their_last_holder(site, tmp_path):
+    holder, (rolled_back, lagging) = wait_for_roles(site.replicas)
+    revoked = run_command("site", "add-token", holder.directory, "revoked").stdout.strip()
+    site.kill_replicas(lagging)
+    signal_site(site.get_pid(rolled_back), signal.SIGSTOP)
+    faults.save_image(Path(rolled_back.directory), tmp_path / "image")
+    signal_site(site.get_pid(rolled_back), signal.SIGCONT)
+    wait_until(lambda: post_reading(holder, TIMESTAMP, 41).status == 200)
+    run_command("site", "revoke-token", lagging.directory, "revoked")  # it asks a running one
+    granted = run_command("site", "add-token", holder.directory, "granted").stdout.strip()
+    site.kill_replicas(holder, rolled_back)
+    faults.restore_image(tmp_path / "image", Path(rolled_back.directory))
+    site.start_replicas(rolled_back, lagging)
+    wait_for_roles([rolled_back, lagging])
+    assert post_reading(lagging, TIMESTAMP + 60, 42).status == 200
+    assert get_token_status(lagging, revoked) == 200
+    site.start_replicas(holder)
+    for replica in site.replicas:
+        wait_until(lambda each=replica: get_token_status(each, revoked) == 401)
+        wait_until(lambda each=replica: {"41", "42"} <= set(export_readings(each).split(",")))
+        assert get_token_status(replica, granted) == 401
+    wait_for_problem(holder, "replica_change_rejected", holder)
+    assert "granted" in (Path(holder.directory) / "site.toml.rejected").read_text()
+    wait_until(lambda: "are lost" not in str(get_json(holder, "/v1/status")["problems"]))
+
+
+def test_site_recovers_after_all_of_its_disks_are_rolled_back(site, tmp_path):
+    wait_for_roles(site.replicas)
+    site.kill_replicas(*site.replicas)
+    for replica in site.replicas:
+        shutil.copytree(replica.directory, tmp_path / "copies" / get_name(replica))
+    for _ in range(3):  # so that the neighbor remembers an epoch that no single election reaches
+        site.start_replicas(*site.replicas)
+        epoch = get_json(wait_for_roles(site.replicas)[0], "/v1/status")["replication"]["epoch"]
+        site.kill_replicas(*site.replicas)
+    for replica in site.replicas:
+        copy = tmp_path / "copies" / get_name(replica)
+        shutil.rmtree(replica.directory)
+        copy.rename(replica.directory)
+    site.start_replicas(*site.replicas)
+    assert get_json(wait_for_roles(site.replicas)[0], "/v1/status")["replication"]["epoch"] > epoch
+
+
+def test_corrupt_and_stalled_trainers_hand_over(site):
+    trainer, (emptied, healthy) = wait_for_roles(site.replicas)
+    for timestamp, flow in ((TIMESTAMP - 90 * 86_400, 37.123), (TIMESTAMP, 1)):
+        assert post_reading(trainer, timestamp, flow).status == 200
+    assert faults.flip_bits(Path(trainer.directory), 37.123)
+    site.kill_replicas(emptied)
+    shutil.rmtree(Path(emptied.directory) / "state")
+    site.start_replicas(emptied)
+    wait_for_problem(healthy, "replica_store_corrupt", trainer)
+    for replica in site.replicas:
+        wait_until(
+            lambda each=replica: (
+                ",a0,37.123" in run_command("site", "export", each.directory, check=False).stdout
+            )
+        )
+
+    trainer, followers = wait_for_roles(site.replicas)
+
+    def stop_workers():
+        for worker in psutil.Process(site.get_pid(trainer)).children():
+            worker.suspend()
+        return any(
+            get_json(each, "/v1/status")["replication"]["role"] == "trainer" for each in followers
+        )
+
+    wait_until(stop_workers)
+    wait_for_problem(followers[0], "replica_stalled", trainer)
+    wait_until_mode(trainer, "joint")  # its server serves the successor's forecasts
+
+
+def test_replicas_are_removed_down_to_one_and_know_it(site, tmp_path):
+    trainer, (moved, last) = wait_for_roles(site.replicas)
+    site.kill_replicas(moved)
+    refused = run_command("replica", "recover", moved.directory, "--yes", check=False)
+    assert "is running" in refused.stderr
+    settings = read_replica_settings(Path(moved.directory))
+    write_replica_settings(Path(moved.directory), replace(settings, port=reserve_ports(1)))
+    site.start_replicas(moved)
+    wait_for_problem(moved, "replica_address_changed", moved)
+    for removed in (moved, trainer):
+        run_command("replica", "remove", last.directory, get_name(removed))
+        wait_for_problem(removed, "replica_removed", removed)
+    wait_for_roles([last])
+    site.kill_replicas(*site.replicas)
+    refused = run_command("replica", "recover", trainer.directory, "--yes", check=False)
+    assert "was removed" in refused.stderr
+    site.start_replicas(last)
+    wait_for_roles([last])
+    assert post_reading(last, TIMESTAMP, 1).status == 200
+    arguments = tmp_path / "new", "--host", "127.0.0.1", "--base-port", reserve_ports(3)
+    assert "Added r4" in run_command("replica", "add", last.directory, *arguments).stdout

@@ -1,0 +1,164 @@
+"""Two real replicas in one process, whose workers are the test's thread and plain stores."""
+
+import asyncio
+import socket
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from functools import partial
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from msgspec import msgpack
+
+from splitcast.cluster.inventory import build_inventory
+from splitcast.engine.checkpoint import AuditRecord, Checkpoint, PendingStep
+from splitcast.errors import InputError
+from splitcast.region.replica_settings import read_replica_settings
+from splitcast.region.site_configuration import load_site_configuration
+from splitcast.site.channel import Channel
+from splitcast.site.publication import Publication, PublicationEncoder
+from splitcast.site.replica import replica as replica_module
+from splitcast.site.replica.commands import build_readings_command
+from splitcast.site.replica.replica import Replica
+from splitcast.site.replica.stores import StoreAccess
+from splitcast.site.replica.training import Training
+from splitcast.site.shared_record import SharedRecord
+from splitcast.storage.changes import plan_post
+from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.readings import ReadingStore
+from splitcast.storage.replica_log import ReplicaLogStore
+from splitcast.storage.state_machine import StateMachine
+from splitcast.transport.system_clock import read_monotonic
+from tests.support.api import build_forecast
+from tests.support.cluster import create_two_site_region, wait_until
+from tests.support.readings import START, create_flows
+
+FALLBACK = build_forecast(mode="local_only", neighbor_steps={})
+
+
+def start_thread(name, function):
+    threading.Thread(target=function, name=name, daemon=True).start()
+
+
+async def start_replica(directory, stack):
+    loop, configuration = asyncio.get_running_loop(), load_site_configuration(directory)
+    server_channel, channel = Channel(loop), Channel(loop, ThreadPoolExecutor())
+    for end, connection in zip((server_channel, channel), socket.socketpair(), strict=True):
+        await loop.create_unix_connection(lambda end=end: end, sock=connection)
+    checkpoints = stack.enter_context(closing(CheckpointStore(directory / "state")))
+    readings = stack.enter_context(closing(ReadingStore(directory / "state", 60)))
+    records, settings = (SharedRecord(), SharedRecord()), read_replica_settings(directory)
+    replica = Replica(configuration, settings, server_channel, records, read_monotonic(), list)
+    engine = SimpleNamespace(get_pending_fallback=lambda: FALLBACK)
+    runtime = SimpleNamespace(engine=engine, stop_training=list)
+    access, waited = StoreAccess(checkpoints, readings), threading.Event()
+    training = Training(channel, records[1], runtime, checkpoints, waited.set)
+    server_channel.add_target(replica)
+    for target in (access, training):
+        channel.add_target(target)
+    replica.start_threads(start_thread)
+    replica.attach_worker(access.build_mark())
+    return SimpleNamespace(
+        replica=replica, training=training, channel=channel, readings=readings, waited=waited
+    )
+
+
+@pytest.fixture(scope="module")
+def replicas(tmp_path_factory):
+    region = create_two_site_region(tmp_path_factory.mktemp("region"), "--site-replicas", "a", 2)
+    loop = asyncio.new_event_loop()
+    start_thread("loop", loop.run_forever)
+    with ExitStack() as stack:
+        starts = [
+            start_replica(Path(each.directory), stack)
+            for each in build_inventory(region)[0].replicas
+        ]
+        yield [asyncio.run_coroutine_threadsafe(start, loop).result() for start in starts]
+        loop.call_soon_threadsafe(loop.stop)
+
+
+@pytest.fixture
+def trainer(replicas):
+    found = wait_until(
+        lambda: next((each for each in replicas if each.training.get_lease()[0]), None)
+    )
+    found.training.epoch = found.training.get_lease()[0]
+    return found
+
+
+def post_flow(flow, timestamp=START):
+    return plan_post(create_flows({(timestamp, "a0"): flow}))
+
+
+def read_flow(replica, timestamp=START):
+    (block,) = replica.readings.read_blocks(timestamp, end=timestamp + 60)
+    return block.values["flow"][0, block.detector_ids.index("a0")]
+
+
+def test_step_is_saved_only_once_a_majority_has_written_it(trainer, monkeypatch):
+    disk_ready, write_log = threading.Event(), ReplicaLogStore.write_log
+
+    def write_when_ready(store, write):
+        if trainer.readings.environment.directory.parent not in store._directory.parents:
+            disk_ready.wait()
+        write_log(store, write)
+
+    monkeypatch.setattr(ReplicaLogStore, "write_log", write_when_ready)
+    fields = {"update_count": 1, "model_id": 1, "model_state": {}, "region_time": 0, "wall_time": 0}
+    pending = PendingStep(Checkpoint(step=100, **fields), AuditRecord(100, 1, 1, 0, [], []))
+    with ThreadPoolExecutor() as executor:
+        saving = executor.submit(trainer.training.save, pending)
+        wait_until(lambda: trainer.waited.is_set() or saving.done())
+        is_saved_early = saving.done()
+        disk_ready.set()
+        saving.result()
+    assert not is_saved_early
+
+
+def test_forecast_falls_back_when_an_input_expires_and_ends_with_the_lease(
+    replicas, trainer, monkeypatch
+):
+    contents = PublicationEncoder().encode_contents(FALLBACK, build_forecast())
+
+    def wait_for_mode(replica, mode, input_validity_s):
+        publication = Publication(
+            *contents, step=100, expiry_time=read_monotonic() + input_validity_s
+        )
+        trainer.training.publish_forecast(trainer.training.epoch, msgpack.encode(publication))
+        wait_until(lambda: getattr(replica.get_forecast(), "mode", None) == mode, 10)
+
+    for each in replicas:
+        wait_for_mode(each.replica, "partial", 60)
+        wait_for_mode(each.replica, "local_only", -1)
+    monkeypatch.setattr(replica_module, "read_monotonic", lambda: read_monotonic() + 1)
+    for each in replicas:  # as after a pause, before the event loop has run
+        assert each.replica.get_forecast() is None
+        assert not each.replica.has_current_access()
+
+
+def test_repeated_proposal_does_not_overwrite_a_correction(replicas, trainer):
+    commit_command = partial(trainer.channel.call_method, Replica.commit_command)
+    commit_command(first := build_readings_command(post_flow(1)))
+    trainer.training.apply_operation(post_flow(2))
+    commit_command(first)
+    assert read_flow(trainer) == 2
+
+
+def test_command_that_raises_fails_alone(replicas, trainer, monkeypatch):
+    apply_operation = StateMachine.apply_operation
+
+    def fail_for_marker(machine, operation):
+        if operation.block.values["flow"][0, 0] == 13:
+            raise ZeroDivisionError
+        return apply_operation(machine, operation)
+
+    monkeypatch.setattr(StateMachine, "apply_operation", fail_for_marker)
+    timestamp = int(time.time()) // 60 * 60 - 86_400
+    for number, each in enumerate(replicas):
+        with pytest.raises(InputError, match="ZeroDivisionError"):
+            each.training.apply_operation(post_flow(13, timestamp))
+        each.training.apply_operation(post_flow(number, timestamp))
+        assert read_flow(each, timestamp) == number

@@ -1,0 +1,85 @@
+"""`copy` and `store` share a history, and then each gets changes that the other lacks."""
+
+from contextlib import closing
+
+import pytest
+
+from splitcast.storage.changes import ChangePlanner, run_operations
+from splitcast.storage.merging import merge_readings
+from splitcast.storage.operations import OperationResult, StoreReadings
+from splitcast.storage.readings import ReadingStore
+from tests.support.readings import START, create_flows
+
+DELETE = None
+
+
+@pytest.fixture
+def stores(tmp_path):
+    with (
+        closing(ReadingStore(tmp_path / "copy", 60)) as copy,
+        closing(ReadingStore(tmp_path / "store", 60)) as store,
+    ):
+        yield copy, store
+
+
+def change_flow(store, *flows):
+    for flow in flows:
+        if flow is DELETE:
+            run_operations(
+                store.apply_operation, ChangePlanner(store, 1).plan_deletion(None, None, None)
+            )
+        else:  # so far apart that each overwrite is a change of its own
+            time = START + 10**5 * store.get_version()
+            store.apply_operation(
+                StoreReadings(time=time, block=create_flows({(START, "a"): flow}))
+            )
+
+
+def list_flows(blocks):
+    return [flow for block in blocks for flow in block.values["flow"].ravel().tolist()]
+
+
+@pytest.mark.parametrize(
+    ("shared", "lost", "later", "expected", "conflicts"),
+    [
+        ([], [1], [], [1], []),
+        ([1], [2], [], [2], []),
+        ([1], [], [2], [2], []),
+        ([1, 2], [1], [], [1], []),
+        ([], [1], [1, 2], [2], []),
+        ([1], [2], [3], [3], [2]),
+        ([], [1], [2], [2], [1]),
+        ([1], [], [DELETE], [], []),
+        ([1], [2], [DELETE], [], []),
+        ([1, DELETE], [1], [], [1], []),
+        ([1], [DELETE], [], [1], []),
+    ],
+)
+def test_later_value_wins(stores, shared, lost, later, expected, conflicts):
+    copy, store = stores
+    change_flow(copy, *shared, *lost)
+    change_flow(store, *shared, *later)
+    merge = merge_readings(copy, store, store.apply_operation, expiry=0)
+    assert list_flows(store.read_blocks()) == expected
+    assert list_flows(merge.conflicts) == conflicts
+    assert merge_readings(copy, store, store.apply_operation, 0).result == OperationResult()
+
+
+def test_post_between_the_plan_and_its_commit_is_kept(stores):
+    copy, store = stores
+    change_flow(copy, 1)
+
+    def commit_after_post(operation):
+        change_flow(store, 2)
+        return store.apply_operation(operation)
+
+    merge_readings(copy, store, commit_after_post, expiry=0)
+    assert list_flows(store.read_blocks()) == [2]
+
+
+def test_expired_readings_stay_expired_and_a_lost_deletion_is_reported(stores):
+    copy, store = stores
+    change_flow(copy, 1, DELETE, 2)
+    merge = merge_readings(copy, store, store.apply_operation, expiry=START + 60)
+    assert list_flows(store.read_blocks()) == []
+    assert [line.split()[0] for line in merge.unrepeated] == ["delete"]
