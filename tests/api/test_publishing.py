@@ -34,6 +34,20 @@ def read_event(client):
     return name.removeprefix(b"event: ").strip().decode(), json.loads(data.removeprefix(b"data: "))
 
 
+def test_replica_with_outdated_access_only_tells_its_operator_its_status(api):
+    add_partner(api)
+    api.backend.is_access_current = False
+    assert api.send_request(encode_request("/v1/status")).status == 200
+    for request in (
+        encode_request("/v1/status", token=PARTNER_TOKEN),
+        encode_request("/v1/status", token="a-token-that-may-be-new"),
+        encode_request("/v1/archive"),
+        encode_post(),
+    ):
+        assert api.send_request(request).status == 503
+    assert api.backend.store_call_count == 0
+
+
 def test_named_token_only_reads_until_it_is_revoked(api):
     add_partner(api)
     client, request = api.connect(), encode_request(token=PARTNER_TOKEN)

@@ -59,6 +59,10 @@ class Recovery:
         self._saved_region_time = previous._saved_region_time
         self.is_complete, self.has_saved_step = previous.is_complete, previous.has_saved_step
 
+    def shorten_listening(self, monotonic: float) -> None:
+        """For a replica that takes over from a trainer whose last step it is known to have."""
+        self._deadline = self._initial_deadline = monotonic + RESUMED_LISTEN_DURATION_S
+
     def permits_step(self, step: int) -> bool:
         return self.is_complete and step >= self.remembered_step
 

@@ -78,6 +78,7 @@ class Node:
         self.follower: Follower | None = None
         self.health = Health(timing)
         self.access = AccessLease(log.configuration)
+        self.is_takeover = False  # the last election followed a recent step, and could lose none
         self._succession: Succession | None = None
         self._previous_lease: ReadLease | None = None  # of an earlier epoch
         self._initial_values = initial_values
@@ -369,6 +370,8 @@ class Node:
             return
         if not campaign.is_prevote:
             promise_times = {voter: vote.request.sent_at for voter, vote in votes.items()}
+            is_recent = now - self._step_time < timing.min_tenure_s
+            self.is_takeover = is_recent and is_verified_quorum(log.group, standings)
             self._become_leader(campaign, promise_times, now)
         elif is_verified_quorum(log.group, standings):
             self._start_campaign(campaign.epoch, now)

@@ -195,6 +195,9 @@ class Replica:
         )
         return status
 
+    def is_takeover(self) -> bool:
+        return self._service.node.is_takeover
+
     def find_last_step(self) -> Step | None:
         return self._service.node.log.find_last_step()
 

@@ -92,6 +92,8 @@ class Training(RoleListener):
                 self._runtime.stop_training()
             self._runtime.load_readings()
             self._runtime.start_training(configuration, self, epoch)
+            if self._channel.call_method(Replica.is_takeover):
+                self._runtime.engine.recovery.shorten_listening(read_monotonic())
             self.epoch = epoch
             logger.info("elected as trainer", extra={"epoch": epoch})
         if (remembered_epoch := self._runtime.engine.recovery.remembered_epoch) > epoch:
