@@ -19,8 +19,11 @@ POOLING_COUNT = 15.0  # vehicles, at which a detector's own factor weighs as muc
 MIN_EVENT_DEVIATIONS = 2.0  # of noise; a declared event that shows less is left to the model
 SPEED_ROOT_STEP = 0.1  # resolution of the root of a followed speed beside flow
 RECOVERY_WIDENING = 0.15  # of the interval, in the hour after a disruption
-# Half of an 80% interval, in square roots of the unit: counting noise, and a drift of the level.
-NOISE_FACTOR = 0.8
+MIN_CHANGE_COUNT = 10  # between consecutive bins, to measure a disruption's noise
+MIN_NOISE_SHARE = 0.15  # of the usual noise
+INTERVAL_SHARE, INTERVAL_DEVIATIONS = 0.8, 1.28  # of a normal distribution
+# Half of the interval, in square roots of the unit, combines the noise and a drift of the level.
+NOISE_FACTOR = 1.15
 DRIFTS = np.array([0.045, 0.07, 0.1], np.float32)  # by horizon, times the root of the forecast
 
 
@@ -52,13 +55,12 @@ def adjust_forecasts(history: History, origin: int, model: Estimates, is_shared:
         lower = np.maximum(lower - widening * (values - lower), 0)
         upper = upper + widening * (upper - values)
     for quantity, disruption in health.disruptions.items():
-        followed, typical, is_followed = _follow_readings(history, health, quantity, disruption)
+        followed, typical, is_followed, noise = _follow_readings(
+            history, health, quantity, disruption
+        )
         if quantity != target:
             speed = None if speed is None else np.where(is_followed, followed, speed)
             continue
-        noise = NOISE_FACTOR * health.noise[:, None] / np.float32(history.grid.rows_per_bin**0.5)
-        if target != "flow":  # only the noise of a count's root is the same at any level
-            noise = noise * np.sqrt(np.fmin(followed / np.fmax(typical, 1e-6), 1))
         bounds = _compute_bounds(followed, noise)
         is_open = disruption.may_have_ended | (disruption.may_be_wrong & (not is_shared))
         values = np.where(is_followed, followed, values)
@@ -80,8 +82,8 @@ def adjust_forecasts(history: History, origin: int, model: Estimates, is_shared:
 
 def _follow_readings(
     history: History, health: FeedHealth, quantity: Quantity, disruption: Disruption
-) -> tuple[Floats, Floats, Booleans]:
-    """Return the forecasts [D, 3], the typical values [D, 3], and where the former apply [D, 1]."""
+) -> tuple[Floats, Floats, Booleans, Floats]:
+    """Return the forecasts and the typical values [D, 3], where to serve, and the noise [D, 1]."""
     grid = history.grid
     end_times = health.readings_end - grid.bin_s * np.arange(len(BIN_WEIGHTS))
     means = history.read_means(end_times, quantity)
@@ -108,18 +110,32 @@ def _follow_readings(
                 shares = np.where(is_followed, 1, counts / (counts + POOLING_COUNT))
                 recent = pooled + shares * (recent - pooled)
             is_followed = replace_nan(recent, pooled) >= 0
+        residuals = np.sqrt(np.where(weights > 0, means, np.nan)) - np.sqrt(past * recent / usual)
+        share = _measure_noise(residuals[:, is_followed], health.noise[is_followed])
+        noise = (share or 1 / grid.rows_per_bin**0.5) * health.noise
         # A read token gets the forecast, from which an exact level would reveal the readings.
-        is_target = quantity == history.parameters.target
-        step = health.noise / (2 * grid.rows_per_bin) ** 0.5 if is_target else SPEED_ROOT_STEP
+        step = noise / 2**0.5 if quantity == history.parameters.target else SPEED_ROOT_STEP
         recent = np.square(np.rint(np.sqrt(recent) / step) * step)
         # An event's visitors add to the usual traffic. Any other change scales it.
         factors = np.where(disruption.is_declared | (usual == 0), 1, np.inf)
         factors = np.fmin(recent / usual, factors)
         surpluses = np.fmax(recent - factors * usual, 0)
     followed: Floats = (future * factors[:, None] + surpluses[:, None]).astype(np.float32)
-    return followed, future, is_followed[:, None]
+    return followed, future, is_followed[:, None], noise[:, None]
+
+
+def _measure_noise(residuals: Floats, usual_noise: Floats) -> float | None:
+    """Return the change between consecutive residuals [bin, D] in units of usual_noise [D].
+
+    A disruption changes the noise too. The result is None with too few residuals.
+    """
+    changes = np.abs(residuals[1:] - residuals[:-1]) / usual_noise
+    changes = changes[changes >= 0]
+    if len(changes) < MIN_CHANGE_COUNT:
+        return None
+    return max(float(np.quantile(changes, INTERVAL_SHARE)) / INTERVAL_DEVIATIONS, MIN_NOISE_SHARE)
 
 
 def _compute_bounds(values: Floats, noise: Floats) -> tuple[Floats, Floats]:
-    roots, widths = np.sqrt(values), np.sqrt(noise * noise + DRIFTS * DRIFTS * values)
+    roots, widths = np.sqrt(values), np.sqrt(np.square(NOISE_FACTOR * noise) + DRIFTS**2 * values)
     return np.square(np.maximum(roots - widths, 0)), np.square(roots + widths)

@@ -37,6 +37,7 @@ ACCEPTANCE_S = DAY_S  # after which a shift smaller than a unit factor is the ne
 class Shift(NamedTuple):
     first_row: int
     baseline: float  # the level before it
+    head_start: float = 0.0  # of a rise: how far the level already was above the baseline
     row_count: int = 0
     level_total: float = 0.0
     is_unit_sized: bool = False  # as large as a wrong unit would make it
@@ -209,7 +210,7 @@ class ShiftFinder:
             )
         )
         if is_rise or is_drop:
-            return Shift(sample.row, baseline)
+            return Shift(sample.row, baseline, is_rise * max(before - baseline, 0))
         # Noise hides the step of a few vehicles, but not their common factor.
         is_high &= sample.has_reference and level > baseline + self._steps[1]
         if is_high and self._is_rescaled(sample.row, sample.row, level - baseline):
@@ -218,17 +219,18 @@ class ShiftFinder:
 
     def _extend_shift(self, shift: Shift, sample: _Sample) -> Shift:
         """Return shift with sample added, and with the verdict on it."""
-        first_row, baseline, row_count, level_total, _, is_rescaled, votes, _ = shift
+        first_row, baseline, head_start, row_count, level_total, _, is_rescaled, votes, _ = shift
         if sample.has_reference and row_count * self._interval_s >= BRIEF_S:
             baseline = 0.0  # a long shift is measured from the typical level
         row_count, level_total = row_count + 1, level_total + sample.level
         offset, mean_offset = sample.level - baseline, level_total / row_count - baseline
         unit_step = self._unit_steps[mean_offset > 0]
-        is_unit_sized = shift.is_unit_sized and abs(mean_offset) >= 0.85 * unit_step
+        min_size = (0.85 if mean_offset > 0 else 0.95) * unit_step
+        is_unit_sized = shift.is_unit_sized and abs(mean_offset) >= min_size
         if (sample.row - first_row) * self._interval_s <= STEP_S:
-            is_unit_sized |= abs(offset) >= unit_step
-        elif row_count <= 3:
-            is_unit_sized |= abs(mean_offset) >= unit_step
+            is_unit_sized |= abs(offset) - head_start >= unit_step
+        elif row_count <= 3 and abs(shift.get_offset()) > 0.8 * unit_step:  # it fell short by noise
+            is_unit_sized |= abs(mean_offset) - head_start >= unit_step
         if row_count <= EXAMINED_ROWS and not is_rescaled:
             is_rescaled = self._is_rescaled(sample.row, first_row, offset)
             is_explained = is_explained_by_others(
@@ -244,6 +246,7 @@ class ShiftFinder:
         return Shift(
             first_row,
             baseline,
+            head_start,
             row_count,
             level_total,
             is_unit_sized,
