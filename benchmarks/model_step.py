@@ -17,7 +17,7 @@ from splitcast.region.manifest import RegionParameters
 from splitcast.region.topology import build_manifest
 from splitcast.simulation.topology import generate_topology
 from splitcast.simulation.traffic import generate_site_readings
-from splitcast.site.tuning import configure_allocator
+from splitcast.site.tuning import configure_process
 
 DAY_S = 86400
 END = 20_000 * DAY_S + 12 * 3600
@@ -31,7 +31,7 @@ def main():
     parser.add_argument("--memory", action="store_true", help="trace allocations (slows the steps)")
     arguments = parser.parse_args()
 
-    configure_allocator()
+    configure_process()
     parameters = RegionParameters(region_id="benchmark", seed=1, created_at=END)
     manifest = build_manifest(generate_topology(40, seed=1), parameters)
     site_id = next(name for name, site in manifest.sites.items() if len(site.neighbors) == 6)

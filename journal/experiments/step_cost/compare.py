@@ -51,7 +51,9 @@ def start_command(stack, variant, *arguments):
     environment = os.environ | {"PYTHONPATH": source} | dict(x.split("=") for x in settings)
     log = stack.enter_context(open(f"{region}.log", "ab"))  # noqa: SIM115
     command = [python or sys.executable, "-m", "splitcast", *arguments, region]
-    process = stack.enter_context(subprocess.Popen(command, env=environment, stderr=log, stdout=log))
+    process = stack.enter_context(
+        subprocess.Popen(command, env=environment, stderr=log, stdout=log)
+    )
     stack.callback(process.terminate)
 
 

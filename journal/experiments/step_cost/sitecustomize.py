@@ -18,7 +18,8 @@ engine.engine:Engine._build_pending_step engine.trainer:SplitTrainer.run_step
 engine.publisher:ForecastPublisher._predict,_encode_readings
 model.site_model:SiteModel.encode_batch,train_batch,_backpropagate_returned,create_forecaster
 model.batches:BatchCache.get_batch,_add_batches model.optimizer:Optimizer.apply_gradient
-model.online_member:OnlineMember.backpropagate_labels archive.recorder:ForecastRecorder.write_pending
+model.online_member:OnlineMember.backpropagate_labels
+archive.recorder:ForecastRecorder.write_pending
 storage.checkpoints:CheckpointStore.save,_write_database storage.step_log:StepLog.write_entry"""
 totals, counts = Counter(), Counter()
 
@@ -26,10 +27,10 @@ totals, counts = Counter(), Counter()
 def wrap_function(owner, name):
     function, key = getattr(owner, name), f"{owner.__name__}.{name}"
 
-    def run_timed(*arguments):
+    def run_timed(*arguments, **options):
         start = time.thread_time()
         try:
-            return function(*arguments)
+            return function(*arguments, **options)
         finally:
             totals[key] += time.thread_time() - start
             counts[key] += 1

@@ -107,7 +107,7 @@ class Tensor:
         shape = self.shape
 
         def scatter(gradient: Floats) -> Floats:
-            full = np.zeros(shape, gradient.dtype)
+            full = np.zeros(shape, gradient.dtype, like=gradient)
             full[key] = gradient
             return full
 
