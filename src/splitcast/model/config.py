@@ -1,5 +1,6 @@
 """The pretrained weights to start from, and the training policy. The defaults are shipped."""
 
+import math
 from dataclasses import dataclass
 
 
@@ -20,7 +21,7 @@ class ModelConfig:
     encoder_rate_factor: float = 1.0
     weight_decay: float = 0.08  # toward the pretrained weights
     average_decay: float = 0.9995  # per update, of the serving weights
-    average_interval: int = 64  # updates between two changes of the serving weights
+    average_interval: int = 64  # new batches between two changes of the serving weights
     updates_per_data_day: float = 700.0  # full-rate updates that one day of readings allows
     full_budget_days: float = 14.0  # with less history, that number shrinks in proportion
     max_feed_factor: float = 3.0  # with more history, it grows for a live feed up to this factor
@@ -44,7 +45,8 @@ _RANGES: dict[str, tuple[float, float]] = {
     **dict.fromkeys(("local_fraction", "late_fraction", "outage_fraction"), (0, 1)),
     **dict.fromkeys(("detector_rate_factor", "encoder_rate_factor", "weight_decay"), (0, 1000)),
     **dict.fromkeys(("low_count", "updates_per_data_day", "max_feed_factor"), (0, 1e6)),
-    **dict.fromkeys(("average_interval", "full_budget_days", "annealing_updates"), (1, 1e6)),
+    **dict.fromkeys(("full_budget_days", "annealing_updates"), (1, 1e6)),
+    "average_interval": (1, math.inf),
     "learning_rate": (0, 0.1),
     "average_decay": (0, 1),
     "returned_gradient_limit": (1e-6, 1000),

@@ -58,7 +58,11 @@ class SiteModel:
     def __init__(self, manifest: Manifest, site_id: str, config: ModelConfig) -> None:
         # A batch that is used several times counts once, in the rate, the average and correlations.
         self._cycle_count = get_cycle_count(manifest.parameters)
-        config = replace(config, average_decay=config.average_decay ** (1 / self._cycle_count))
+        config = replace(
+            config,
+            average_decay=config.average_decay ** (1 / self._cycle_count),
+            average_interval=config.average_interval * self._cycle_count,
+        )
         self._config = config
         seed = xxhash.xxh3_64_intdigest(f"{manifest.parameters.seed}:{site_id}".encode())
         self._network = site = SplitNetwork(manifest, site_id, config)

@@ -7,6 +7,7 @@ from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
 from splitcast.model.site_model import EncodedBatch, TrainResult
+from splitcast.protocol.batch_schedule import get_cycle_count
 from splitcast.region.manifest import Manifest, SiteEntry
 from splitcast.simulation.digest_model import DigestForecaster, DigestModel
 
@@ -47,8 +48,8 @@ class CountedModel(DigestModel):
     def __init__(self, manifest: Manifest, site_id: str, config: ModelConfig) -> None:
         super().__init__(manifest, site_id, config)
         self.calls: Counter[str] = Counter()
-        self._average_interval = config.average_interval
-        self._update_count = self._digest % config.average_interval
+        self._average_interval = config.average_interval * get_cycle_count(manifest.parameters)
+        self._update_count = self._digest % self._average_interval
         self._forecaster = None
 
     def encode_batch(self, history: History, batch_step: int, origin: int) -> EncodedBatch:
