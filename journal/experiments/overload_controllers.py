@@ -10,7 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 
-from splitcast.engine import admission, live_embeddings, publisher
+from splitcast.engine import admission, live_embeddings, publisher, shedding
 from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.shedding import UpdateShedder
 from splitcast.simulation.overload.costs import COSTS_MS
@@ -84,6 +84,11 @@ def disable_shared_times():
         *items[:2], items[2] * 99
     )
     Neighbor.select_live_message = lambda self, step: self.live_message
+    return UpdateShedder()
+
+
+def disable_reserve():
+    shedding.MAX_RESERVE_COUNT = 0
     return UpdateShedder()
 
 

@@ -54,3 +54,11 @@ def test_jump_of_the_region_clock_sheds_nothing(driver):
         driver.deliver_frame(FIRST, region_time=driver.get_region_time() + 1.3)
         driver.run_steps()
     assert driver.engine.checkpoint.shed_count == 0
+
+
+def test_short_burst_sheds_only_the_steps_that_start_late(driver):
+    for _ in range(3):
+        run_late_step(driver, 0.4)
+    shed_count = driver.engine.checkpoint.shed_count
+    driver.run_steps(RANK_COUNT)
+    assert driver.engine.checkpoint.shed_count == shed_count == 2

@@ -17,6 +17,10 @@ RANK_COUNT = BATCH_STRIDE * BASE_COUNT
 # target on, neighbors' inputs expire before their successors arrive.
 TARGET_LATENESS = 0.3  # of the saved step; a step should start within half of it
 MAX_COUNT_CHANGE = 1.5  # per step, so that an idle site keeps every batch again after 10 steps
+# A site that has been on time for long outlasts a burst, such as the posts at the start of an
+# interval, on a reserve above RANK_COUNT. Then only its late starts shed.
+MAX_RESERVE_COUNT = 6 * MAX_COUNT_CHANGE
+RESERVE_GROWTH = 0.1  # per step
 
 
 def get_batch_rank(batch_step: int) -> int:
@@ -26,7 +30,7 @@ def get_batch_rank(batch_step: int) -> int:
 
 class UpdateShedder:
     def __init__(self) -> None:
-        self.kept_count = float(RANK_COUNT)  # of every RANK_COUNT batches
+        self.kept_count = RANK_COUNT + MAX_RESERVE_COUNT  # of every RANK_COUNT batches
         self._is_start_late = False
         self._latenesses = deque([0.0] * BATCH_STRIDE, maxlen=BATCH_STRIDE)
 
@@ -48,4 +52,7 @@ class UpdateShedder:
         is_always_late = min(self._latenesses) > TARGET_LATENESS
         min_count = 1 if is_always_late else min(self.kept_count, BASE_COUNT)
         count = self.kept_count + MAX_COUNT_CHANGE * error
-        self.kept_count = min(max(count, min_count), RANK_COUNT)
+        max_count = min(
+            max(self.kept_count + RESERVE_GROWTH, RANK_COUNT), RANK_COUNT + MAX_RESERVE_COUNT
+        )
+        self.kept_count = min(max(count, min_count), max_count)
