@@ -57,14 +57,21 @@ def sort_by_role(region: Path) -> list[ClusterSite]:
     )
 
 
+def list_processes(site: ClusterSite) -> list[psutil.Process]:
+    return [server := psutil.Process(site.pid), *server.children()]
+
+
 def read_counters(site: ClusterSite) -> tuple[float, ...]:
-    process = psutil.Process(site.pid)
-    cpu_ns = sum(
-        int(path.read_text().split()[0])
-        for path in Path(f"/proc/{site.pid}/task").glob("*/schedstat")
-    )
+    processes = list_processes(site)
+    rows = [
+        path.read_text().split()
+        for process in processes
+        for path in Path(f"/proc/{process.pid}/task").glob("*/schedstat")
+    ]
+    cpu_ns, wake_count = (sum(int(row[column]) for row in rows) for column in (0, 2))
     replication = request_json(site, "/v1/status")["replication"] or {"bytes_sent": 0}
-    return cpu_ns / 1e6, replication["bytes_sent"] / 1e3, process.io_counters().write_bytes / 1e3
+    written_bytes = sum(process.io_counters().write_bytes for process in processes)
+    return cpu_ns / 1e6, wake_count, replication["bytes_sent"] / 1e3, written_bytes / 1e3
 
 
 def measure_idle_costs(region: Path, duration_s: float) -> None:
@@ -78,14 +85,16 @@ def measure_idle_costs(region: Path, duration_s: float) -> None:
     before = list(map(read_counters, sites))
     time.sleep(duration_s)
     for name, site, initial in zip(names, sites, before, strict=True):
-        cpu, sent, written = (
+        cpu, wakes, sent, written = (
             (end - start) / duration_s
             for start, end in zip(initial, read_counters(site), strict=True)
         )
+        memory_bytes = sum(each.memory_full_info().pss for each in list_processes(site))
         print(
-            f"{name} ({len(site.neighbors)} neighbors): {cpu:.1f} ms of CPU/s, {sent:.1f} KB/s to "
-            f"replicas, {written:.0f} KB/s to disk, "
-            f"{psutil.Process(site.pid).memory_info().rss / 1e6:.0f} MB resident"
+            f"{name} ({len(site.neighbors)} neighbors): {cpu:.1f} ms of CPU/s, "
+            f"{wakes:.0f} wake-ups/s, {sent:.1f} KB/s to replicas, "
+            f"{written:.0f} KB/s to disk, "
+            f"{memory_bytes / 1e6:.0f} MB (PSS)"
         )
 
 

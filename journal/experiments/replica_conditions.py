@@ -1,4 +1,4 @@
-"""A site of three replicas under a slow network, a wrong clock, a slow disk or a large snapshot.
+"""A site of three replicas with a slow network or disk, a wrong clock, overload or a snapshot.
 
 Usage: python -m journal.experiments.replica_conditions CASE DIRECTORY BASE_PORT
 
@@ -19,6 +19,7 @@ from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 import numpy as np
+import psutil
 
 from splitcast.client import Client
 from splitcast.cluster.inventory import build_inventory
@@ -116,6 +117,29 @@ def measure_disk(trainer, followers, start_replica):
             problems.update(*map(list_problems, (trainer, *followers)))
             time.sleep(0.2)
         print(write_s, problems, get_json(trainer, "/v1/status")["replication"]["role"])
+
+
+def measure_overload(trainer, followers, start_replica):
+    """All replicas share one core with busy processes, each in a scheduler group of its own."""
+    cpu = max(os.sched_getaffinity(0))
+    for replica in (trainer, *followers):
+        server = psutil.Process(replica.process.pid)
+        for process in (server, *server.children()):
+            for thread in process.threads():
+                os.sched_setaffinity(thread.id, [cpu])
+    with ExitStack() as stack:
+        for count in (4, 4, 8, 16):
+            for _ in range(count):
+                command = ["taskset", "-c", str(cpu), "sh", "-c", "while :; do :; done"]
+                stack.callback(subprocess.Popen(command, start_new_session=True).kill)
+            before = get_json(trainer, "/v1/status")
+            time.sleep(25)
+            after = get_json(trainer, "/v1/status")
+            epochs = after["replication"]["epoch"] - before["replication"]["epoch"]
+            updates = after["update_count"] - before["update_count"]
+            print(
+                f"+{count} processes: {epochs} elections, {updates} updates", list_problems(trainer)
+            )
 
 
 def measure_snapshot(trainer, followers, start_replica):

@@ -1,3 +1,4 @@
+from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
 
 import pytest
@@ -41,3 +42,13 @@ def test_token_life_cycle(invoke_command, tmp_path):
 def test_invalid_token_is_not_stored(invoke_command, tmp_path, arguments):
     assert invoke_command(add_token, *arguments).exit_code != 0
     assert read_settings(tmp_path).named_tokens == {}
+
+
+def test_concurrent_commands_lose_no_token(invoke_command, tmp_path):
+    def add_named_token(name):
+        add_token.callback(tmp_path, name, rate=1, expires=None)
+
+    names = [f"partner {number}" for number in range(24)]
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(add_named_token, names))
+    assert read_settings(tmp_path).named_tokens.keys() == set(names)

@@ -103,6 +103,11 @@ def test_minority_answers_503_and_settings_replicate(tmp_path, timestamp):
         )
         assert "is a replica" in restored.stderr
 
+        run_command("site", "rotate-certificate", followers[0].directory)
+        run_command("site", "source", followers[0].directory, "feed", "--flow-column", "n")
+        run_command("site", "join", followers[1].directory, region / "region.toml")
+        for name in ("identity-next.pem", "card.toml", "sources.toml"):
+            assert len({Path(each.directory, name).read_bytes() for each in followers}) == 1
         run_command("site", "block", followers[0].directory, "b")
         wait_until_mode(trainer, "local_only")
         settings_path = Path(followers[1].directory) / "site.toml"

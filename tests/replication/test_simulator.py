@@ -5,17 +5,19 @@ import textwrap
 
 import pytest
 
-from splitcast.replication import handover, log
+from splitcast.replication import follower, handover, leader, log
 from splitcast.replication.access import AccessGrantor
-from splitcast.replication.applier import Applier
+from splitcast.replication.applier import Applier, Retention
 from splitcast.replication.core import ReplicaCore
 from splitcast.replication.follower import Follower
 from splitcast.replication.handover import Succession
 from splitcast.replication.leader import Leader
 from splitcast.replication.leases import LeaseGrantor, LeaseHolder
+from splitcast.replication.log import Log
 from splitcast.replication.node import Node
 from splitcast.replication.requests import Requests
-from splitcast.simulation.replicas.schedule import generate_schedule
+from splitcast.simulation.replicas import driver
+from splitcast.simulation.replicas.schedule import Fault, Schedule, generate_schedule
 from splitcast.simulation.replicas.simulator import run_schedule
 
 # name: (class or module, function, source text, replacement, first seed to try).
@@ -45,7 +47,7 @@ BROKEN_BUILDS = {
     ),
     "no_fencing": (Node, "receive_message", "message.epoch == self.log.vote.epoch", "True", 6),
     "no_drift_margin": (Leader, "_renew_lease", "* self._timing.drift_factor", "* 1.02", 86),
-    "minority_acknowledgment": (Leader, "_commit_entries", "get_majority_value(", "max(", 11),
+    "minority_acknowledgment": (Leader, "_get_durable_index", "get_majority_value(", "max(", 11),
     "acknowledgment_before_write": (
         Follower,
         "build_acknowledgment",
@@ -112,6 +114,22 @@ def test_schedules_keep_the_promises(first_seed):
         outcome = run_schedule(generate_schedule(seed))
         assert outcome.violation is None, seed
         assert outcome.counts["steps"] >= 2
+
+
+def test_follower_with_a_full_disk_bounds_its_memory_and_recovers(monkeypatch):
+    monkeypatch.setattr(follower, "MAX_LOG_BYTES", 4000)
+    monkeypatch.setattr(leader, "MAX_BATCH_BYTES", 20)
+    monkeypatch.setattr(driver, "Retention", lambda *_: Retention(1, 3))
+    byte_counts, put_entry = [], Log.put_entry
+
+    def observe_log(self, index, entry):
+        put_entry(self, index, entry)
+        byte_counts.append(self.byte_count if self.durable_index < index - 8 else 0)
+
+    monkeypatch.setattr(Log, "put_entry", observe_log)
+    fault = Fault("fill_disk", time=4, duration_s=20, targets_leader=True, event_count=None)
+    assert run_schedule(Schedule(0, 3, 0, (fault,), fault_end=25)).violation is None
+    assert 4000 < max(byte_counts) < 6000
 
 
 @pytest.mark.parametrize("name", BROKEN_BUILDS)

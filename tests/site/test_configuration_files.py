@@ -110,13 +110,15 @@ def test_invalid_file_is_reported_and_delays_no_other(site):
     manifest = (first / "region.toml").read_text()
     (second / "region.toml").write_text(manifest[:200])
     (second / "annotations.toml").write_text("broken = [")
+    (second / "directory.toml").mkdir()
     edit_settings(second, read_tokens=())
     site.update_files()
-    assert site.replicas[1].errors.keys() == {"region.toml", "annotations.toml"}
+    assert site.replicas[1].errors.keys() == {"region.toml", "annotations.toml", "directory.toml"}
     assert read_settings(first).read_tokens == ()
     assert not (first / "annotations.toml").exists()
 
     (second / "region.toml").unlink()
+    (second / "directory.toml").rmdir()
     (first / "annotations.toml").write_text(ANNOTATION.format("x"))
     site.update_files()
     assert not site.replicas[1].errors

@@ -139,22 +139,15 @@ class Router:
             return self._verifier.verify_header(header, permission)
         except HttpError:
             if header and not self._backend.has_current_access():  # the token may be a new one
-                raise self._build_access_error() from None
+                raise _build_access_error() from None
             raise
 
     def _require_diagnostic(self, request: Request) -> None:
-        """A replica without a majority tells its own operator why, and answers nothing else."""
+        """A replica without a majority tells why, and answers nothing else."""
+        if request.path == b"/v1/forecast":  # it has none, so the answer is a 503 with the cause
+            return
         if request.path not in DIAGNOSTIC_PATHS or self._verify_token("read", request).name:
-            raise self._build_access_error()
-
-    def _build_access_error(self) -> HttpError:
-        """Its message is public, so it has only the codes of the problems."""
-        codes = [each.code for each in self._backend.get_status().problem_details]
-        message = (
-            "this replica hears no majority of the site's replicas, so its access settings may be "
-            f"outdated; use another replica, and see `splitcast site doctor`: {', '.join(codes)}"
-        )
-        return HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
+            raise _build_access_error()
 
     def _submit_job(self, endpoint: Endpoint, request: Request) -> asyncio.Future[bytes]:
         start_job: StartJob = partial(self._backend.forward_request, request)
@@ -184,6 +177,14 @@ class Router:
             document = build_openapi_document(self.endpoints)
             self._openapi_response = encode_response(msgspec.json.encode(document))
         return self._openapi_response
+
+
+def _build_access_error() -> HttpError:
+    message = (
+        "no majority of the site's replicas is reachable, so this one's tokens may be outdated; "
+        "use another replica, and see `splitcast site doctor`"
+    )
+    return HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
 
 
 def _start_reading(

@@ -156,7 +156,7 @@ class Leader:
         for name, progress in self.followers.items():
             if is_heartbeat_due:
                 self._send_append(name, progress, [], now)
-            if entries := self._select_entries(progress, now):
+            if self._may_receive_entries(name) and (entries := self._select_entries(progress, now)):
                 self._send_append(name, progress, entries, now)
             if request := progress.acknowledgment:
                 arguments = request, progress.received_at, self.lease_expiry, now
@@ -193,15 +193,22 @@ class Leader:
         log = self._log
         if log.commit_index == log.last_index:
             return
-        durable_indexes = {name: each.durable_index for name, each in self.followers.items()}
-        durable_indexes[self._name] = log.durable_index
         # The replaced group must hold a change too, or its old disks could elect a second leader.
-        index = min(
-            get_majority_value([durable_indexes.get(voter, 0) for voter in group.list_voters()])
-            for group in (log.group, log.committed_group)
-        )
+        index = min(map(self._get_durable_index, (log.group, log.committed_group)))
         if index >= self._first_index and index > log.commit_index:
-            log.commit_entries(int(index))
+            log.commit_entries(index)
+
+    def _get_durable_index(self, group: Group) -> int:
+        """Return the last index that a majority of `group` has written."""
+        durable_indexes = {name: each.durable_index for name, each in self.followers.items()}
+        durable_indexes[self._name] = self._log.durable_index
+        voters = group.list_voters()
+        return int(get_majority_value([durable_indexes.get(voter, 0) for voter in voters]))
+
+    def _may_receive_entries(self, name: str) -> bool:
+        """A replica that alone had its removal would neither campaign nor vote for another."""
+        log = self._log
+        return name in log.group.members or self._get_durable_index(log.group) >= log.group_index
 
     def _admit_voters(self) -> None:
         group = self._log.group

@@ -47,11 +47,11 @@ class Checker:
             self.expected_members[name] = is_member
 
     def record_conflicts(self, conflicts: Conflicts) -> None:
-        """A revocation, a block and an annotation's addition may never be among them."""
+        """Of the changes that must hold, only a grant and an unblocking may be among them."""
         for key in conflicts.keys:
             is_added = conflicts.orphan.items[key].value is not None
             prefix = GRANT_PREFIX if is_added else BLOCK_PREFIX
-            if not (key == "counter" or key.startswith(prefix)):
+            if self.expected_keys.get(key) == is_added and not key.startswith(prefix):
                 raise ReplicationViolationError(f"the merge does not repeat the change of {key}")
         if self.merge_deadline is not None:
             self._reported_keys.update(conflicts.keys)

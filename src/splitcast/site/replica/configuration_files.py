@@ -60,7 +60,7 @@ def write_origins(directory: Path, origins: dict[str, Origin]) -> None:
 def read_unedited_origins(directory: Path) -> dict[str, Origin]:
     origins = {}
     for name in documents.list_shared_files(directory):
-        with suppress(InputError):
+        with suppress(InputError, OSError):
             origins[name] = Origin(documents.read_values(directory, name))
     return origins
 
@@ -117,10 +117,21 @@ class ConfigurationFiles:
 
     def update_files(self, configuration: Configuration) -> None:
         committed = documents.group_by_file(configuration.items)
-        names = {*committed, *self._origins, *documents.list_shared_files(self._directory)}
+        names = {
+            *committed,
+            *self._origins,
+            *self.errors,
+            *documents.list_shared_files(self._directory),
+        }
         # A new neighbor's approval precedes the manifest that lists it.
         for name in sorted(names, key=lambda name: (name != SETTINGS_FILE, name)):
-            if self._checked.get(name) != (self._read_content(name), committed.get(name, {})):
+            try:
+                content = self._read_content(name)
+            except OSError as error:
+                self.errors[name] = f"cannot read {self._directory / name}: {error.strerror}"
+                self._checked.pop(name, None)
+                continue
+            if self._checked.get(name) != (content, committed.get(name, {})):
                 configuration = self._update_file(name, configuration)
                 committed = documents.group_by_file(configuration.items)
 

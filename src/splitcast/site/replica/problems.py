@@ -57,7 +57,7 @@ def describe_replicas(
     members = describe_members(node, now)
     role: Role = "trainer" if node.leader and node.leader.is_ready else "unreachable"
     if node.log.vote.is_removed:
-        role = "removed"
+        role, members = "removed", {}
     elif not node.leader and node.is_promised(now):
         role = "follower" if node.follower and node.follower.has_caught_up else "catching_up"
         if trainer_view and trainer_view.epoch == node.log.vote.epoch:
@@ -129,7 +129,9 @@ def list_local_problems(
         message = f"replica {name} could not transfer a copy of the stores: {transfer_failure[1]}"
         remedy = "the trainer and the receiver each need room for a second copy of state/"
         yield Problem("replica_transfer_failed", "warning", message, remedy, name)
-    if causes := list(filter(None, [configuration.error, *configuration.files.errors.values()])):
+    if causes := list(
+        filter(None, [configuration.error, *configuration.files.errors.copy().values()])
+    ):
         message = f"the files of replica {name} differ from the site's: {'; '.join(causes)}"
         yield Problem("replica_files_differ", "warning", message, "correct the cause", name)
     if names := configuration.rejected_names:
