@@ -129,7 +129,7 @@ def test_follower_with_a_full_disk_bounds_its_memory_and_recovers(monkeypatch):
     monkeypatch.setattr(Log, "put_entry", observe_log)
     fault = Fault("fill_disk", time=4, duration_s=20, targets_leader=True, event_count=None)
     assert run_schedule(Schedule(0, 3, 0, (fault,), fault_end=25)).violation is None
-    assert 4000 < max(byte_counts) < 6000
+    assert 3000 < max(byte_counts) < 5000
 
 
 @pytest.mark.parametrize("name", BROKEN_BUILDS)

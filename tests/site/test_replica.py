@@ -51,7 +51,9 @@ async def start_replica(directory, stack):
     checkpoints = stack.enter_context(closing(CheckpointStore(directory / "state")))
     readings = stack.enter_context(closing(ReadingStore(directory / "state", 60)))
     records, settings = (SharedRecord(), SharedRecord()), read_replica_settings(directory)
-    replica = Replica(configuration, settings, server_channel, records, read_monotonic(), list)
+    replica = Replica(
+        configuration, settings, server_channel, records, read_monotonic(), list, bool
+    )
     engine = SimpleNamespace(get_pending_fallback=lambda: FALLBACK)
     runtime = SimpleNamespace(engine=engine, stop_training=list)
     access, waited = StoreAccess(checkpoints, readings), threading.Event()

@@ -6,12 +6,13 @@ from splitcast.replication.messages import Fault
 from splitcast.replication.timing import Timing
 
 SLOW_WRITE_S = 0.5
-APPLY_TIMEOUT_S = 10.0
+# A worker that waits for a CPU gets this long, since its successor's machine may be as busy.
+STARVATION_TIMEOUT_S = 30.0
 FAULT_RETENTION_S = 10.0  # an intermittent fault counts as present for this long
 
 
 class Health:
-    """The driver sets `wall_offset` and `has_disk_error`, and calls `observe_worker`."""
+    """The driver sets `wall_offset` and `has_disk_error`, and reports on the worker."""
 
     def __init__(self, timing: Timing) -> None:
         self.wall_offset = 0.0  # the wall clock minus the monotonic clock
@@ -20,7 +21,7 @@ class Health:
         self.write_time = math.inf  # at which the log write in progress began
         self.apply_time = math.inf  # likewise for the entries that the worker is applying
         self._timeout_s = timing.progress_timeout_s
-        self._worker_time = -math.inf
+        self._worker_time = self._starvation_time = -math.inf
         self._slow_write_time = self._stall_end_time = -math.inf
         self.corruption_time = -math.inf  # at which a store was last known to be corrupt
 
@@ -30,6 +31,10 @@ class Health:
             self._stall_end_time = time
         self._worker_time = max(self._worker_time, time)
 
+    def observe_starvation(self, now: float) -> None:
+        """The silent worker is not hung: it waits for a CPU."""
+        self._starvation_time = now
+
     def end_write(self, now: float) -> None:
         if now - self.write_time > SLOW_WRITE_S:
             self._slow_write_time = now
@@ -37,7 +42,8 @@ class Health:
 
     def get_stall_time(self) -> float:
         """Return when the worker counts as stalled, unless it is observed before."""
-        return self._worker_time + self._timeout_s
+        waiting_end = max(self._worker_time, self._starvation_time) + self._timeout_s
+        return min(waiting_end, self._worker_time + STARVATION_TIMEOUT_S)
 
     def get_present_fault(self, now: float) -> Fault | None:
         """Return why a leader must hand over now."""
@@ -47,7 +53,7 @@ class Health:
             return "slow_disk"
         if self.needs_repair:
             return "store_corrupt"
-        if now >= self.get_stall_time() or now - self.apply_time > APPLY_TIMEOUT_S:
+        if now >= self.get_stall_time() or now - self.apply_time > STARVATION_TIMEOUT_S:
             return "worker_stalled"
         return None
 

@@ -144,7 +144,13 @@ class SiteServer(ServerInterface):
             started_at = -math.inf if self.worker_started.is_set() else self._start_time
             records = self._supervisor.publication_record, self._supervisor.lease_record
             self.replica = Replica(
-                self.configuration, settings, self.channel, records, started_at, self._apply_access
+                self.configuration,
+                settings,
+                self.channel,
+                records,
+                started_at,
+                self._apply_access,
+                self._supervisor.is_worker_starved,
             )
             self.channel.add_target(self.replica)
             self.replica.start_threads(partial(start_thread, self._stop_after_failure))

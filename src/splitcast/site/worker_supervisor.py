@@ -22,6 +22,8 @@ STOP_TIMEOUT_S = 2.0
 CHECK_PERIOD_S = 2.0  # a worker publishes at least once a second
 RECHECK_PERIOD_S = 0.25
 MAX_BLOCKED_CHECK_COUNT = 3
+MAX_STARVED_CPU_SHARE = 0.25
+MAX_SAMPLE_AGE_S = 2.0
 MAX_SILENT_CPU_S = 120.0  # a start with 5,000 detectors takes up to 41 s
 
 logger = logging.getLogger(__name__)
@@ -49,6 +51,7 @@ class WorkerSupervisor:
         worker_socket.close()
         self._seen_version = self._blocked_count = 0
         self._silence_cpu_s: float | None = None
+        self._runnable_sample: tuple[float, float] | None = None  # the time and the CPU time
 
     async def wait_for_exit(self, channel: Channel) -> int:
         """Connect `channel` to the present worker, and return its exit status once it is reaped."""
@@ -81,7 +84,8 @@ class WorkerSupervisor:
         if version != self._seen_version or self.pid is None:
             self._seen_version, self._blocked_count, self._silence_cpu_s = version, 0, None
         else:
-            is_waiting, cpu_s = _inspect_process(self.pid)
+            states, cpu_s = _inspect_process(self.pid)
+            is_waiting = not states.isdisjoint((b"R", b"D"))
             self._blocked_count = (
                 0 if is_waiting or channel.is_answering else self._blocked_count + 1
             )
@@ -96,6 +100,15 @@ class WorkerSupervisor:
                 self._send_signal(signal.SIGKILL)
                 self._blocked_count = 0
         channel.loop.call_later(delay_s, self.check_progress, channel)
+
+    def is_worker_starved(self) -> bool:
+        """Return whether it was runnable at the last call too, and has hardly run since."""
+        states, cpu_s = _inspect_process(self.pid) if self.pid else (set(), 0.0)
+        now, previous = read_monotonic(), self._runnable_sample
+        self._runnable_sample = (now, cpu_s) if b"R" in states else None
+        if not (previous and self._runnable_sample) or now - previous[0] > MAX_SAMPLE_AGE_S:
+            return False
+        return cpu_s - previous[1] < MAX_STARVED_CPU_SHARE * (now - previous[0])
 
     async def stop_worker(self) -> None:
         """Call it after cancelling the tasks that wait for the worker."""
@@ -135,13 +148,13 @@ class WorkerSupervisor:
         return 0
 
 
-def _inspect_process(pid: int) -> tuple[bool, float]:
-    """Return whether a thread is runnable or waits for the disk, and the CPU time of all."""
-    is_waiting, tick_count = False, 0
+def _inspect_process(pid: int) -> tuple[set[bytes], float]:
+    """Return the threads' states (R: runnable; D: waits for the disk), and the CPU time of all."""
+    states, tick_count = set(), 0
     with suppress(OSError):  # a thread has ended
         for path in Path(f"/proc/{pid}/task").iterdir():
             fields = (path / "stat").read_bytes().rpartition(b")")[2].split()
-            is_waiting |= fields[0] in (b"R", b"D")
+            states.add(fields[0])
             tick_count += int(fields[11]) + int(fields[12])
-        return is_waiting, tick_count / os.sysconf("SC_CLK_TCK")
-    return True, 0.0
+        return states, tick_count / os.sysconf("SC_CLK_TCK")
+    return {b"R"}, 0.0

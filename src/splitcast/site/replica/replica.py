@@ -73,6 +73,7 @@ class Replica:
         records: tuple[SharedRecord, SharedRecord],
         started_at: float,
         on_settings: Callable[[], object],
+        is_worker_starved: Callable[[], bool],
     ) -> None:
         """`records` are the worker's publication and the trainer lease.
 
@@ -98,6 +99,7 @@ class Replica:
             self._snapshots,
             channel,
             records[0],
+            is_worker_starved,
             self._observe_ready,
             is_serving=started_at == -inf,
         )

@@ -37,6 +37,8 @@ from splitcast.transport.system_clock import read_monotonic
 COMMAND_TIMEOUT_S = 10.0
 ELECTION_TIMEOUT_S = 2.0  # without a trainer for this long, a command fails at once
 MAX_HOLD_S = 1.0  # for which requests wait for a lease, before they get 503
+MIN_INSPECTED_SILENCE_S = 1.0  # of a trainer's worker, which may be hung or may wait for a CPU
+INSPECTION_PERIOD_S = 0.25
 NO_MAJORITY_MESSAGE = "no majority of the site's replicas is reachable"
 
 logger = logging.getLogger(__name__)
@@ -83,6 +85,7 @@ class ReplicaService:
         snapshots: SnapshotTransfer,
         channel: Channel,
         worker_record: SharedRecord,
+        is_worker_starved: Callable[[], bool],
         on_ready: Callable[[Ready], object],
         is_serving: bool,
     ) -> None:
@@ -102,6 +105,7 @@ class ReplicaService:
         self._channel = channel
         self._worker_record, self._worker_version = worker_record, 0
         self._worker_number = 0
+        self._is_worker_starved, self._inspection_time = is_worker_starved, math.inf
         self._on_ready = on_ready
         self._has_disk_error = False
         self._timer: asyncio.TimerHandle | None = None
@@ -184,6 +188,11 @@ class ReplicaService:
         if (version := self._worker_record.version[0]) != self._worker_version:
             self._worker_version = version
             health.observe_worker(now)
+            self._inspection_time = now + MIN_INSPECTED_SILENCE_S
+        elif now >= self._inspection_time and self.node.leader:
+            self._inspection_time = now + INSPECTION_PERIOD_S
+            if self._is_worker_starved():
+                health.observe_starvation(now)
 
     def _perform_ready(self, ready: Ready, now: float) -> None:
         self._on_ready(ready)
