@@ -6,12 +6,14 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from splitcast.engine.checkpoint import PendingStep, Provenance, SavedState, pack_arrays
 from splitcast.errors import CorruptStoreError, StorageError, StoreRemovedError
 from splitcast.storage import checkpoints
 from splitcast.storage.checkpoints import CheckpointStore, initialize_checkpoints
+from splitcast.storage.checksums import compute_checksum
 from splitcast.storage.step_log import LOG_FILE, LOG_MARKER_FILE, LOG_SIZE, PAGE_SIZE
 from tests.support.corruption import build_step
 
@@ -93,6 +95,7 @@ def test_power_loss_during_a_log_write_keeps_the_previous_step(tmp_path):
         previous, previous_marker = log_path.read_bytes(), marker_path.read_bytes()
         store.save(build_step(5))
     current, generator = log_path.read_bytes(), random.Random(0)
+    previous = previous.ljust(len(current), b"\0")
     for written_share in (0, 0.1, 0.5, 0.9, 0.98, 1) * 3:
         content = b"".join(
             (current if generator.random() < written_share else previous)[start : start + 512]
@@ -111,8 +114,8 @@ def test_damaged_log_is_reported_until_its_marker_is_deleted(tmp_path, damage):
             previous = log_path.read_bytes() if step > 2 else b""
             store.save(build_step(step))
     content = bytearray(log_path.read_bytes())
-    last_index = next(index for index in range(len(content)) if content[index] != previous[index])
-    content[last_index + 500] ^= 1
+    last_index = len(previous)
+    content[last_index + 50] ^= 1
     log_path.write_bytes({"bit": content, "old copy": previous}.get(damage, content[:last_index]))
     if damage == "deletion":
         log_path.unlink()
@@ -172,3 +175,37 @@ def test_step_without_an_update_writes_one_page_and_has_its_own_audit_record(tmp
     with closing(CheckpointStore(tmp_path)) as store:
         assert store.load().checkpoint == shed_steps[-1].checkpoint
         assert [record.step for record in store.read_audit_records()] == [10, 20, 21, 22]
+
+
+def test_arrays_that_change_size_or_rest_are_restored_bit_for_bit(tmp_path):
+    generator = np.random.default_rng(0)
+    arrays = {"weights": np.zeros(3000, np.float32), "resting": np.zeros(2000, np.float32)}
+    with closing(CheckpointStore(tmp_path, max_logged_steps=7)) as store:
+        for step in range(1, 20):
+            size = 3000 if step < 12 else 1500
+            arrays["weights"] = generator.integers(0, 2**32, size, np.uint32).view(np.float32)
+            arrays["resting"] += step % 3 == 0
+            checkpoint = replace(build_step(step).checkpoint, model_state=pack_arrays(arrays))
+            store.save(replace(build_step(step), checkpoint=checkpoint))
+            assert store.load().checkpoint == checkpoint
+
+
+def test_log_of_version_1_is_read_and_continued(tmp_path):
+    """Its two slots are written in turn, and each has all records since the base."""
+    log = checkpoints.StepLog(tmp_path / "checkpoints")
+    with closing(CheckpointStore(tmp_path)) as store:
+        for step in (1, 2, 3):
+            store.save(build_step(step))
+        entries = log.read_entries(store._saved.base)
+    slots, records = {}, {}
+    for entry in entries:
+        weights = build_step(entry.number + 1).checkpoint.model_state["weights"]
+        records |= entry.records | {b"model:weights": weights.data}
+        payload = msgpack.encode((1, entry.base, entry.number, records))
+        slots[entry.number % 2] = (
+            compute_checksum(payload) + len(payload).to_bytes(4, "little") + payload
+        )
+    log.path.write_bytes(b"".join(slots[index].ljust(256 << 10, b"\0") for index in (0, 1)))
+    assert read_saved_steps(tmp_path) == 3
+    save_steps(tmp_path, [4, 5, 6])
+    assert read_saved_steps(tmp_path) == 6

@@ -20,7 +20,8 @@ model.site_model:SiteModel.encode_batch,train_batch,_backpropagate_returned,crea
 model.batches:BatchCache.get_batch,_add_batches model.optimizer:Optimizer.apply_gradient
 model.online_member:OnlineMember.backpropagate_labels
 archive.recorder:ForecastRecorder.write_pending
-storage.checkpoints:CheckpointStore.save,_write_database storage.step_log:StepLog.write_entry"""
+storage.checkpoints:CheckpointStore.save,_write_database storage.step_log:StepLog.append_entry
+storage.deltas:DeltaCoder.encode_delta"""
 totals, counts = Counter(), Counter()
 
 

@@ -62,11 +62,21 @@ class SavedState(Struct, frozen=True):
     checkpoint: Checkpoint | None = None
 
 
-def pack_arrays(arrays: dict[str, NDArray[Any]]) -> dict[str, PackedArray]:
-    return {
-        name: PackedArray(array.dtype.str, array.shape, array.tobytes())
-        for name, array in arrays.items()
-    }
+def pack_arrays(
+    arrays: dict[str, NDArray[Any]], previous: dict[str, PackedArray] | None = None
+) -> dict[str, PackedArray]:
+    """An array that `previous` holds is not copied, and keeps that object."""
+    packed = {}
+    for name, array in arrays.items():
+        known, dtype = previous and previous.get(name), array.dtype.str
+        if not (
+            known
+            and (known.dtype, known.shape) == (dtype, array.shape)
+            and known.data.startswith(np.ascontiguousarray(array).data)
+        ):
+            known = PackedArray(dtype, array.shape, array.tobytes())
+        packed[name] = known
+    return packed
 
 
 def unpack_arrays(arrays: dict[str, PackedArray]) -> dict[str, NDArray[Any]]:

@@ -358,12 +358,14 @@ class Engine:
             for message in messages:
                 counts[message.kind] += 1
                 messages_sent.append((neighbor_id, message.kind, message.step))
+        state = previous.model_state
+        state = pack_arrays(self.model.get_state(), state) if is_update else state
         checkpoint = Checkpoint(
             step=step,
             update_count=previous.update_count + is_update,
             shed_count=previous.shed_count + (not is_update),
             model_id=previous.model_id,
-            model_state=pack_arrays(self.model.get_state()) if is_update else previous.model_state,
+            model_state=state,
             region_time=self.clock.get_time(now.monotonic),
             wall_time=now.wall,
             last_gradient_steps=previous.last_gradient_steps | dict(training.gradients_applied),

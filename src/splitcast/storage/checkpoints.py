@@ -1,8 +1,9 @@
 """The last saved step and a bounded audit log, written in one durable transaction (P1).
 
 Each model array has its own key, so that a step rewrites only the arrays that it changed. Most
-steps write their records to the step log, which takes precedence over LMDB. They move to LMDB when
-they no longer fit there, and at the first save of a process or after a failure.
+steps append their records to the step log, large arrays as deltas. The log takes precedence over
+LMDB. The records move to LMDB when it is full, and at the first save of a process or after a
+failure.
 """
 
 import secrets
@@ -27,8 +28,9 @@ from splitcast.engine.checkpoint import (
 )
 from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.storage.checksums import add_checksum, compute_checksum, verify_checksum
+from splitcast.storage.deltas import DeltaCoder, has_delta
 from splitcast.storage.environment import Environment
-from splitcast.storage.step_log import BASE_SIZE, MAX_ENTRY_COUNT, StepLog
+from splitcast.storage.step_log import BASE_SIZE, FORMAT_VERSION, MAX_ENTRY_COUNT, LogEntry, StepLog
 
 CHECKPOINT_FORMAT_VERSION = 2  # version 1 has no steps without an update
 AUDIT_RECORD_LIMIT = 3600
@@ -55,6 +57,7 @@ class _Saved(NamedTuple):
     base: bytes
     number: int  # of steps in the log
     logged_records: dict[bytes, bytes]
+    coders: dict[bytes, DeltaCoder]  # of the arrays that the log has deltas of
 
 
 class CheckpointStore:
@@ -69,7 +72,7 @@ class CheckpointStore:
 
     def load(self) -> SavedState:
         with self.environment.begin_read() as transaction:
-            logged = self._read_log(transaction)
+            logged = self._read_log(transaction, with_arrays=True)
             if (value := logged.get(STATE_KEY) or transaction.get(STATE_KEY)) is None:
                 if transaction.id() > 0:
                     raise CorruptStoreError(f"store {self.directory} is corrupt: no saved state")
@@ -140,15 +143,21 @@ class CheckpointStore:
         # A failed commit may or may not have been stored, so the next one writes every array.
         saved, self._saved = self._saved, None
         records: dict[bytes, bytes] = {}
-        logged = saved.logged_records if saved else {}
+        logged, coders = (saved.logged_records, saved.coders) if saved else ({}, {})
         arrays = state.checkpoint.model_state if state.checkpoint else {}
-        checksums = {}
+        checksums, deltas = {}, {}
         for name, array in arrays.items():
-            if saved and array == saved.arrays.get(name):
+            previous, key = saved.arrays.get(name) if saved else None, ARRAY_PREFIX + name.encode()
+            if saved and array == previous:
                 checksums[name] = saved.checksums[name]
+                continue
+            checksums[name] = replace(array, data=compute_checksum(array.data))
+            if previous and has_delta(previous.data, array.data):
+                coder = coders[key] = coders.get(key) or DeltaCoder(previous.data)
+                logged[key], deltas[key] = array.data, coder.encode_delta(array.data)
             else:
-                checksums[name] = replace(array, data=compute_checksum(array.data))
-                records[ARRAY_PREFIX + name.encode()] = array.data
+                records[key] = array.data
+                coders.pop(key, None)
         if state.checkpoint:
             state = replace(state, checkpoint=replace(state.checkpoint, model_state=checksums))
         records[STATE_KEY] = _encode_value(state)
@@ -160,21 +169,22 @@ class CheckpointStore:
         self._commit_clock = self._commit_clock[0], time.monotonic()
         try:
             logged |= records
-            number = saved.number + 1 if saved else 0
-            if saved and number <= self._max_logged_steps and self._log.can_write(number, records):
-                base = saved.base
-                self._log.write_entry(base, number, records)
+            base, number = (saved.base, saved.number + 1) if saved else (b"", 0)
+            entry = LogEntry(FORMAT_VERSION, base, number, records, deltas)
+            if 0 < number <= self._max_logged_steps and self._log.append_entry(entry):
                 self.environment.check_data_path()
             else:
-                base, number, logged = self._write_database(logged, saved is None), 0, {}
+                base, number = self._write_database(logged, saved is None), 0
+                logged, coders = {}, {}
         finally:
             self._commit_clock = self.get_commit_time_s(), None
-        self._saved = _Saved(arrays, checksums, base, number, logged)
+        self._saved = _Saved(arrays, checksums, base, number, logged, coders)
 
     def _write_database(self, records: dict[bytes, bytes], is_log_unknown: bool) -> bytes:
         """Return the new base, which no entry of the log has."""
         base = secrets.token_bytes(BASE_SIZE)
         with self.environment.begin_write() as transaction:
+            # The caller has all arrays among its records then.
             logged = self._read_log(transaction) if is_log_unknown else {}
             for key, value in (logged | records | {BASE_KEY: add_checksum(base)}).items():
                 transaction.put(key, value)
@@ -182,10 +192,24 @@ class CheckpointStore:
                 _delete_old_audit_records(transaction, int.from_bytes(max(audit_keys)[-8:], "big"))
         return base
 
-    def _read_log(self, transaction: lmdb.Transaction) -> dict[bytes, bytes]:
+    def _read_log(
+        self, transaction: lmdb.Transaction, with_arrays: bool = False
+    ) -> dict[bytes, bytes]:
+        """Return the newest value of each logged key. An array is right only `with_arrays`."""
         if (value := transaction.get(BASE_KEY)) is None:
             return {}
-        return self._log.read_records(bytes(verify_checksum(value, self.directory)))
+        records: dict[bytes, bytes] = {}
+        coders: dict[bytes, DeltaCoder] = {}
+        for entry in self._log.read_entries(bytes(verify_checksum(value, self.directory))):
+            records |= entry.records
+            coders = {key: coder for key, coder in coders.items() if key not in entry.records}
+            for key, delta in entry.deltas.items() if with_arrays else ():
+                previous = records.get(key) or bytes(transaction.get(key) or b"")
+                if len(previous) != 4 * len(delta[0]):
+                    raise CorruptStoreError(f"store {self.directory} is corrupt: size of {key!r}")
+                coder = coders[key] = coders.get(key) or DeltaCoder(previous)
+                records[key] = coder.decode_delta(delta)
+        return records
 
     def _decode_value(self, value: bytes | memoryview, record_type: type[Record]) -> Record:
         payload = verify_checksum(value, self.directory)

@@ -5,7 +5,6 @@ import socket
 import ssl
 from collections import deque
 from collections.abc import Callable, Iterable
-from itertools import compress
 from pathlib import Path
 from typing import Literal, TypeVar, cast
 
@@ -15,6 +14,7 @@ from msgspec.structs import replace
 from splitcast.errors import InputError
 from splitcast.region.replica_settings import REPLICATION_IDENTITY_FILE, ReplicaSettings
 from splitcast.replication.messages import Append, Entry, Message
+from splitcast.storage.deltas import PartsCoder
 from splitcast.transport.identity import VERIFY_NO_CHECK_TIME
 
 WIRE_VERSION = 2
@@ -48,8 +48,7 @@ class Link(asyncio.Protocol):
         self._state_changed = asyncio.Event()
         self._error: Exception | None = None
         self._is_writable = True
-        # The last checkpoint on this connection. The next is a mask, and the parts that changed.
-        self._checkpoint: tuple[bytes, ...] = ()
+        self._parts = PartsCoder()  # of the checkpoints on this connection
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -154,20 +153,14 @@ class Link(asyncio.Protocol):
     def _omit_parts(self, entry: Entry) -> Entry:
         if entry.step is None:
             return entry
-        previous, self._checkpoint = dict(enumerate(self._checkpoint)), entry.step.checkpoint
-        is_new = [part != previous.get(index) for index, part in enumerate(self._checkpoint)]
-        parts = bytes(is_new), *compress(self._checkpoint, is_new)
+        parts = self._parts.encode_parts(entry.step.checkpoint)
         return replace(entry, step=replace(entry.step, checkpoint=parts))
 
     def _restore_parts(self, entry: Entry) -> Entry:
         if entry.step is None:
             return entry
-        parts = iter(entry.step.checkpoint)
-        self._checkpoint = tuple(
-            next(parts) if is_new else self._checkpoint[index]
-            for index, is_new in enumerate(next(parts))
-        )
-        return replace(entry, step=replace(entry.step, checkpoint=self._checkpoint))
+        parts = self._parts.decode_parts(entry.step.checkpoint)
+        return replace(entry, step=replace(entry.step, checkpoint=parts))
 
 
 def open_replication_listener(host: str, port: int) -> socket.socket:
