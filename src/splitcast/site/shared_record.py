@@ -5,6 +5,7 @@ any point thus leaves the previous record intact. The reader takes no lock: a ch
 with the version, rejects a slot that was being overwritten, on any memory model.
 """
 
+import ctypes
 import mmap
 import os
 import struct
@@ -20,7 +21,10 @@ class SharedRecord:
     def __init__(self, descriptor: int | None = None) -> None:
         """Create an empty record, or map the one that another process has passed."""
         if descriptor is None:
-            descriptor = os.memfd_create("splitcast")
+            # Python lacks `os.memfd_create` if it was built for an old C library, as conda's is.
+            libc = ctypes.CDLL(None, use_errno=True)
+            if (descriptor := libc.memfd_create(b"splitcast", 0)) < 0:
+                raise OSError(ctypes.get_errno(), "memfd_create failed")
             os.ftruncate(descriptor, VERSION_BYTES + 2 * SLOT_BYTES)
         self.descriptor = descriptor
         self._memory = mmap.mmap(descriptor, 0)
