@@ -1,7 +1,11 @@
+import csv
+import io
+import json
+
 import numpy as np
 import pytest
 
-from splitcast.api import archive_endpoints
+from splitcast.api import archive_csv, archive_endpoints
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
 from tests.support.api import DETECTOR_IDS, OPERATOR_TOKEN, READ_TOKEN, encode_request
 from tests.support.archive import ArchivingSite
@@ -24,6 +28,12 @@ def get_json(api, target, token=READ_TOKEN, status=200):
     response = api.send_request(encode_request(target, token=token))
     assert response.status == status, response.body
     return response.parse_json()
+
+
+def get_rows(api, target):
+    response = api.send_request(encode_request(f"{target}&format=csv", token=OPERATOR_TOKEN))
+    assert response.status == 200, response.body
+    return list(csv.DictReader(io.StringIO(response.body.decode(), newline="")))
 
 
 def list_times(page):
@@ -69,6 +79,7 @@ def test_archive_pages_cover_every_origin_once(api, monkeypatch, limit, value):
         ("archive?include=actual", "include"),
         ("series?detector=a&start=2020-01-01", "intervals apart"),
         ("gain?format=pdf", "format"),
+        ("series?detector=a&units=display", "needs format=csv"),
     ],
 )
 def test_invalid_query_names_its_cause(api, target, cause):
@@ -95,6 +106,71 @@ def test_series_omits_a_suspect_reading_and_names_its_span(api, site):
     series = get_json(api, "/v1/series?detector=a", OPERATOR_TOKEN)
     assert series["suspect_spans"] == [[ORIGIN - 180, ORIGIN - 120, "spike"]]
     assert series["actual"][-1] == [ORIGIN, 3.5]
+
+
+def test_archive_names_the_periods_that_it_lacks(api, monkeypatch):
+    expected = [
+        ["2024-01-08T04:00:00Z", "2024-01-08T04:11:00Z"],
+        ["2024-01-08T04:12:00Z", "2024-01-08T07:29:00Z"],
+    ]
+    target = "/v1/archive?start=2024-01-08T03:59:30"
+    assert get_json(api, target)["missing_periods"] == expected
+    assert get_json(api, f"/v1/archive?start={ORIGIN - 120}")["missing_periods"] == []
+    api.backend.status.origin += 60  # its forecast is not written yet
+    assert get_json(api, f"/v1/archive?start={ORIGIN}")["missing_periods"] == []
+    monkeypatch.setattr(archive_endpoints, "MAX_ORIGIN_COUNT", 1)
+    assert get_json(api, target)["missing_periods"] == expected
+
+
+def test_archive_csv_has_every_row_of_its_range_or_is_refused(api, monkeypatch):
+    monkeypatch.setattr(archive_endpoints, "MAX_ORIGIN_COUNT", 1)
+    target = "/v1/archive?start=2024-01-08&include=typical,speed"
+    rows = get_rows(api, target)
+    assert [row["detector_id"] for row in rows] == [*DETECTOR_IDS] * 4
+    expected = {"origin": "2024-01-08T07:31:00Z", "step": "100", "neighbor_steps": "s2=99"}
+    expected |= {"forecast_15": "1.23", "forecast_60": "", "typical_30": "1", "speed_15": ""}
+    assert rows[-1].items() >= (expected | {"unit": "vehicles/interval"}).items()
+    row = get_rows(api, f"{target}&units=display")[0]
+    assert (row["forecast_15"], row["typical_30"], row["unit"]) == ("73.8", "60", "veh/h")
+    monkeypatch.setattr(archive_csv, "MAX_ARCHIVE_ROW_COUNT", 7)
+    error = get_json(api, f"{target}&format=csv", status=400)["error"]
+    assert "end=2024-01-08T07:30:00Z" in error
+
+
+def test_series_csv_puts_forecasts_beside_their_measurement_and_keeps_text(api, site):
+    name, note = "=HYPERLINK(1)", '@SUM(1), "süd"\r\n-2'
+    directory = api.backend.configuration.directory
+    write_detector_details(directory, {"a": DetectorDetails(name)}, DETECTOR_IDS)
+    site.record_forecast(ORIGIN - 900, [3, 4, 5])
+    closure = {"kind": "closure", "detectors": ["a"], "note": note}
+    body = json.dumps(closure | {"start": "2024-01-08T07:30", "end": "2024-01-08T07:31"}).encode()
+    response = api.send_request(encode_request("/v1/annotations", "POST", OPERATOR_TOKEN, body))
+    assert response.status == 200, response.body
+    target = f"/v1/series?detector=a&start={ORIGIN - 60}"
+    before, row = get_rows(api, f"{target}&end={ORIGIN + 60}&units=display")
+    assert row == {
+        "timestamp": "2024-01-08T07:31:00Z",
+        "local_time": "2024-01-08 07:31:00",
+        "detector_id": "a",
+        "name": f"'{name}",
+        **{"actual": "192", "forecast_15": "180", "forecast_30": "", "forecast_60": ""},
+        **{"unit": "veh/h", "suspect": "", "annotation": "closure", "note": f"'{note}"},
+    }
+    assert (before["actual"], before["note"]) == ("150", "")
+    last = get_rows(api, target)[-1]
+    assert (last["timestamp"], last["forecast_60"]) == ("2024-01-08T08:16:00Z", "5")
+
+
+def test_flagged_detector_has_the_end_of_its_normal_readings(api, site):
+    flows = np.random.default_rng(0).poisson(30, (600, 3)).astype(float)
+    flows[200:, 0], flows[540:, 1] = np.nan, 31.5
+    site.add_readings(ORIGIN - 600 * 60, flows)
+    api.backend.status.origin += 1200  # after the readings of the fixture
+    flows = np.random.default_rng(1).poisson(30, (25, 3)).astype(float)
+    flows[:, 0], flows[:, 1] = np.nan, 31.5
+    site.add_readings(ORIGIN - 300, flows)
+    expected = {"stale": {"a": "2024-01-08T07:31:00Z"}, "stuck": {"b": "2024-01-08T06:31:00Z"}}
+    assert get_json(api, "/v1/detectors")["flagged_since"] == expected
 
 
 def test_detectors_have_the_operators_details(api):

@@ -1,7 +1,5 @@
 import re
-from dataclasses import replace
 
-import msgspec
 import numpy as np
 import pytest
 from playwright.sync_api import expect
@@ -10,49 +8,12 @@ from splitcast.api import static_files
 from splitcast.api.server import ApiServer
 from splitcast.problems import Problem
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
-from splitcast.region.manifest import Link
 from tests.support.api import DETECTOR_IDS, OPERATOR_TOKEN, READ_TOKEN, WRITE_TOKEN, build_forecast
-from tests.support.archive import ArchivingSite
 from tests.support.browser import open_page
 from tests.support.cluster import wait_until
+from tests.support.dashboard import MARKUP, ORIGIN, hover_chart, prepare_site
 from tests.support.firefox import open_firefox_page
 from tests.support.proxy import run_proxy
-
-ORIGIN = 1_704_699_060  # 08:31 in Amsterdam
-MARKUP = '<b>"süd"</b> &amp; 100%,+#'
-
-
-def prepare_site(api):
-    """Detector b is forecast at 40% of typical; its earlier forecasts were 40 vehicles a minute."""
-    backend = api.backend
-    manifest = backend.configuration.manifest
-    manifest = msgspec.structs.replace(
-        manifest,
-        parameters=msgspec.structs.replace(manifest.parameters, time_zone="Europe/Amsterdam"),
-        coordinates={key: (52, 5 + index / 100) for index, key in enumerate(DETECTOR_IDS)},
-        links=(Link("a", "b", 700),),
-    )
-    backend.configuration = replace(backend.configuration, manifest=manifest)
-    details = {"b": DetectorDetails("Ring north", 2, 4000.0)}
-    write_detector_details(backend.configuration.directory, details, DETECTOR_IDS)
-    site = ArchivingSite(backend.configuration, backend.history)
-    site.add_readings(ORIGIN - 3600, np.tile([17, 19, 18, 16, 20], 12))
-    for minute in range(-30, 0):
-        flags = {"stuck": ["b"]} if minute < -10 else {}
-        site.record_forecast(ORIGIN + 60 * minute, 40, write=minute == -1, detector_flags=flags)
-    site.recorder.close_store()
-    values = np.float32([[21, 21, 60], [16, 16, 16], [0.3, 0.3, 0.3]])
-    backend.forecast = build_forecast(
-        values=values,
-        typical=np.float32([[20] * 3, [40] * 3, [0.1] * 3]),
-        lower=values * 0.9,
-        upper=values * 1.1,
-        speed=np.full((3, 3), 88, np.float32),
-    )
-    backend.status.latest_reading = ORIGIN - 60
-    backend.status.problem_details = []
-    scheme = "https" if api.certificate_path else "http"
-    return f"{scheme}://127.0.0.1:{backend.configuration.settings.api_port}/"
 
 
 @pytest.fixture
@@ -66,12 +27,6 @@ def page():
         yield page
 
 
-def hover_chart(page, minutes_from_origin):
-    box = page.locator(".u-over").bounding_box()
-    x = box["x"] + box["width"] * (180 + minutes_from_origin) / 243
-    page.mouse.move(x, box["y"] + box["height"] / 2)
-
-
 def test_overview_ranks_detectors_and_the_chart_shows_the_current_forecast(https_api, page):
     url = prepare_site(https_api)
     page.goto(f"{url}#token={OPERATOR_TOKEN}")
@@ -79,7 +34,8 @@ def test_overview_ranks_detectors_and_the_chart_shows_the_current_forecast(https
     expect(page.locator("#headline")).to_have_text("At 08:46: 1 well below typical")
     assert page.url == url
     expect(rows.first.locator("th")).to_have_text("Ring northbStuck detector")
-    expect(rows.first.locator("td")).to_have_text(["1,080", "960", "2,400", "▼ −60%", "88", "24%"])  # noqa: RUF001
+    cells = rows.first.locator("td:visible")
+    expect(cells).to_have_text(["1,080", "960", "2,400", "▼ −60%", "88", "24%"])  # noqa: RUF001
     expect(rows.locator(".deviation")).to_contain_text(["60%", "+5%", "+12"])
     expect(page.locator("#map .detector[data-level=below]")).to_have_count(1)
     expect(page.locator("#detector-facts")).to_contain_text("2 lanes · capacity 4,000 veh/h")
@@ -105,11 +61,13 @@ def test_overview_ranks_detectors_and_the_chart_shows_the_current_forecast(https
     expect(page.get_by_label("60 min")).to_be_checked()
     page.get_by_label("Filter detectors").fill("STUCK")
     expect(rows).to_have_count(1)
+    expect(page.locator("#byte-rate")).to_contain_text("budget of 50 KB/s", use_inner_text=True)
     page.get_by_label("Time range").select_option("day")
     expect(page.locator("#chart-note")).to_contain_text("The archive begins Mon 8 Jan, 08:01")
     with page.expect_download() as download:
         page.get_by_role("button", name="Download report").click()
-    assert download.value.path().read_text().startswith("# What site s1 gains")
+    report = download.value.path().read_text()
+    assert report.startswith("# What site s1 gains") and "error in veh/h" in report
 
 
 def test_failures_are_shown_in_the_operators_terms_on_a_phone(api):
@@ -118,6 +76,7 @@ def test_failures_are_shown_in_the_operators_terms_on_a_phone(api):
         page.goto(f"{url}#token={OPERATOR_TOKEN}")
         expect(page.locator("#feed")).to_have_text("Readings up to 08:31")
         expect(page.locator("#mode")).to_have_text("1 of 2 neighbors")
+        expect(page.locator("#detectors .deviation").first).to_be_in_viewport(ratio=1)
         status.latest_reading = ORIGIN - 240
         status.neighbors["s3"].connection = "unreachable"
         status.neighbors["s3"].connection_error = "[Errno 104] Connection reset by peer"
@@ -127,6 +86,9 @@ def test_failures_are_shown_in_the_operators_terms_on_a_phone(api):
         ]
         api.backend.forecast = build_forecast(detector_flags={"stale": list(DETECTOR_IDS)})
         expect(page.locator("#problems")).to_have_text("No readings since Mon 8 Jan, 08:28")
+        expect(page.locator("#headline")).to_have_text(
+            "No readings since 08:28. Traffic is unknown"
+        )
         expect(page.locator("#counts")).to_contain_text("all flagged: no recent readings")
         expect(page.locator("#detectors .badge")).to_have_count(0)
         expect(page.locator("#neighbors td")).to_have_text(["In use", "Not reachable"])
@@ -136,7 +98,9 @@ def test_failures_are_shown_in_the_operators_terms_on_a_phone(api):
         page.locator("#neighbors").scroll_into_view_if_needed()
         status.serving, status.mode, status.origin = False, None, 0
         alert = page.get_by_role("alert")
-        expect(alert).to_have_text(re.compile(r"Out of date.*restarting.*Last update: .* CE"))
+        expect(alert).to_have_text(
+            re.compile(r"Out of date.*restarting.*shows Mon 8 Jan, 08:31 CET")
+        )
         expect(alert).to_be_in_viewport(ratio=1)
         expect(page.locator("main")).to_have_css("filter", "grayscale(1)")
 
@@ -215,7 +179,7 @@ def test_dashboard_works_behind_a_proxy_under_a_path_prefix(start_api, tmp_path,
         assert page.evaluate("document.querySelectorAll('#map .detector').length") == 3
 
         api.run_coroutine(api.server.stop())  # nginx answers 502 with an HTML page
-        wait_for_text("alert", "Out of date. The site is not answering. Last update:")
+        wait_for_text("alert", "Out of date. The site is not answering. This page shows")
         api.server = ApiServer(api.backend)
         api.run_coroutine(api.server.start())
         wait_until(lambda: not page.evaluate("document.body.classList.contains('outdated')"))
@@ -234,7 +198,8 @@ def test_text_colors_have_enough_contrast():
     assert len(schemes) == 2
     for scheme in schemes:
         colors = dict(re.findall(r"--(\w+): #(\w{6});", scheme))
-        for text in ("text", "muted", "accent", "good", "warning", "bad", "below", "above"):
+        levels = "congested", "below", "above"
+        for text in ("text", "muted", "accent", "good", "warning", "bad", *levels):
             for background in ("background", "surface", "highlight"):
                 darker, lighter = sorted(
                     compute_luminance(colors[key]) for key in (text, background)

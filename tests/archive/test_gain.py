@@ -72,7 +72,8 @@ def test_report_separates_periods_and_scores_an_outage_after_its_backfill(tmp_pa
     assert (outages.result, outages.gain_percent, outages.label_count) == ("better", 75, 144)
     assert report.summary == month.summary
     assert report.end.timestamp() == START + 9 * DAY_S
-    text = format_gain_report(report)
+    text = format_gain_report(report, site.parameters)
+    assert "at most 50 KB/s" in text and "in veh/h" in text
     assert "+75.00%" in text and "separately" in text
     assert not any(detector_id in text for detector_id in detector_ids)
 
@@ -81,5 +82,5 @@ def test_report_of_a_site_without_an_archive(tmp_path):
     site = ArchivingSite(build_configuration(tmp_path))
     with site.open_store() as store:
         report = build_gain_report(store, site.recorder.configuration, START)
-    assert "too few scored forecasts" in format_gain_report(report)
+    assert "too few scored forecasts" in format_gain_report(report, site.parameters)
     assert list((tmp_path / "state").iterdir()) == []

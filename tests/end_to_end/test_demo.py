@@ -4,6 +4,7 @@ import re
 import signal
 import socket
 from contextlib import contextmanager
+from urllib.request import Request, urlopen
 
 from playwright.sync_api import expect
 
@@ -25,7 +26,7 @@ MODE_TEXTS = {
 def start_demo(tmp_path, *arguments):
     """Yield the process and its output path. It must exit and leave no site or file behind."""
     temporary_directory, output_path = tmp_path / "temporary", tmp_path / "output.txt"
-    temporary_directory.mkdir()
+    temporary_directory.mkdir(parents=True)
     environment = os.environ | {"TMPDIR": str(temporary_directory), "COLUMNS": "80"}
     with (
         output_path.open("w") as output,
@@ -54,11 +55,40 @@ def read_archive(page, directory):
     return page.request.get(url, headers=headers).json()["entries"]
 
 
-def test_demo_stops_after_its_duration(tmp_path):
-    port = reserve_ports(1)
+def read_links(output_path):
+    """Return the map's URL and token, and the header and URL of the `curl` line."""
+    pattern = r"(?s)(http\S+)#token=(\S+).*curl -H 'Authorization: (.+?)' '(.+?)'"
+    return wait_until(lambda: re.search(pattern, output_path.read_text())).groups()
+
+
+def fetch_forecast(authorization, url):
+    with urlopen(Request(url, headers={"Authorization": authorization}), timeout=20) as response:
+        return json.load(response)
+
+
+def test_demo_stays_beside_its_port_and_stops_after_its_duration(tmp_path):
+    port = reserve_ports(3)
     with start_demo(tmp_path, "--sites", 1, "--duration", 0.5, "--port", port) as (_, output_path):
         wait_until(lambda: re.search(r"Site +Mode .*KB/s", output_path.read_text()))
-    assert f"http://127.0.0.1:{port}/#token=" in output_path.read_text()
+    map_url, _, _, forecast_url = read_links(output_path)
+    assert map_url == f"http://127.0.0.1:{port}/"
+    assert forecast_url.startswith(f"http://127.0.0.1:{port + 2}/")
+
+
+def test_two_demos_run_at_once_and_answer_when_they_print_their_links(tmp_path):
+    with (
+        start_demo(tmp_path / "first", "--sites", 1) as (first, first_path),
+        start_demo(tmp_path / "second", "--sites", 2) as (second, second_path),
+    ):
+        requests = []
+        for path in (first_path, second_path):
+            requests.append(read_links(path)[2:])
+            assert fetch_forecast(*requests[-1])["site_id"] == "s000"
+        assert requests[0][1] != requests[1][1]
+        first.send_signal(signal.SIGINT)
+        assert first.wait(60) == 0
+        wait_until(lambda: fetch_forecast(*requests[1])["mode"] == "joint")
+        second.send_signal(signal.SIGINT)
 
 
 def test_port_in_use_is_named():
@@ -70,15 +100,19 @@ def test_port_in_use_is_named():
 
 def test_map_and_table_follow_paused_and_killed_sites(tmp_path):
     with open_page() as page, start_demo(tmp_path, "--sites", 3) as (process, output_path):
-        pattern = r"(?s)(http\S+)#token=(\S+).*curl -H 'Authorization: (.+?)' '(.+?)'"
-        map_url, map_token, authorization, forecast_url = wait_until(
-            lambda: re.search(pattern, output_path.read_text())
-        ).groups()
+        map_url, map_token, authorization, forecast_url = read_links(output_path)
+        assert list(fetch_forecast(authorization, forecast_url)["forecasts"]) == ["s000-d000"]
         page.goto(f"{map_url}?from=link#token={map_token}")
         expect_modes(page, "joint", "joint", "joint")
         expect(page.locator("#map .detector")).to_have_count(150)
-        forecast = page.request.get(forecast_url, headers={"Authorization": authorization}).json()
-        assert list(forecast["forecasts"]) == ["s000-d000"]
+        for _ in range(3):  # Sign out, the first site's link, and its first button
+            page.keyboard.press("Tab")
+        expect(page.get_by_role("button", name="Pause").first).to_be_focused()
+        expect(page.locator("#gain-title")).to_have_text("What neighbors add at s000")
+        page.set_viewport_size({"width": 360, "height": 700})
+        last_button = page.get_by_role("button", name="Kill").last
+        expect(last_button).to_be_in_viewport(ratio=1)
+        position = last_button.bounding_box()
 
         assert page.request.get(f"{map_url}sites").status == 401
         assert page.request.post(f"{map_url}sites/s000/kill").status == 401
@@ -96,6 +130,9 @@ def test_map_and_table_follow_paused_and_killed_sites(tmp_path):
         archived = wait_until(lambda: read_archive(page, directory)[:-1])  # the last may change
         click_action(page, "s002", "kill")
         expect_modes(page, "local_only", "paused", "down")
+        expect(page.locator("#map .detector[data-level=unknown]")).to_have_count(100)
+        assert last_button.bounding_box() == position
+        page.set_viewport_size({"width": 1280, "height": 720})
         click_action(page, "s001", "resume")
         expect_modes(page, "joint", "joint", "joint")
         assert read_archive(page, directory)[: len(archived)] == archived

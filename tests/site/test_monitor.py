@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from splitcast.history.baselines import compute_typical
 from splitcast.history.history import History
+from splitcast.problems import Problem, ProblemClock
 from splitcast.site.feed_monitor import FeedMonitor, list_detector_problems
 from splitcast.site.history_loader import HistoryLoader
 from splitcast.site.monitor import SiteMonitor
@@ -136,3 +137,19 @@ def test_history_follows_a_clock_that_is_corrected_in_either_direction(store, mo
         loader.rebuild_if_outdated()
         assert loader.history.latest_timestamp == START + 60 * expected_minute
         assert bool(loader.future_timestamp) == (expected_minute == 1)
+
+
+def test_problem_keeps_its_start_time_until_it_clears():
+    clock, problem = ProblemClock(is_replay=True), Problem("slow_disk", "warning", "", "", "r1")
+    other, dated = (
+        Problem("slow_disk", "warning", "", "", "r2"),
+        Problem("x", "info", "", "", since=5),
+    )
+
+    def list_starts(problems, origin):
+        return [item.since for item in clock.add_start_times(problems, origin)]
+
+    assert list_starts([problem], 60) == [60]
+    assert list_starts([problem, other, dated], 120) == [60, 120, 5]
+    assert list_starts([other], 180) == [120]
+    assert list_starts([problem], 240) == [240]

@@ -184,6 +184,10 @@ class FakeBackend:
         copy = pickle.loads(pickle.dumps(request))
         return asyncio.get_running_loop().run_in_executor(None, answer_worker_request, self, copy)
 
+    def update_file(self, name, transform):
+        path = self.configuration.directory / name
+        path.write_bytes(transform(path.read_bytes() if path.exists() else b""))
+
     def preview_operation(self, operation):
         return OperationResult()
 

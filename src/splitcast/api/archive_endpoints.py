@@ -12,19 +12,22 @@ import msgspec
 import numpy as np
 from msgspec import Struct
 
+from splitcast.api.archive_csv import CsvEncoder
 from splitcast.api.endpoint import Call, Endpoint, describe
 from splitcast.api.forecast_schema import INCLUDED_FIELDS, Inclusion
 from splitcast.api.responses import encode_response
 from splitcast.archive.gain import GainReport, build_gain_report, format_gain_report
-from splitcast.archive.queries import ArchivedForecast, read_forecasts
-from splitcast.archive.recorder import RECENT_ORIGIN_COUNT
+from splitcast.archive.queries import ArchivedForecast, find_missing_periods, read_forecasts
+from splitcast.archive.recorder import LIVE_WRITE_PERIOD_S, RECENT_ORIGIN_COUNT
 from splitcast.archive.store import FORECASTS, ArchiveStore
 from splitcast.errors import InputError
 from splitcast.history.history import History
+from splitcast.history.time_grid import HOUR_S
 from splitcast.ingest.timestamps import parse_timestamp
 from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN
 
-MAX_ORIGIN_COUNT = 1600  # a day of minutes with a daylight-saving change, and the longest horizon
+MAX_ORIGIN_COUNT = 1600
+MIN_SERIES_LIMIT_S = 26 * HOUR_S  # a day with a daylight-saving change, and the longest horizon
 MAX_PAGE_BYTES = 2_000_000
 DATE_PATTERN = re.compile(r"\d{4}-\d\d-\d\d")
 TIME_FORMAT = "ISO 8601, in the region's time zone unless it has an offset, or Unix seconds"
@@ -38,6 +41,14 @@ class RangeQuery(Struct, kw_only=True):
         str, describe(f"The first origin: {TIME_FORMAT}. Default: 180 intervals before end.")
     ] = ""
     end: Annotated[str, describe("Only origins before this time. Default: up to now.")] = ""
+    format: Annotated[Literal["json", "csv"], describe("The response's format")] = "json"
+    units: Annotated[
+        Literal["api", "display"], describe("display: a CSV in the dashboard's unit, such as veh/h")
+    ] = "api"
+
+    def __post_init__(self) -> None:
+        if self.units == "display" and self.format != "csv":
+            raise ValueError("units=display needs format=csv")
 
 
 class ArchiveQuery(RangeQuery, kw_only=True):
@@ -61,6 +72,10 @@ class ArchivePage(Struct):
     horizons_min: Annotated[tuple[int, ...], describe("The horizon of each value in a list")]
     oldest_origin: Annotated[datetime | None, describe("Where the archive begins")]
     next_start: Annotated[datetime | None, describe("The start of the next page; null on the last")]
+    missing_periods: Annotated[
+        list[tuple[datetime, datetime]],
+        describe("[start, end) of the origins in this page's range that this archive lacks"),
+    ]
     entries: Annotated[list[ArchivedForecast], describe("One forecast per origin, oldest first")]
 
 
@@ -78,50 +93,66 @@ class Series(Struct):
     ]
 
 
-def get_archive_page(call: Call) -> ArchivePage:
+def get_archive_page(call: Call) -> ArchivePage | bytes:
     query, configuration = call.parse_query(ArchiveQuery), call.backend.configuration
+    parameters, (start, end) = configuration.manifest.parameters, _parse_range(call, query)
     field_names = [name for option in query.include for name in INCLUDED_FIELDS[option]]
-    entries: list[msgspec.Raw] = []
+    entries: dict[int, msgspec.Raw] = {}  # by origin
     byte_count, next_start = 0, None
     with _open_archive(call) as store:
         detector_ids = _parse_detector_ids(call, store, query.detectors)
-        for entry in read_forecasts(store, *_parse_range(call, query), detector_ids, field_names):
+        forecasts = read_forecasts(store, start, end, detector_ids, field_names)
+        if query.format == "csv":
+            encoder = CsvEncoder(configuration, query.units == "display")
+            return encoder.encode_archive(forecasts, field_names)
+        for entry in forecasts:
+            origin = int(entry.origin.timestamp())
             if len(entries) == MAX_ORIGIN_COUNT or byte_count >= MAX_PAGE_BYTES:
-                next_start = entry.origin
+                next_start, end = entry.origin, origin
                 break
-            entries.append(msgspec.Raw(msgspec.json.encode(entry)))  # short calls release the GIL
-            byte_count += len(entries[-1])
+            entries[origin] = msgspec.Raw(msgspec.json.encode(entry))  # short calls release the GIL
+            byte_count += len(entries[origin])
         oldest = store.find_oldest_time(FORECASTS)
+    # The newest origins may still be waiting for the archive's next write.
+    written_end = call.backend.get_origin() - parameters.interval_s - int(LIVE_WRITE_PERIOD_S)
+    end = min(end, max([written_end, *entries]))
+    periods = find_missing_periods(entries, max(start, 0), end, parameters.interval_s)
     return ArchivePage(
         configuration.site_id,
-        configuration.manifest.parameters.unit,
-        configuration.manifest.parameters.get_speed_unit(),
-        configuration.manifest.parameters.interval_s,
+        parameters.unit,
+        parameters.get_speed_unit(),
+        parameters.interval_s,
         HORIZONS_MIN,
         None if oldest is None else datetime.fromtimestamp(oldest, UTC),
         next_start,
-        entries,  # type: ignore[arg-type]
+        periods,
+        list(entries.values()),  # type: ignore[arg-type]
     )
 
 
-def get_series(call: Call) -> Series:
+def get_series(call: Call) -> Series | bytes:
     query, history = call.parse_query(SeriesQuery), call.backend.get_history()
     if query.detector not in history.detector_ids:
         raise InputError(f"unknown detector {query.detector!r:.100}")
     start, end = _parse_range(call, query)
-    if end - start > MAX_ORIGIN_COUNT * history.grid.interval_s:
-        raise InputError(f"start and end are more than {MAX_ORIGIN_COUNT} intervals apart")
-    forecasts: dict[str, Points] = {str(horizon): [] for horizon in HORIZONS_MIN}
-    with _open_archive(call) as store:
-        for entry in read_forecasts(store, start, end, {query.detector}):
-            origin, values = int(entry.origin.timestamp()), entry.forecasts.get(query.detector, ())
-            for horizon, value in zip(HORIZONS_MIN, values, strict=False):
-                if value is not None and np.isfinite(value):
-                    forecasts[str(horizon)].append((origin + 60 * horizon, value))
+    interval_s = history.grid.interval_s
+    if end - start > (limit_s := max(MAX_ORIGIN_COUNT * interval_s, MIN_SERIES_LIMIT_S)):
+        raise InputError(f"start and end are more than {limit_s // interval_s} intervals apart")
     actuals = _read_actuals(history, query.detector, start, end)
-    return Series(
-        query.detector, actuals, history.get_suspect_spans(query.detector, start, end), forecasts
-    )
+    spans = history.get_suspect_spans(query.detector, start, end)
+    if query.format == "json":
+        return Series(
+            query.detector, actuals, spans, _read_points(call, query.detector, start, end)
+        )
+    # A row's forecasts are those made for its time, so their origins can precede the range.
+    forecasts = _read_points(call, query.detector, start - 60 * max(HORIZONS_MIN), end)
+    last_time = _parse_time(call, "end", query.end) if query.end else np.inf
+    columns = {"actual": dict(actuals)} | {
+        f"forecast_{horizon}": {key: value for key, value in points if start <= key < last_time}
+        for horizon, points in forecasts.items()
+    }
+    encoder = CsvEncoder(call.backend.configuration, query.units == "display")
+    return encoder.encode_series(query.detector, columns, spans)
 
 
 def get_gain_report(call: Call) -> GainReport | bytes:
@@ -130,7 +161,7 @@ def get_gain_report(call: Call) -> GainReport | bytes:
         report = build_gain_report(store, call.backend.configuration, int(time.time()))
     if query.format == "json":
         return report
-    text = format_gain_report(report).encode()
+    text = format_gain_report(report, call.backend.configuration.manifest.parameters).encode()
     return encode_response(text, content_type=b"text/markdown; charset=utf-8")
 
 
@@ -143,19 +174,22 @@ def _open_archive(call: Call) -> closing[ArchiveStore]:
 def _parse_range(call: Call, query: RangeQuery) -> tuple[int, int]:
     """Return [start, end), which excludes origins from a time when the clock was ahead."""
     parameters = call.backend.configuration.manifest.parameters
-    times = {}
-    for name, text in (("start", query.start), ("end", query.end)):
-        try:
-            if text:
-                moment = f"{text}T00:00" if DATE_PATTERN.fullmatch(text) else text
-                times[name] = parse_timestamp(moment, ZoneInfo(parameters.time_zone), None)
-        except ValueError as error:
-            raise InputError(f"invalid {name} {text!r:.100}: {error}") from error
+    texts = {"start": query.start, "end": query.end}
+    times = {name: _parse_time(call, name, text) for name, text in texts.items() if text}
     if times.get("start", 0) > times.get("end", np.inf):
         raise InputError("start is after end")
     latest_end = call.backend.get_origin() + 1
     end = min(times.get("end", latest_end), latest_end)
     return times.get("start", end - RECENT_ORIGIN_COUNT * parameters.interval_s), end
+
+
+def _parse_time(call: Call, name: str, text: str) -> int:
+    time_zone = ZoneInfo(call.backend.configuration.manifest.parameters.time_zone)
+    moment = f"{text}T00:00" if DATE_PATTERN.fullmatch(text) else text
+    try:
+        return parse_timestamp(moment, time_zone, None)
+    except ValueError as error:
+        raise InputError(f"invalid {name} {text!r:.100}: {error}") from error
 
 
 def _parse_detector_ids(call: Call, store: ArchiveStore, text: str) -> set[str] | None:
@@ -166,6 +200,18 @@ def _parse_detector_ids(call: Call, store: ArchiveStore, text: str) -> set[str] 
     if unknown_ids := detector_ids - known_ids:
         raise InputError(f"unknown detector {min(unknown_ids)!r:.100} in detectors")
     return detector_ids
+
+
+def _read_points(call: Call, detector_id: str, start: int, end: int) -> dict[str, Points]:
+    """Return the forecasts of the origins in [start, end), by horizon."""
+    points: dict[str, Points] = {str(horizon): [] for horizon in HORIZONS_MIN}
+    with _open_archive(call) as store:
+        for entry in read_forecasts(store, start, end, {detector_id}):
+            origin, values = int(entry.origin.timestamp()), entry.forecasts.get(detector_id, ())
+            for horizon, value in zip(HORIZONS_MIN, values, strict=False):
+                if value is not None and np.isfinite(value):
+                    points[str(horizon)].append((origin + 60 * horizon, value))
+    return points
 
 
 def _read_actuals(history: History, detector_id: str, start: int, end: int) -> Points:
@@ -185,6 +231,7 @@ ENDPOINTS = [
         summary="The forecasts that were served in a time range",
         query=ArchiveQuery,
         response=ArchivePage,
+        other_response_types=("text/csv",),
         other_statuses=INVALID_QUERY,
     ),
     Endpoint(
@@ -195,6 +242,7 @@ ENDPOINTS = [
         summary="Forecasts and actual values of one detector",
         query=SeriesQuery,
         response=Series,
+        other_response_types=("text/csv",),
         other_statuses=INVALID_QUERY,
     ),
     Endpoint(

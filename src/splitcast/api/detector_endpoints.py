@@ -9,6 +9,7 @@ from msgspec.structs import asdict
 
 from splitcast.api.endpoint import Call, Endpoint, describe
 from splitcast.region.detector_details import DetectorDetails, read_detector_details
+from splitcast.region.display_unit import DisplayUnit, get_display_unit
 from splitcast.region.manifest import DECIMAL_COUNTS, Quantity
 
 ACTUAL_BIN_COUNT = 3  # real feeds are up to 8 minutes late
@@ -27,11 +28,15 @@ class DetectorList(Struct, kw_only=True):
     site_id: Annotated[str, describe("The site that owns the detectors")]
     target: Annotated[Quantity, describe("The quantity that is forecast")]
     unit: Annotated[str, describe("The unit of the target")]
+    display_unit: Annotated[DisplayUnit, describe("The unit that the dashboard shows")]
     interval_s: Annotated[int, describe("The reading interval")]
     time_zone: Annotated[str, describe("The region's IANA time zone")]
     detectors: Annotated[list[Detector], describe("In the order of the manifest")]
     links: Annotated[
         list[tuple[str, str]], describe("Roads between these detectors, in driving direction")
+    ]
+    flagged_since: Annotated[
+        dict[str, dict[str, datetime]], describe("By flag and detector: when the condition began")
     ]
 
 
@@ -55,10 +60,12 @@ def list_detectors(call: Call) -> DetectorList:
             longitude=longitude,
             **asdict(details.get(detector_id, DetectorDetails())),
         )
+    starts = call.backend.get_history().find_flag_starts(call.backend.get_origin())
     return DetectorList(
         site_id=configuration.site_id,
         target=manifest.parameters.target,
         unit=manifest.parameters.unit,
+        display_unit=get_display_unit(manifest.parameters),
         interval_s=manifest.parameters.interval_s,
         time_zone=manifest.parameters.time_zone,
         detectors=list(detectors.values()),
@@ -67,6 +74,10 @@ def list_detectors(call: Call) -> DetectorList:
             for link in manifest.links
             if link.from_detector in detectors and link.to_detector in detectors
         ],
+        flagged_since={
+            flag: {key: datetime.fromtimestamp(start, UTC) for key, start in times.items()}
+            for flag, times in starts.items()
+        },
     )
 
 

@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 from splitcast.archive import scoring
 from splitcast.archive.store import HOURLY_TOTALS, ArchiveStore
 from splitcast.history.time_grid import DAY_S, HOUR_S
-from splitcast.region.manifest import HORIZONS_MIN, UNSPECIFIED_UNIT
+from splitcast.region.display_unit import get_display_unit
+from splitcast.region.manifest import HORIZONS_MIN, RegionParameters
 from splitcast.region.site_configuration import SiteConfiguration
 
 BLOCK_COUNT = 6
@@ -68,6 +69,9 @@ class GainReport(Struct, kw_only=True):
     unit: Annotated[str, Meta(description="The unit of the errors")]
     interval_s: Annotated[int, Meta(description="The reading interval")]
     horizons_min: Annotated[tuple[int, ...], Meta(description="The scored horizons")]
+    peer_budget_bytes_per_s: Annotated[
+        int, Meta(description="What the gain costs at most: the limit on traffic to neighbors")
+    ]
     periods: Annotated[dict[str, PeriodGain], Meta(description="day, week, month and outages")]
     method: Annotated[str, Meta(description="What is compared, and how")]
 
@@ -95,6 +99,7 @@ def build_gain_report(
         unit=parameters.unit,
         interval_s=parameters.interval_s,
         horizons_min=HORIZONS_MIN,
+        peer_budget_bytes_per_s=configuration.settings.peer_budget_bytes_per_s,
         periods=periods,
         method=METHOD,
     )
@@ -148,15 +153,18 @@ def compute_period_gain(title: str, totals: NDArray[np.float64]) -> PeriodGain:
     return period
 
 
-def format_gain_report(report: GainReport) -> str:
-    """Return the report as plain text that is also valid Markdown."""
+def format_gain_report(report: GainReport, parameters: RegionParameters) -> str:
+    """Return the report as plain text that is also valid Markdown, in the dashboard's unit."""
+    unit = get_display_unit(parameters)
     rows = [["Period", "Hours", "With neighbors", "Without", "Gain", "95% interval"]]
     for period in report.periods.values():
         interval = period.interval_percent
         figures = (
             [
-                f"{period.served_mae:.4g}",
-                f"{period.fallback_mae:.4g}",
+                *(
+                    f"{(error or 0) * unit.factor:.{unit.decimal_count + 1}f}"
+                    for error in (period.served_mae, period.fallback_mae)
+                ),
                 f"{period.gain_percent:+.2f}%",
             ]
             if period.gain_percent is not None
@@ -166,12 +174,12 @@ def format_gain_report(report: GainReport) -> str:
         rows.append([period.title, str(period.hour_count), *figures, bounds])
     widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
     rows.insert(1, ["-" * width for width in widths])
-    unit = report.unit.replace("/interval", f" per {report.interval_s} s")
-    unit = "the unit of the readings" if unit == UNSPECIFIED_UNIT else unit
     paragraphs = [
         f"# What site {report.site_id} gains from its neighbors",
         textwrap.fill(report.summary, 100),
-        f"Mean absolute error in {unit}, up to {report.end:%Y-%m-%d %H:%M} UTC:",
+        f"The site sends its neighbors no readings, and at most "
+        f"{report.peer_budget_bytes_per_s / 1000:g} KB/s (its byte budget).",
+        f"Mean absolute error in {unit.name}, up to {report.end:%Y-%m-%d %H:%M} UTC:",
         "\n".join(f"| {' | '.join(map(str.ljust, row, widths))} |" for row in rows),
         textwrap.fill(report.periods["outages"].summary, 100),
         textwrap.fill(report.method, 100),

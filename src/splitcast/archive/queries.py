@@ -1,7 +1,8 @@
 """Archived forecasts by time range, in the shape in which they were served."""
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from datetime import UTC, datetime
+from itertools import pairwise
 from typing import Annotated
 
 import numpy as np
@@ -30,6 +31,18 @@ class ArchivedForecast(Struct, kw_only=True):
     lower: OptionalValues = UNSET
     upper: OptionalValues = UNSET
     speed: OptionalValues = UNSET
+
+
+def find_missing_periods(
+    origins: Iterable[int], start: int, end: int, interval_s: int
+) -> list[tuple[datetime, datetime]]:
+    """Return each [first, stop) of the origins in [start, end) that ascending `origins` lacks."""
+    bounds = [start + -start % interval_s - interval_s, *origins, end + -end % interval_s]
+    return [
+        (datetime.fromtimestamp(previous + interval_s, UTC), datetime.fromtimestamp(origin, UTC))
+        for previous, origin in pairwise(bounds)
+        if origin - previous > interval_s
+    ]
 
 
 def read_forecasts(

@@ -43,17 +43,21 @@ ERROR_COLUMNS = {"served": "Error", "profile": "Profile", "persistence": "Persis
     metavar="SECONDS",
     help="Stop this long after the sites start.",
 )
-@click.option("--port", type=PORT, help="Loopback port of the map.  [default: a free port]")
+@click.option(
+    "--port",
+    type=PORT,
+    help="Loopback port of the map. The sites take free ports above it.  [default: any free]",
+)
 def run_demo(site_count: int, seed: int, duration_s: float, port: int | None) -> None:
     """Run a small synthetic region and show its live forecasts."""
     feeder.logger.setLevel(logging.ERROR)  # the table shows which sites are unreachable
     for signal_number in STOP_SIGNALS:
         signal.signal(signal_number, _interrupt_once)
-    click.echo(f"Creating {site_count} sites with synthetic traffic history...")
+    click.echo(f"Creating and starting {site_count} sites with synthetic traffic history...")
     with (
         suppress(KeyboardInterrupt),
         MapServer(port or 0) as map_server,  # first, so that a port in use fails at once
-        run_demo_region(site_count, seed) as region,
+        run_demo_region(site_count, seed, port) as region,
         map_server.serve_region(region) as map_url,
     ):
         entry = next(iter(region.sites.values())).entry
@@ -113,10 +117,15 @@ def _render_table(region: DemoRegion) -> Group:
         f"Data time runs at {FEED_SPEED}x, so the first errors take {15 * 60 // FEED_SPEED} s."
     )
     events = [
-        Text(f"{report.event.description if report.is_active else ''} {report.observation}".strip())
+        Text(f"{report.event.description} {report.observation}")
         for report in region.report_events()
-        if report.is_active or report.observation
+        if report.is_active
     ]
+    if gain := region.get_gain_report():
+        periods = [gain["periods"][name] for name in ("day", "outages")]
+        events += [
+            Text(f"{gain['site_id']}: {each['summary']}") for each in periods if each["served_mae"]
+        ]
     return Group("", table, Text(legend, "dim"), *events, *problems)
 
 

@@ -34,5 +34,7 @@ def report_gain(directory: Path, as_json: bool, end: datetime | None, output: Te
     )
     with closing(ArchiveStore(configuration.state_directory, parameters.unit)) as store:
         report = build_gain_report(store, configuration, int(end_time))
-    text = msgspec.json.encode(report).decode() + "\n" if as_json else format_gain_report(report)
-    output.write(text)
+    if as_json:
+        output.write(msgspec.json.encode(report).decode() + "\n")
+    else:
+        output.write(format_gain_report(report, parameters))

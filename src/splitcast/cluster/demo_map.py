@@ -19,6 +19,7 @@ from splitcast.api.responses import HttpError, encode_error_response, encode_res
 from splitcast.api.static_files import build_not_found_error, read_static_response
 from splitcast.cluster.demo_region import DemoRegion
 from splitcast.errors import InputError
+from splitcast.region.display_unit import get_display_unit
 
 ACTION_SIGNALS = {"pause": signal.SIGSTOP, "resume": signal.SIGCONT, "kill": signal.SIGKILL}
 
@@ -55,7 +56,11 @@ class MapServer(ThreadingTCPServer):
                 return encode_response(msgspec.json.encode(_describe_roads(self._region)))
             case "GET", ["sites"]:
                 summaries = {site_id: site.summary for site_id, site in sites.items()}
-                state = {"sites": summaries, "events": self._region.report_events()}
+                state: dict[str, object] = {
+                    "sites": summaries,
+                    "events": self._region.report_events(),
+                }
+                state["gain"] = self._region.get_gain_report()
                 return encode_response(msgspec.json.encode(state))
             case "POST", ["sites", key, action] if key in sites and action in ACTION_SIGNALS:
                 sites[key].process.send_signal(ACTION_SIGNALS[action])
@@ -86,7 +91,8 @@ class MapRequestHandler(BaseHTTPRequestHandler):
 def _describe_roads(region: DemoRegion) -> dict[str, object]:
     manifest = region.manifest
     return {
-        "parameters": manifest.parameters,
+        "display_unit": get_display_unit(manifest.parameters),
+        "time_zone": manifest.parameters.time_zone,
         "coordinates": manifest.coordinates,
         "names": {detector_id: details.name for detector_id, details in region.details.items()},
         "links": [(link.from_detector, link.to_detector) for link in manifest.links],

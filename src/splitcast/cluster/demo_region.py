@@ -1,6 +1,5 @@
 """The demo's region: synthetic, in a temporary directory, and fed faster than real time."""
 
-import random
 import signal
 import socket
 import threading
@@ -11,6 +10,7 @@ from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import Any
 
 import numpy as np
 from msgspec import Struct
@@ -21,7 +21,7 @@ from splitcast.cluster.demo_scenario import (
     create_scenario,
     generate_detector_details,
 )
-from splitcast.cluster.demo_site import DemoSite
+from splitcast.cluster.demo_site import POLL_PERIOD_S, DemoSite
 from splitcast.cluster.feeder import FeedClock, Feeder, create_synthetic_source
 from splitcast.cluster.history import generate_histories
 from splitcast.cluster.inventory import build_inventory
@@ -39,12 +39,13 @@ from splitcast.simulation.traffic import SiteTraffic
 
 FEED_SPEED = 60  # the first 15-minute label arrives after 15 s
 PORTS = range(14_000, 15_000)  # below the ephemeral ports, which outbound connections take
+START_TIMEOUT_S = 60
 
 
 class EventReport(Struct, frozen=True):
     event: Event
     is_active: bool
-    observation: str  # what the affected site forecasts, or how well it did
+    observation: str  # what the affected site forecasts while the event is active
 
 
 @dataclass(frozen=True)
@@ -56,18 +57,15 @@ class DemoRegion:
     clock: FeedClock
     scenario_traffic: SiteTraffic  # of the scenario's site
 
+    def get_gain_report(self) -> dict[str, Any] | None:
+        """Return the body of /v1/gain at the scenario's site, which its dashboard shows too."""
+        return self.sites[self.scenario.site_id].gain_report
+
     def report_events(self) -> list[EventReport]:
         now, reports = int(self.clock.get_data_time()), []
         for event in self.scenario.list_events(now):
             is_active = event.start <= now < event.end
             observation = self._describe_forecast(event, now) if is_active else ""
-            outages = self.sites[event.site_id].outage_gain
-            if event.kind == "outage" and not is_active and outages.get("served_mae"):
-                observation = (
-                    f"During its outages, the mean error of {event.site_id} was "
-                    f"{60 * outages['served_mae']:,.0f} veh/h with its neighbors and "
-                    f"{60 * outages['fallback_mae']:,.0f} without."
-                )
             reports.append(EventReport(event, is_active, observation))
         return reports
 
@@ -96,15 +94,22 @@ class DemoRegion:
 
 
 @contextmanager
-def run_demo_region(site_count: int, seed: int) -> Iterator[DemoRegion]:
-    """Create, start and feed a region. On exit, stop every site and delete the directory."""
+def run_demo_region(site_count: int, seed: int, map_port: int | None) -> Iterator[DemoRegion]:
+    """Create, start and feed a region. On exit, stop every site and delete the directory.
+
+    The sites get the first free ports above `map_port`, or else in PORTS.
+    """
     parameters = create_parameters(seed=seed, synthetic=True, replay=True)
     manifest = build_manifest(generate_topology(site_count, seed), parameters)
     feed_start = _get_feed_start()
     details, scenario = generate_detector_details(manifest), create_scenario(manifest, feed_start)
-    with TemporaryDirectory(prefix="splitcast-demo-") as directory_name:
+    ports = range(map_port + 1, min(map_port + len(PORTS), 2**16)) if map_port else PORTS
+    with (
+        _reserve_ports(ports, 2 * site_count) as base_port,
+        TemporaryDirectory(prefix="splitcast-demo-") as directory_name,
+    ):
         directory = Path(directory_name)
-        with _reserve_ports(2 * site_count) as base_port, create_region_directory(directory):
+        with create_region_directory(directory):
             provision_sites(directory, manifest, Deployment(base_port=base_port))
             inventory = build_inventory(directory)
             for entry in inventory:
@@ -113,9 +118,10 @@ def run_demo_region(site_count: int, seed: int) -> Iterator[DemoRegion]:
             list(generate_histories([Path(entry.directory) for entry in inventory], feed_start))
 
         stop_requested = threading.Event()
-        clock = FeedClock(feed_start, time.time(), FEED_SPEED)
-        feeder = Feeder(clock, parameters.interval_s, stop_requested)
-        sites = [DemoSite(entry, stop_requested, len(inventory)) for entry in inventory]
+        sites = [
+            DemoSite(entry, stop_requested, len(inventory), entry.site_id == scenario.site_id)
+            for entry in inventory
+        ]
         try:
             # On the main thread, a KeyboardInterrupt would lose the pids of the forked sites.
             with create_worker_pool(1) as executor:
@@ -129,6 +135,10 @@ def run_demo_region(site_count: int, seed: int) -> Iterator[DemoRegion]:
             }
             for site in sites:
                 site.start()
+            _wait_until_serving(sites)
+            clock = FeedClock(feed_start, time.time(), FEED_SPEED)
+            feeder = Feeder(clock, parameters.interval_s, stop_requested)
+            for site in sites:
                 source = create_synthetic_source(traffic[site.entry.site_id], parameters.interval_s)
                 if site.entry.site_id == scenario.site_id:
                     source = scenario.interrupt_source(source)
@@ -144,6 +154,16 @@ def run_demo_region(site_count: int, seed: int) -> Iterator[DemoRegion]:
             stop_processes([site.process for site in sites], [signal.SIGKILL])  # nothing is kept
 
 
+def _wait_until_serving(sites: list[DemoSite]) -> None:
+    """Return once every site serves or has exited. After the timeout, the table shows the cause."""
+    deadline = time.monotonic() + START_TIMEOUT_S
+    for site in sites:
+        while not site.summary.forecast and site.summary.state != "down":
+            if time.monotonic() > deadline:
+                return
+            time.sleep(POLL_PERIOD_S / 5)
+
+
 def _get_feed_start() -> int:
     """Return 06:00 UTC on the Monday of last week, shortly before the morning peak."""
     today = datetime.now(UTC).replace(hour=6, minute=0, second=0, microsecond=0)
@@ -151,16 +171,24 @@ def _get_feed_start() -> int:
 
 
 @contextmanager
-def _reserve_ports(port_count: int) -> Iterator[int]:
-    """Yield the first of `port_count` consecutive loopback ports, which stay bound until exit."""
-    base_ports = PORTS[:-port_count:port_count]
-    for base_port in random.sample(base_ports, len(base_ports)):
+def _reserve_ports(ports: range, port_count: int) -> Iterator[int]:
+    """Yield the first of `port_count` consecutive loopback ports, which stay bound until exit.
+
+    A site can listen on such a port, since both sockets have SO_REUSEADDR. Another demo cannot
+    reserve it, since it binds without that option.
+    """
+    for base_port in ports[: max(len(ports) - port_count + 1, 0)]:
         with suppress(OSError), ExitStack() as stack:
             for port in range(base_port, base_port + port_count):
-                stack.enter_context(socket.create_server(("127.0.0.1", port)))
-            listeners = stack.pop_all()
+                reservation = stack.enter_context(socket.socket())
+                reservation.bind(("127.0.0.1", port))
+                reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservations = stack.pop_all()
             break
     else:
-        raise SplitcastError(f"no {port_count} consecutive free ports in {PORTS[0]}-{PORTS[-1]}")
-    with listeners:
+        raise SplitcastError(
+            f"the sites need {port_count} consecutive free ports from {ports.start} to "
+            f"{ports.stop - 1}; choose another --port"
+        )
+    with reservations:
         yield base_port

@@ -1,5 +1,6 @@
 """One site of the demo: a thread that polls its public API and restarts its process."""
 
+import math
 import threading
 import time
 from collections import deque
@@ -33,15 +34,15 @@ class SiteSummary(Struct, frozen=True):
 
 class DemoSite(threading.Thread):
     def __init__(
-        self, entry: ClusterSite, stop_requested: threading.Event, site_count: int
+        self, entry: ClusterSite, stop_requested: threading.Event, site_count: int, polls_gain: bool
     ) -> None:
         super().__init__(name=entry.site_id)
         directory = Path(entry.directory)
         self.entry = entry
         self.process = SiteProcess(directory, directory / "site.log")
         self.summary = SiteSummary("starting")
-        self.outage_gain: dict[str, Any] = {}  # the period "outages" of its gain report
-        self._gain_time = time.monotonic()
+        self.gain_report: dict[str, Any] | None = None
+        self._gain_time = -math.inf if polls_gain else math.inf  # of the last request
         self._stop_requested = stop_requested
         self._site_count = site_count
         self._byte_counts: deque[tuple[float, int]] = deque(maxlen=RATE_SAMPLE_COUNT)
@@ -68,7 +69,7 @@ class DemoSite(threading.Thread):
                 return SiteSummary("starting")
             forecast = self._get_json(FORECAST_PATH)
             if time.monotonic() >= self._gain_time + GAIN_PERIOD_S:
-                self.outage_gain = self._get_json("/v1/gain")["periods"]["outages"]
+                self.gain_report = self._get_json("/v1/gain")
                 self._gain_time = time.monotonic()
         except ConnectionRefusedError:
             return SiteSummary("starting")

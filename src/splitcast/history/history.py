@@ -9,7 +9,7 @@ import numpy as np
 from splitcast.history.arrays import Booleans, Floats, Integers
 from splitcast.history.feed_health import FeedHealth
 from splitcast.history.periods import mark_periods, resolve_annotations
-from splitcast.history.reports import ScreeningReport, Span, find_suspect_spans
+from splitcast.history.reports import ScreeningReport, Span, find_flag_start, find_suspect_spans
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.closures import find_nearby_detectors
 from splitcast.history.screening.snapshot import decode_snapshot, encode_snapshot
@@ -17,6 +17,9 @@ from splitcast.history.time_grid import DAY_S, TimeGrid
 from splitcast.region.annotations import Annotation
 from splitcast.region.manifest import Link, Quantity, RegionParameters
 from splitcast.region.readings import ReadingBlock
+
+SHIFT_FLAGS = ("implausible", "undecided", "disrupted")
+READING_FLAGS = ("stale", "stuck", "closed", *SHIFT_FLAGS)
 
 
 class History:
@@ -157,6 +160,20 @@ class History:
         is_shared is whether the neighbors' traffic has moved like the site's.
         """
         return self.get_health(origin).list_flags(self.detector_ids, is_shared)
+
+    def find_flag_starts(self, origin: int) -> dict[str, dict[str, int]]:
+        """Return, by flag and detector, the Unix time at which the flagged condition began."""
+        # The neighbors decide which flag an unexplained shift gets, so both are returned.
+        variants = [self.get_detector_flags(origin, is_shared) for is_shared in (False, True)]
+        shift_start = self.get_health(origin).get_shift_start()
+        starts: dict[str, dict[str, int]] = {}
+        for flag in READING_FLAGS:
+            for detector_id in set().union(*(flags.get(flag, ()) for flags in variants)):
+                start = find_flag_start(self._readings, self._columns[detector_id], origin, flag)
+                if start is not None:
+                    start = min(start, shift_start or start) if flag in SHIFT_FLAGS else start
+                    starts.setdefault(flag, {})[detector_id] = start
+        return starts
 
     def get_screening_report(self, origin: int) -> ScreeningReport:
         """Return what screening found in the day before origin."""

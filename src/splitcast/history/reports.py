@@ -13,6 +13,7 @@ from splitcast.history.time_grid import DAY_S
 from splitcast.region.manifest import Quantity
 
 MIN_PERIOD_ROWS = 4  # rows with readings that prove a period
+FIRST_SEARCH_ROWS = 256
 
 
 class Span(NamedTuple):
@@ -56,6 +57,28 @@ def build_report(readings: ScreenedReadings, origin: int) -> ScreeningReport:
         last_wrong_scale_time=int(wrong_rows[-1]) * interval_s if len(wrong_rows) else None,
         reading_period_s=int(spacings[0]) * interval_s if is_periodic else None,
     )
+
+
+def find_flag_start(readings: ScreenedReadings, column: int, origin: int, flag: str) -> int | None:
+    """Return the end of the column's newest normal reading before origin, if it has one.
+
+    For stale, any reading is normal, and otherwise one without a cause. For stuck it must also
+    differ from the newest one, since not every repetition is masked.
+    """
+    interval_s, window_stop = readings.grid.interval_s, readings.targets.latest_row + 1
+    stop, row_count = min(origin // interval_s, window_stop), FIRST_SEARCH_ROWS
+    stuck_value = (
+        readings.targets.read_rows(range(stop - 1, stop), column) if flag == "stuck" else np.nan
+    )
+    while (start := max(stop - row_count, window_stop - readings.window_rows)) < stop:
+        values = readings.targets.read_rows(range(start, stop), column)
+        is_normal = (values >= 0) & (values != stuck_value)
+        if flag != "stale":
+            is_normal &= readings.read_causes(start, stop, column) == Cause.NONE
+        if is_normal.any():
+            return (start + int(np.flatnonzero(is_normal)[-1]) + 1) * interval_s
+        stop, row_count = start, 4 * row_count
+    return None
 
 
 def find_suspect_spans(readings: ScreenedReadings, column: int, start: int, end: int) -> list[Span]:

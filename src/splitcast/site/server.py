@@ -13,7 +13,7 @@ from splitcast.api.request_parser import Request
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import InputError, SplitcastError
-from splitcast.problems import Problem
+from splitcast.problems import Problem, ProblemClock
 from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import (
     SiteConfiguration,
@@ -39,6 +39,7 @@ if TYPE_CHECKING:
     from splitcast.site.replica.replica import Replica
 
 MAX_SILENCE_S = 3.0  # of a worker, before it is a problem
+PROBLEM_PERIOD_S = 30.0
 MAX_ORIGIN_AGE = 2  # in intervals
 MIN_OUTDATED_AGE_S = 20.0  # a new origin waits a few seconds for its readings
 
@@ -67,6 +68,7 @@ class SiteServer(ServerInterface):
         self._worker_configuration = configuration
         self._reader = PublicationReader(supervisor.publication_record)
         self._posts = PostMonitor()
+        self._clock = ProblemClock(configuration.manifest.parameters.replay)
         self._posted_reading: tuple[int | None, int] = None, -1  # valid up to that version
         self._failures: dict[str, Problem] = {}  # by code
         self.channel.add_target(self)
@@ -114,6 +116,7 @@ class SiteServer(ServerInterface):
                 neighbor.state = "stale" if neighbor.state == "fresh" else neighbor.state
         self._posts.add_post_counters(status)
         status.add_problems([*self._failures.values(), *self._list_worker_problems()])
+        status.problem_details = self._clock.add_start_times(status.problem_details, status.origin)
         return status
 
     def get_worker_pid(self) -> int | None:
@@ -158,6 +161,8 @@ class SiteServer(ServerInterface):
 
     def report_start(self) -> None:
         self.worker_error = None
+        if not self.worker_started.is_set():
+            self.channel.loop.call_later(PROBLEM_PERIOD_S, self._observe_problems)
         self.worker_started.set()
         if self._worker_configuration is not self.configuration:
             self.channel.send_notification(Worker.set_configuration, self.configuration)
@@ -198,6 +203,11 @@ class SiteServer(ServerInterface):
             self.configuration = apply_access_settings(self.configuration, settings)
         self.on_reconfigured()
         self.channel.send_notification(Worker.set_configuration, self.configuration)
+
+    def _observe_problems(self) -> None:
+        """Give the server's own problems their start times while nobody requests the status."""
+        self.channel.loop.call_later(PROBLEM_PERIOD_S, self._observe_problems)
+        self.get_status()
 
     def _list_worker_problems(self) -> list[Problem]:
         is_silent = self.get_worker_silence_s() >= MAX_SILENCE_S

@@ -66,7 +66,7 @@ export class DetectorChart {
     this.resizeObserver.observe(this.#element);
   }
 
-  // `spans` are [start, end, text] of suspect readings. A null value in a line is a gap.
+  // `spans` are [start, end, text, CSS color, optional label]. A null value in a line is a gap.
   draw(lines, spans, range, origin) {
     [this.#spans, this.#range, this.#origin] = [spans, range, origin];
     const tables = NAMES.map((name) => {
@@ -104,7 +104,14 @@ export class DetectorChart {
       context.fillRect(getX(start), bbox.top, getX(end) - getX(start), bbox.height);
     };
     context.save();
-    for (const [start, end] of this.#spans) fillSpan(start, end, "suspect");
+    context.font = `${12 * uPlot.pxRatio}px system-ui, sans-serif`;
+    for (const [start, end, , color, label] of this.#spans) {
+      fillSpan(start, end, color);
+      if (!label || context.measureText(label).width > getX(end) - getX(start)) continue;
+      const style = { fillStyle: getCssColor("text"), textAlign: "center", textBaseline: "top" };
+      Object.assign(context, style);
+      context.fillText(label, (getX(start) + getX(end)) / 2, bbox.top + 12 * uPlot.pxRatio);
+    }
     if (this.#origin < this.#range[1] && this.#origin > this.#range[0]) {
       fillSpan(this.#origin, this.#range[1], "future");
       Object.assign(context, {
@@ -112,7 +119,6 @@ export class DetectorChart {
         textAlign: "center",
         textBaseline: "bottom",
       });
-      context.font = `${12 * uPlot.pxRatio}px system-ui, sans-serif`;
       context.fillText("now", getX(this.#origin), bbox.top - 2 * uPlot.pxRatio);
     }
     context.restore();

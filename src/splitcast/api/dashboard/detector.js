@@ -1,14 +1,26 @@
-// The selected detector: its chart from the archive, and its current forecast as a table.
+// The selected detector: what is wrong with it, its chart, and its current forecast as a table.
 
+import { describeAnnotation } from "./annotations.js";
 import { DetectorChart } from "./chart.js";
-import { createRow, getElement, setText, updateChildren } from "./dom.js";
-import { formatNumber, parseTime } from "./format.js";
-import { getPageState, requestJson, setPageState } from "./session.js";
-import { describeFlag, describeSuspectCause } from "./terms.js";
+import { isClosedAt } from "./deviation.js";
+import { createElement, createRow, getElement, setText, updateChildren } from "./dom.js";
+import { formatNumber, formatProbability, parseTime } from "./format.js";
+import { listOtherFlags } from "./overview.js";
+import { createActionButton } from "./problems.js";
+import { downloadFile, getPageState, requestJson, setPageState } from "./session.js";
+import { ANNOTATION_KINDS, describeFlag, describeSuspectCause, explainFlag } from "./terms.js";
 
 const HOUR_S = 3600;
 const MAX_AGE_MS = 30_000; // of the fetched range; late readings change it without a new origin
-const SUSPECT_FLAGS = ["stale", "stuck", "implausible"];
+const FLAG_COLORS = {
+  stale: "suspect",
+  stuck: "suspect",
+  implausible: "suspect",
+  closed: "closure",
+};
+const MAX_STEP_INTERVALS = 3; // a longer step between two points is a gap
+const MAX_LISTED_GAPS = 3;
+const BYTE_ORDER_MARK = "\uFEFF";
 
 const addDays = (isoDate, dayCount) =>
   new Date(Date.parse(isoDate) + dayCount * 24e3 * HOUR_S).toISOString().slice(0, 10);
@@ -21,21 +33,46 @@ const markGaps = (points, maxStepS) =>
 
 function listFlaggedSpans(entries, intervalS) {
   const spans = [];
-  for (const flag of SUSPECT_FLAGS) {
+  for (const [flag, color] of Object.entries(FLAG_COLORS)) {
     let span = null;
     for (const end of entries
       .filter((entry) => entry.detector_flags[flag])
       .map((entry) => parseTime(entry.origin))) {
       if (span?.[1] >= end - 2 * intervalS) span[1] = end;
-      else spans.push((span = [end - intervalS, end, describeFlag(flag)[0]]));
+      else spans.push((span = [end - intervalS, end, describeFlag(flag)[0], color]));
     }
   }
   return spans;
 }
 
+// Follows the pages, of which a day has several at intervals under a minute.
+async function fetchArchive(query, start) {
+  const page = await requestJson(`v1/archive?${query}&start=${start}`);
+  if (!page.next_start) return page;
+  const rest = await fetchArchive(query, parseTime(page.next_start));
+  return {
+    ...page,
+    entries: page.entries.concat(rest.entries),
+    missing_periods: page.missing_periods.concat(rest.missing_periods),
+  };
+}
+
+function describeGaps(page, day, rangeStart, formatter) {
+  const oldest = parseTime(page.oldest_origin);
+  const beginning = oldest ? ` The archive begins ${formatter.formatDayAndClock(oldest)}.` : "";
+  if (!page.entries.length) return day ? `No forecasts are archived for this day.${beginning}` : "";
+  const gaps = page.missing_periods
+    .map(([start, end]) => [Math.max(parseTime(start), rangeStart), parseTime(end)])
+    .filter(([start, end]) => end - start >= MAX_STEP_INTERVALS * page.interval_s);
+  const texts = gaps.slice(0, MAX_LISTED_GAPS).map((gap) => formatter.formatPeriod(...gap));
+  if (gaps.length > texts.length) texts.push(`and ${gaps.length - texts.length} more periods`);
+  return gaps.length ? `No forecasts are archived from ${texts.join("; ")}.` : "";
+}
+
 export class DetectorPanel {
   #rangeSelect = getElement("range");
   #dayInput = getElement("day");
+  #day = null; // the last complete date of #dayInput
   #fetched = null; // { selection, key, timeMs, entries, series }
   #requestKey = null;
   #site = null;
@@ -44,13 +81,32 @@ export class DetectorPanel {
   constructor() {
     this.#rangeSelect.value = getPageState("range") ?? "3";
     this.#rangeSelect.value ||= "3";
+    this.#rangeSelect.addEventListener("change", () => {
+      setPageState("range", this.#rangeSelect.value);
+      if (this.#view) this.render(this.#view);
+    });
+    // While a date is typed, the input is empty or has a year such as 0002. Writing to it would
+    // discard the typed digits.
+    const readDay = () => {
+      if (!this.#dayInput.checkValidity()) return;
+      setPageState("day", (this.#day = this.#dayInput.value));
+      if (this.#view) this.render(this.#view);
+    };
+    this.#dayInput.addEventListener("change", readDay);
     this.#dayInput.value = getPageState("day") ?? "";
-    for (const [name, input] of Object.entries({ range: this.#rangeSelect, day: this.#dayInput })) {
-      input.addEventListener("change", () => {
-        setPageState(name, input.value);
-        this.render(this.#view);
-      });
-    }
+    readDay();
+  }
+
+  async downloadSeries() {
+    const { selectedId: id, site, origin, formatter } = this.#view;
+    const [start, end] = this.#getRange();
+    const query = `detector=${encodeURIComponent(id)}&start=${start}&end=${end}`;
+    const fileName = `splitcast-${site.site_id}-${id}-${this.#getDay() || formatter.formatIsoDate(origin)}.csv`;
+    await downloadFile(
+      `v1/series?${query}&format=csv&units=display`,
+      fileName,
+      BYTE_ORDER_MARK,
+    ).catch((error) => setText("chart-note", `The file could not be downloaded. ${error.message}`));
   }
 
   render(view) {
@@ -71,24 +127,61 @@ export class DetectorPanel {
     setText("detector-facts", [...facts.filter(Boolean), `in ${formatter.unit}`].join(" · "));
     setText("past-key", `forecast made ${forecast.horizons_min[view.horizonIndex]} min before`);
     this.#dayInput.hidden = this.#rangeSelect.value !== "day";
-    this.#dayInput.max = formatter.formatIsoDate(view.origin);
-    if (document.activeElement !== this.#dayInput)
-      this.#dayInput.value ||= addDays(this.#dayInput.max, -1);
+    if (!this.#day && !this.#dayInput.hidden && view.origin > 0)
+      this.#day = this.#dayInput.value = addDays(formatter.formatIsoDate(view.origin), -1);
+    this.#renderFindings();
     this.#renderTable();
     this.#drawChart();
     this.#fetchRange();
   }
 
   #getDay() {
-    return this.#dayInput.hidden ? "" : this.#dayInput.value;
+    return this.#dayInput.hidden ? null : this.#day;
   }
 
   #getSelection() {
     return JSON.stringify([this.#view.selectedId, this.#rangeSelect.value, this.#getDay()]);
   }
 
-  #getHourCount() {
-    return Number(this.#rangeSelect.value) || 24;
+  // Returns the chart's [start, end). A day has 23 to 25 hours.
+  #getRange() {
+    const { origin, formatter } = this.#view;
+    const day = this.#getDay();
+    if (day) return [addDays(day, -1), day].map(formatter.getDayEnd);
+    return [origin - (Number(this.#rangeSelect.value) || 24) * HOUR_S, origin + HOUR_S + 180];
+  }
+
+  #renderFindings() {
+    const { selectedId: id, deviations, flaggedSince, formatter, isOperator } = this.#view;
+    const deviation = deviations.get(id);
+    const createItem = (tone, title, text, buttons) =>
+      createElement(
+        "li",
+        { class: tone },
+        createElement("div", {}, createElement("strong", {}, title), createElement("p", {}, text)),
+        ...buttons,
+      );
+    const periods = deviation.annotations.map((item) =>
+      createItem(
+        "bad",
+        describeAnnotation(item, formatter),
+        ANNOTATION_KINDS[item.kind].effect,
+        [],
+      ),
+    );
+    const findings = listOtherFlags(deviation).map((flag) => {
+      const [[title, tone], { cause, advice, actions }] = [describeFlag(flag), explainFlag(flag)];
+      const start = parseTime(flaggedSince[flag]?.[id]);
+      return createItem(
+        tone,
+        start ? `${title} since ${formatter.formatDayAndClock(start)}` : title,
+        `${cause} ${advice}`,
+        (isOperator ? actions : []).map(([kind, text]) =>
+          createActionButton("declare", text, { kind }),
+        ),
+      );
+    });
+    updateChildren(getElement("findings"), ...periods, ...findings);
   }
 
   async #fetchRange() {
@@ -98,29 +191,18 @@ export class DetectorPanel {
     const isCurrent = key === this.#fetched?.key && Date.now() - this.#fetched.timeMs < MAX_AGE_MS;
     if (isCurrent || this.#requestKey === selection || origin <= 0) return;
     this.#requestKey = selection;
-    // The extra hour holds the origins of the first forecasts in the range.
-    const range = day
-      ? `start=${addDays(day, -1)}T23:00&end=${addDays(day, 1)}T00:00`
-      : `start=${origin - (this.#getHourCount() + 1) * HOUR_S}`;
+    const [start, end] = this.#getRange();
+    const detector = encodeURIComponent(id);
     try {
       const [page, series] = await Promise.all([
-        requestJson(
-          `v1/archive?detectors=${encodeURIComponent(id)}&include=typical,interval&${range}`,
-        ),
-        isOperator ? requestJson(`v1/series?detector=${encodeURIComponent(id)}&${range}`) : null,
+        // The extra hour holds the origins of the first forecasts in the range.
+        fetchArchive(`detectors=${detector}&include=typical,interval&end=${end}`, start - HOUR_S),
+        isOperator ? requestJson(`v1/series?detector=${detector}&start=${start}&end=${end}`) : null,
       ]);
       if (selection !== this.#getSelection()) return;
       this.#fetched = { selection, key, timeMs: Date.now(), entries: page.entries, series };
       this.#drawChart();
-      const oldest =
-        page.oldest_origin && this.#view.formatter.formatDayAndClock(parseTime(page.oldest_origin));
-      const isEmpty = day && !page.entries.length;
-      setText(
-        "chart-note",
-        isEmpty
-          ? `No forecasts are archived for this day.${oldest ? ` The archive begins ${oldest}.` : ""}`
-          : "",
-      );
+      setText("chart-note", describeGaps(page, day, start, this.#view.formatter));
     } catch (error) {
       setText("chart-note", `Earlier values could not be loaded. ${error.message}`);
     } finally {
@@ -129,10 +211,10 @@ export class DetectorPanel {
   }
 
   #drawChart() {
-    const { selectedId: id, origin, forecast, horizonIndex } = this.#view;
+    const { selectedId: id, origin, forecast, horizonIndex, annotations, formatter } = this.#view;
     const { entries = [], series = null } =
       this.#fetched?.selection === this.#getSelection() ? this.#fetched : {};
-    const maxStepS = 3 * forecast.interval_s;
+    const maxStepS = MAX_STEP_INTERVALS * forecast.interval_s;
     const listPast = (field, index) =>
       entries.map((entry) => [
         parseTime(entry.origin) + 60 * forecast.horizons_min[index],
@@ -160,35 +242,51 @@ export class DetectorPanel {
       upper: buildCurrentLine("upper"),
       typical: [...markGaps(pastTypical, maxStepS), ...buildCurrentLine("typical")],
     };
+    const periods = annotations.filter(({ detectors, end }) => end && detectors.includes(id));
+    const isDeclared = ([start, , , color]) =>
+      periods.some(
+        (item) => item.kind === color && start >= item.start - maxStepS && start < item.end,
+      );
     const spans = [
-      ...listFlaggedSpans(entries, forecast.interval_s),
+      ...listFlaggedSpans(entries, forecast.interval_s).filter((span) => !isDeclared(span)),
       ...(series?.suspect_spans ?? []).map(([start, end, cause]) => [
         start,
         end,
         describeSuspectCause(cause),
+        "suspect",
       ]),
+      ...periods.map((item) => {
+        const [text, { label }] = [
+          describeAnnotation(item, formatter),
+          ANNOTATION_KINDS[item.kind],
+        ];
+        return [item.start, item.end, text, item.kind, label];
+      }),
     ];
-    const end = this.#getDay() && this.#view.formatter.getDayEnd(this.#getDay());
-    const range = end
-      ? [end - 24 * HOUR_S, end]
-      : [origin - this.#getHourCount() * HOUR_S, origin + HOUR_S + 180];
     getElement("chart").classList.toggle("empty", origin <= 0);
-    this.chart.draw(lines, spans, range, origin);
+    this.chart.draw(lines, spans, this.#getRange(), origin);
   }
 
   #renderTable() {
-    const { forecast, formatter, origin, selectedId: id } = this.#view;
+    const { forecast, formatter, origin, selectedId: id, deviations } = this.#view;
     const rows = forecast.horizons_min.map((horizon, index) => {
-      const formatField = (field) => formatter.formatValue(forecast[field]?.[id]?.[index]);
-      return createRow(
-        `${origin > 0 ? formatter.formatClock(origin + 60 * horizon) : ""} (+${horizon} min)`,
-        formatField("forecasts"),
-        Number.isFinite(forecast.lower?.[id]?.[index])
-          ? `${formatField("lower")}–${formatField("upper")}`
-          : "–",
+      const getField = (field) => forecast[field]?.[id]?.[index];
+      const formatField = (field) => formatter.formatValue(getField(field));
+      const time = origin + 60 * horizon;
+      const isClosed = isClosedAt(time, origin, deviations.get(id));
+      const hasInterval = Number.isFinite(getField("lower")) && !isClosed;
+      const row = createRow(
+        `${origin > 0 ? formatter.formatClock(time) : ""} (+${horizon} min)`,
+        isClosed ? "Closed" : formatField("forecasts"),
+        hasInterval ? `${formatField("lower")}–${formatField("upper")}` : "–",
         formatField("typical"),
+        formatProbability(isClosed ? null : getField("congestion")),
       );
+      row.lastChild.className = "risk";
+      return row;
     });
+    const hasRisk = forecast.congestion?.[id]?.some(Number.isFinite);
+    getElement("horizons").parentElement.classList.toggle("without-risk", !hasRisk);
     updateChildren(getElement("horizons"), ...rows);
   }
 }

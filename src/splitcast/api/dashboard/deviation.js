@@ -1,6 +1,11 @@
-// How far each detector's forecast is from its typical value.
+// How far each detector's forecast is from its typical value, and whether it is closed or congested.
+
+import { parseTime } from "./format.js";
 
 const UNUSUAL_RATIO = 0.2;
+const NOTABLE_CONGESTION = 0.2;
+const LIKELY_CONGESTION = 0.5;
+const DAY_S = 86_400;
 const MIN_FLOW_PER_HOUR = 180;
 
 function computeMedian(values) {
@@ -8,10 +13,25 @@ function computeMedian(values) {
   return sorted[sorted.length >> 1] ?? 0;
 }
 
+// The annotations of the next day by detector id, from a list that is ordered by start.
+function groupAnnotations(annotations, origin) {
+  const groups = new Map();
+  for (const item of annotations.filter(({ start, end }) => end > origin && start < origin + DAY_S))
+    for (const id of item.detectors) groups.set(id, [...(groups.get(id) ?? []), item]);
+  return groups;
+}
+
+// A declared closure covers a horizon by its period. Any other lasts until traffic returns.
+export function isClosedAt(time, origin, { flags, annotations }) {
+  const closures = annotations.filter(({ kind }) => kind === "closure");
+  if (closures.some(({ start, end }) => start < time && time <= end)) return true;
+  return flags.includes("closed") && !closures.some(({ start }) => start < origin + 60);
+}
+
 // Returns a Map by detector id. `ratio` is relative to the typical value, or to a floor where that
-// is small, so that one more car on an empty road does not rank first. `level` is below, above,
-// normal or unknown.
-export function computeDeviations(forecast, horizonIndex) {
+// is small, so that one more car on an empty road does not rank first. `level` is closed,
+// congested, below, above, normal or unknown.
+export function computeDeviations(forecast, horizonIndex, allAnnotations = []) {
   const getValue = (field, id) => forecast[field]?.[id]?.[horizonIndex] ?? null;
   const ids = Object.keys(forecast.forecasts);
   const isFlow = forecast.unit === "vehicles/interval";
@@ -19,38 +39,45 @@ export function computeDeviations(forecast, horizonIndex) {
     computeMedian(ids.map((id) => getValue("typical", id))) / 4,
     isFlow ? (MIN_FLOW_PER_HOUR * forecast.interval_s) / 3600 : Number.EPSILON,
   );
-  const deviations = new Map();
-  for (const id of ids) {
-    const fields = ["forecasts", "typical", "speed"];
-    const [value, typical, speed] = fields.map((field) => getValue(field, id));
-    const ratio =
-      value === null || typical === null ? null : (value - typical) / Math.max(typical, floor);
-    let level = ratio === null ? "unknown" : "normal";
-    if (Math.abs(ratio) >= UNUSUAL_RATIO) level = ratio < 0 ? "below" : "above";
-    const isRelative = typical >= floor;
-    deviations.set(id, {
-      value,
-      typical,
-      speed,
-      ratio,
-      isRelative,
-      level,
-      flags: [],
-    });
-  }
-  for (const [flag, flaggedIds] of Object.entries(forecast.detector_flags ?? {})) {
-    for (const id of flaggedIds) deviations.get(id).flags.push(flag);
-  }
-  for (const id of forecast.detector_flags?.closed ?? []) {
-    const deviation = deviations.get(id);
-    if (deviation.value === null) Object.assign(deviation, { ratio: -1, level: "below" });
-  }
-  return deviations;
+  const origin = parseTime(forecast.origin);
+  const targetTime = origin + 60 * forecast.horizons_min[horizonIndex];
+  const annotations = groupAnnotations(allAnnotations, origin);
+  const flags = new Map(ids.map((id) => [id, []]));
+  for (const [flag, flaggedIds] of Object.entries(forecast.detector_flags ?? {}))
+    for (const id of flaggedIds) flags.get(id).push(flag);
+  return new Map(
+    ids.map((id) => {
+      const fields = ["forecasts", "typical", "speed", "congestion"];
+      const [value, typical, speed, congestion] = fields.map((field) => getValue(field, id));
+      const ratio =
+        value === null || typical === null ? null : (value - typical) / Math.max(typical, floor);
+      const notes = { flags: flags.get(id), annotations: annotations.get(id) ?? [] };
+      let direction = ratio === null ? "unknown" : "normal";
+      if (Math.abs(ratio) >= UNUSUAL_RATIO) direction = ratio < 0 ? "below" : "above";
+      let level = congestion >= LIKELY_CONGESTION ? "congested" : direction;
+      if (isClosedAt(targetTime, origin, notes)) level = direction = "closed";
+      const isRelative = typical >= floor;
+      const values = { value, typical, speed, congestion, ratio, isRelative };
+      return [id, { ...values, direction, level, ...notes }];
+    }),
+  );
 }
 
-export const isUnusual = ({ level }) => level === "below" || level === "above";
+export const isUnusual = ({ level }) => level !== "normal" && level !== "unknown";
 
+// Roads at risk of congestion rank first, then closed and unusual ones, then all others by risk.
 export function compareDeviations(first, second) {
-  const getMagnitude = ({ ratio }) => (ratio === null ? -1 : Math.abs(ratio));
-  return getMagnitude(second) - getMagnitude(first);
+  const listKeys = (deviation) => {
+    const { level, congestion, ratio } = deviation;
+    const risk = level === "closed" ? 0 : (congestion ?? 0);
+    const magnitude = level === "closed" ? 1 : ratio === null ? -1 : Math.abs(ratio);
+    return [
+      risk >= NOTABLE_CONGESTION ? risk : 0,
+      isUnusual(deviation) * magnitude,
+      risk,
+      magnitude,
+    ];
+  };
+  const firstKeys = listKeys(first);
+  return listKeys(second).reduce((order, key, index) => order || key - firstKeys[index], 0);
 }

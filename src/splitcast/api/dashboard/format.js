@@ -1,5 +1,6 @@
 // Numbers in the units that traffic engineers use, and times in the region's time zone.
 
+const DAY_S = 86_400;
 const numberFormats = new Map();
 
 export function formatNumber(value, decimalCount = 0, signDisplay = "negative") {
@@ -16,34 +17,49 @@ export function formatPercent(percent, decimalCount = 0) {
   return Number.isFinite(percent) ? `${formatNumber(percent, decimalCount, "exceptZero")}%` : "–";
 }
 
+export const formatProbability = (probability) =>
+  Number.isFinite(probability) ? `${formatNumber(100 * probability)}%` : "–";
+
 export const parseTime = (text) => Date.parse(text) / 1000;
 
-// `site` is the body of /v1/detectors. Times are Unix seconds.
-export function createFormatter(site) {
-  const [unit, factor, decimalCount] = {
-    "vehicles/interval": ["veh/h", 3600 / site.interval_s, 0],
-    fraction: ["% occupancy", 100, 2],
-    percent: ["% occupancy", 1, 2],
-    unspecified: [`${site.target} units`, 1, site.target === "speed" ? 1 : 4],
-  }[site.unit] ?? [site.unit, 1, 1];
+export const formatIsoTime = (time) => new Date(1000 * time).toISOString();
+
+// The argument is the body of /v1/detectors. Times are Unix seconds.
+export function createFormatter({ display_unit: displayUnit, time_zone: timeZone }) {
+  const { name: unit, factor, decimal_count: decimalCount } = displayUnit;
   const createTimeFormatter = (options, locale = "en-GB") => {
-    const format = new Intl.DateTimeFormat(locale, { ...options, timeZone: site.time_zone });
+    const format = new Intl.DateTimeFormat(locale, { ...options, timeZone });
     return (time) => format.format(1000 * time);
   };
   const clock = { hour: "2-digit", minute: "2-digit" };
   const day = { weekday: "short", day: "numeric", month: "short" };
   const convertValue = (value) => (value === null || value === undefined ? null : value * factor);
   const formatIsoDate = createTimeFormatter({ dateStyle: "short" }, "sv-SE");
+  const formatClock = createTimeFormatter(clock);
+  const formatDayAndClock = createTimeFormatter({ ...day, ...clock });
+  const formatLocalTime = (time) => `${formatIsoDate(time)}T${formatClock(time)}`;
+  const getOffset = (time) => parseTime(`${formatLocalTime(time)}Z`) - time;
   return {
     unit,
     convertValue,
     formatConverted: (value) => formatNumber(value, decimalCount),
     formatValue: (value, extraDecimalCount = 0) =>
       formatNumber(convertValue(value), decimalCount + extraDecimalCount),
-    formatClock: createTimeFormatter(clock),
-    formatDayAndClock: createTimeFormatter({ ...day, ...clock }),
+    formatClock,
+    formatDayAndClock,
+    formatRecentTime: (time, now) =>
+      (Math.abs(now - time) < DAY_S / 2 ? formatClock : formatDayAndClock)(time),
+    formatPeriod: (start, end) =>
+      `${formatDayAndClock(start)} to ${(formatIsoDate(start) === formatIsoDate(end) ? formatClock : formatDayAndClock)(end)}`,
     formatFullTime: createTimeFormatter({ ...day, ...clock, timeZoneName: "short" }),
     formatIsoDate,
+    formatLocalTime, // as in a datetime-local input
+    // Returns the times at which the clocks show `text`: none or two at a daylight-saving change.
+    parseLocalTime(text) {
+      const asUtc = parseTime(`${text}Z`);
+      const times = [-DAY_S, DAY_S].map((shift) => asUtc - getOffset(asUtc + shift));
+      return [...new Set(times)].filter((time) => time + getOffset(time) === asUtc);
+    },
     getDayEnd(isoDate) {
       let time = parseTime(isoDate); // every UTC offset is a multiple of 15 minutes
       while (formatIsoDate(time) <= isoDate) time += 900;

@@ -1,8 +1,7 @@
-// The gain report, and its download as a file without readings.
+// A site's gain report, on its dashboard and on the demo's region map.
 
 import { createElement, createRow, getElement, setText, updateChildren } from "./dom.js";
 import { formatNumber, formatPercent } from "./format.js";
-import { sendRequest } from "./session.js";
 
 export function renderGainReport(report, formatter) {
   const rows = Object.values(report.periods).map((period) =>
@@ -19,20 +18,12 @@ export function renderGainReport(report, formatter) {
       period.interval_percent?.map((bound) => formatPercent(bound, 2)).join(" to ") ?? "–",
     ),
   );
+  const details = [report.periods.outages, report.congestion].filter((each) => each?.served_mae);
   setText("gain-summary", report.summary);
+  setText("gain-details", details.map(({ summary }) => summary).join(" "));
+  const budget = `${report.peer_budget_bytes_per_s / 1000} KB/s`;
+  setText("gain-cost", `The site sends its neighbors no readings, and at most ${budget}.`);
   setText("gain-unit", `Mean absolute error in ${formatter.unit}`);
   setText("gain-method", report.method);
   updateChildren(getElement("gain-periods"), ...rows);
-  getElement("gain-download").dataset.fileName =
-    `splitcast-gain-${report.site_id}-${report.end.slice(0, 10)}.md`;
 }
-
-getElement("gain-download").addEventListener("click", async ({ target }) => {
-  try {
-    const href = URL.createObjectURL(await (await sendRequest("v1/gain?format=markdown")).blob());
-    createElement("a", { href, download: target.dataset.fileName }).click();
-    setTimeout(() => URL.revokeObjectURL(href), 60_000);
-  } catch (error) {
-    setText("gain-summary", `The report could not be downloaded. ${error.message}`);
-  }
-});

@@ -1,4 +1,4 @@
-// The site's own state: its feed, problems, neighbors and training.
+// The site's own state: its feed, neighbors and training.
 
 import {
   createBadge,
@@ -8,13 +8,11 @@ import {
   setText,
   updateChildren,
 } from "./dom.js";
-import { formatNumber, parseTime } from "./format.js";
+import { formatNumber } from "./format.js";
 import { describeNeighbor, describeNeighborUse } from "./terms.js";
 
 const MAX_FEED_DELAY_S = 180;
-const UTC_TIME_PATTERN = /\d{4}-\d\d-\d\dT\d\d:\d\d:\d\dZ/g;
 const RATE_SAMPLE_COUNT = 6;
-const SEVERITY_TONES = { critical: "bad", warning: "warning", info: "neutral" };
 const PREDICTOR_LABELS = {
   served: "Served forecast",
   fallback: "Without neighbors",
@@ -24,25 +22,18 @@ const PREDICTOR_LABELS = {
 
 let statusSamples = [];
 
-function describeFeed({ origin, latest_reading: latestReading }, intervalS, formatter) {
-  if (latestReading === null) return ["No readings yet", "warning"];
-  const end = latestReading + intervalS;
-  const text = (origin - end < 12 * 3600 ? formatter.formatClock : formatter.formatDayAndClock)(
-    end,
-  );
-  const isLate = origin - end >= Math.max(MAX_FEED_DELAY_S, 2 * intervalS);
-  return isLate ? [`No readings since ${text}`, "bad"] : [`Readings up to ${text}`, "good"];
+// Returns the end of the newest reading if the feed is late, 0 without any reading, or else null.
+export function findFeedStop({ origin, latest_reading: latestReading }, intervalS) {
+  const end = latestReading === null ? 0 : latestReading + intervalS;
+  return !end || origin - end >= Math.max(MAX_FEED_DELAY_S, 2 * intervalS) ? end : null;
 }
 
-function createProblemItem({ severity, message, remedy }, formatter) {
-  const formatSentence = (text) =>
-    text
-      .replace(UTC_TIME_PATTERN, (time) => formatter.formatDayAndClock(parseTime(time)))
-      .replace(/^./, (letter) => letter.toUpperCase())
-      .replaceAll("`", "");
-  const title = createElement("strong", {}, formatSentence(message));
-  const advice = createElement("span", {}, formatSentence(remedy));
-  return createElement("li", { class: SEVERITY_TONES[severity] }, title, " ", advice);
+function describeFeed(status, intervalS, formatter) {
+  if (status.latest_reading === null) return ["No readings yet", "warning"];
+  const text = formatter.formatRecentTime(status.latest_reading + intervalS, status.origin);
+  return findFeedStop(status, intervalS) === null
+    ? [`Readings up to ${text}`, "good"]
+    : [`No readings since ${text}`, "bad"];
 }
 
 function renderErrors(errors, formatter) {
@@ -68,7 +59,8 @@ function renderTraining(status) {
   setText("step", formatNumber(status.step));
   setText("update-count", formatNumber(status.update_count));
   setText("gradient-count", formatNumber(status.gradients_applied));
-  setText("byte-rate", `${formatNumber(rate, 1)} of ${status.peer_budget_bytes_per_s / 1000} KB/s`);
+  const budget = `${status.peer_budget_bytes_per_s / 1000} KB/s`;
+  setText("byte-rate", `Sent to neighbors: ${formatNumber(rate, 1)} of a budget of ${budget}.`);
 }
 
 export function renderHealth(status, site, formatter) {
@@ -79,12 +71,6 @@ export function renderHealth(status, site, formatter) {
       : neighbors.filter(([, { state }]) => state === "fresh").length;
   updateChildren(getElement("feed"), createBadge(describeFeed(status, site.interval_s, formatter)));
   updateChildren(getElement("mode"), createBadge(describeNeighborUse(usedCount, neighbors.length)));
-  updateChildren(
-    getElement("problems"),
-    ...status.problem_details
-      .filter(({ severity }) => severity !== "info")
-      .map((problem) => createProblemItem(problem, formatter)),
-  );
   updateChildren(
     getElement("neighbors"),
     ...neighbors.map(([id, neighbor]) => createRow(id, createBadge(describeNeighbor(neighbor)))),

@@ -10,6 +10,7 @@ import {
   updateChildren,
 } from "./dom.js";
 import { createFormatter, formatNumber, parseTime } from "./format.js";
+import { renderGainReport } from "./gain.js";
 import { RoadMap } from "./road_map.js";
 import { requestJson, startPolling } from "./session.js";
 import { describeNeighborUse } from "./terms.js";
@@ -71,8 +72,7 @@ function addSite(siteId, site) {
     label.className = `badge ${badge[1]}`;
     row.title = summary.problem ?? "";
     const isFeedDown = summary.forecast.detector_flags?.stale?.length === site.detectors.length;
-    const feedNote = isFeedDown ? [createElement("strong", { class: "bad" }, "Feed down ")] : [];
-    updateChildren(stateCell, ...feedNote, createBadge(badge));
+    updateChildren(stateCell, createBadge(isFeedDown ? ["Feed down", "bad"] : badge));
     updateChildren(stepCell, formatNumber(summary.step));
     updateChildren(errorCell, formatter.formatValue(summary.errors.served?.[0]));
     updateChildren(pauseButton, state === "paused" ? "Resume" : "Pause");
@@ -87,7 +87,7 @@ function addSite(siteId, site) {
 
 async function buildRegion() {
   region = await requestJson("roads");
-  formatter = createFormatter(region.parameters);
+  formatter = createFormatter(region);
   document.body.classList.add("signed-in");
   const sites = Object.entries(region.sites);
   const owners = new Map(
@@ -98,7 +98,7 @@ async function buildRegion() {
     new Map(Object.entries(region.coordinates)),
     region.links,
     {
-      describeDetector: (id) => `${region.names[id] ?? id} (${owners.get(id)})`,
+      describeDetector: (id) => [`${region.names[id] ?? id} (${owners.get(id)})`],
       selectDetector: (id) => open(getDetectorUrl(owners.get(id), id), "_blank", "noopener"),
       radius: sites.length > 25 ? 1.5 : 3,
     },
@@ -148,17 +148,20 @@ function renderEvents(reports) {
 
 async function refreshPage() {
   if (!region) await buildRegion();
-  const { sites, events } = await requestJson("sites");
+  const { sites, events, gain } = await requestJson("sites");
   for (const [siteId, updateSite] of region.updaters) updateSite(sites[siteId]);
   renderEvents(events);
+  if (gain) {
+    setText("gain-title", `What neighbors add at ${gain.site_id}`);
+    renderGainReport(gain, formatter);
+  }
   const origin = Object.values(sites)
     .map(({ forecast }) => forecast.origin ?? "")
     .sort()
     .at(-1);
-  setText(
-    "origin",
-    origin && `${formatter.formatFullTime(parseTime(origin))}, running at 60 times real time`,
-  );
+  const dataTime = origin && formatter.formatFullTime(parseTime(origin));
+  if (dataTime) setText("origin", `${dataTime}, running at 60 times real time`);
+  return dataTime;
 }
 
-startPolling(refreshPage, POLL_PERIOD_MS, (time) => formatter.formatFullTime(time));
+startPolling(refreshPage, POLL_PERIOD_MS);

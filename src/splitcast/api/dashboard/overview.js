@@ -1,31 +1,50 @@
-// The table of all detectors, ranked by their forecast's deviation from the typical value.
+// The table of all detectors, ranked by their risk of congestion and their deviation from typical.
 
-import { compareDeviations, isUnusual } from "./deviation.js";
+import { describeAnnotation } from "./annotations.js";
+import { compareDeviations } from "./deviation.js";
 import { createBadge, createElement, getElement, setText, updateChildren } from "./dom.js";
-import { formatNumber, formatPercent } from "./format.js";
-import { describeFlag } from "./terms.js";
+import { formatNumber, formatPercent, formatProbability } from "./format.js";
+import { createActionButton } from "./problems.js";
+import { describeFlag, isWithoutReadings } from "./terms.js";
 
 const PAGE_SIZE = 100;
+const FLAGGED = "flagged"; // the filter text that matches every detector with a flag
+const LEVEL_TEXTS = {
+  congested: "likely congested",
+  closed: "closed",
+  below: "well below typical",
+  above: "well above typical",
+};
 
 export function formatDeviation({ ratio, isRelative, value, typical }, formatter) {
   if (ratio === null || isRelative) return formatPercent(ratio === null ? null : 100 * ratio);
   return `${value > typical ? "+" : ""}${formatter.formatValue(value - typical)} ${formatter.unit}`;
 }
 
-function describeCounts(deviations, clockText) {
-  if (!clockText) return "Waiting for the first readings";
+function describeCounts({ deviations, origin, targetTime, feedStop, formatter }) {
+  if (origin <= 0 || feedStop === 0) return "Waiting for the first readings";
   const all = [...deviations.values()];
-  const [belowCount, aboveCount, unknownCount] = ["below", "above", "unknown"].map(
-    (level) => all.filter((deviation) => deviation.level === level).length,
-  );
-  const parts = [
-    belowCount && `${belowCount} well below typical`,
-    aboveCount && `${aboveCount} well above typical`,
-  ];
-  if (unknownCount === all.length) return `No typical values for ${clockText} yet`;
-  const finding = parts.filter(Boolean).join(", ") || "nothing unusual";
-  return `At ${clockText}: ${finding}`;
+  const countLevel = (level) => all.filter((deviation) => deviation.level === level).length;
+  const findings = Object.entries(LEVEL_TEXTS)
+    .filter(([level]) => countLevel(level))
+    .map(([level, text]) => `${countLevel(level)} ${text}`)
+    .join(", ");
+  const clockText = formatter.formatClock(targetTime);
+  const estimate = findings ? `Estimate for ${clockText}: ${findings}` : "Traffic is unknown";
+  if (feedStop)
+    return `No readings since ${formatter.formatRecentTime(feedStop, origin)}. ${estimate}`;
+  const blindCount = all.filter(({ flags }) => flags.some(isWithoutReadings)).length;
+  if (2 * blindCount > all.length) return `Most readings are unusable. ${estimate}`;
+  if (countLevel("unknown") === all.length) return `No typical values for ${clockText} yet`;
+  return `At ${clockText}: ${findings || "nothing unusual"}`;
 }
+
+// An annotation's own text says more than the flags that it causes.
+export const listOtherFlags = ({ flags, annotations, level }) =>
+  flags.filter((flag) => {
+    const isDeclared = annotations.some(({ kind }) => kind === "closure") && level === "closed";
+    return !(flag === "planned" && annotations.length) && !(flag === "closed" && isDeclared);
+  });
 
 export class Overview {
   #body = getElement("detectors");
@@ -56,6 +75,15 @@ export class Overview {
     });
   }
 
+  setFilter(text) {
+    this.#filter.value = text;
+    this.render(this.#view);
+  }
+
+  toggleFilter(text) {
+    this.setFilter(this.#filter.value === text ? "" : text);
+  }
+
   // Separate from `render`, so that rows do not move under the pointer on every training step.
   rankDetectors(deviations) {
     const entries = [...deviations].sort((first, second) => compareDeviations(first[1], second[1]));
@@ -63,14 +91,12 @@ export class Overview {
   }
 
   render(view) {
+    if (!view) return; // the filter can be used before the first forecast
     this.#view = view;
-    const { deviations, detectors, actuals, formatter, targetTime, selectedId } = view;
+    const { deviations, detectors, actuals, formatter, selectedId } = view;
     const all = [...deviations.values()];
     const flaggedCount = all.filter(({ flags }) => flags.length).length;
-    setText(
-      "headline",
-      describeCounts(deviations, view.origin > 0 && formatter.formatClock(targetTime)),
-    );
+    setText("headline", describeCounts(view));
     // A flag that every detector has is stated once.
     this.#sharedFlags =
       all.length > 1
@@ -80,22 +106,32 @@ export class Overview {
     const flagText = sharedTexts.length
       ? `all flagged: ${sharedTexts.join(", ")}`
       : `${formatNumber(flaggedCount)} flagged`;
-    setText(
-      "counts",
-      `${formatNumber(all.length)} detectors, ${flagText}. Values in ${formatter.unit}.`,
+    const hasSpeeds = view.site.target !== "speed" && all.some(({ speed }) => speed !== null);
+    const speedText = hasSpeeds && view.forecast.speed_unit !== "unspecified";
+    updateChildren(
+      getElement("counts"),
+      `${formatNumber(all.length)} detectors, `,
+      flaggedCount ? createActionButton("filter", flagText, { text: FLAGGED }) : "none flagged",
+      `. Values in ${formatter.unit}${speedText ? `, speeds in ${view.forecast.speed_unit}` : ""}.`,
     );
     const table = this.#body.parentElement;
     table.classList.toggle("without-now", !actuals);
+    table.classList.toggle("without-speed", !hasSpeeds);
     table.classList.toggle(
-      "without-speed",
-      view.site.target === "speed" || all.every(({ speed }) => speed === null),
+      "without-risk",
+      all.every(({ congestion }) => congestion === null),
     );
     table.classList.toggle("without-load", !this.rankedIds.some((id) => this.#getLoad(id)));
 
     const search = this.#filter.value.trim().toLowerCase();
     const matches = this.rankedIds.filter((id) => {
-      const flagTexts = deviations.get(id).flags.map((flag) => describeFlag(flag)[0]);
-      return [id, detectors.get(id)?.name, ...flagTexts].join("\n").toLowerCase().includes(search);
+      const { flags, annotations, level } = deviations.get(id);
+      const texts = [
+        ...[id, detectors.get(id)?.name, LEVEL_TEXTS[level], flags.length ? FLAGGED : ""],
+        ...flags.map((flag) => describeFlag(flag)[0]),
+        ...annotations.map((annotation) => describeAnnotation(annotation, formatter)),
+      ];
+      return texts.join("\n").toLowerCase().includes(search);
     });
     const ids = matches.slice(0, this.#rowLimit);
     getElement("show-more").hidden = ids.length === matches.length;
@@ -135,7 +171,7 @@ export class Overview {
       createElement("button", {}),
       createElement("div", {}),
     );
-    const classes = ["now", "value", "typical", "deviation", "speed", "load"];
+    const classes = ["now", "value", "typical", "deviation", "risk", "speed", "load"];
     return createElement(
       "tr",
       { "data-id": id },
@@ -150,22 +186,27 @@ export class Overview {
     const name = detectors.get(id)?.name;
     const [header, ...cells] = row.cells;
     const [button, notes] = header.children;
-    row.dataset.level = deviation.level;
+    Object.assign(row.dataset, { level: deviation.level, direction: deviation.direction });
     button.setAttribute("aria-pressed", id === selectedId);
     updateChildren(button, name || id);
-    const badges = deviation.flags
+    const badges = listOtherFlags(deviation)
       .filter((flag) => !this.#sharedFlags.includes(flag))
       .map((flag) => createBadge(describeFlag(flag)));
-    updateChildren(notes, ...(name ? [createElement("small", {}, id)] : []), ...badges);
-    const arrow = isUnusual(deviation) ? { below: "▼ ", above: "▲ " }[deviation.level] : "";
+    const periods = deviation.annotations.map((annotation) =>
+      createElement("small", { class: "period" }, describeAnnotation(annotation, formatter)),
+    );
+    updateChildren(notes, ...(name ? [createElement("small", {}, id)] : []), ...badges, ...periods);
+    const arrow = { below: "▼ ", above: "▲ " }[deviation.direction] ?? "";
     const texts = [
       ...[actuals?.[id], deviation.value, deviation.typical].map((value) =>
         formatter.formatValue(value),
       ),
       arrow + formatDeviation(deviation, formatter),
+      formatProbability(deviation.congestion),
       formatNumber(deviation.speed),
       this.#getLoad(id) ?? "–",
     ];
+    if (deviation.level === "closed") texts.splice(1, Infinity, "Closed", texts[2], ..."––––");
     cells.forEach((cell, index) => updateChildren(cell, texts[index]));
   }
 }

@@ -2,6 +2,7 @@
 
 import { createElement } from "./dom.js";
 import { isUnusual } from "./deviation.js";
+import { isWithoutReadings } from "./terms.js";
 
 export class RoadMap {
   #layers = new Map(); // by detector id: its marker, then the roads that lead to it
@@ -9,6 +10,7 @@ export class RoadMap {
   #selection;
 
   // `positions` maps detector ids to [latitude, longitude]; `links` are [from id, to id].
+  // `describeDetector` returns the lines of a tooltip.
   constructor(element, positions, links, { describeDetector, selectDetector, radius }) {
     // One finger and the wheel scroll the page; two fingers, or the wheel after a click, move the map.
     const gestures = { dragging: !L.Browser.mobile, scrollWheelZoom: false };
@@ -23,9 +25,11 @@ export class RoadMap {
     this.map.createPane("detectors");
     for (const [id, position] of positions) {
       const marker = L.circleMarker(position, { radius, className: "detector", pane: "detectors" });
-      marker.bindTooltip(() => createElement("span", {}, describeDetector(id)));
+      const listLines = () => describeDetector(id).map((line) => createElement("div", {}, line));
+      marker.bindTooltip(() => createElement("div", {}, ...listLines()));
       marker.on("click", () => selectDetector(id));
       this.#layers.set(id, [marker.addTo(this.map)]);
+      marker.getElement().tabIndex = -1; // the table offers every detector to the keyboard
     }
     for (const link of links.filter((ids) => ids.every((id) => positions.has(id)))) {
       const line = L.polyline(
@@ -57,9 +61,7 @@ export class RoadMap {
   showDeviations(deviations) {
     for (const [id, deviation] of deviations) {
       const layers = this.#layers.get(id);
-      const hasFault = deviation.flags.some(
-        (flag) => !["warming_up", "planned", "closed"].includes(flag),
-      );
+      const hasFault = deviation.level !== "closed" && deviation.flags.some(isWithoutReadings);
       if (!layers || this.#levels.get(id) === deviation.level + hasFault) continue;
       this.#levels.set(id, deviation.level + hasFault);
       layers[0].setRadius(this.radius + (isUnusual(deviation) ? 2.5 : 0));

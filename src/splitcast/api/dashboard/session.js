@@ -3,17 +3,19 @@
 import { createElement, getElement, setText, updateChildren } from "./dom.js";
 
 const REQUEST_TIMEOUT_MS = 6000;
+const HIDDEN_TEXT = "Updates pause while this page is hidden.";
 const TOKEN_KEY = `token:${location.pathname}`; // a proxy may serve several sites from one origin
 
 class TokenError extends Error {}
 export class PermissionError extends TokenError {}
 
-export async function sendRequest(path, method = "GET") {
+async function sendRequest(path, method = "GET", body = undefined) {
   const token = sessionStorage.getItem(TOKEN_KEY);
   if (!token) throw new TokenError("");
   if (/[^ -~]/.test(token)) throw new TokenError("That is not a token: it has unusual characters.");
   const response = await fetch(path, {
     method,
+    body: JSON.stringify(body),
     headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   }).catch(() => null);
@@ -26,11 +28,19 @@ export async function sendRequest(path, method = "GET") {
   throw new Error(cause ? `The site reports an error: ${cause}.` : "The site is not answering.");
 }
 
-export async function requestJson(path, method = "GET") {
-  const response = await sendRequest(path, method);
+export async function requestJson(path, method = "GET", body = undefined) {
+  const response = await sendRequest(path, method, body);
   return response.json().catch(() => {
     throw new Error("The site is not answering."); // a truncated body, or a proxy's own page
   });
+}
+
+// `prefix` precedes the content, as the byte order mark that spreadsheets need to read UTF-8.
+export async function downloadFile(path, fileName, prefix = "") {
+  const content = await (await sendRequest(path)).blob();
+  const href = URL.createObjectURL(new Blob([prefix, content], { type: content.type }));
+  createElement("a", { href, download: fileName }).click();
+  setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
 
 // The selection is in the URL's fragment, so that a reload or a bookmark keeps it.
@@ -46,30 +56,33 @@ export function setPageState(name, value) {
   history.replaceState(null, "", location.pathname + location.search + (text && `#${text}`));
 }
 
-// Calls refreshPage periodically. While it rejects, the page is marked as out of date.
-export function startPolling(refreshPage, periodMs, formatTime) {
+// Calls refreshPage periodically. It resolves to the time of the data that it shows, as text.
+// While it rejects, the page is marked as out of date.
+export function startPolling(refreshPage, periodMs) {
   const loginForm = getElement("login");
-  let updateTime = null;
+  let dataTime = null;
+  let timer = null; // null while a poll runs
 
   function showOutdated(cause) {
-    const age = updateTime ? ` Last update: ${formatTime(updateTime)}.` : "";
-    const title = updateTime ? "Out of date. " : "";
+    const age = dataTime ? ` This page shows ${dataTime}.` : "";
+    const title = dataTime === null ? "" : "Out of date. ";
     updateChildren(getElement("alert"), createElement("strong", {}, title), cause + age);
     document.body.classList.add("outdated");
   }
 
   async function pollServer() {
+    timer = null;
     if (getPageState("token")) {
       sessionStorage.setItem(TOKEN_KEY, getPageState("token"));
       setPageState("token", null);
     }
     try {
-      if (!document.hidden || !updateTime) {
-        await refreshPage();
-        updateTime = Date.now() / 1000;
+      if (!document.hidden || dataTime === null) {
+        dataTime = await refreshPage();
         setText("alert", "");
         document.body.classList.remove("outdated");
-      } else showOutdated("Updates pause while this page is hidden.");
+      }
+      if (document.hidden) showOutdated(HIDDEN_TEXT);
     } catch (error) {
       if (error instanceof TokenError) {
         sessionStorage.removeItem(TOKEN_KEY);
@@ -81,8 +94,18 @@ export function startPolling(refreshPage, periodMs, formatTime) {
       }
       showOutdated(error.message);
     }
-    setTimeout(pollServer, periodMs);
+    timer = setTimeout(pollServer, periodMs);
   }
+
+  // A browser delays or freezes the timers of a hidden page, so neither change waits for one.
+  document.addEventListener("visibilitychange", () => {
+    if (!loginForm.hidden) return;
+    if (document.hidden) showOutdated(HIDDEN_TEXT);
+    else if (timer !== null) {
+      clearTimeout(timer);
+      pollServer();
+    }
+  });
 
   // A reload discards whatever the previous token could see.
   loginForm.addEventListener("submit", (event) => {

@@ -1,32 +1,46 @@
-// The dashboard of one site. With a read token it omits readings and the gain report.
+// The dashboard of one site. With a read token it omits readings, annotations and the gain report.
 
+import { AnnotationEditor, describeAnnotation, fetchAnnotations } from "./annotations.js";
 import { DetectorPanel } from "./detector.js";
 import { computeDeviations } from "./deviation.js";
 import { getElement, setText } from "./dom.js";
 import { createFormatter, parseTime } from "./format.js";
 import { renderGainReport } from "./gain.js";
-import { renderHealth } from "./health.js";
+import { findFeedStop, renderHealth } from "./health.js";
 import { formatDeviation, Overview } from "./overview.js";
+import { renderProblems } from "./problems.js";
 import { RoadMap } from "./road_map.js";
 import {
+  downloadFile,
   getPageState,
   PermissionError,
   requestJson,
   setPageState,
   startPolling,
 } from "./session.js";
+import { describeFlag } from "./terms.js";
 
 const POLL_PERIOD_MS = 1500;
-const SLOW_POLL_PERIOD_MS = 15_000; // of the detector list and the gain report
+const SLOW_POLL_PERIOD_MS = 15_000; // of the detector list, the annotations and the gain report
 
+// What the components render. `site` is the body of /v1/detectors.
+const view = {
+  site: null,
+  formatter: createFormatter({ time_zone: "UTC", display_unit: {} }),
+  forecast: null,
+  actuals: null,
+  annotations: [],
+  flaggedSince: {},
+  isOperator: true,
+};
 const horizonInputs = [...document.querySelectorAll("[name=horizon]")];
 const overview = new Overview(selectDetector);
 const panel = new DetectorPanel();
-// What the components render. `site` is the body of /v1/detectors.
-const view = { site: null, formatter: null, forecast: null, actuals: null, isOperator: true };
+const editor = new AnnotationEditor(view, () => refreshAnnotations().catch(showAnnotationError));
 let roadMap = null;
 let rankingKey = null;
-let slowPollTimeMs = -Infinity;
+let slowPoll = { timeMs: -Infinity, flagsKey: null };
+let isActualsPending = false;
 
 function selectDetector(id) {
   setPageState("detector", id);
@@ -35,9 +49,14 @@ function selectDetector(id) {
 }
 
 function describeDetector(id) {
-  const deviation = view.deviations.get(id);
-  const value = `${view.formatter.formatValue(deviation?.value)} ${view.formatter.unit}`;
-  return `${view.detectors.get(id).name || id}: ${value} (${deviation ? formatDeviation(deviation, view.formatter) : "–"})`;
+  const { deviations, detectors, formatter } = view;
+  const [name, deviation] = [detectors.get(id).name || id, deviations?.get(id)];
+  if (!deviation) return [name];
+  const value = `${formatter.formatValue(deviation.value)} ${formatter.unit}`;
+  return [
+    `${name}: ${deviation.level === "closed" ? "closed" : `${value} (${formatDeviation(deviation, formatter)})`}`,
+    ...deviation.annotations.map((annotation) => describeAnnotation(annotation, formatter)),
+  ];
 }
 
 function replaceSite(site) {
@@ -62,7 +81,8 @@ function renderForecast() {
   horizonInputs[view.horizonIndex].checked = true;
   view.origin = parseTime(forecast.origin);
   view.targetTime = view.origin + 60 * forecast.horizons_min[view.horizonIndex];
-  view.deviations = computeDeviations(forecast, view.horizonIndex);
+  view.feedStop = findFeedStop(view.status, view.site.interval_s);
+  view.deviations = computeDeviations(forecast, view.horizonIndex, view.annotations);
   const key = JSON.stringify([
     forecast.origin,
     forecast.latest_reading,
@@ -71,20 +91,22 @@ function renderForecast() {
   ]);
   if (key !== rankingKey) overview.rankDetectors(view.deviations);
   rankingKey = key;
-  // Until the user selects a detector, the chart shows the one that ranks first.
-  view.selectedId = view.deviations.has(getPageState("detector"))
-    ? getPageState("detector")
-    : overview.rankedIds[0];
+  // Until the user selects a detector, the chart keeps the one that ranked first at the start.
+  view.selectedId = [getPageState("detector"), view.selectedId, overview.rankedIds[0]].find((id) =>
+    view.deviations.has(id),
+  );
   setText("origin", view.origin > 0 ? formatter.formatFullTime(view.origin) : "");
   overview.render(view);
   roadMap?.showDeviations(view.deviations);
   roadMap?.showSelection(view.selectedId);
   panel.render(view);
+  editor.render();
+  renderProblems(view);
 }
 
-async function requestOperatorJson(path) {
+async function requestAsOperator(sendOperatorRequest) {
   try {
-    return view.isOperator ? await requestJson(path) : null;
+    return view.isOperator ? await sendOperatorRequest() : null;
   } catch (error) {
     if (!(error instanceof PermissionError)) throw error;
     view.isOperator = false;
@@ -97,39 +119,90 @@ function showGainError(error) {
   setText("gain-summary", `The report could not be updated. ${error.message}`);
 }
 
+function showAnnotationError(error) {
+  setText("annotation-error", `The list could not be updated. ${error.message}`);
+}
+
+async function refreshAnnotations() {
+  view.annotations = (await requestAsOperator(fetchAnnotations)) ?? [];
+  setText("annotation-error", "");
+  renderForecast();
+}
+
 async function refreshSlowParts() {
-  const site = await requestJson("v1/detectors");
-  document.body.classList.add("signed-in");
+  const { flagged_since: flaggedSince, ...site } = await requestJson("v1/detectors");
+  view.flaggedSince = flaggedSince;
   if (JSON.stringify(site) !== JSON.stringify(view.site)) replaceSite(site);
-  slowPollTimeMs = Date.now();
-  requestOperatorJson("v1/gain").then(
+  refreshAnnotations().catch(showAnnotationError);
+  requestAsOperator(() => requestJson("v1/gain")).then(
     (report) => report && renderGainReport(report, view.formatter),
     showGainError,
   );
 }
 
-async function refreshPage() {
-  const status = await requestJson("v1/status");
-  if (!view.site) await refreshSlowParts();
-  if (Date.now() - slowPollTimeMs >= SLOW_POLL_PERIOD_MS) {
-    slowPollTimeMs = Date.now();
-    // These requests read the disk, whose failure must not hide the current forecasts.
-    refreshSlowParts().catch(showGainError);
-  }
-  renderHealth(status, view.site, view.formatter);
-  if (!status.serving) throw new Error("The site is restarting and has no forecasts yet.");
-  const [forecast, latest] = await Promise.all([
-    requestJson("v1/forecast?include=typical,interval,speed"),
-    requestOperatorJson("v1/actuals"),
-  ]);
-  Object.assign(view, { forecast, actuals: latest?.actuals });
+async function refreshActuals() {
+  if (isActualsPending) return;
+  isActualsPending = true;
+  const latest = await requestAsOperator(() => requestJson("v1/actuals")).catch(() => null);
+  [view.actuals, isActualsPending] = [latest?.actuals, false];
   renderForecast();
 }
 
+// Only the status and the forecast come from the site's server. The rest needs its worker and its
+// disk, whose failure must hide neither the problems nor the current forecasts.
+async function refreshPage() {
+  const status = (view.status = await requestJson("v1/status"));
+  document.body.classList.add("signed-in");
+  const flagsKey = JSON.stringify(status.flagged_detectors);
+  const isDue = Date.now() - slowPoll.timeMs >= SLOW_POLL_PERIOD_MS;
+  if (!view.site || isDue || flagsKey !== slowPoll.flagsKey) {
+    slowPoll = { timeMs: Date.now(), flagsKey };
+    if (view.site) refreshSlowParts().catch(showGainError);
+    else {
+      renderProblems(view);
+      await refreshSlowParts();
+    }
+  }
+  renderHealth(status, view.site, view.formatter);
+  renderProblems(view);
+  if (!status.serving) throw new Error("The site is restarting and has no forecasts yet.");
+  refreshActuals();
+  view.forecast = await requestJson("v1/forecast?include=typical,interval,speed");
+  renderForecast();
+  return view.origin > 0 ? view.formatter.formatFullTime(view.origin) : "";
+}
+
+const listFlagged = (flag) =>
+  flag === "*" ? [...view.detectors.keys()] : (view.forecast.detector_flags[flag] ?? []);
+
+// By the `data-action` of a button. Each gets the button's other data attributes.
+const ACTIONS = {
+  filter: ({ text }) => overview.toggleFilter(text),
+  show: ({ flag }) => {
+    overview.setFilter(describeFlag(flag)[0]);
+    if (listFlagged(flag).length) selectDetector(listFlagged(flag)[0]);
+  },
+  notices: () => getElement("notice-section").focus(),
+  declare: ({ kind, flag }) => editor.openForm(kind, flag ? listFlagged(flag) : [view.selectedId]),
+  cancel: ({ id }) => editor.cancelAnnotation(id),
+  end: ({ id }) => editor.endAnnotation(id),
+  undo: () => editor.undoCancellation(),
+  series: () => panel.downloadSeries(),
+  report: () =>
+    downloadFile(
+      "v1/gain?format=markdown",
+      `splitcast-gain-${view.site.site_id}-${view.formatter.formatIsoDate(view.origin)}.md`,
+    ).catch(showGainError),
+};
+
+document.body.addEventListener("click", ({ target }) => {
+  const data = target.closest("[data-action]")?.dataset;
+  if (data && (view.forecast || data.action === "notices")) ACTIONS[data.action](data);
+});
 for (const input of horizonInputs) {
   input.addEventListener("change", () => {
     setPageState("horizon", input.value);
     renderForecast();
   });
 }
-startPolling(refreshPage, POLL_PERIOD_MS, (time) => view.formatter.formatFullTime(time));
+startPolling(refreshPage, POLL_PERIOD_MS);

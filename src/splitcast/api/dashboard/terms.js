@@ -1,15 +1,108 @@
-// The API's codes in the operator's terms, as [text, tone].
+// The API's codes in the operator's terms, mostly as [text, tone].
 
+const CONFIRM = ["confirmed_level", "Confirm level"];
+const CLOSURE = ["closure", "Declare closure"];
+const EVENT = ["event", "Declare event"];
+
+// flag: [text, tone, cause, advice, the annotations that can answer it]
 const FLAGS = {
-  stale: ["No recent readings", "warning"],
-  no_readings: ["No readings", "warning"],
-  stuck: ["Stuck detector", "warning"],
-  implausible: ["Implausible readings", "warning"],
-  undecided: ["Sudden change: traffic or a fault", "warning"],
-  disrupted: ["Traffic disrupted", "bad"],
-  closed: ["Road closed", "bad"],
-  planned: ["Planned event", "neutral"],
-  warming_up: ["Little history", "neutral"],
+  stale: [
+    "No recent readings",
+    "warning",
+    "Nothing has arrived for over 15 minutes, so the forecast is an estimate without readings.",
+    "Check the detector and its feed. Late readings are still accepted.",
+  ],
+  no_readings: [
+    "No readings",
+    "warning",
+    "The site has no usable reading, so there is no forecast.",
+    "Check that the feed uses this detector's id, or import its history.",
+  ],
+  stuck: [
+    "Stuck detector",
+    "warning",
+    "The readings repeat one value, or are zero while nearby detectors count traffic. They are ignored.",
+    "Have the detector checked, or declare a closure if the road is closed.",
+    [CLOSURE],
+  ],
+  implausible: [
+    "Implausible readings",
+    "warning",
+    "The readings are far from anything measured before, so they are ignored.",
+    "Check the feed's unit. If they are right, confirm the level if it will last, or declare an event.",
+    [CONFIRM, EVENT],
+  ],
+  undecided: [
+    "Sudden change: traffic or a fault",
+    "warning",
+    "The readings changed suddenly, and nothing shows whether that is traffic or a fault.",
+    "Check the road and the feed. If it is real, declare it, or confirm the level if it will last.",
+    [CLOSURE, EVENT, CONFIRM],
+  ],
+  disrupted: [
+    "Traffic disrupted",
+    "bad",
+    "Traffic has changed suddenly. Forecasts follow it, and typical values do not learn from it.",
+    "Nothing is needed if it will pass. Confirm the level if it will last.",
+    [CONFIRM],
+  ],
+  closed: [
+    "Road closed",
+    "bad",
+    "A closure is declared, or traffic has stopped here and at the detectors next to it.",
+    "If you know when it will reopen, declare the closure, so that forecasts include its end.",
+    [CLOSURE],
+  ],
+  planned: [
+    "Closure or event planned",
+    "neutral",
+    "A declared closure or event overlaps the next hour.",
+    "The operator token shows its period and note.",
+  ],
+  warming_up: [
+    "Little history",
+    "neutral",
+    "There are under 1.5 days of readings, so forecasts are less accurate.",
+    "Wait, or import earlier readings.",
+  ],
+};
+
+// The flag that lists the detectors of a problem.
+export const PROBLEM_FLAGS = {
+  detectors_stuck: "stuck",
+  detectors_implausible: "implausible",
+  detectors_undecided: "undecided",
+  detectors_silent: "stale",
+  traffic_disrupted: "disrupted",
+};
+
+// In place of the site's remedy, where that is written for its administrator.
+const PROBLEM_ADVICE = {
+  wrong_scale:
+    "Forecasts ignore those readings. Check the feed's unit and period. Send wrong readings again, and confirm the level if they are right.",
+  readings_masked:
+    "Forecasts ignore those readings, and each detector's chart shades them. Nothing is needed unless a detector stays flagged.",
+  rows_rejected:
+    "Those rows are not stored. The site's reply to the feed names each one. Correct the feed or the detector list, and send them again.",
+  peer_budget_saturated:
+    "Forecasts are not affected, but the site learns more slowly from its neighbors. Raise peer_budget_bytes_per_s in site.toml if the link allows it.",
+};
+
+export const ANNOTATION_KINDS = {
+  closure: {
+    label: "Closed",
+    effect: "During the period, flow is forecast as 0. Typical values do not learn from it.",
+  },
+  event: {
+    label: "Event",
+    effect:
+      "During the period, forecasts follow unusual readings. Typical values do not learn from them.",
+  },
+  confirmed_level: {
+    label: "New level",
+    effect:
+      "The readings are right, and are normal from now on. Leave the start empty to begin where they changed.",
+  },
 };
 
 const SUSPECT_CAUSES = {
@@ -41,6 +134,22 @@ const NEIGHBOR_STATES = {
 const describeCode = (terms, code) => terms[code] ?? [code.replaceAll("_", " "), "warning"];
 
 export const describeFlag = (flag) => describeCode(FLAGS, flag);
+
+export const isWithoutReadings = (flag) =>
+  ["stale", "no_readings", "stuck", "implausible"].includes(flag);
+
+export function explainFlag(flag) {
+  const [, , cause = "", advice = "", actions = []] = describeFlag(flag);
+  return { cause, advice, actions };
+}
+
+// Returns [message, advice], with the codes that a message counts, as in "3 as stuck", spelled out.
+export function explainProblem({ code, message, remedy }) {
+  const spellCause = (_, count, cause) =>
+    `${count} (${SUSPECT_CAUSES[cause] ?? cause.replaceAll("_", " ")})`;
+  const text = message.replace(/(\d) as (\w+)/g, spellCause).replace("are masked", "are ignored");
+  return [text, PROBLEM_ADVICE[code] ?? remedy];
+}
 
 export const describeSuspectCause = (cause) =>
   `Readings ignored: ${SUSPECT_CAUSES[cause] ?? cause}`;
