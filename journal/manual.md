@@ -36,3 +36,10 @@ found that the `curl` example for annotations got a 400.
 - `transport/machine.py` (416 lines) and `engine/engine.py` (382) are the largest files. Each is one state machine.
 - Against h11's one table of states: connections have one, but recovery flags are still in several engine modules.
 - The stores' `load` and `save`, and a few other one-word methods, keep their names.
+
+## Readable again
+
+Cutting had left table cells such as "Readings are ahead of the clock; readings arrive at a multiple of the interval" for two
+codes, and terms that no page defined (profile, window, edge, incarnation, marker). Each page now begins a task with an example,
+defines its terms in bold, and gives each code its own sentence. The 14 rewritten pages grew from 8,500 to 10,500 words by
+`wc -w`. A glossary page was rejected, because a reader who arrives from an error message reads one page.
