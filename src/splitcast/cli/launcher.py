@@ -3,7 +3,7 @@
 The arguments are the number of sites that the supervisor runs, and then pairs of a site directory
 and a log file. This process imports the site's modules, forks once per pair through up to one
 worker per CPU, prints each pid on its own line (0 after a failed fork) and exits. It reads no
-site's files, so the sites share only code.
+site's files, so the sites share only code and the pretrained weights.
 """
 
 import math
@@ -17,12 +17,14 @@ from setproctitle import setproctitle
 
 from splitcast.cli.main import SITE_COMMANDS, import_command, main
 from splitcast.cluster.process_title import SITE_ARGUMENTS, format_process_title
+from splitcast.engine.model_settings import parse_model_settings
 
 SITES_PER_WORKER = 16  # a fork takes about 5 ms
 
 
 def launch_sites(directories: list[str], log_paths: list[str]) -> NoReturn:
     import_command(SITE_COMMANDS["run"])
+    parse_model_settings({})  # loads the shipped weights, which the sites then share
     site_count = len(directories)
     pids = memoryview(mmap.mmap(-1, 4 * site_count)).cast("i")  # shared with the workers
     exit_pipe = os.pipe()

@@ -45,7 +45,7 @@ class LossMonitor:
         self._first_missing = latest_reading and latest_reading + readings.interval_s
         self._mark = checkpoints.load_readings_mark()
         self._complete_until = int(self._mark.restore_time)
-        if self._first_missing and checkpoints.load().provenance is Provenance.LOST:
+        if self._first_missing and checkpoints.load_provenance() is Provenance.LOST:
             self._complete_until = self._first_missing + MAX_FEED_DELAY_S  # readings were kept
         self._seen_span: LostSpan | None = None
         self._checked_version = readings.get_version()

@@ -165,7 +165,7 @@ class SiteServer(ServerInterface):
             self.channel.loop.call_later(PROBLEM_PERIOD_S, self._observe_problems)
         self.worker_started.set()
         if self._worker_configuration is not self.configuration:
-            self.channel.send_notification(Worker.set_configuration, self.configuration)
+            self.channel.send_notification(Worker.request_reconfiguration)
 
     def report_latest_reading(self, timestamp: int | None) -> None:
         """The status shows a post at once. The next publication may have been built before it."""
@@ -202,7 +202,7 @@ class SiteServer(ServerInterface):
         if self.replica and (settings := self.replica.site_settings):
             self.configuration = apply_access_settings(self.configuration, settings)
         self.on_reconfigured()
-        self.channel.send_notification(Worker.set_configuration, self.configuration)
+        self.channel.send_notification(Worker.request_reconfiguration)
 
     def _observe_problems(self) -> None:
         """Give the server's own problems their start times while nobody requests the status."""

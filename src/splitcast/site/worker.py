@@ -79,7 +79,8 @@ class Worker:
         publication_record: SharedRecord,
         lease_record: SharedRecord,
     ) -> None:
-        self.configuration = self._next_configuration = self._applied_configuration = configuration
+        self.configuration = configuration
+        self._has_new_configuration = False
         self._channel = channel
         self._lease_record = lease_record
         self._checkpoints = checkpoints = CheckpointStore(configuration.state_directory)
@@ -111,9 +112,9 @@ class Worker:
     def answer_request(self, request: Request) -> bytes:
         return answer_worker_request(self, request)
 
-    def set_configuration(self, configuration: SiteConfiguration) -> None:
-        """It applies before the next step."""
-        self._next_configuration = configuration
+    def request_reconfiguration(self) -> None:
+        """The step thread then fetches the server's configuration, so calls may be reordered."""
+        self._has_new_configuration = True
         if self._training:
             self._training.role_changed.set()
 
@@ -232,9 +233,10 @@ class Worker:
         return status
 
     def _follow_configuration(self) -> None:
-        if (configuration := self._next_configuration) is self._applied_configuration:
+        if not self._has_new_configuration:
             return
-        self._applied_configuration = configuration
+        self._has_new_configuration = False
+        configuration = self._channel.call_method(ServerInterface.get_configuration)
         self._publisher.expire_status()
         with report_failure(self._failures, CONFIGURATION_REJECTED):
             if self._training is None and read_replica_settings(configuration.directory):

@@ -88,6 +88,12 @@ class CheckpointStore:
                 arrays[name] = replace(array, data=data)
         return replace(state, checkpoint=replace(state.checkpoint, model_state=arrays))
 
+    def load_provenance(self) -> Provenance:
+        """Unlike `load`, this decodes no weights."""
+        with self.environment.begin_read() as transaction:
+            value = self._read_log(transaction).get(STATE_KEY) or transaction.get(STATE_KEY)
+        return self._decode_value(value, SavedState).provenance if value else Provenance.LOST
+
     def load_readings_mark(self) -> ReadingsMark:
         with self.environment.begin_read() as transaction:
             value = self._read_log(transaction).get(READINGS_KEY) or transaction.get(READINGS_KEY)
