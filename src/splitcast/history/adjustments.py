@@ -25,6 +25,7 @@ INTERVAL_SHARE, INTERVAL_DEVIATIONS = 0.8, 1.28  # of a normal distribution
 # Half of the interval, in square roots of the unit, combines the noise and a drift of the level.
 NOISE_FACTOR = 1.15
 DRIFTS = np.array([0.045, 0.07, 0.1], np.float32)  # by horizon, times the root of the forecast
+SPEED_DRIFT = 0.7  # times DRIFTS
 
 
 class Estimates(NamedTuple):
@@ -61,7 +62,9 @@ def adjust_forecasts(history: History, origin: int, model: Estimates, is_shared:
         if quantity != target:
             speed = None if speed is None else np.where(is_followed, followed, speed)
             continue
-        bounds = _compute_bounds(followed, noise)
+        bounds = _compute_bounds(
+            followed, noise, DRIFTS * (SPEED_DRIFT if target == "speed" else 1)
+        )
         is_open = disruption.may_have_ended | (disruption.may_be_wrong & (not is_shared))
         values = np.where(is_followed, followed, values)
         lower = np.where(is_followed, np.fmin(bounds[0], np.where(is_open, typical, np.nan)), lower)
@@ -118,7 +121,7 @@ def _follow_readings(
         recent = np.square(np.rint(np.sqrt(recent) / step) * step)
         # An event's visitors add to the usual traffic. Any other change scales it.
         factors = np.where(disruption.is_declared | (usual == 0), 1, np.inf)
-        factors = np.fmin(recent / usual, factors)
+        factors = np.minimum(replace_nan(recent / usual, 1), factors)
         surpluses = np.fmax(recent - factors * usual, 0)
     followed: Floats = (future * factors[:, None] + surpluses[:, None]).astype(np.float32)
     return followed, future, is_followed[:, None], noise[:, None]
@@ -136,6 +139,6 @@ def _measure_noise(residuals: Floats, usual_noise: Floats) -> float | None:
     return max(float(np.quantile(changes, INTERVAL_SHARE)) / INTERVAL_DEVIATIONS, MIN_NOISE_SHARE)
 
 
-def _compute_bounds(values: Floats, noise: Floats) -> tuple[Floats, Floats]:
-    roots, widths = np.sqrt(values), np.sqrt(np.square(NOISE_FACTOR * noise) + DRIFTS**2 * values)
+def _compute_bounds(values: Floats, noise: Floats, drifts: Floats) -> tuple[Floats, Floats]:
+    roots, widths = np.sqrt(values), np.sqrt(np.square(NOISE_FACTOR * noise) + drifts**2 * values)
     return np.square(np.maximum(roots - widths, 0)), np.square(roots + widths)
