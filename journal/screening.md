@@ -1,5 +1,7 @@
 # Screening
 
+Site-wide steps have since been redesigned: see [disruptions.md](disruptions.md).
+
 **Problem.** Release 0.3.0 masked only long constant runs. One hour in vehicles per hour turned a
 forecast of 24 into 198 a week later; a closed road was forecast as open for an hour; nothing was
 flagged. Fed the benchmark's dirty feed unscreened, its model scored an MAE of 51.4 against 20.7
