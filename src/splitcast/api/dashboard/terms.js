@@ -33,7 +33,7 @@ const FLAGS = {
     [CONFIRM, EVENT],
   ],
   undecided: [
-    "Sudden change: traffic or a fault",
+    "Sudden change, cause unknown",
     "warning",
     "The readings changed suddenly, and nothing shows whether that is traffic or a fault.",
     "Check the road and the feed. If it is real, declare it, or confirm the level if it will last.",
