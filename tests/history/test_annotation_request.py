@@ -52,3 +52,13 @@ def test_confirmation_starts_with_the_masked_level_and_not_with_an_earlier_fault
     road.feed(2 * DAY_S, columns=[2], factor=6)
     annotation, _ = plan_request({"kind": "confirmed_level"}, road.history)
     assert (annotation.detectors, annotation.start.timestamp()) == (("d2",), start)
+
+
+def test_confirmation_of_a_shift_does_not_accept_an_earlier_fault():
+    road = Road(300)
+    road.feed(HOUR_S, columns=[2], value=0)
+    road.feed(HOUR_S)
+    start = road.now
+    road.feed(HOUR_S, factor=0.2)
+    annotation, _ = plan_request({"kind": "confirmed_level"}, road.history)
+    assert (annotation.detectors, annotation.start.timestamp()) == (tuple(road.ids), start)

@@ -63,8 +63,8 @@ def plan_annotation(
         if not detectors:
             raise InputError("no detector is flagged implausible; name the detectors to confirm")
         if start is None:
-            starts = [_find_level_start(history, name, data_end) for name in detectors]
-            start = datetime.fromtimestamp(min(*starts, shift_start or data_end), UTC)
+            starts = (_find_level_start(history, name, data_end) for name in detectors)
+            start = datetime.fromtimestamp(shift_start or min(starts), UTC)
         window_start = max(data_end - parameters.history_days * DAY_S, 0)
         start = max(start, datetime.fromtimestamp(window_start, UTC))
     else:
