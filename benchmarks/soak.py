@@ -9,9 +9,9 @@ from os import sched_getaffinity
 from pathlib import Path
 
 import click
-import psutil
 
 from benchmarks.reference_load.deployment import create_region, run_splitcast, wait_until_joint
+from benchmarks.reference_load.measurement import list_processes
 from splitcast.cluster.inventory import read_inventory
 
 REQUESTS_PER_SITE_S = 50
@@ -38,7 +38,10 @@ def main(site_count, minutes, base_port):
         sites = read_inventory(directory)
         for minute in range(1, minutes + 1):
             time.sleep(60)
-            memory_maps = [psutil.Process(site.pid).memory_maps() for site in sites]
+            memory_maps = [
+                [item for process in list_processes(site) for item in process.memory_maps()]
+                for site in sites
+            ]
             line = f"minute={minute}"
             # PSS also moves with the page cache, and with other processes that share the libraries.
             for field in ("pss", "anonymous"):

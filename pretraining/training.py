@@ -24,7 +24,7 @@ from splitcast.model.parameters import (
 )
 from splitcast.model.window import TRAINING_LAGS
 from splitcast.region.manifest import Quantity
-from splitcast.site.tuning import configure_allocator
+from splitcast.site.tuning import configure_process
 
 EPISODE_POOL_SIZE = 20  # per process
 STEPS_PER_NEW_EPISODE = 60
@@ -122,7 +122,7 @@ def _run_process(
     barrier: Barrier,
     options: TrainingOptions,
 ) -> None:
-    configure_allocator()
+    configure_process()
     random = np.random.default_rng([options.seed, index])
     weights, *all_gradients = map(layout.create_views, vectors)
     by_size = sorted(weights, key=lambda name: -weights[name].size)

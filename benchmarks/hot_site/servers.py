@@ -9,9 +9,9 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-import psutil
 from msgspec.structs import replace
 
+from benchmarks.reference_load.measurement import list_processes
 from splitcast.cluster.inventory import ClusterSite, build_inventory, update_inventory
 from tests.support.cluster import (
     COMMAND,
@@ -51,9 +51,10 @@ class Testbed:
 
     def assign_server_core(self, site: ClusterSite, server: ClusterSite) -> None:
         """Move the running site off the server core unless it is the measured server."""
-        for thread in psutil.Process(site.pid).threads():
-            core = self.server_core if server is site else self.neighbor_core
-            os.sched_setaffinity(thread.id, [core])
+        core = self.server_core if server is site else self.neighbor_core
+        for process in list_processes(site):
+            for thread in process.threads():
+                os.sched_setaffinity(thread.id, [core])
 
     @contextmanager
     def run_site(self, command=(*COMMAND, "site", "run")) -> Iterator[ClusterSite]:

@@ -101,7 +101,7 @@ def test_malformed_frames_close_only_that_edge(region):
 
 
 def test_idle_connections_are_bounded_and_expire(region):
-    process = psutil.Process(region.pid)
+    (process,) = psutil.Process(region.pid).children()  # the worker
     descriptor_count = process.num_fds()
     with ExitStack() as stack:
         for _ in range(400):

@@ -13,8 +13,8 @@ from splitcast.site.shared_record import SharedRecord
 from splitcast.transport.system_clock import read_monotonic
 
 MAX_PUBLICATION_PERIOD_S = 1.0  # each one tells the server that the worker is not hung
-# Building the status costs a tenth of a step. Its counters are published with every step, and
-# the rest when the forecast's content changes or `expire_status` is called, and at this period.
+# Building the status costs a twentieth of a step. Its counters are published with every step, and
+# the rest when the content or an error changes, after `expire_status`, and at this period.
 STATUS_PERIOD_S = 10.0
 
 
@@ -39,9 +39,10 @@ class RecordPublisher:
         if network and (forecast := publisher.get_forecast(now, time.time())):
             contents = self._encoder.encode_contents(publisher.get_fallback_forecast(), forecast)
             expiry_time = publisher.get_expiry_time()
+            edge_errors = [edge.error for edge in network.edges.values()]
             publication = Publication(
                 *contents,
-                self._encode_status((contents, engine, engine.commit_error), now),
+                self._encode_status((contents, engine, engine.commit_error, edge_errors), now),
                 encode_counters(engine.checkpoint, network.bytes_sent),
                 forecast.step,
                 forecast.neighbor_steps,
