@@ -1,6 +1,7 @@
 import numpy as np
+import zstandard
 
-from splitcast.storage.deltas import PartsCoder
+from splitcast.storage.deltas import DeltaCoder, PartsCoder
 
 
 def test_trained_weights_take_under_half_their_size_and_decode_exactly():
@@ -23,3 +24,10 @@ def test_any_bits_and_sizes_decode_exactly():
         sizes = generator.choice([0, 4096, 4096, 4096, 4099, 8192], generator.integers(4))
         parts = tuple(map(generator.bytes, sizes))
         assert decoder.decode_parts(encoder.encode_parts(parts)) == parts
+
+
+def test_stored_format_is_the_biased_second_difference_by_byte():
+    coder = DeltaCoder(np.array([100, 7], "<u4").tobytes())
+    delta = (b"\x05\xff", *map(zstandard.compress, (b"\x80\x7f", b"\0\0", b"\0\0")))
+    for expected in ([105, 6], [115, 4]):
+        assert np.frombuffer(coder.decode_delta(delta), "<u4").tolist() == expected

@@ -15,7 +15,7 @@ MIN_SIZE = 4096  # bytes; a smaller array is not worth the calls
 # Added to a difference, so that the two upper bytes of a small one are 0 for either sign.
 BIAS = np.uint32(0x8000)
 Delta = tuple[bytes, bytes, bytes, bytes]  # by byte, lowest first. The lowest is not compressed.
-# The smallest tables, since runs of zeros are the only matches.
+# The smallest tables, since runs are the only matches.
 _COMPRESSION_PARAMETERS = zstandard.ZstdCompressionParameters(
     strategy=zstandard.STRATEGY_FAST, window_log=15, hash_log=6, chain_log=6, min_match=7
 )
@@ -36,27 +36,33 @@ class DeltaCoder:
 
     def __init__(self, data: bytes) -> None:
         self._values: NDArray[np.uint32] = np.frombuffer(data, "<u4")
-        self._change = np.zeros_like(self._values)
+        self._prediction = self._values.copy()  # of the next values
         self._compressor = zstandard.ZstdCompressor(compression_params=_COMPRESSION_PARAMETERS)
 
     def encode_delta(self, data: bytes) -> Delta:
-        values, difference = np.frombuffer(data, "<u4"), self._change
-        self._values, self._change = values, values - self._values
-        np.subtract(self._change, difference, out=difference)
+        values, difference = np.frombuffer(data, "<u4"), self._prediction
+        np.subtract(values, difference, out=difference)
         difference += BIAS
         planes = [difference.astype(np.uint8).tobytes()]
         for _ in range(3):
             difference >>= 8
             planes.append(self._compressor.compress(difference.astype(np.uint8).data))
+        self._advance_to(values)
         return planes[0], planes[1], planes[2], planes[3]
 
     def decode_delta(self, delta: Delta) -> bytes:
         planes = np.empty((len(self._values), 4), np.uint8)
         for index, plane in enumerate(delta):
             planes[:, index] = np.frombuffer(zstandard.decompress(plane) if index else plane, "u1")
-        self._change += planes.view("<u4")[:, 0] - BIAS
-        self._values = self._values + self._change
-        return self._values.astype("<u4", copy=False).tobytes()
+        values = planes.view("<u4")[:, 0]
+        values += self._prediction - BIAS
+        self._advance_to(values)
+        return values.tobytes()
+
+    def _advance_to(self, values: NDArray[np.uint32]) -> None:
+        np.subtract(values, self._values, out=self._prediction)
+        self._prediction += values
+        self._values = values
 
 
 class PartsCoder:
