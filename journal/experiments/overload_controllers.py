@@ -3,6 +3,7 @@
 Usage: overload_controllers.py [VARIANT...]. Cores are those that serving leaves to 400 sites.
 """
 
+import itertools
 import random
 import sys
 from collections import deque
@@ -14,18 +15,20 @@ from splitcast.engine import admission, live_embeddings, publisher, shedding
 from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.shedding import UpdateShedder
 from splitcast.simulation.overload.costs import COSTS_MS
-from splitcast.simulation.overload.simulator import OverloadSimulator
+from splitcast.simulation.overload.processor import Work
+from splitcast.simulation.overload.simulator import OverloadSimulator, Worker
+from splitcast.simulation.region import START_WALL_TIME, select_readings
 
 SITE_COUNT = 40
-FREE_CORES = (5.7, 3.7, 2.7, 2.2, 1.7, 1.2)
+FREE_CORES = (6.1, 4.1, 3.1, 2.1, 1.6, 1.1)
 
 
 class Never(UpdateShedder):
     def keeps_batch(self, batch_step):
         return True
 
-    def is_overrun(self):
-        return False
+    def record_start(self, lateness):
+        pass
 
 
 class WithoutStart(UpdateShedder):
@@ -63,7 +66,7 @@ class RandomBatches(UpdateShedder):
 
 class PowersOfTwo(UpdateShedder):
     def keeps_batch(self, batch_step):
-        count = min(self.kept_count, 4) if self._is_start_late else self.kept_count
+        count = min(self.kept_count, self._step_limit)
         return batch_step % 2 ** min(round(np.log2(12 / count)), 3) == 0
 
 
@@ -87,6 +90,11 @@ def disable_shared_times():
     return UpdateShedder()
 
 
+def always_forecast():
+    shedding.EXPIRY_LATENESS = np.inf
+    return UpdateShedder()
+
+
 def disable_reserve():
     shedding.MAX_RESERVE_COUNT = 0
     return UpdateShedder()
@@ -97,8 +105,28 @@ def disable_posts():
     return UpdateShedder()
 
 
+def defer_posts(max_delay_s, probe_count=1, limit_s=0.025):
+    """A post whose thread wakes up late sleeps for a random time, up to probe_count times."""
+
+    def ingest_readings(self, delay_s):
+        for end in itertools.count(-START_WALL_TIME % 60, 60):
+            yield (wake_time := end + delay_s)
+            for _ in range(probe_count):
+                if self._simulator.time > wake_time + limit_s:
+                    wake_time = self._simulator.time + random.uniform(0, max_delay_s / probe_count)
+                    yield wake_time
+                else:
+                    break
+            yield Work((COSTS_MS["post"] + COSTS_MS["features"]) / 1e3)
+            self.engine.history.add_readings(select_readings(self._readings, end - 60, end))
+
+    Worker.ingest_readings = ingest_readings
+    return UpdateShedder()
+
+
 def run_variant(expression, cores):
     random.seed(0)
+    eval(expression)  # its patches apply from the start
     simulator, scale = OverloadSimulator(SITE_COUNT), SITE_COUNT / 400
     for worker in simulator.workers.values():
         worker.engine.shedder = eval(expression)

@@ -5,7 +5,7 @@ import numpy as np
 from splitcast.simulation.overload.simulator import OverloadSimulator, SiteFigures
 
 SITE_COUNT = 24
-AMPLE_CORES, SHORT_CORES, STARVED_CORES = (cores * SITE_COUNT / 400 for cores in (5.7, 2.7, 0.5))
+AMPLE_CORES, SHORT_CORES, STARVED_CORES = (cores * SITE_COUNT / 400 for cores in (6.1, 2.7, 0.5))
 
 
 def start_region(machine_count=1):
@@ -39,12 +39,13 @@ def test_short_cores_slow_training_and_keep_forecasts_joint_between_the_posts():
 
 def test_starvation_makes_no_work_and_is_over_within_5_s():
     simulator = start_region()
-    normal = run_phase(simulator, 30, AMPLE_CORES)
-    starved = run_phase(simulator, 30, STARVED_CORES)
+    normal = run_phase(simulator, 20, AMPLE_CORES)
+    starved = run_phase(simulator, 20, STARVED_CORES)
     assert starved.neighbor_share.mean() < 0.1
-    assert starved.forecast_count.mean() <= normal.forecast_count.mean() + 6  # one per neighbor
+    assert starved.forecast_count.mean() <= normal.forecast_count.mean()
     run_phase(simulator, 5, AMPLE_CORES)
-    assert_service_level(run_phase(simulator, 30, AMPLE_CORES))
+    for duration_s in (9, 60):  # before the next posts, and with them
+        assert_service_level(run_phase(simulator, duration_s, AMPLE_CORES))
 
 
 def test_saturated_machine_sheds_only_its_own_updates():

@@ -15,16 +15,13 @@ class Admission:
         self._drop_step = -math.inf
         self._fresh_count = 0
 
-    def record_freshness(self, step: int, is_fresh: bool, may_readmit: bool) -> bool:
-        """Return whether the neighbor is admitted after an observation at `step`.
-
-        Without `may_readmit` the set of a site's neighbors can only settle.
-        """
+    def record_freshness(self, step: int, is_fresh: bool) -> bool:
+        """Return whether the neighbor is admitted after an observation at `step`."""
         self._fresh_count = self._fresh_count + 1 if is_fresh else 0
         if self._is_admitted and not is_fresh:
             self.is_flapping = step - self._drop_step <= FLAP_WINDOW_STEPS
             self._drop_step = step
-        elif self._fresh_count >= STEADY_COUNT and may_readmit:
+        elif self._fresh_count >= STEADY_COUNT:
             self.is_flapping = False
         self._is_admitted = is_fresh and not self.is_flapping
         return self._is_admitted

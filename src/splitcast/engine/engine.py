@@ -297,9 +297,11 @@ class Engine:
 
     def _admit_live_messages(self, step: int, now: Instant) -> list[Message | None]:
         """Return, per neighbor, the embedding that a forecast of `step` may use."""
+        if self.shedder.is_forecast_late:
+            return [None] * len(self.neighbors)
         publisher, slot = self.publisher, self._last_slot
         clock_step, origin = publisher.get_renewal_step(now), publisher.get_origin(now.wall)
-        may_readmit, messages = not self.shedder.is_overrun(), []
+        messages = []
         for neighbor in self.neighbors.values():
             message = neighbor.select_live_message(slot)
             is_fresh = (
@@ -307,7 +309,7 @@ class Engine:
                 and publisher.is_usable(message, step, clock_step, origin)
                 and not self.has_wall_clock_skew(neighbor)
             )
-            is_admitted = neighbor.admission.record_freshness(slot, is_fresh, may_readmit)
+            is_admitted = neighbor.admission.record_freshness(slot, is_fresh)
             messages.append(message if is_admitted else None)
         return messages
 

@@ -16,6 +16,9 @@ RANK_COUNT = BATCH_STRIDE * BASE_COUNT
 # Lateness counts from the time at which a step was due, in step periods. From about twice this
 # target on, neighbors' inputs expire before their successors arrive.
 TARGET_LATENESS = 0.3  # of the saved step; a step should start within half of it
+# A step that starts this late, after one that was saved twice as late, would publish a joint
+# forecast that has expired.
+EXPIRY_LATENESS = 0.7
 MAX_COUNT_CHANGE = 1.5  # per step, so that an idle site keeps every batch again after 10 steps
 # A site that has been on time for long outlasts a burst, such as the posts at the start of an
 # interval, on a reserve above RANK_COUNT. Then only its late starts shed.
@@ -31,19 +34,21 @@ def get_batch_rank(batch_step: int) -> int:
 class UpdateShedder:
     def __init__(self) -> None:
         self.kept_count = RANK_COUNT + MAX_RESERVE_COUNT  # of every RANK_COUNT batches
-        self._is_start_late = False
+        self.is_forecast_late = False
+        self._step_limit = RANK_COUNT  # on `kept_count`, in the current step
         self._latenesses = deque([0.0] * BATCH_STRIDE, maxlen=BATCH_STRIDE)
 
-    def is_overrun(self) -> bool:
-        """Return whether the site is late even in its steps without an update."""
-        return self.kept_count < BASE_COUNT
-
     def keeps_batch(self, batch_step: int) -> bool:
-        count = min(self.kept_count, BASE_COUNT) if self._is_start_late else self.kept_count
-        return get_batch_rank(batch_step) < round(count)
+        return get_batch_rank(batch_step) < min(round(self.kept_count), self._step_limit)
 
     def record_start(self, lateness: float) -> None:
-        self._is_start_late = lateness > TARGET_LATENESS / 2
+        """The lateness of the previous step tells a backlog from a pause of the process."""
+        previous = self._latenesses[-1]
+        self.is_forecast_late = min(lateness, previous / 2) > EXPIRY_LATENESS
+        if min(lateness, previous) > TARGET_LATENESS:
+            self._step_limit = 1
+        else:
+            self._step_limit = BASE_COUNT if lateness > TARGET_LATENESS / 2 else RANK_COUNT
 
     def record_save(self, lateness: float) -> None:
         """Colocated sites train in the same slots, so the latest step of a stride counts."""

@@ -13,15 +13,15 @@ from splitcast.simulation.digest_model import DigestForecaster, DigestModel
 
 # CPU milliseconds at 50 detectors and 6 neighbors; journal/overload-control.md has their source.
 COSTS_MS = {
-    "receive": 0.55,
-    "step": 0.45,
-    "encode": 0.45,
-    "update": 1.6,
-    "commit": 0.2,
-    "send": 0.35,
+    "receive": 0.53,
+    "step": 0.6,
+    "encode": 0.36,
+    "update": 1.8,
+    "commit": 0.3,
+    "send": 0.28,
     "forecast": 1.2,
-    "features": 3.0,
-    "post": 8.0,
+    "features": 3.4,
+    "post": 14.0,
 }
 DISK_WAIT_S = 0.003
 
