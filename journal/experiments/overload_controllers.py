@@ -11,8 +11,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 import numpy as np
 
-from splitcast.engine import admission, live_embeddings, publisher, shedding
-from splitcast.engine.neighbor import Neighbor
+from splitcast.engine import admission, publisher, shedding
 from splitcast.engine.shedding import UpdateShedder
 from splitcast.simulation.overload.costs import COSTS_MS
 from splitcast.simulation.overload.processor import Work
@@ -78,15 +77,6 @@ def disable_renewal():
 
 def disable_admission():
     admission.FLAP_WINDOW_STEPS = -1
-    return UpdateShedder()
-
-
-def disable_shared_times():
-    select = live_embeddings.LiveEmbeddings.select_payloads
-    live_embeddings.LiveEmbeddings.select_payloads = lambda *items: select(
-        *items[:2], items[2] * 99
-    )
-    Neighbor.select_live_message = lambda self, step: self.live_message
     return UpdateShedder()
 
 

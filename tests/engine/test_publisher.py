@@ -90,16 +90,6 @@ def test_forecast_is_cached_until_a_reading_or_the_origin_changes(driver):
     assert driver.get_forecast().origin == START_WALL + 60
 
 
-def test_live_embedding_follows_new_readings_at_the_next_shared_time(driver):
-    driver.advance_time(START_WALL + 60.6 - driver.now.wall)
-    driver.run_steps(2)
-    driver.add_readings(START_WALL - 600, START_WALL + 60)
-    while driver.run_steps()[FIRST].messages[0].origin == START_WALL:
-        assert driver.get_forecast().origin == START_WALL + 60
-        assert driver.now.wall < START_WALL + 65.5
-    assert driver.now.wall >= START_WALL + 65
-
-
 def test_flapping_neighbor_is_readmitted_when_steady_or_reconnected(driver):
     def run_steps(pattern):
         states = ""

@@ -27,7 +27,6 @@ from splitcast.engine.checkpoint import (
     unpack_arrays,
 )
 from splitcast.engine.forecast import Forecast
-from splitcast.engine.live_embeddings import LiveEmbeddings
 from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.publisher import ForecastPublisher, Publication
 from splitcast.engine.receiver import FrameReceiver
@@ -37,6 +36,7 @@ from splitcast.engine.stash import Stash
 from splitcast.engine.trainer import SplitTrainer, TrainingStep
 from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
+from splitcast.model.forecaster import LiveEncoding
 from splitcast.model.site_model import SiteModel
 from splitcast.protocol.budget import FRAME_OVERHEAD, TokenBucket
 from splitcast.protocol.clock import Instant, RegionClock, compute_phase
@@ -52,6 +52,7 @@ from splitcast.protocol.messages import (
     encode_frame,
 )
 from splitcast.protocol.outbox import Outbox, SendWindow, get_frame_cost, is_expired
+from splitcast.protocol.quantization import quantize_payloads
 from splitcast.region.manifest import Manifest
 from splitcast.region.site_configuration import DEFAULT_PEER_BUDGET
 
@@ -140,7 +141,8 @@ class Engine:
         self._pending: tuple[Checkpoint, Publication, float | None] | None = None
         self._confirmed: Publication | None = None  # saved, but not published yet
         self._selected: dict[str, list[Message]] = {}
-        self._live_embeddings = LiveEmbeddings(parameters)
+        self._live_encoding: LiveEncoding | None = None
+        self._live_payloads: list[bytes] = []
 
     def create_successor(
         self, manifest: Manifest, history: History, options: EngineOptions, now: Instant
@@ -259,7 +261,6 @@ class Engine:
         self.model.load_state(unpack_arrays(self.checkpoint.model_state))
         self._stash.entries.clear()
         self.outbox.clear()
-        self._live_embeddings = LiveEmbeddings(self.parameters)  # they may be of unsaved weights
         self._selected = {neighbor_id: [] for neighbor_id in self._selected}
         self._pending = None
         self.commit_error = cause
@@ -303,7 +304,7 @@ class Engine:
         clock_step, origin = publisher.get_renewal_step(now), publisher.get_origin(now.wall)
         messages = []
         for neighbor in self.neighbors.values():
-            message = neighbor.select_live_message(slot)
+            message = neighbor.live_message
             is_fresh = (
                 message is not None
                 and publisher.is_usable(message, step, clock_step, origin)
@@ -328,9 +329,11 @@ class Engine:
         forecaster = self.model.create_forecaster()
         publication = self.publisher.prepare_publication(step, forecaster, live_messages, now)
         self.model.observe_prediction(publication.prediction)
-        slot_wall = now.wall - (now.monotonic - self.clock.get_step_time(step, 0.0))
-        origin, payloads = self._live_embeddings.select_payloads(publication, slot_wall)
-        for neighbor_id, payload in zip(self.neighbors, payloads, strict=True):
+        origin, encoding = publication.forecast.origin, publication.inputs.encoding
+        if encoding is not self._live_encoding:  # most steps repeat it
+            self._live_encoding = encoding
+            self._live_payloads = quantize_payloads(encoding.embeddings)
+        for neighbor_id, payload in zip(self.neighbors, self._live_payloads, strict=True):
             self.outbox.offer_message(
                 neighbor_id,
                 Message(MessageKind.LIVE_EMBEDDING, step, origin, self.incarnation, payload),

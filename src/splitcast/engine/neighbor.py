@@ -23,7 +23,6 @@ class Neighbor:
         # Highest region time minus local monotonic time: overall, and before its newest start.
         self.clock_offset = self.previous_clock_offset = clock_offset
         self.live_message: Message | None = None
-        self.previous_live_message: Message | None = None
         self.admission = Admission()
         self.training_messages: dict[int, Message] = {}  # by batch step
         self._send_times: dict[int, float] = {}  # newest monotonic send time per incarnation
@@ -49,15 +48,8 @@ class Neighbor:
         self.wall_clock_skew_s = frame.wall - arrival.wall
         return self.clock_monitor
 
-    def select_live_message(self, step: int) -> Message | None:
-        """Leave a change in the slot `step` to the next one, when all neighbors' have arrived."""
-        newest, previous = self.live_message, self.previous_live_message
-        if newest and previous and previous.step + 1 == newest.step == step:
-            return newest if newest.payload == previous.payload else previous
-        return newest
-
     def discard_messages(self) -> None:
-        self.live_message = self.previous_live_message = None
+        self.live_message = None
         self.training_messages.clear()
 
     def reset_replay_filter(self) -> None:

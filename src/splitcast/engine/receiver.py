@@ -134,7 +134,7 @@ class FrameReceiver:
         if message.kind is MessageKind.GRADIENT:
             self._stash.accept_gradient(neighbor_id, message)
         elif message.kind is MessageKind.LIVE_EMBEDDING:
-            neighbor.previous_live_message, neighbor.live_message = neighbor.live_message, message
+            neighbor.live_message = message
             self._publisher.observe_origin(message.origin, wall)
         elif message.step + PIPELINE_DEPTH < clock_step - 1:
             self._drop_counts["training_embedding_late"] += 1
