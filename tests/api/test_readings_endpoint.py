@@ -4,10 +4,12 @@ import json
 from contextlib import closing
 from io import BytesIO
 from types import SimpleNamespace
+from urllib.parse import urlencode
 
 import pytest
 
 from splitcast.api import readings_endpoint
+from splitcast.storage.changes import ChangePlanner, run_operations
 from splitcast.storage.readings import ReadingStore
 from tests.support.readings import START, create_configuration, create_parameters, get_cells
 
@@ -29,7 +31,9 @@ class Feed:
         body += "".join(f"{START + 60 * minute},a,{flow}\n" for minute, flow in rows)
         call = SimpleNamespace(
             backend=self.backend,
-            request=SimpleNamespace(headers={b"idempotency-key": key}),
+            request=SimpleNamespace(
+                headers={b"idempotency-key": key}, query=urlencode(query).encode()
+            ),
             open_body=lambda: BytesIO(body.encode()),
             get_parameters=lambda: query,
         )
@@ -59,6 +63,35 @@ def test_repeated_request_does_not_overwrite_a_correction(feed):
     feed.post_rows([(0, 1)], b"first")
     feed.post_rows([(0, 2)], b"second")
     feed.post_rows([(0, 1)], b"first")
+    assert feed.read_flows() == {0: 2}
+
+
+@pytest.mark.parametrize("max_row_count", [1, 2880])
+def test_repeated_request_with_more_rows_keeps_later_changes(feed, monkeypatch, max_row_count):
+    monkeypatch.setattr(readings_endpoint, "MAX_OPERATION_ROW_COUNT", max_row_count)
+    rows = [(45, 1), (50, 1), (55, 1), (65, 1)]
+    assert feed.post_rows(rows, b"key")["accepted"] == 3
+    feed.post_rows([(55, 7)])
+    deletion = ChangePlanner(feed.store, 1).plan_deletion(START + 3000, START + 3300, None)
+    run_operations(feed.store.apply_operation, deletion)
+    feed.now += 600
+    assert feed.post_rows(rows, b"key")["accepted"] == 4
+    assert feed.read_flows() == {45: 1, 55: 7, 65: 1}
+
+
+def test_repeated_request_with_more_parts_keeps_corrected_parts_and_sums(feed):
+    rows = [(minute, 1) for minute in range(50, 70)]
+    assert 10 < feed.post_rows(rows, b"key", source_interval="60")["accepted"] < 20
+    feed.post_rows([(60, 3)], source_interval="60")
+    feed.post_rows([(50, 99)])
+    feed.now += 600
+    assert feed.post_rows(rows, b"key", source_interval="60")["accepted"] == 20
+    assert feed.read_flows() == {50: 99, 55: 5, 60: 7, 65: 5}
+
+
+def test_key_that_is_used_for_another_body_loses_no_reading(feed):
+    for flow in (1, 2):
+        feed.post_rows([(0, flow)], b"key")
     assert feed.read_flows() == {0: 2}
 
 

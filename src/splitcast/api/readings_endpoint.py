@@ -1,6 +1,7 @@
 """POST /v1/readings."""
 
 from collections.abc import Iterator
+from functools import partial
 from itertools import chain, starmap
 from time import time
 from typing import Annotated, Any
@@ -18,7 +19,7 @@ from splitcast.ingest.request import ReadingsQuery, parse_readings_request
 from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.storage.changes import plan_post, run_operations
 from splitcast.storage.chunks import select_rows
-from splitcast.storage.operations import StoreReadings, encode_operation
+from splitcast.storage.operations import StoreReadings
 
 MAX_OPERATION_ROW_COUNT = 2880  # between two operations, the live feed can write
 IMPOSSIBLE_VALUE = np.float32(1e15)  # absorbs any reading that is added to it
@@ -63,6 +64,7 @@ class IngestReply(Struct):
 
 
 def post_readings(call: Call) -> bytes:
+    request_id = _compute_request_id(call)
     readings = parse_readings_request(
         call.open_body(),
         call.request.headers.get(b"content-type", b"").decode("latin-1"),
@@ -74,8 +76,11 @@ def post_readings(call: Call) -> bytes:
     if readings.dry_run:
         result = run_operations(call.backend.preview_operation, map(_hide_values, operations))
     else:
-        if key := call.request.headers.get(b"idempotency-key"):
-            operations = (_assign_request_id(operation, key) for operation in operations)
+        if request_id:
+            operations = (
+                replace(operation, request_id=f"{request_id}-{index}" if index else request_id)
+                for index, operation in enumerate(operations)
+            )
         result = run_operations(call.backend.apply_operation, operations)
         call.backend.count_posted_rows(readings.accepted_count, readings.rejection_counts)
     reply = {
@@ -124,10 +129,14 @@ def _split_rows(block: ReadingBlock) -> Iterator[ReadingBlock]:
         yield select_rows(block, slice(start, start + MAX_OPERATION_ROW_COUNT))
 
 
-def _assign_request_id(operation: StoreReadings, key: bytes) -> StoreReadings:
-    """Derive the id from the accepted readings, which can differ between repeats of one body."""
-    content = encode_operation(replace(operation, time=0, imported=False))
-    return replace(operation, request_id=xxhash.xxh3_128_hexdigest(key + content))
+def _compute_request_id(call: Call) -> str:
+    """The content is part of the id, so that a key which is used twice loses no readings."""
+    if not (key := call.request.headers.get(b"idempotency-key")):
+        return ""
+    digest = xxhash.xxh3_128(b"%b %b " % (key, call.request.query))
+    for block in iter(partial(call.open_body().read, 1 << 16), b""):
+        digest.update(block)
+    return digest.hexdigest()
 
 
 ENDPOINTS = [

@@ -122,6 +122,21 @@ def remove_empty_rows(block: ReadingBlock) -> ReadingBlock:
     return select_rows(block, np.flatnonzero(find_readings(block).any(axis=1)))
 
 
+def remove_readings(block: ReadingBlock, others: list[ReadingBlock]) -> ReadingBlock:
+    """Return `block` without the readings that one of `others` has."""
+    if not others:
+        return block
+    axes = unite_axes([block, *others])
+    is_removed = np.zeros((len(axes[0]), len(axes[1])), np.bool_)
+    for other in others:
+        is_removed |= find_readings(expand_block(other, *axes))
+    values = {
+        quantity: np.where(is_removed, np.float32(np.nan), array)
+        for quantity, array in expand_block(block, *axes).values.items()
+    }
+    return remove_empty_rows(ReadingBlock(*axes, values))
+
+
 def find_readings(block: ReadingBlock) -> NDArray[np.bool_]:
     """Return [time, detector]: whether any quantity has a value."""
     has_reading = np.zeros((len(block.timestamps), len(block.detector_ids)), np.bool_)

@@ -15,7 +15,8 @@ from splitcast.region.readings import ReadingBlock, ReadingParts
 
 class _Operation(Struct, frozen=True, kw_only=True, tag=True):
     time: float  # the proposer's wall clock; the store reads no clock
-    request_id: str = ""  # a repeated id changes nothing and gets the first result; "" is no id
+    # A repeated id gets the first result, and only adds posted readings that the store never held.
+    request_id: str = ""  # "" is no id
 
 
 class StoreReadings(_Operation, frozen=True, kw_only=True):

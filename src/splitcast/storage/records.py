@@ -29,6 +29,7 @@ from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from splitcast.errors import CorruptStoreError, StorageError
+from splitcast.region.readings import ReadingBlock
 from splitcast.storage.checksums import add_checksum, verify_checksum
 from splitcast.storage.chunks import CHUNK_INTERVALS, Chunk
 from splitcast.storage.operations import OperationResult
@@ -186,6 +187,11 @@ class Records:
                 raise CorruptStoreError(f"store {self._directory} is corrupt: inconsistent keys")
             layers.append(Layer(change_id, replace(content, imported=imported), is_undone))
         return layers
+
+    def read_known_blocks(self, index: int) -> list[ReadingBlock]:
+        """Return all that a chunk has held, including deleted readings and undone imports."""
+        layers = self.read_layers(index, self.read_chunk(index))
+        return [layer.content.get_block() for layer in layers]
 
     def write_layers(self, index: int, layers: list[Layer], current: Chunk | None) -> None:
         if self.is_read_only:

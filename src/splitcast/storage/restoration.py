@@ -11,8 +11,6 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
-import numpy as np
-
 from splitcast.errors import CorruptStoreError
 from splitcast.region.readings import ReadingBlock
 from splitcast.storage.changes import (
@@ -21,7 +19,7 @@ from splitcast.storage.changes import (
     is_past_undo_period,
     run_operations,
 )
-from splitcast.storage.chunks import expand_block, find_readings, remove_empty_rows, unite_axes
+from splitcast.storage.chunks import remove_readings
 from splitcast.storage.operations import Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.records import CHUNK_PREFIX, LAYERS_PREFIX, Change, Records
@@ -111,7 +109,7 @@ def restore_readings(
                 posted = [
                     item for index in indexes for item in _read_posts(records, index, post_ids)
                 ]
-            yield _remove_readings(block, posted)
+            yield remove_readings(block, posted)
 
     differing = _plan_differences(planner, read_restored_blocks(), f"restore {backup_path.name}")
     kept = [item for item in posts if not (item.is_undone or item.change_id in saved_changes)]
@@ -123,7 +121,7 @@ def fill_gaps(
 ) -> OperationResult:
     """Import the readings of `backup` that the planner's store never held."""
     blocks = (
-        _remove_readings(chunk.block, _read_known_blocks(planner.store, chunk.chunk_index))
+        remove_readings(chunk.block, _read_known_blocks(planner.store, chunk.chunk_index))
         for chunk in IntactChunks(backup)
     )
     return run_operations(writer, planner.plan_import(blocks, f"restore {backup_path.name}"))
@@ -143,8 +141,8 @@ def salvage_readings(
     def read_new_blocks() -> Iterator[ReadingBlock]:
         for index, block, posted in chunks:
             known = [] if is_newer and not overwrite else _read_known_blocks(store, index)
-            yield _remove_readings(
-                block, [_remove_readings(item, posted if is_newer else []) for item in known]
+            yield remove_readings(
+                block, [remove_readings(item, posted if is_newer else []) for item in known]
             )
 
     description = "readings of the replaced store"
@@ -164,10 +162,8 @@ def _plan_differences(
 
 
 def _read_known_blocks(store: ReadingStore, index: int) -> list[ReadingBlock]:
-    """Return all that a chunk has held, including deleted readings and undone imports."""
     with store.open_records() as records:
-        layers = records.read_layers(index, records.read_chunk(index))
-    return [layer.content.get_block() for layer in layers]
+        return records.read_known_blocks(index)
 
 
 def _read_posts(records: Records, index: int, post_ids: set[str]) -> list[ReadingBlock]:
@@ -177,18 +173,3 @@ def _read_posts(records: Records, index: int, post_ids: set[str]) -> list[Readin
         for layer in records.read_layers(index, records.read_chunk(index))[1:]
         if not layer.is_undone and (layer.change_id in post_ids or not layer.change_id)
     ]
-
-
-def _remove_readings(block: ReadingBlock, others: list[ReadingBlock]) -> ReadingBlock:
-    """Return `block` without the readings that one of `others` has."""
-    if not others:
-        return block
-    axes = unite_axes([block, *others])
-    is_removed = np.zeros((len(axes[0]), len(axes[1])), np.bool_)
-    for other in others:
-        is_removed |= find_readings(expand_block(other, *axes))
-    values = {
-        quantity: np.where(is_removed, np.float32(np.nan), array)
-        for quantity, array in expand_block(block, *axes).values.items()
-    }
-    return remove_empty_rows(ReadingBlock(*axes, values))

@@ -5,21 +5,24 @@ So an undo gives what the store would hold had the change never been made, whate
 See journal/reversible-data.md.
 """
 
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
 import xxhash
 from msgspec.structs import replace
 
-from splitcast.region.readings import ReadingBlock
+from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.storage.chunks import (
     Chunk,
     count_differences,
     create_chunk,
     create_tombstones,
     expand_block,
+    merge_blocks,
     merge_chunks,
     remove_empty_rows,
+    remove_readings,
     remove_tombstones,
     split_block,
     unite_axes,
@@ -66,6 +69,8 @@ class StateMachine:
     def apply_operation(self, operation: Operation) -> OperationResult:
         request_id = operation.request_id
         if request_id and (result := self._records.read_result(request_id)):
+            if isinstance(operation, StoreReadings):
+                self._store_readings(self._remove_known_readings(operation))
             return result
         match operation:
             case StoreReadings():
@@ -91,6 +96,29 @@ class StateMachine:
         self.posted_chunks = [write.content for write in writes]
         change = self._select_post_change(operation, writes) if result.overwritten else None
         return self._commit_writes(writes, change, result, operation.time)
+
+    def _remove_known_readings(self, operation: StoreReadings) -> StoreReadings:
+        """Keep what a repeated post adds, such as rows that were in the future the first time."""
+        records = self._records
+
+        def select_new_blocks(block: ReadingBlock, period_s: int = 0) -> Iterator[ReadingBlock]:
+            for part in split_block(block, records.chunk_span_s):
+                index = part.timestamps.item(0) // records.chunk_span_s
+                known = records.read_known_blocks(index)
+                if period_s:
+                    known = [_repeat_rows(each, records.interval_s, period_s) for each in known]
+                    if stored := records.read_parts(index, period_s):
+                        known.append(stored.content.get_block())
+                yield remove_readings(part, known)
+
+        blocks = list(select_new_blocks(operation.block))
+        parts = tuple(
+            ReadingParts(each.period_s, block)
+            for each in operation.parts
+            for block in select_new_blocks(each.block, each.period_s)
+        )
+        block = merge_blocks(blocks) if blocks else operation.block
+        return replace(operation, block=block, parts=parts)
 
     def _import_readings(self, operation: ImportReadings) -> OperationResult:
         blocks = [operation.block]
@@ -275,6 +303,13 @@ class StateMachine:
     def _get_span(self, writes: list[_Write]) -> tuple[int, int]:
         end = writes[-1].content.get_last_timestamp() + self._records.interval_s
         return writes[0].content.get_first_timestamp(), end
+
+
+def _repeat_rows(block: ReadingBlock, interval_s: int, period_s: int) -> ReadingBlock:
+    """Return `block` with a row for each part of its intervals."""
+    offsets = np.arange(0, interval_s, period_s)
+    values = {key: array.repeat(len(offsets), axis=0) for key, array in block.values.items()}
+    return ReadingBlock((block.timestamps[:, None] + offsets).ravel(), block.detector_ids, values)
 
 
 def _merge_layers(layers: list[Layer]) -> Chunk | None:
