@@ -3,8 +3,7 @@ from tests.support.api import READINGS_CSV, encode_post, encode_request
 from tests.support.cluster import wait_until
 
 
-def test_stalled_disk_fails_ingest_and_not_forecasts(start_api, monkeypatch):
-    monkeypatch.setattr(router, "MAX_CONCURRENT_POSTS", 1)
+def test_stalled_disk_fails_ingest_and_not_forecasts(start_api):
     api = start_api(job_timeout_s=0.3)
     client = api.connect()
     api.backend.disk_ready.clear()
@@ -19,16 +18,16 @@ def test_stalled_disk_fails_ingest_and_not_forecasts(start_api, monkeypatch):
     assert {block.values["flow"][0, 0] for block in api.backend.stored_blocks} == {12}
 
 
-def test_full_queue_rejects_immediately(start_api, monkeypatch):
-    monkeypatch.setattr(router, "MAX_CONCURRENT_POSTS", 1)
-    api = start_api()
+def test_full_queue_rejects_immediately(api, monkeypatch):
     monkeypatch.setattr(job_queue, "MAX_QUEUED_BYTES", 1000)
     api.backend.disk_ready.clear()
-    clients = [api.connect() for _ in range(3)]
-    for client in clients:
+    clients = [api.connect() for _ in range(router.MAX_CONCURRENT_POSTS + 2)]
+    for count, client in enumerate(clients, 1):
         client.socket.sendall(encode_post())
-        wait_until(lambda: api.backend.store_call_count == 1)
+        running_count = min(count, router.MAX_CONCURRENT_POSTS)
+        wait_until(lambda expected=running_count: api.backend.store_call_count == expected)
     wait_until(lambda: api.server.counters.responses_by_status == {503: 1})
     api.backend.disk_ready.set()
-    assert sorted(client.read_response().status for client in clients) == [200, 200, 503]
-    assert len(api.backend.stored_blocks) == 2
+    statuses = sorted(client.read_response().status for client in clients)
+    assert statuses == [200] * (len(clients) - 1) + [503]
+    assert len(api.backend.stored_blocks) == len(clients) - 1

@@ -1,7 +1,8 @@
 """A bounded queue of the requests that the event loop does not answer itself.
 
-Jobs wait here, and not in the worker, so that one whose timeout has expired never starts. Clients
-take turns, so that one client's backlog delays another by a single job.
+Jobs wait here, and not in the worker, so that one whose timeout has expired never starts. If it has
+started, no other starts until it ends, so it cannot overwrite what its client sends after the 503.
+Clients take turns, so that one client's backlog delays another by a single job.
 """
 
 import asyncio
@@ -21,7 +22,8 @@ class JobQueue:
     def __init__(self, name: str, timeout_s: float, max_running_count: int = 1) -> None:
         self._name = name
         self._timeout_s = timeout_s
-        self._free_count = max_running_count
+        self._max_running_count = max_running_count
+        self._running_responses: set[asyncio.Future[bytes]] = set()
         self._jobs_by_client: dict[Hashable, dict[asyncio.Future[bytes], StartJob]] = {}
         self._byte_counts: dict[asyncio.Future[bytes], int] = {}  # of the waiting jobs
 
@@ -59,22 +61,26 @@ class JobQueue:
             error = self._build_error(f"timeout of {self._timeout_s:g} s expired")
             response.set_result(encode_error_response(error))
 
+    def _can_start_job(self) -> bool:
+        running = self._running_responses
+        return len(running) < self._max_running_count and not any(each.done() for each in running)
+
     def _start_jobs(self) -> None:
-        while self._free_count and self._jobs_by_client:
+        while self._jobs_by_client and self._can_start_job():
             client = next(iter(self._jobs_by_client))
             if jobs := self._jobs_by_client.pop(client):
                 self._jobs_by_client[client] = jobs
                 response = next(iter(jobs))
                 start_job = jobs.pop(response)
                 del self._byte_counts[response]
-                self._free_count -= 1
+                self._running_responses.add(response)
                 start_job().add_done_callback(partial(self._finish_job, response, start_job))
 
     def _finish_job(
         self, response: asyncio.Future[bytes], start_job: StartJob, job: asyncio.Future[bytes]
     ) -> None:
         """`start_job` has kept the request's body open while the worker read it."""
-        self._free_count += 1
+        self._running_responses.remove(response)
         if not job.cancelled():
             error = job.exception()
             if not response.done():
