@@ -1,9 +1,9 @@
 """Starts `site run` for many sites at the cost of one interpreter start.
 
-The arguments are the number of sites that the supervisor runs, and then pairs of a site directory
-and a log file. This process imports the site's modules, forks once per pair through up to one
-worker per CPU, prints each pid on its own line (0 after a failed fork) and exits. It reads no
-site's files, so the sites share only code and the pretrained weights.
+The arguments are pairs of a site directory and a log file. This process imports the site's modules,
+forks once per pair through up to one worker per CPU, prints each pid on its own line (0 after a
+failed fork) and exits. It reads no site's files, so the sites share only code and the pretrained
+weights. During an upgrade, a supervisor of the previous release calls it.
 """
 
 import math
@@ -46,7 +46,7 @@ def _fork_site(directory: str, log_path: str, exit_reader: int, exit_writer: int
     _detach_process(directory, log_path)
     os.read(exit_reader, 1)  # waits for the launcher to exit, which starting sites would delay
     os.close(exit_reader)
-    sys.argv[1:] = [*SITE_ARGUMENTS, directory, "--colocated-count", sys.argv[1]]
+    sys.argv[1:] = [*SITE_ARGUMENTS, directory]
     main()
     sys.exit()
 
@@ -65,4 +65,4 @@ def _detach_process(directory: str, log_path: str) -> None:
 
 
 if __name__ == "__main__":
-    launch_sites(sys.argv[2::2], sys.argv[3::2])
+    launch_sites(sys.argv[1::2], sys.argv[2::2])

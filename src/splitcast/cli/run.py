@@ -6,6 +6,7 @@ from pathlib import Path
 import click
 
 from splitcast.cli.options import EXISTING_DIRECTORY
+from splitcast.cluster.process_title import COLOCATED_COUNT_VARIABLE
 from splitcast.engine.checkpoint import Provenance
 from splitcast.errors import CorruptStoreError
 from splitcast.region.site_configuration import load_site_configuration
@@ -16,7 +17,7 @@ from splitcast.storage.lock import lock_site_directory
 
 @click.command()
 @click.argument("site_directory", type=EXISTING_DIRECTORY)
-@click.option("--colocated-count", type=int, hidden=True)  # the sites of its supervisor
+@click.option("--colocated-count", type=int, hidden=True, envvar=COLOCATED_COUNT_VARIABLE)
 def run_site(site_directory: Path, colocated_count: int | None) -> None:
     """Run one site in the foreground until SIGINT or SIGTERM."""
     try:

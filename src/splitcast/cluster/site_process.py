@@ -13,7 +13,7 @@ from pathlib import Path
 
 import psutil
 
-from splitcast.cluster.process_title import parse_site_directory
+from splitcast.cluster.process_title import COLOCATED_COUNT_VARIABLE, parse_site_directory
 
 LAUNCHER_COMMAND = (sys.executable, "-P", "-m", "splitcast.cli.launcher")
 PR_SET_CHILD_SUBREAPER = 36
@@ -88,7 +88,8 @@ def start_processes(processes: Sequence[SiteProcess], colocated_count: int) -> N
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
     paths = [path for process in processes for path in (process.directory, process.log_path)]
     launcher = subprocess.run(
-        [*LAUNCHER_COMMAND, str(colocated_count), *paths],
+        [*LAUNCHER_COMMAND, *paths],
+        env=os.environ | {COLOCATED_COUNT_VARIABLE: str(colocated_count)},
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
         process_group=0,
