@@ -3,15 +3,18 @@
 import os
 import signal
 import time
+from pathlib import Path
 
 import psutil
 import pytest
 
+from splitcast.cluster.inventory import build_inventory
 from tests.support.cluster import (
     create_two_site_region,
     run_cluster,
     run_command,
     send_request,
+    start_command,
     wait_until,
     wait_until_mode,
 )
@@ -83,3 +86,26 @@ def test_killing_the_server_ends_its_worker_even_if_that_is_paused(cluster):
     worker.parent().kill()
     wait_until(lambda: has_ended(worker))
     cluster.wait_until_joint()
+
+
+def test_idle_site_outlives_its_worker_and_changes_of_its_files(tmp_path):
+    site = build_inventory(create_two_site_region(tmp_path))[0]
+    log_path = Path(site.directory, "site.log")
+    environment = os.environ | {"OPENBLAS_NUM_THREADS": "2"}  # NumPy's import starts a thread
+    with (
+        log_path.open("w") as log_file,
+        start_command("site", "run", site.directory, stderr=log_file, env=environment) as process,
+    ):
+        wait_until(lambda: "serving forecasts" in log_path.read_text())
+        time.sleep(0.6)  # for the publication; a request would make the server read it
+        psutil.Process(process.pid).children()[0].kill()
+        wait_until(lambda: log_path.read_text().count("engine started") == 2)
+        time.sleep(0.5)  # the successor listens for its absent neighbor, and has no forecast
+        assert send_request(site, "/v1/forecast").status == 200
+        wait_until(lambda: log_path.read_text().count("serving forecasts") == 2)
+        assert log_path.read_text().count("the worker has ended") == 1
+        process.terminate()
+        while process.poll() is None:
+            Path(site.directory, "notes.txt").write_text("changed")
+            time.sleep(0.002)
+        assert process.returncode == 0

@@ -92,14 +92,14 @@ async def _run_api(site: SiteServer, api: ApiServer) -> None:
     """Listen once the worker has loaded the stores, and then follow the configuration."""
     files_changed = asyncio.Event()
     site.channel.loop.add_signal_handler(signal.SIGIO, files_changed.set)
-    watch_directory(site.configuration.directory)
-    await site.worker_started.wait()
-    await site.reload_configuration()
-    await api.start()
-    logger.info("site started", extra={"site_id": site.configuration.site_id})
-    while True:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(CONFIGURATION_POLL_PERIOD_S):
-                await files_changed.wait()
-        files_changed.clear()
+    with watch_directory(site.configuration.directory):
+        await site.worker_started.wait()
         await site.reload_configuration()
+        await api.start()
+        logger.info("site started", extra={"site_id": site.configuration.site_id})
+        while True:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(CONFIGURATION_POLL_PERIOD_S):
+                    await files_changed.wait()
+            files_changed.clear()
+            await site.reload_configuration()

@@ -5,7 +5,7 @@ import fcntl
 import logging
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -26,14 +26,18 @@ CONFIGURATION_REJECTED = Problem(
 logger = logging.getLogger(__name__)
 
 
-def watch_directory(directory: Path) -> None:
-    """Have the kernel send SIGIO when a file in `directory` changes.
+@contextmanager
+def watch_directory(directory: Path) -> Iterator[None]:
+    """Have the kernel send SIGIO, which ends a process by default, when a watched file changes.
 
     Unlike inotify, which allows a user 128 instances, dnotify serves any number of sites.
     """
     events = fcntl.DN_MODIFY | fcntl.DN_CREATE | fcntl.DN_DELETE | fcntl.DN_RENAME
-    with suppress(OSError):  # the server also polls, for the targets of symbolic links
-        fcntl.fcntl(os.open(directory, os.O_RDONLY), fcntl.F_NOTIFY, events | fcntl.DN_MULTISHOT)
+    with ExitStack() as stack:
+        with suppress(OSError):  # the server also polls, for the targets of symbolic links
+            stack.callback(os.close, descriptor := os.open(directory, os.O_RDONLY))
+            fcntl.fcntl(descriptor, fcntl.F_NOTIFY, events | fcntl.DN_MULTISHOT)
+        yield
 
 
 def validate_change(running: SiteConfiguration, edited: SiteConfiguration) -> None:

@@ -71,6 +71,8 @@ class SiteServer(ServerInterface):
         self._clock = ProblemClock(configuration.manifest.parameters.replay)
         self._posted_reading: tuple[int | None, int] = None, -1  # valid up to that version
         self._failures: dict[str, Problem] = {}  # by code
+        # A successor overwrites the last forecast, which no request may have read yet.
+        self.channel.on_disconnected = self._reader.get_publication
         self.channel.add_target(self)
         self.channel.add_target(self._posts)
 

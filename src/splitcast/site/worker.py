@@ -183,8 +183,13 @@ class Worker:
 
         All threads must block SIGIO, by which the kernel reports a change of the watched files.
         """
-        watch_directory(self.configuration.directory)
-        watch_directory(self._readings.environment.directory)
+        with (
+            watch_directory(self.configuration.directory),
+            watch_directory(self._readings.environment.directory),
+        ):
+            self._run_maintenance_loop()
+
+    def _run_maintenance_loop(self) -> None:
         retention_time = time.monotonic() + RETENTION_PERIOD_S
         while True:
             # What a recovery has found is saved soon after the first step.

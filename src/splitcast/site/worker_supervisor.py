@@ -130,7 +130,10 @@ class WorkerSupervisor:
                 os.set_inheritable(descriptor, True)
             arguments = self._directory, *map(str, self._build_arguments(worker_socket))
             command = [sys.executable, "-P", "-m", run_worker_process.__module__, *arguments]
-            self.pid = os.posix_spawn(sys.executable, command, os.environ)
+            # A thread that an import starts, as OpenBLAS may, must inherit the blocked SIGIO.
+            self.pid = os.posix_spawn(
+                sys.executable, command, os.environ, setsigmask=[signal.SIGIO]
+            )
         lower_thread_priority(self.pid, self._priority)
         self._blocked_count, self._silence_cpu_s = 0, None
 
