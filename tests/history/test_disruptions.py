@@ -315,3 +315,35 @@ def test_speed_shifts_are_the_same_live_in_bulk_and_after_a_restart():
         history.add_readings(ReadingBlock(timestamps, site.ids, values))
         assert_array_equal(history.read_means(timestamps, "speed"), expected)
     assert restarted.export_snapshot() is None
+
+
+def replace_history(site, is_missing):
+    """is_missing [row] selects the rows that the first detector lacks."""
+    site.history = History(site.history.parameters, site.ids)
+    site.now -= 8 * DAY_S
+    block = site.generate_readings(8 * DAY_S)
+    for values in block.values.values():
+        values[is_missing, 0] = np.nan
+    site.history.add_readings(block)
+    site.now += 8 * DAY_S
+    return block
+
+
+def test_undecided_drop_discloses_no_reading_of_a_sparse_detector():
+    region, rows = Region(), np.arange(8 * 288)
+    flows = replace_history(region.site, (rows < 7 * 288) | (rows % 3 > 0)).values["flow"]
+    region.feed(900, is_shared=False, flow=0.1)
+    for _ in range(6):
+        region.feed(300, is_shared=False, flow=0.1)
+        served = region.predict()
+        assert served.detector_flags["undecided"] == list(region.site.ids)
+        assert not np.isin(served.upper[0], flows[:, 0]).any()
+        assert np.ptp(served.values[0]) == 0  # else they have the ratios of yesterday's readings
+
+
+def test_drop_is_followed_at_a_detector_without_typical_values():
+    region = Region()
+    replace_history(region.site, slice(None))
+    region.feed(1200, flow=0.2)
+    values = region.predict().values[:, 0]
+    assert values[0] == pytest.approx(values[1:].mean(), rel=0.2)

@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from splitcast.history.arrays import Booleans, Floats, replace_nan
-from splitcast.history.baselines import compute_typical
+from splitcast.history.baselines import MAX_SERVED_BIN_SHARE, compute_typical, predict_typical
 from splitcast.history.feed_health import Disruption, FeedHealth
 from splitcast.history.history import History
 from splitcast.region.manifest import Quantity
@@ -56,9 +56,7 @@ def adjust_forecasts(history: History, origin: int, model: Estimates, is_shared:
         lower = np.maximum(lower - widening * (values - lower), 0)
         upper = upper + widening * (upper - values)
     for quantity, disruption in health.disruptions.items():
-        followed, typical, is_followed, noise = _follow_readings(
-            history, health, quantity, disruption
-        )
+        followed, is_followed, noise = _follow_readings(history, health, quantity, disruption)
         if quantity != target:
             speed = None if speed is None else np.where(is_followed, followed, speed)
             continue
@@ -66,6 +64,7 @@ def adjust_forecasts(history: History, origin: int, model: Estimates, is_shared:
             followed, noise, DRIFTS * (SPEED_DRIFT if target == "speed" else 1)
         )
         is_open = disruption.may_have_ended | (disruption.may_be_wrong & (not is_shared))
+        typical = predict_typical(history, origin) if is_open.any() else np.float32(np.nan)
         values = np.where(is_followed, followed, values)
         lower = np.where(is_followed, np.fmin(bounds[0], np.where(is_open, typical, np.nan)), lower)
         upper = np.where(is_followed, np.fmax(bounds[1], np.where(is_open, typical, np.nan)), upper)
@@ -85,18 +84,18 @@ def adjust_forecasts(history: History, origin: int, model: Estimates, is_shared:
 
 def _follow_readings(
     history: History, health: FeedHealth, quantity: Quantity, disruption: Disruption
-) -> tuple[Floats, Floats, Booleans, Floats]:
-    """Return the forecasts and the typical values [D, 3], where to serve, and the noise [D, 1]."""
+) -> tuple[Floats, Booleans, Floats]:
+    """Return the forecasts [D, 3], where to serve them, and the noise [D, 1]."""
     grid = history.grid
     end_times = health.readings_end - grid.bin_s * np.arange(len(BIN_WEIGHTS))
     means = history.read_means(end_times, quantity)
     is_used = (end_times[:, None] - grid.bin_s) // grid.interval_s >= disruption.first_rows
     is_used[0] = True
     weights = BIN_WEIGHTS[:, None] * (is_used & (means >= 0))
-    all_typical = compute_typical(
-        history, np.concatenate([end_times, health.origin + grid.label_ends_s]), quantity=quantity
-    )
-    past, future = np.split(all_typical, [len(end_times)])
+    past = compute_typical(history, end_times, quantity=quantity)
+    has_typical = (past >= 0).any(axis=0)  # if not, `usual` is the recent level
+    label_ends = health.origin + grid.label_ends_s
+    future = compute_typical(history, label_ends, MAX_SERVED_BIN_SHARE, quantity)
     total_weights = weights.sum(axis=0)
     with np.errstate(invalid="ignore", divide="ignore"):
         recent = (np.fmax(means, 0) * weights).sum(axis=0) / total_weights
@@ -106,8 +105,9 @@ def _follow_readings(
         is_followed = np.abs(np.sqrt(recent) - np.sqrt(usual)) > MIN_EVENT_DEVIATIONS * health.noise
         is_followed &= disruption.is_declared
         if disruption.is_site_wide:
-            site_factor = np.nansum(recent) / usual.sum(where=recent >= 0)
-            pooled = site_factor * usual
+            is_pooled = has_typical & (recent >= 0)
+            site_factor = recent.sum(where=is_pooled) / usual.sum(where=is_pooled)
+            pooled = np.where(has_typical, site_factor * usual, recent)
             if quantity == "flow":
                 counts = pooled * total_weights * grid.rows_per_bin
                 shares = np.where(is_followed, 1, counts / (counts + POOLING_COUNT))
@@ -124,7 +124,7 @@ def _follow_readings(
         factors = np.minimum(replace_nan(recent / usual, 1), factors)
         surpluses = np.fmax(recent - factors * usual, 0)
     followed: Floats = (future * factors[:, None] + surpluses[:, None]).astype(np.float32)
-    return followed, future, is_followed[:, None], noise[:, None]
+    return followed, is_followed[:, None], noise[:, None]
 
 
 def _measure_noise(residuals: Floats, usual_noise: Floats) -> float | None:

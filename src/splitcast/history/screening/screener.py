@@ -22,7 +22,7 @@ from splitcast.history.screening.reference import (
     summarize_day,
 )
 from splitcast.history.screening.rules import RECENT_ROWS, STOPPED_EVIDENCE, DetectorRules
-from splitcast.history.screening.shifts import LevelState, ShiftFinder, Verdicts
+from splitcast.history.screening.shifts import LevelState, ShiftFinder, ShiftMasks
 from splitcast.history.screening.snapshot import Day, Snapshot
 from splitcast.history.screening.state import ScreeningState, create_empty_state
 from splitcast.history.time_grid import DAY_S, HOUR_S, SATURDAY, TimeGrid
@@ -227,17 +227,17 @@ class Screener:
         fractional_hours = (rows % self._rows_per_day + 0.5) * (HOURS / self._rows_per_day)
         hours, is_present = fractional_hours.astype(np.int64), values >= 0
         typical = interpolate_typical(state.reference, fractional_hours)
-        verdicts, level, speed_level = self._find_shifts(
+        shifts, level, speed_level = self._find_shifts(
             range(start, stop), values, typical, is_event, state
         )
 
         # Each detector is judged against the traffic that the site has now.
-        factors = verdicts.factors[:, None]
+        factors = shifts.factors[:, None]
         typical *= factors
         shares = np.minimum(factors, np.ones_like(values))
         is_spike, is_code, jumps = rules.find_spikes(extended, hours, typical)
-        if verdicts.is_shifted.any():
-            is_spike &= is_code | ~(verdicts.is_shifted[:, None] & (values < 2 * typical))
+        if shifts.is_shifted.any():
+            is_spike &= is_code | ~(shifts.is_shifted[:, None] & (values < 2 * typical))
         judged = values
         if is_event is not None:
             shares[is_event] = EVENT_SHARE
@@ -256,9 +256,9 @@ class Screener:
         causes[is_stuck & is_present] = Cause.STUCK
         # A suspect reading does not end a run of zeros, and a zero is a zero in any larger unit.
         is_ignored = (causes != Cause.NONE) & (values > 0)
-        if verdicts.is_wrong.any():
-            causes[verdicts.is_wrong] = Cause.WRONG_SCALE
-            is_ignored |= verdicts.is_wrong[:, None] & ((values > 0) | verdicts.is_drop[:, None])
+        if shifts.is_wrong.any():
+            causes[shifts.is_wrong] = Cause.WRONG_SCALE
+            is_ignored |= shifts.is_wrong[:, None] & ((values > 0) | shifts.is_drop[:, None])
         trusted = np.where(is_ignored, np.float32(np.nan), values)
         is_stopped, zero_evidence = rules.sum_zero_evidence(
             trusted, np.minimum(typical, filled[:-1]), hours, shares, state.zero_evidence
@@ -289,8 +289,8 @@ class Screener:
             closed_rows[~is_closed[-1]] = NO_ROW
         if is_event is not None:
             causes[is_event & ((causes < FIRST_SUSPECT) | (causes == Cause.DEAD))] = Cause.PLANNED
-        if verdicts.is_shifted.any():
-            causes[verdicts.is_shifted[:, None] & (causes == Cause.NONE)] = Cause.SHIFTED
+        if shifts.is_shifted.any():
+            causes[shifts.is_shifted[:, None] & (causes == Cause.NONE)] = Cause.SHIFTED
         causes *= is_present
         if is_planned is not None:
             causes[is_planned[RECENT_ROWS:]] = Cause.PLANNED
@@ -317,8 +317,8 @@ class Screener:
         typical: Floats,
         is_event: Booleans | None,
         state: ScreeningState,
-    ) -> tuple[Verdicts, LevelState, LevelState]:
-        """Return the verdicts on the target, and the levels after rows. Writes speed_causes."""
+    ) -> tuple[ShiftMasks, LevelState, LevelState]:
+        """Return the target's shifts, and the levels after rows. Writes speed_causes."""
         assert state.reference is not None
         start, is_declared = rows.start, [False] * len(rows)
         if is_event is not None:
@@ -330,12 +330,12 @@ class Screener:
         speed_level = state.speed_level
         if (speeds := self._read_speeds(rows)) is not None:
             free_speeds = state.reference.free_speed.repeat(len(rows), axis=0)
-            verdicts, speed_level = self._speed_shifts.find_shifts(
+            shifts, speed_level = self._speed_shifts.find_shifts(
                 speeds, free_speeds, start, is_declared, speed_level, is_confirmed
             )
-            causes = verdicts.is_shifted * Cause.SHIFTED + verdicts.is_wrong * Cause.WRONG_SCALE
+            causes = shifts.is_shifted * Cause.SHIFTED + shifts.is_wrong * Cause.WRONG_SCALE
             self.speed_causes.write_rows(rows, causes[:, None])
-        verdicts, level = self._target_shifts.find_shifts(
+        shifts, level = self._target_shifts.find_shifts(
             values, typical, start, is_declared, state.level, is_confirmed
         )
-        return verdicts, level, speed_level
+        return shifts, level, speed_level

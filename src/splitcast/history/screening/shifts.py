@@ -64,7 +64,7 @@ class LevelState(NamedTuple):
     visible_row: int = NO_ROW  # the first row of an ongoing or accepted shift
 
 
-class Verdicts(NamedTuple):
+class ShiftMasks(NamedTuple):
     """Each is [row]."""
 
     is_shifted: Booleans  # and followed
@@ -104,8 +104,8 @@ class ShiftFinder:
         is_declared: list[bool],
         state: LevelState,
         is_confirmed: bool,
-    ) -> tuple[Verdicts, LevelState]:
-        """Return the verdicts on values [row, D], and the state after the last row.
+    ) -> tuple[ShiftMasks, LevelState]:
+        """Return the classification of values [row, D], and the state after the last row.
 
         If is_confirmed, an operator has vouched for the site, so rows without a reference pass.
         """
@@ -115,7 +115,7 @@ class ShiftFinder:
         is_lower = is_sample & has_reference & (upper_levels > DEAD_LEVEL)
         factors = np.exp(np.minimum(upper_levels, 0), where=is_lower, out=np.ones(len(values)))
         masks = np.zeros((3, len(values)), np.bool_)
-        verdicts = Verdicts(masks[0], masks[1], masks[2], factors.astype(np.float32))
+        shifts = ShiftMasks(masks[0], masks[1], masks[2], factors.astype(np.float32))
         # No shift can start at a normal level, which nearly every row has.
         is_normal = is_sample & has_reference & (levels > -self._steps[0])
         is_normal &= levels < MIN_RISE * self._steps[1]
@@ -130,13 +130,13 @@ class ShiftFinder:
                 fields: list[Any] = [column.item(index) for column in samples]
                 state = self._observe_sample(state, _Sample(row, is_declared[index], *fields))
             if shift := state.shift:
-                verdicts.is_shifted[index] = not shift.is_wrong
-                verdicts.is_wrong[index] = shift.is_wrong
-                verdicts.is_drop[index] = shift.get_offset() < 0
+                shifts.is_shifted[index] = not shift.is_wrong
+                shifts.is_wrong[index] = shift.is_wrong
+                shifts.is_drop[index] = shift.get_offset() < 0
                 has_factor = state.has_reference and not shift.is_wrong
-                verdicts.factors[index] = math.exp(state.recent_level) if has_factor else 1
+                shifts.factors[index] = math.exp(state.recent_level) if has_factor else 1
             index += 1
-        return verdicts, state
+        return shifts, state
 
     def _skip_rows(self, state: LevelState, levels: Floats, volumes: Floats) -> LevelState:
         """Return what _observe_sample would after consecutive rows at a normal level."""
@@ -218,7 +218,7 @@ class ShiftFinder:
         return None
 
     def _extend_shift(self, shift: Shift, sample: _Sample) -> Shift:
-        """Return shift with sample added, and with the verdict on it."""
+        """Return shift with sample added, and classified again."""
         first_row, baseline, head_start, row_count, level_total, _, is_rescaled, votes, _ = shift
         if sample.has_reference and row_count * self._interval_s >= BRIEF_S:
             baseline = 0.0  # a long shift is measured from the typical level
