@@ -90,7 +90,7 @@ def test_forecast_is_cached_until_a_reading_or_the_origin_changes(driver):
     assert driver.get_forecast().origin == START_WALL + 60
 
 
-def test_flapping_neighbor_is_readmitted_when_steady_or_reconnected(driver):
+def test_late_site_readmits_a_flapping_neighbor_when_steady_or_reconnected(driver, monkeypatch):
     def run_steps(pattern):
         states = ""
         for is_fresh in pattern:
@@ -99,6 +99,9 @@ def test_flapping_neighbor_is_readmitted_when_steady_or_reconnected(driver):
             states += "+" if driver.get_forecast().neighbor_steps else "-"
         return states
 
+    assert run_steps("+-+-+-+") == "+-+-+-+"
+    driver.engine.open_edge(FIRST, driver.now)
+    monkeypatch.setattr(driver.engine.shedder, "is_shedding", lambda: True)
     assert run_steps("++-++-++-+++++") == "++-++---------"
     assert build_status(driver.engine, driver.now).neighbors[FIRST].state == "flapping"
     assert run_steps("++-+") == "++--"

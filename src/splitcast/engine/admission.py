@@ -1,4 +1,7 @@
-"""Keeps a flapping neighbor out of the forecast, since each change of the set recomputes it."""
+"""Keeps a flapping neighbor out of a late site's forecast, since each change recomputes it.
+
+A site with time to spare uses such a neighbor whenever it can, as a slow link requires.
+"""
 
 import math
 
@@ -15,13 +18,13 @@ class Admission:
         self._drop_step = -math.inf
         self._fresh_count = 0
 
-    def record_freshness(self, step: int, is_fresh: bool) -> bool:
+    def record_freshness(self, step: int, is_fresh: bool, is_site_late: bool) -> bool:
         """Return whether the neighbor is admitted after an observation at `step`."""
         self._fresh_count = self._fresh_count + 1 if is_fresh else 0
         if self._is_admitted and not is_fresh:
             self.is_flapping = step - self._drop_step <= FLAP_WINDOW_STEPS
             self._drop_step = step
-        elif self._fresh_count >= STEADY_COUNT:
+        if self._fresh_count >= STEADY_COUNT or not is_site_late:
             self.is_flapping = False
         self._is_admitted = is_fresh and not self.is_flapping
         return self._is_admitted

@@ -302,7 +302,7 @@ class Engine:
             return [None] * len(self.neighbors)
         publisher, slot = self.publisher, self._last_slot
         clock_step, origin = publisher.get_renewal_step(now), publisher.get_origin(now.wall)
-        messages = []
+        is_late, messages = self.shedder.is_shedding(), []
         for neighbor in self.neighbors.values():
             message = neighbor.live_message
             is_fresh = (
@@ -310,7 +310,7 @@ class Engine:
                 and publisher.is_usable(message, step, clock_step, origin)
                 and not self.has_wall_clock_skew(neighbor)
             )
-            is_admitted = neighbor.admission.record_freshness(slot, is_fresh)
+            is_admitted = neighbor.admission.record_freshness(slot, is_fresh, is_late)
             messages.append(message if is_admitted else None)
         return messages
 

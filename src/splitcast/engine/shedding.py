@@ -38,6 +38,9 @@ class UpdateShedder:
         self._step_limit = RANK_COUNT  # on `kept_count`, in the current step
         self._latenesses = deque([0.0] * BATCH_STRIDE, maxlen=BATCH_STRIDE)
 
+    def is_shedding(self) -> bool:
+        return min(self.kept_count, self._step_limit) < RANK_COUNT
+
     def keeps_batch(self, batch_step: int) -> bool:
         return get_batch_rank(batch_step) < min(round(self.kept_count), self._step_limit)
 

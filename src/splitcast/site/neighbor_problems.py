@@ -70,7 +70,7 @@ CAUSES = {
     "flapping": Cause(
         "info",
         "is not used until its embeddings arrive steadily",
-        "ask its operator: it is overloaded, or its link or byte budget is too slow",
+        "give this site more CPU time, or ask its operator: it or its link is slow",
     ),
     "stale": Cause(
         "info",
