@@ -25,6 +25,7 @@ from splitcast.client import Client
 from splitcast.cluster.inventory import build_inventory
 from splitcast.errors import SplitcastError
 from splitcast.region.readings import ReadingBlock
+from splitcast.replication.health import Health
 from splitcast.site.replica.link import Link
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.replica_log import ReplicaLogStore
@@ -65,6 +66,8 @@ def run_site(directory):
         loop.call_at(link.due, write_now)
         return size
 
+    if "NO_STARVATION_RULE" in os.environ:
+        Health.observe_starvation = lambda *_: None
     time.time = lambda: real_time() + read_value("clock_s")
     ReplicaLogStore.write_log, Link.write_frame = write_slowly, write_later
     run_site_process(directory)
@@ -119,7 +122,15 @@ def measure_disk(trainer, followers, start_replica):
         print(write_s, problems, get_json(trainer, "/v1/status")["replication"]["role"])
 
 
-def measure_overload(trainer, followers, start_replica):
+def measure_starvation(trainer, followers, start_replica):
+    """Only the workers starve. With NO_STARVATION_RULE set, every silence counts as a hang."""
+    for replica in (trainer, *followers):
+        (worker,) = psutil.Process(replica.process.pid).children()
+        Path(f"/proc/{worker.pid}/autogroup").write_text("19")
+    measure_overload(trainer, followers, start_replica, counts=(4, 4))
+
+
+def measure_overload(trainer, followers, start_replica, counts=(4, 4, 8, 16)):
     """All replicas share one core with busy processes, each in a scheduler group of its own."""
     cpu = max(os.sched_getaffinity(0))
     for replica in (trainer, *followers):
@@ -128,7 +139,7 @@ def measure_overload(trainer, followers, start_replica):
             for thread in process.threads():
                 os.sched_setaffinity(thread.id, [cpu])
     with ExitStack() as stack:
-        for count in (4, 4, 8, 16):
+        for count in counts:
             for _ in range(count):
                 command = ["taskset", "-c", str(cpu), "sh", "-c", "while :; do :; done"]
                 stack.callback(subprocess.Popen(command, start_new_session=True).kill)

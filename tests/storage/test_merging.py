@@ -4,11 +4,12 @@ from contextlib import closing
 
 import pytest
 
-from splitcast.storage.changes import ChangePlanner, run_operations
+from splitcast.region.readings import ReadingParts
+from splitcast.storage.changes import ChangePlanner, plan_post, run_operations
 from splitcast.storage.merging import merge_readings
 from splitcast.storage.operations import OperationResult, StoreReadings
 from splitcast.storage.readings import ReadingStore
-from tests.support.readings import START, create_flows
+from tests.support.readings import START, create_block, create_flows
 
 DELETE = None
 
@@ -83,3 +84,14 @@ def test_expired_readings_stay_expired_and_a_lost_deletion_is_reported(stores):
     merge = merge_readings(copy, store, store.apply_operation, expiry=START + 60)
     assert list_flows(store.read_blocks()) == []
     assert [line.split()[0] for line in merge.unrepeated] == ["delete"]
+
+
+@pytest.mark.parametrize(("later", "expected"), [([], [7]), ([5], [5]), ([5, DELETE], [])])
+def test_lost_part_completes_an_interval_that_has_no_reading(stores, later, expected):
+    copy, store = stores
+    for each, second, flow in ((copy, 0, 3), (store, 30, 4)):
+        parts = ReadingParts(30, create_flows({(START + second, "a"): flow}))
+        each.apply_operation(plan_post(create_block([]), [parts]))
+    change_flow(store, *later)
+    merge_readings(copy, store, store.apply_operation, expiry=0)
+    assert list_flows(store.read_blocks()) == expected

@@ -41,6 +41,7 @@ class Succession:
     def __init__(self, name: str, log: Log, leader: Leader, health: Health, timing: Timing) -> None:
         self.successor: str | None = None  # while a handover is in progress
         self.is_requested = False  # the leader is to be removed from the group
+        self._fault: Fault | None = None
         self._name = name
         self._log = log
         self._leader = leader
@@ -70,7 +71,7 @@ class Succession:
         ]
         self.is_requested = False  # the proposal is repeated
         if candidates:
-            self.successor, self._start_time = max(candidates)[-1], now
+            self.successor, self._start_time, self._fault = max(candidates)[-1], now, fault
             leader.append_entry(Entry(leader.epoch))
 
     def take_handover(self, now: float) -> tuple[str, Handover] | None:
@@ -85,6 +86,7 @@ class Succession:
         return self.successor, Handover(
             epoch=leader.epoch,
             incarnation=progress.acknowledgment.incarnation,
+            fault=self._fault,
             lease_duration_s=(leader.lease_expiry - now) / self._timing.drift_factor,
             step=served.step if served else 0,
             forecast=served.forecast if served else None,

@@ -152,6 +152,7 @@ class Handover(_Message, frozen=True):
     """The leader has resigned. The recipient has its whole log, and may campaign at once."""
 
     incarnation: int
+    fault: Fault | None  # None if the leader is to be removed
     lease_duration_s: float  # for which the leader's leases may last
     step: int  # that they name
     forecast: bytes | None  # None if no step is served

@@ -6,6 +6,8 @@ value still has that in an earlier layer. Deletions and undos of the copy are no
 
 import secrets
 import time
+from collections.abc import Iterator
+from contextlib import suppress
 from typing import NamedTuple
 
 import numpy as np
@@ -13,10 +15,17 @@ from numpy.typing import NDArray
 
 from splitcast.errors import CorruptStoreError
 from splitcast.region.manifest import Quantity
-from splitcast.region.readings import ReadingBlock
+from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.storage.changes import CHANGE_ID_SIZE, OperationWriter, is_past_undo_period
-from splitcast.storage.chunks import TOMBSTONE, expand_block, remove_empty_rows, unite_axes
-from splitcast.storage.operations import ImportReadings, OperationResult
+from splitcast.storage.chunks import (
+    TOMBSTONE,
+    expand_block,
+    remove_empty_rows,
+    remove_readings,
+    unite_axes,
+)
+from splitcast.storage.operations import ImportReadings, OperationResult, StoreReadings
+from splitcast.storage.parts import PARTS_RETENTION_S
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.records import CHUNK_PREFIX
 
@@ -60,7 +69,34 @@ def merge_readings(
                     expected=expected,
                 )
             )
+    for parts in _list_missing_parts(copy, store):
+        empty_block = ReadingBlock(np.empty(0, np.int64), (), {})
+        result += writer(StoreReadings(time=time.time(), block=empty_block, parts=(parts,)))
     return Merge(result, conflicts, unrepeated)
+
+
+def _list_missing_parts(copy: ReadingStore, store: ReadingStore) -> Iterator[ReadingParts]:
+    """Yield the posted parts of intervals for which `store` has never had a reading."""
+    with copy.open_records() as records:
+        keys = records.list_parts(None, None)
+    for index, period_s in keys:
+        lost = None
+        with suppress(CorruptStoreError), copy.open_records() as records:
+            lost = records.read_parts(index, period_s)
+        if lost is None or time.time() - lost.updated_at >= PARTS_RETENTION_S:
+            continue
+        with store.open_records() as records:
+            kept = records.read_parts(index, period_s)
+        known = [kept.content.get_block()] if kept else []
+        for layer in _read_chunk(store, index, 0).layers:
+            # This makes a tombstone count as a reading.
+            values = {key: np.abs(array).clip(max=1) for key, array in layer.values.items()}
+            known += [
+                ReadingBlock(layer.timestamps + offset_s, layer.detector_ids, values)
+                for offset_s in range(0, store.interval_s, period_s)
+            ]
+        if len((block := remove_readings(lost.content.get_block(), known)).timestamps):
+            yield ReadingParts(period_s, block)
 
 
 def _list_unrepeated_changes(copy: ReadingStore, store: ReadingStore) -> list[str]:

@@ -22,7 +22,7 @@ from splitcast.replication.configuration import Configuration
 from splitcast.replication.core import Ready, ReplicaCore
 from splitcast.replication.follower import Follower
 from splitcast.replication.leases import ReadLease
-from splitcast.replication.messages import Message, Step
+from splitcast.replication.messages import Handover, Message, Step
 from splitcast.replication.requests import Outcome, Request
 from splitcast.replication.timing import Timing
 from splitcast.site.channel import Channel
@@ -203,6 +203,10 @@ class ReplicaService:
         self.serving_gap.observe_lease(lease.expiry if lease else -math.inf, now)
         if access.expiry > -math.inf:
             self.access_gap.observe_lease(access.expiry, now)
+        for recipient, message in ready.messages:
+            if isinstance(message, Handover):
+                cause = message.fault or "removal"
+                logger.warning("handing over", extra={"successor": recipient, "cause": cause})
         log = self.node.log
         self.links.send_messages(ready.messages, log.committed_group.members | log.group.members)
         if ready.write:
