@@ -5,6 +5,7 @@ from contextlib import closing
 from splitcast.replication.configuration import Change
 from splitcast.replication.log import StoreMark, VoteRecord, build_first_base
 from splitcast.replication.messages import Entry, Group, Standing, Step
+from splitcast.storage import logged_steps
 from splitcast.storage.replica_log import ReplicaLogStore
 
 ADMITTED = VoteRecord(3, "r2", Standing.ADMITTED)
@@ -14,7 +15,8 @@ def list_entries(log):
     return [log.get_entry(index) for index in range(log.base.index + 1, log.last_index + 1)]
 
 
-def test_stored_log_equals_the_log_in_memory(tmp_path):
+def test_stored_log_equals_the_log_in_memory(tmp_path, monkeypatch):
+    monkeypatch.setattr(logged_steps, "MAX_CHAIN_LENGTH", 5)
     generator = random.Random(0)
     with closing(ReplicaLogStore(tmp_path)) as store:
         store.reset_log(ADMITTED, build_first_base(Group()), StoreMark(1))
@@ -30,6 +32,8 @@ def test_stored_log_equals_the_log_in_memory(tmp_path):
                 log.put_entry(index, Entry(epoch, b"%d" % index, step=step, change=change))
             store.write_log(log.take_write())
             log.confirm_write()
+            if epoch % 13 == 0:
+                store._contents = None  # as after a restart or a failed write
             stored = store.load_log()
             assert (stored.vote, stored.base) == (ADMITTED, log.base)
             assert (stored.commit_index, stored.configuration) == (

@@ -33,7 +33,7 @@ def wait_for_trainer(replicas: list[Process]) -> Process:
         return (
             len(views) == len(replicas)
             and any(view["role"] == "trainer" for view in views)
-            and not any(view["replicas"][view["name"]]["fault"] for view in views)
+            and not any(view["replicas"][view["name"]].get("fault") for view in views)
         )
 
     if not wait_until(is_healthy, RECOVERY_TIMEOUT_S):

@@ -140,7 +140,9 @@ class Clients:
         start, (_, status) = get_time(), replica.send_request("/v1/status")
         for problem in status.get("problem_details", ()):
             self.record.problems.append((start, problem["code"], problem["subject"]))
-        if status.get("serving") and not status["replication"]["replicas"][replica.name]["fault"]:
+        if status.get("serving") and not status["replication"]["replicas"][replica.name].get(
+            "fault"
+        ):
             members = {f"member/{name}" for name in status["replication"]["replicas"]}
             self._add_keys(replica, start, "member", members, 2)
 

@@ -124,7 +124,7 @@ def remove_replica(directory: Path, name: str) -> None:
             f"without {name}, {len(running)} of {len(voters)} voters would be running, which is no "
             "majority; remove an unreachable replica first, or add one"
         )
-    if name == settings.name:  # no replica can confirm its own removal
+    if settings.name not in running:  # only a remaining voter can confirm the removal
         other = members[running[0]]
         settings = ReplicaSettings(name=running[0], host=other.host, port=other.port)
     send_request(directory, settings, MemberChange(name, None))

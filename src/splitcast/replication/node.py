@@ -155,8 +155,10 @@ class Node:
         if isinstance(message, Removal):
             self._resign()
             self.log.vote = replace(self.log.vote, is_removed=True)
-        if self.log.vote.is_removed:
             self.follower = self._campaign = None
+            return
+        # A removed replica still takes entries: a restarted leader may have to commit that again.
+        if self.log.vote.is_removed and isinstance(message, VoteRequest | Handover):
             return
         if isinstance(message, VoteRequest):
             self._answer_vote_request(sender, message, now)
