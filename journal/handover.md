@@ -18,24 +18,28 @@ simulator the serving gap of all handovers is 0.
 | From the worker's stop to the next served step, live | |
 |---|---|
 | First version, with the neighbor blocked | 5.2 s: 2.5 to notice, 0.7 for the old lease, and 2.0 listening for that neighbor |
-| A successor that has a recent step and a verified majority listens for 0.45 s | HANG_RESULT |
+| A successor that has a recent step and a verified majority listens for 0.45 s | At most 3.5 s in four faults, two of them at the trainer |
 
 Starting the successor's engine during the old lease would gain 0.7 s more. It was not built, because two trainers could then
 send at once.
 
 ## Overload
 
-`experiments/replica_conditions.py overload` puts three replicas on one core with busy processes, for 25 s at each level.
+`experiments/replica_conditions.py` puts three replicas on one core with busy processes, for 25 s at each level.
 
-| Busy processes | 4 | 8 | 16 | 32 |
-|---|---|---|---|---|
-| Elections, if every silence of 2.5 s counts | 0 | 0 | 0 | 3 |
-| Elections, if a runnable worker gets 30 s | OVERLOAD_RESULT |
+| Case | Busy processes | Elections if every silence of 2.5 s counts | If a runnable worker gets 30 s |
+|---|---|---|---|
+| `overload` | 4, 8, 16 | 0 | 0 |
+| `overload` | 32 | 3 | 4, 7 and 12 |
+| `starvation`: the workers have a seventh of their usual weight | 4; 8 | 0; 2 | 0; 0 |
 
-The guess that a starved follower would exclude itself was wrong: an idle worker needs so little CPU time that it looks healthy.
-The server now reads the silent worker's thread states. A worker that is runnable but has under a quarter of a core is starved,
-and one that is stopped, blocked or spinning is hung. The first run of this experiment showed no overload at all, because its busy
-processes shared one scheduler group.
+A starved follower does not exclude itself as a successor, since an idle worker needs so little CPU time that it looks healthy.
+So the server reads its silent worker's thread states. A worker that is runnable but has under a quarter of a core is starved,
+and one that is stopped, blocked or spinning is hung.
+
+That rule was built for the second row, on a wrong guess. Once handovers were logged with their cause, that row had none: a server
+with 3% of a core misses its own lease of 0.8 s. That remains. The third row is the case that the rule does fix. The first run
+showed no overload at all, because its busy processes shared one scheduler group.
 
 ## Other conditions
 
@@ -51,10 +55,3 @@ The same experiment, on a busy machine. The 0.4.0 column is from the fault repor
 The copy had held the lock that every transaction takes briefly; it now has its own. The delay and the loss are injected at the
 replicas' connections, and the slow disk in their log store, not in the kernel. The posts gain from two changes that were not
 measured apart: eight commit concurrently, and the client repeats a request only after three times its usual latency.
-
-## Costs
-
-`python -m benchmarks.replica_costs`: a follower wakes 31 times a second and uses 8 ms of CPU time, and gets 292 KB/s. Only the
-parts of a checkpoint that changed are sent and logged, but the online member's weights, 129 KB, change in every update. They
-are 92% of a step's bytes. The log's 727 KB/s of disk writes are 2.7 times those of a site without replicas, whose step log writes
-the same weights in place.

@@ -50,6 +50,10 @@ status of a cut-off replica, but no forecast and no reading.
 | A revocation while a follower's disk is full | Accepted until the repair | 401 |
 | Import, restore or deletion at a stopped replica | Destroys later posts | Refused |
 
+`python -m verification.commands` checks the same from outside. Against 0.4.0, with one kill and one pause, 299 of 950 answers about
+tokens and 188 of 2,048 about annotations contradicted a command that had succeeded. Against this design, with 24 faults, none of
+163,749 did. The author of that check also wrote the design.
+
 ## Upgrade
 
 Replicas of two releases refuse each other. A rolling upgrade would need the old file synchronization to stay, which is the

@@ -44,6 +44,7 @@ the diverged replica for its majority.
 | 4 of 3,000 | The leader compacted past each snapshot before the receiver had reported it | A follower that needs a snapshot holds compaction back, up to 32 MB |
 | 1 of 3,000 | In a founding group, a replica that had reset its log but had no stores yet was elected, and could not hand over | A handover needs only the leader's first commit |
 | 1 of 10,000 | Of two voters, the removed one alone had its removal, so it neither campaigned nor voted | It gets that entry only after a majority of the new group has it |
+| 1 of the next 10,000, which was stopped early | The removed voter had stopped answering, and the leader restarted before its commit of the removal was durable | A removed replica still takes entries |
 | 1 of 10,000 | "A lost annotation is reported, not merged" | The check was wrong: the entry was an uncommitted duplicate, and the annotation had been removed since. It now applies to the changes that must hold. |
 | 3 of 3,400 | A sole voter is never elected | The schedule was wrong: it had an unlimited restart grace |
 
