@@ -98,3 +98,15 @@ gradients were not recorded. No answer was wrong, and no trainer lost its lease 
 The target of a third is missed narrowly, and neither change gained more than the noise. A follower wakes about 40
 times a second, half of them around its two durable writes, and the new model's step is itself only 2 ms. After the
 third row the kernel counted 750 KB/s of writes instead of 450; the cause was not found.
+
+## Logging steps as deltas
+
+The log store wrote each array that had changed, and the online member's 129 KB of weights change in every update. The kernel
+counted 2.2 to 2.7 times the bytes that LMDB wrote (409 KB for 152 KB per step, and 175 for 79), probably because it dirties whole
+large pages. That would also explain the 750 KB/s above. The store now keeps chains of up to 48 deltas, from the coder that the
+connections use.
+
+| Per replica, one run each on a busy machine | Written, KB/s | A follower's CPU time, ms/s |
+|---|---|---|
+| Changed arrays | 719 | 7.4, 7.7 |
+| Deltas | 289 | 7.2, 8.0 |
