@@ -1,4 +1,4 @@
-"""Upgrade two regions of release 0.3.0 one site at a time, under a feed and a client.
+"""Upgrade regions of an earlier release one site at a time, under a feed and a client.
 
     python -m verification.upgrade OLD_CHECKOUT
 
@@ -18,7 +18,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 from tests.support.cluster import reserve_ports, wait_until
-from verification import upgrade_commands
+from verification import upgrade_commands, upgrade_replicas
 from verification.upgrade_client import Checks, Installation, SiteClient, list_fields
 
 NEW_CHECKOUT = Path(__file__).parents[1]
@@ -26,6 +26,7 @@ SITE_IDS = ("city", "ring", "toll")
 DETECTOR_COUNT = 8
 HISTORY_MINUTES = 3 * 1440
 MIXED_DURATION_S = 8
+FIRST_VERSION = "0.3.0"  # it has no replicas, and no cause version_mismatch
 
 
 def create_operator_sites(old: Installation, directory: Path) -> list[SiteClient]:
@@ -64,7 +65,9 @@ def wait_until_joint(clients: list[SiteClient]) -> None:
         wait_until(lambda client=client: client.get_mode() == "joint", description="not joint")
 
 
-def check_mixed_edges(checks: Checks, clients: list[SiteClient], upgraded: set[str]) -> None:
+def check_mixed_edges(
+    checks: Checks, clients: list[SiteClient], upgraded: set[str], old: Installation
+) -> None:
     """Each site must serve and train, use exactly its own version's neighbors, and say why."""
     time.sleep(MIXED_DURATION_S / 2)
     earlier = [client.get_json("/v1/status") for client in clients]
@@ -82,7 +85,8 @@ def check_mixed_edges(checks: Checks, clients: list[SiteClient], upgraded: set[s
                 neighbor,
             )
             if is_mixed:
-                cause = "version_mismatch" if is_new else "manifest_mismatch"
+                has_cause = is_new or old.version != FIRST_VERSION
+                cause = "version_mismatch" if has_cause else "manifest_mismatch"
                 checks.expect(neighbor["connection"] == cause, f"{label} names {cause}", neighbor)
 
 
@@ -102,7 +106,7 @@ def upgrade_sites(checks, clients, old, new, restart_site) -> None:
             restart_site(client)
             wait_until(client.get_mode, description=f"{client.site_id} does not serve")
             upgraded.add(client.site_id)
-            check_mixed_edges(checks, clients, upgraded)
+            check_mixed_edges(checks, clients, upgraded, old)
     for client in clients:
         name = client.site_id
         lost_fields = old_fields[name] - list_fields(client)
@@ -113,8 +117,8 @@ def upgrade_sites(checks, clients, old, new, restart_site) -> None:
         checks.expect(stored == expected, f"{name} has exactly its {len(expected):,} readings")
 
 
-def check_operators(checks: Checks, old_checkout: Path, directory: Path) -> None:
-    old, new = (Installation(directory, x) for x in (old_checkout, NEW_CHECKOUT))
+def check_operators(checks: Checks, old: Installation, new: Installation) -> None:
+    directory = old.working_directory
     clients = create_operator_sites(old, directory)
     with ExitStack() as stack:
         processes: dict[str, subprocess.Popen[bytes]] = {}
@@ -145,7 +149,7 @@ def check_operators(checks: Checks, old_checkout: Path, directory: Path) -> None
             restored = new.export_readings(client.directory)
             minimum = stored if target == client.site_id else client.backed_up
             lost_keys = [key for key, value in minimum.items() if restored.get(key) != value]
-            checks.expect(not lost_keys, f"a 0.3.0 backup restores into {target}", lost_keys[:3])
+            checks.expect(not lost_keys, f"an old backup restores into {target}", lost_keys[:3])
             with client.run_traffic():
                 start_site(new, client.site_id, client.directory)
                 wait_until_joint(clients)
@@ -153,11 +157,11 @@ def check_operators(checks: Checks, old_checkout: Path, directory: Path) -> None
         upgrade_commands.check_site_commands(checks, new, clients, wait_until_joint)
 
 
-def check_cluster(checks: Checks, old_checkout: Path, directory: Path) -> None:
+def check_cluster(checks: Checks, old: Installation, new: Installation) -> None:
     """Upgrade under the old supervisor, whose installation a symbolic link replaces."""
-    old, new = (Installation(directory, x) for x in (old_checkout, NEW_CHECKOUT))
+    directory = old.working_directory
     link, inventory = directory / "installed", directory / "region/cluster.json"
-    link.symlink_to(old_checkout)
+    link.symlink_to(old.checkout)
     old.run_command(
         f"region create region --sites 3 --detectors-per-site {DETECTOR_COUNT} --history-days 3 "
         f"--https --base-port {reserve_ports(6)}"
@@ -165,6 +169,9 @@ def check_cluster(checks: Checks, old_checkout: Path, directory: Path) -> None:
 
     def read_entries() -> dict[str, dict]:
         sites = json.loads(inventory.read_text())["sites"] if inventory.exists() else []
+        for entry in sites:
+            for replica in entry.get("replicas", ()):
+                del replica["pid"]
         return {entry["site_id"]: entry for entry in sites}
 
     def restart_site(client: SiteClient) -> None:
@@ -194,9 +201,11 @@ def run_checks() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("old_checkout", type=Path)
     old_checkout, checks = parser.parse_args().old_checkout.resolve(), Checks()
-    for check in (check_operators, check_cluster):
+    for check in (upgrade_replicas.check_replicas, check_operators, check_cluster):
         with tempfile.TemporaryDirectory() as directory:
-            check(checks, old_checkout, Path(directory))
+            old, new = (Installation(Path(directory), x) for x in (old_checkout, NEW_CHECKOUT))
+            if check is not upgrade_replicas.check_replicas or old.version != FIRST_VERSION:
+                check(checks, old, new)
     print(f"{checks.passed_count} checks passed, {checks.failed_count} failed")
     return int(checks.failed_count > 0)
 

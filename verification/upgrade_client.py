@@ -13,6 +13,7 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
+from functools import cached_property
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -36,6 +37,10 @@ class Checks:
 class Installation:
     working_directory: Path
     checkout: Path
+
+    @cached_property
+    def version(self) -> str:
+        return self.run_command("--version").split()[-1]
 
     def _open_process(self, arguments: str, **options) -> subprocess.Popen:
         command = [self.checkout / ".venv/bin/python", "-m", "splitcast", *shlex.split(arguments)]
@@ -79,6 +84,7 @@ class SiteClient:
     read_token: str
     write_token: str
     ca_file: str | None = None
+    detector_index: int = 0  # of the detector that gets the posts
     acknowledged: Readings = field(default_factory=dict)
     backed_up: Readings = field(default_factory=dict)
     errors: list[str] = field(default_factory=list)
@@ -133,7 +139,7 @@ class SiteClient:
                     outage_s, answer_time = time.monotonic() - answer_time, time.monotonic()
                     self.longest_outage_s = max(self.longest_outage_s, outage_s)
                     is_confirmed = False  # a request without a reply is repeated
-                    is_confirmed = self._post_reading(detector_ids[0])
+                    is_confirmed = self._post_reading(detector_ids[self.detector_index])
             except (OSError, http.client.HTTPException):
                 is_confirmed |= time.monotonic() - answer_time > 60
             except Exception as error:
