@@ -251,7 +251,8 @@ def test_doubtful_occupancy_unit_refuses_a_file_but_not_a_request(tmp_path):
     text = "time,id,flow,occupancy\n" + "".join(
         f"{START + 60 * minute},a,1,{value}\n" for minute, value in enumerate([0.5, 0.7, 3])
     )
-    assert parse_body(text).get_reply()["ignored_values"] == {"occupancy": 1}
+    reply = parse_body(text).get_reply()  # 0.5 may be 0.5% or 50%
+    assert (reply["accepted"], reply["ignored_values"]) == (3, {"occupancy": 3})
     (tmp_path / "night.csv").write_text(text)
     with pytest.raises(InputError, match="33% of the occupancies exceed 1; set --occupancy-unit"):
         parse_paths([tmp_path / "night.csv"])

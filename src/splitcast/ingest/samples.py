@@ -39,6 +39,7 @@ class InputFacts:
 
     quantities: tuple[Quantity, ...] = ()
     units: dict[Quantity, str] = field(default_factory=dict)
+    ambiguous_quantity: Quantity | None = None  # whose values may be in either of two units
     period_s: int | None = None
     is_spacing_meaningful: bool = True  # a JSON request has the latest rows, not a series
     is_end_time: bool = False

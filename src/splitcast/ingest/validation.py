@@ -74,9 +74,13 @@ def infer_occupancy_unit(sample_set: SampleSet) -> None:
     if is_stated or not count or context.stored_units.get("occupancy", "fraction") != "fraction":
         return
     share, option = 1 - low_count / count, format_option("occupancy_unit")
-    if MAX_FRACTION_OUTLIER_SHARE < share < 0.5 and not context.max_cell_count:
+    is_ambiguous = MAX_FRACTION_OUTLIER_SHARE < share < 0.5
+    if is_ambiguous and not context.max_cell_count:
         raise InputError(f"{context.source}: {share:.0%} of the occupancies exceed 1; set {option}")
-    sample_set.facts.units["occupancy"] = "percent" if share >= 0.5 else "fraction"
+    if is_ambiguous and context.description.quantity != "occupancy":
+        sample_set.facts.ambiguous_quantity = "occupancy"
+    else:
+        sample_set.facts.units["occupancy"] = "percent" if share >= 0.5 else "fraction"
 
 
 def clean_values(samples: Samples, sample_set: SampleSet, target: Quantity) -> Samples:
@@ -94,6 +98,7 @@ def clean_values(samples: Samples, sample_set: SampleSet, target: Quantity) -> S
         for code in {*ERROR_CODES, *context.description.get_error_codes()}:
             is_error_code |= raw_values == code
         maximum = 1 if stored_unit == "fraction" else MAXIMUM_VALUES[quantity]
+        maximum *= quantity != facts.ambiguous_quantity  # only 0 is the same in each unit
         factor, rate = (periods, " vehicles per second") if quantity == "flow" else (1, "")
         checks = {
             "non_finite": (np.isinf(raw_values), "is not a finite number"),
