@@ -93,7 +93,7 @@ def signal_workers(signal_number: int, deployment: Deployment, duration_s: float
     """Hit each worker and its successors, at random points of their start and of their steps."""
     sites = select_tenth(deployment)
     with deployment.record_fault("worker", sites):
-        for pid in iterate_random_turns(deployment, sites, duration_s):
+        for pid in iterate_random_pids(deployment, sites, duration_s):
             for worker in list_descendants(pid):
                 with suppress(psutil.NoSuchProcess):
                     worker.send_signal(signal_number)
@@ -107,7 +107,7 @@ def pause_servers(deployment: Deployment, duration_s: float) -> None:
         time.sleep(duration_s)
 
 
-def iterate_random_turns(
+def iterate_random_pids(
     deployment: Deployment, sites: list[Site], duration_s: float
 ) -> Iterator[int]:
     """Yield each site's pid about every WORKER_FAULT_GAP_S."""

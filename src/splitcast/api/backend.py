@@ -42,7 +42,7 @@ class ServingBackend(Protocol):
         """Return the forecast that is valid now, or None while the site must not answer."""
 
     def get_tags(self) -> Tags | None:
-        """Describe the result of `get_forecast`, which is much dearer after a new step."""
+        """Describe the result of `get_forecast`, which costs much more after a new step."""
 
     def wait_for_forecast(self) -> asyncio.Future[None] | None:
         """Without a forecast, requests wait for the returned future. With None they get 503."""

@@ -2,7 +2,7 @@
 
 Jobs wait here, and not in the worker, so that one whose timeout has expired never starts. If it has
 started, no other starts until it ends, so it cannot overwrite what its client sends after the 503.
-Clients take turns, so that one client's backlog delays another by a single job.
+Clients are served round-robin, so that one client's backlog delays another by a single job.
 """
 
 import asyncio

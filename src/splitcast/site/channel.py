@@ -12,7 +12,7 @@ from collections.abc import Awaitable, Callable
 from concurrent.futures import Executor
 from functools import partial
 from itertools import count
-from typing import Any, Concatenate, ParamSpec, Protocol, TypeVar, cast, overload
+from typing import Any, Concatenate, ParamSpec, TypeVar, cast, overload
 
 from splitcast.errors import SplitcastError, WorkerUnavailableError
 
@@ -23,18 +23,6 @@ Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
 
 logger = logging.getLogger(__name__)
-
-
-class CallMethod(Protocol):
-    """`Channel.call_method`, or a direct call where no second process runs."""
-
-    def __call__(
-        self,
-        method: Callable[Concatenate[Any, Parameters], Result],
-        /,
-        *args: Parameters.args,
-        **kwargs: Parameters.kwargs,
-    ) -> Result: ...
 
 
 class Channel(asyncio.Protocol):

@@ -72,8 +72,8 @@ class WorkerSupervisor:
                 exit_status = await self.wait_for_exit(channel)
             except OSError as error:
                 logger.error("cannot start a worker", extra={"cause": str(error)})
-            has_lasted = read_monotonic() - start_time > MAX_RESTART_DELAY_S
-            delay_s = MIN_RESTART_DELAY_S if has_lasted else min(2 * delay_s, MAX_RESTART_DELAY_S)
+            was_stable = read_monotonic() - start_time > MAX_RESTART_DELAY_S
+            delay_s = MIN_RESTART_DELAY_S if was_stable else min(2 * delay_s, MAX_RESTART_DELAY_S)
 
     def check_progress(self, channel: Channel) -> None:
         """From now on, kill a worker that stops publishing, unless it only waits for its turn.
