@@ -14,7 +14,7 @@ from splitcast.transport.system_clock import read_monotonic
 
 MAX_PUBLICATION_PERIOD_S = 1.0  # each one tells the server that the worker is not hung
 # Building the status costs a twentieth of a step. Its counters are published with every step, and
-# the rest when the content or an error changes, after `expire_status`, and at this period.
+# the rest when the content, an error or an edge changes, by `expire_status`, and at this period.
 STATUS_PERIOD_S = 10.0
 
 
@@ -39,10 +39,11 @@ class RecordPublisher:
         if network and (forecast := publisher.get_forecast(now, time.time())):
             contents = self._encoder.encode_contents(publisher.get_fallback_forecast(), forecast)
             expiry_time = publisher.get_expiry_time()
-            edge_errors = [edge.error for edge in network.edges.values()]
+            edges = [(edge.state, edge.error) for edge in network.edges.values()]
+            revisions = [neighbor.manifest_revision for neighbor in engine.neighbors.values()]
             publication = Publication(
                 *contents,
-                self._encode_status((contents, engine, engine.commit_error, edge_errors), now),
+                self._encode_status((contents, engine, engine.commit_error, edges, revisions), now),
                 encode_counters(engine.checkpoint, network.bytes_sent),
                 forecast.step,
                 forecast.neighbor_steps,
