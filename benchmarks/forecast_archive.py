@@ -47,7 +47,7 @@ def build_forecast(configuration: SiteConfiguration, origin: int) -> Forecast:
 def fill_archive(configuration: SiteConfiguration, day_count: int, end: int) -> None:
     """Write `day_count` days of forecasts, and a year of hourly totals."""
     forecast, unit = build_forecast(configuration, end), configuration.manifest.parameters.unit
-    record, comparison = build_records(forecast, [forecast.values * 1.01] * 3)
+    record, comparison = build_records(forecast, forecast, [forecast.values * 1.01] * 2)
     layout, totals = Layout(unit, forecast.detector_ids), np.full(TOTALS_SHAPE, 600.0).tobytes()
     with closing(tables.ArchiveStore(configuration.state_directory, unit, is_writer=True)) as store:
         for hour in range(end // HOUR_S * HOUR_S - 365 * DAY_S, end, HOUR_S):
@@ -72,7 +72,7 @@ def measure_recorder(configuration: SiteConfiguration, end: int) -> None:
     recorder, durations = ForecastRecorder(configuration), np.zeros((30, 2))
     for index, origin in enumerate(range(end - 60 * len(durations), end, 60)):
         forecast = build_forecast(configuration, origin)
-        record = partial(recorder.record_forecast, forecast, history, forecast.values.copy)
+        record = partial(recorder.record_forecast, forecast, history, lambda x=forecast: x)
         durations[index] = [
             measure_duration(function, time.thread_time)
             for function in (record, recorder.write_pending)

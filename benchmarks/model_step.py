@@ -29,6 +29,7 @@ def main():
     parser.add_argument("--steps", type=int, default=1200)
     parser.add_argument("--cold", action="store_true", help="evict the caches before each step")
     parser.add_argument("--memory", action="store_true", help="trace allocations (slows the steps)")
+    parser.add_argument("--speeds", action="store_true", help="add speeds to the flows")
     arguments = parser.parse_args()
 
     configure_process()
@@ -39,6 +40,8 @@ def main():
     blocks = [generate_site_readings(manifest, site_id, day, day + DAY_S) for day in days]
     minutes = range(END, END + 60 * (arguments.steps // STEPS_PER_READING + 1), 60)
     feed = deque(generate_site_readings(manifest, site_id, start, start + 60) for start in minutes)
+    for block in (*blocks, *feed) if arguments.speeds else ():
+        block.values["speed"] = 110 - np.sqrt(block.values["flow"])
     eviction_buffer = np.zeros(64_000_000 if arguments.cold else 0, np.uint8)
     durations = defaultdict(list)
 

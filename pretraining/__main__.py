@@ -1,48 +1,55 @@
-"""python -m pretraining ASTGNN/data transdim/datasets OUTPUT.npz"""
+"""python -m pretraining collect SOURCES CORPUS, then python -m pretraining train CORPUS OUTPUT"""
 
+import os
 from pathlib import Path
 from typing import Any
 
 import click
-import numpy as np
 
-from pretraining.motorway import simulate_motorways
-from pretraining.networks import load_networks
-from pretraining.training import Task, TrainingOptions, train_weights
-
-SIMULATION_COUNT = 3
-SHARES = (
-    ("PEMS03", "flow", 0.25),
-    ("PEMS07", "flow", 0.3),
-    ("Portland", "flow", 0.07),
-    ("Portland", "speed", 0.03),
-    ("Portland", "occupancy", 0.02),
-    ("Seattle", "speed", 0.13),
-    ("Guangzhou", "speed", 0.06),
-)
-SIMULATED_SHARES = (("flow", 0.08), ("speed", 0.06))
+from pretraining.networks import read_corpus, write_corpus
+from pretraining.peers import Peers
+from pretraining.sources import load_networks
+from pretraining.tasks import build_tasks
+from pretraining.training import TrainingOptions, train_weights
 
 
-@click.command()
-@click.argument("astgnn", type=click.Path(exists=True, path_type=Path))
-@click.argument("transdim", type=click.Path(exists=True, path_type=Path))
-@click.argument("output", type=click.Path(path_type=Path))
-@click.option("--joint/--local", "is_joint", default=True, help="--local trains the control.")
-@click.option("--steps", "step_count", default=15_000, show_default=True)
-@click.option("--processes", "process_count", default=6, show_default=True)
-@click.option("--learning-rate", default=4e-3, show_default=True)
-@click.option("--frozen-width", default=96, show_default=True)
-@click.option("--online-width", default=48, show_default=True)
-@click.option("--seed", default=0, show_default=True)
-def main(astgnn: Path, transdim: Path, output: Path, **options: Any) -> None:
-    """Pretrain the split network and write its weights to OUTPUT."""
-    networks = load_networks(astgnn, transdim)
-    tasks: list[Task] = [(networks[name], target, share) for name, target, share in SHARES]
-    for motorways in map(simulate_motorways, range(SIMULATION_COUNT)):
-        tasks += [
-            (motorways, target, share / SIMULATION_COUNT) for target, share in SIMULATED_SHARES
-        ]
-    np.savez(output, **train_weights(tasks, TrainingOptions(**options)))
+@click.group()
+def main() -> None:
+    """Pretrain the split network on public data."""
+
+
+@main.command("collect")
+@click.argument("sources", type=click.Path(exists=True, file_okay=False, path_type=Path))
+@click.argument("corpus", type=click.Path(dir_okay=False, path_type=Path))
+def collect_corpus(sources: Path, corpus: Path) -> None:
+    """Write the networks of the repositories in the directory SOURCES to the file CORPUS."""
+    write_corpus(corpus, load_networks(sources))
+
+
+@main.command("train", context_settings={"show_default": True})
+@click.argument("corpus", type=click.Path(exists=True, dir_okay=False, path_type=Path))
+@click.argument("output", type=click.Path(file_okay=False, path_type=Path))
+@click.option("--steps", "step_count", default=18_000)
+@click.option("--learning-rate", default=3e-3)
+@click.option("--trunk-width", default=128)
+@click.option("--frozen-width", default=96)
+@click.option("--online-width", default=48)
+@click.option("--processes", "process_count", default=len(os.sched_getaffinity(0)))
+@click.option("--hosts", default="localhost", help="All machines of the run, separated by commas.")
+@click.option("--host-index", default=0, help="This machine's index in --hosts.")
+@click.option("--port", default=7400, help="Of the first machine; each next one adds 1.")
+@click.option("--seed", default=0)
+def train_network(
+    corpus: Path, output: Path, hosts: str, host_index: int, port: int, **options: Any
+) -> None:
+    """Write joint.npz and local.npz to the directory OUTPUT, at every report and at the end.
+
+    With several machines, run the same command on each, in a network that you trust.
+    """
+    output.mkdir(parents=True, exist_ok=True)
+    tasks = build_tasks(read_corpus(corpus), options["process_count"])
+    with Peers(hosts.split(","), host_index, port) as peers:
+        train_weights(tasks, TrainingOptions(**options), peers, output)
 
 
 if __name__ == "__main__":

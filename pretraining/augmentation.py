@@ -5,6 +5,7 @@ import warnings
 import numpy as np
 
 from splitcast.history.arrays import Booleans, Floats, Integers
+from splitcast.history.congestion import compute_free_flow_speeds
 from splitcast.history.time_grid import DAY_S, HOUR_S, SATURDAY
 
 EVENT_SPACING_DAYS = 12  # per group of detectors
@@ -24,7 +25,7 @@ def find_copies(values: Floats, interval_s: int) -> Booleans:
 def reorder_rows(
     random: np.random.Generator, start: int, row_count: int, interval_s: int
 ) -> Integers:
-    """Return row indices that may add undeclared holidays, and a clock that changes by an hour."""
+    """Return row indices that may add undeclared holidays, a clock change and a time shift."""
     days = np.arange(row_count).reshape(-1, DAY_S // interval_s)
     if random.random() < 0.4:
         weekend = np.flatnonzero((start // DAY_S + 3 + np.arange(len(days))) % 7 >= SATURDAY)
@@ -36,6 +37,8 @@ def reorder_rows(
     if random.random() < 0.1:
         change = random.integers(len(days)) * days.shape[1]
         order[change:] = np.roll(order[change:], random.choice([-1, 1]) * HOUR_S // interval_s)
+    if random.random() < 0.5:  # other working hours
+        order = np.roll(order, random.integers(-HOUR_S, HOUR_S + 1) // interval_s)
     return order
 
 
@@ -61,6 +64,21 @@ def vary_volume(random: np.random.Generator, flow: Floats) -> Floats:
         noise = np.sqrt(kept * np.float32(1 - shares)) * random.standard_normal(flow.shape, "f4")
         return np.maximum(np.rint(kept + noise), 0)
     return flow * draw_log_uniform(random, 0.15, 1) if draw < 0.5 else flow
+
+
+def vary_speeds(random: np.random.Generator, speed: Floats) -> Floats:
+    """Deepen or flatten the queues, and add the noise of detectors that estimate speed."""
+    free_flow = compute_free_flow_speeds(speed[::7])
+    ratios = speed / free_flow
+    if random.random() < 0.7:
+        exponents = draw_log_uniform(random, 0.75, 1.6) * random.lognormal(0, 0.15, len(free_flow))
+        ratios = np.where(ratios < 1, ratios ** np.float32(exponents), ratios)
+    if random.random() < 0.4:
+        spreads = draw_log_uniform(random, 0.01, 0.06) * random.lognormal(0, 0.4, len(free_flow))
+        congested_factor = 1 + random.uniform(0, 4) * (1 - np.minimum(ratios, 1))
+        noise = np.float32(random.laplace(0, 0.7, ratios.shape) * spreads)
+        ratios *= np.exp(noise * congested_factor).clip(0.3, 2)
+    return ratios * free_flow
 
 
 def add_events(

@@ -6,8 +6,10 @@ import numpy as np
 
 from pretraining import augmentation
 from pretraining.augmentation import draw_log_uniform
+from pretraining.disruptions import add_disruptions
 from pretraining.networks import RoadNetwork
-from splitcast.history.arrays import Floats, Integers
+from splitcast.history.arrays import Floats, Integers, average_present
+from splitcast.history.congestion import compute_free_flow_speeds
 from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
 from splitcast.model import correlations
 from splitcast.model.config import ModelConfig
@@ -20,11 +22,11 @@ from splitcast.model.road_graph import (
     partition_detectors,
     select_links,
 )
-from splitcast.model.window import TRAINING_LAGS, read_window
+from splitcast.model.window import TRAINING_LAGS, Levels, Window, read_window
 from splitcast.protocol.batch_schedule import WINDOW_DAYS
 from splitcast.region.manifest import Quantity, RegionParameters
 
-SITE_SHAPES = ((4, 32), (4, 32), (3, 48), (3, 48), (2, 64), (8, 16), (16, 6), (24, 3))
+SITE_SHAPES = ((4, 32), (4, 32), (3, 46), (3, 46), (2, 64), (8, 16), (16, 6), (24, 3))
 MAX_DAYS = 63
 CORRELATION_ROW_COUNT = 384
 # The union of low-count groups would span sites here.
@@ -56,24 +58,25 @@ class Episode:
         conditions: Conditions,
         shape: tuple[int, int] | None = None,
     ) -> None:
-        self._random, self._target, self._conditions = random, target, conditions
+        self._random, self.target, self._conditions = random, target, conditions
         self.site_count, self._site_size = shape or SITE_SHAPES[random.integers(len(SITE_SHAPES))]
         names, groups = self._assign_sites(network)
         self._load_values(network, names)
         membership = np.zeros((len(names), len(groups)), np.float32)
         for index, group in enumerate(groups):
             membership[group, index] = 1
-        self._disclosure = DisclosureRules(membership, target, DISCLOSURE)
+        self._disclosure = DisclosureRules(membership, DISCLOSURE)
         self._slot_sites = np.array([group[0] // self._site_size for group in groups])
+        long_history_s = random.choice([28, 1000, 1000]) * DAY_S
         self._history_s = np.array(
             [
                 draw_log_uniform(random, HOUR_S, conditions.max_short_history_s)
                 if random.random() < conditions.short_history
-                else 1000 * DAY_S
+                else long_history_s
                 for _ in range(self.site_count)
             ]
         )
-        self.pairs = self._measure_pairs(network, names, groups, weights)
+        self.pairs, self.road_pairs = self._measure_pairs(network, names, groups, weights)
 
     def has_quantity(self, quantity: Quantity) -> bool:
         """Few networks have covariates, so they would only tell the weights which one this is."""
@@ -106,12 +109,13 @@ class Episode:
         late_s = random.integers(1, 3, shape) * grid.bin_s
         hidden_s = np.select(
             [draws < conditions.outage, draws < conditions.outage + conditions.late],
-            [outage_s * (self._history_s > 3 * DAY_S), late_s],
+            [outage_s * (outage_s < self._history_s / 2), late_s],
         )
         self._visible_s = hidden_s, self._history_s * random.uniform(0.6, 1.4, shape)
-        inputs = build_inputs(
-            read_window(self, self._target, self._origins, lags), self.means, self.site_count
-        )
+        window = read_window(self, self.target, self._origins, lags)
+        if has_faults and conditions.is_augmented:
+            add_disruptions(random, window, self.site_count)
+        inputs = build_inputs(window, self._estimate_levels(window), self.site_count)
         is_copy = self._is_copy[rows[:, None] + grid.label_rows[0]]
         return replace(inputs, has_label=inputs.has_label & ~is_copy)
 
@@ -138,9 +142,9 @@ class Episode:
     def _assign_sites(self, network: RoadNetwork) -> tuple[list[str], list[list[int]]]:
         """Return the detectors in order of site, and the groups as indices into them."""
         random, size = self._random, self._site_size
-        shuffled = random.permutation(network.values[self._target].shape[1]).astype(str).tolist()
+        shuffled = random.permutation(network.values[self.target].shape[1]).astype(str).tolist()
         names = order_detectors(shuffled, network.links)[: self.site_count * size]
-        if random.random() < 0.6:  # interleaved ownership
+        if random.random() < 0.7:  # interleaved ownership
             stretches = partition_detectors(names, network.links, 3)
             names = [name for i in random.permutation(len(stretches)) for name in stretches[i]]
         indices = {name: index for index, name in enumerate(names)}
@@ -152,19 +156,20 @@ class Episode:
         return names, groups
 
     def _load_values(self, network: RoadNetwork, names: list[str]) -> None:
-        random, target, interval_s = self._random, self._target, network.interval_s
+        random, target, interval_s = self._random, self.target, network.interval_s
         day_rows, is_augmented = DAY_S // interval_s, self._conditions.is_augmented
         first_day = random.integers(max(len(network.values[target]) // day_rows - MAX_DAYS, 0) + 1)
         span = slice(first_day * day_rows, (first_day + MAX_DAYS) * day_rows)
         self._start = network.start + first_day * DAY_S
         values = network.values[target][span].take(list(map(int, names)), axis=1)
-        is_copy = augmentation.find_copies(values, interval_s)
+        is_copy = augmentation.find_copies(values, interval_s) & (target == "flow")
         holidays = network.holidays if random.random() < 0.4 else ()
         if is_augmented:
             order = augmentation.reorder_rows(random, self._start, len(is_copy), interval_s)
             values, is_copy = values[order], is_copy[order]
             merged_s = int(random.choice([600, 900, 900, 900, 900, 1800, 3600]))
-            if random.random() < 0.25 and merged_s % interval_s == 0:
+            merged_fraction = 0.25 if target == "flow" else 0.1
+            if random.random() < merged_fraction and merged_s % interval_s == 0:
                 factor, interval_s = merged_s // interval_s, merged_s
                 values = augmentation.merge_intervals(values, factor) * (
                     factor if target == "flow" else 1
@@ -178,6 +183,8 @@ class Episode:
                     roads = partition_detectors(names, network.links, int(random.integers(3, 7)))
                     columns = [list(map(names.index, road)) for road in roads]
                     augmentation.add_events(random, values, columns, interval_s)
+            elif target == "speed":
+                values = augmentation.vary_speeds(random, values)
             augmentation.add_gaps(random, values, interval_s)
         self.grid = TimeGrid(
             RegionParameters(
@@ -192,14 +199,30 @@ class Episode:
             np.nansum(means[::7], 0) / ((~is_missing[::7]).sum(0) + 1), 0.02 * mean
         )
         self.means = self.means.astype(np.float32)
+        self._highs = np.fmax(compute_free_flow_speeds(means[::7]), self.means)
         lag = max(1800 // interval_s, 1)
         self.error_scale = float(np.nanmean(np.abs(means[lag::7] - means[:-lag:7])))
         has_readings = ~is_missing[2:].all(axis=1)[: -2 * HOUR_S // interval_s - 4]
         self.origin_rows = np.flatnonzero(has_readings)
 
+    def _estimate_levels(self, window: Window) -> Levels:
+        """A site with under a day of history knows its levels only from today's readings."""
+        seen = window.today.reshape(-1, window.today.shape[2])
+        is_new = (self._history_s < DAY_S).repeat(self._site_size)
+        return Levels(
+            *(
+                np.where(is_new & (estimate > 0.02 * known), estimate, known)
+                for known, estimate in (
+                    (self.means, average_present(seen)),
+                    (self._highs, np.fmax.reduce(seen)),
+                )
+            )
+        )
+
     def _measure_pairs(
         self, network: RoadNetwork, names: list[str], groups: list[list[int]], weights: Weights
-    ) -> Pairs:
+    ) -> tuple[Pairs, Pairs]:
+        """Return the pairs with the measured correlations, and those of the roads alone."""
         size, site_count = self._site_size, self.site_count
         slots = {names[index]: size + slot for slot, group in enumerate(groups) for index in group}
         links = select_links(network.links, names)
@@ -222,7 +245,7 @@ class Episode:
                 others * is_known[:, :, self._slot_sites],
                 site_count,
             )
-        return correlations.build_pairs(closeness, sums)
+        return tuple(correlations.build_pairs(closeness, item) for item in (sums, 0 * sums))
 
 
 def _compute_trailing_means(values: Floats, row_count: int) -> Floats:

@@ -4,7 +4,7 @@ import numpy as np
 
 from splitcast.history.arrays import Floats
 
-WEIGHT_DECAY = 0.03
+WEIGHT_DECAY = 0.05
 MOMENTUM_DECAY = 0.95
 HIDDEN_NAMES = ("input", "values", "expand", "reduce")
 
@@ -12,7 +12,7 @@ HIDDEN_NAMES = ("input", "values", "expand", "reduce")
 class TensorOptimizer:
     def __init__(self, name: str, weights: Floats) -> None:
         self._weights = weights
-        self._is_hidden = name.partition(".")[2].startswith(HIDDEN_NAMES)
+        self._is_hidden = name.rpartition(".")[2].startswith(HIDDEN_NAMES)
         self._momentum, self._variance = np.zeros_like(weights), np.zeros_like(weights)
         self._update_count = 0
 

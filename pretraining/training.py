@@ -1,162 +1,201 @@
-"""Synchronous data-parallel training. Each process draws episodes and updates some tensors."""
+"""Data-parallel training of the product's weights and of the control's, on the same rows.
 
+Worker processes add gradients to a shared sum without waiting for each other, so a gradient is
+about two updates old. Each machine owns some tensors: it sums their gradients from all machines,
+updates them and sends them back. A faster machine adds more gradients to each update.
+"""
+
+import itertools
+import math
 import multiprocessing
 import sys
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
-from multiprocessing.synchronize import Barrier
+from pathlib import Path
 
 import numpy as np
 
 from pretraining.episode import Conditions, Episode
-from pretraining.networks import RoadNetwork
+from pretraining.loss import compute_episode_gradient
 from pretraining.optimizer import TensorOptimizer
-from splitcast.history.arrays import Floats, Integers
+from pretraining.peers import TIMEOUT_S, Peers
+from pretraining.tasks import Task
+from splitcast.history.arrays import Floats
 from splitcast.model import network
-from splitcast.model.autodiff import Tape, compute_gradients, get_value
 from splitcast.model.features import ENCODER_FEATURE_COUNT, FEATURES
-from splitcast.model.parameters import (
-    MEMBERS,
-    ParameterLayout,
-    Tensors,
-    get_pretrained_shapes,
-    select_member,
-)
+from splitcast.model.parameters import SHIPPED_WEIGHTS, ParameterLayout, Tensors, select_member
 from splitcast.model.window import TRAINING_LAGS
-from splitcast.region.manifest import Quantity
 from splitcast.site.tuning import configure_process
 
-EPISODE_POOL_SIZE = 20  # per process
-STEPS_PER_NEW_EPISODE = 60
-EPISODES_PER_STEP = 4  # per process
-ROW_COUNT = 4  # per episode and step
-WARM_UP_STEPS = 200
-REPORT_STEPS = 1000
+EPISODE_POOL_SIZE = 8  # per process
+BATCHES_PER_NEW_EPISODE = 150
+ROW_COUNT = 2  # per batch
+GRADIENT_LIMIT = 10.0  # L2 norm per batch
+WARM_UP_STEPS = 300
+REPORT_STEPS = 500
 FORECAST_LAGS = np.arange(1, 56)
-INTERVAL_LOSS_WEIGHT = 0.3
-SIDE_SIGNS = np.array([-1, 1], np.float32)[:, None, None]
 
-Task = tuple[RoadNetwork, Quantity, float]  # the last is its sampling weight
+_CONTEXT = multiprocessing.get_context("fork")
 
 
 @dataclass(frozen=True)
 class TrainingOptions:
-    is_joint: bool
     step_count: int
     process_count: int
     learning_rate: float
+    trunk_width: int
     frozen_width: int
     online_width: int
     seed: int
 
 
-def train_weights(tasks: list[Task], options: TrainingOptions) -> Tensors:
-    widths = {"frozen": options.frozen_width, "online": options.online_width}
-    layout = ParameterLayout(get_pretrained_shapes(widths))
-    # The first row holds the weights, and each other row one process's gradient.
-    memory = multiprocessing.RawArray("f", (1 + options.process_count) * layout.size)
-    vectors = np.frombuffer(memory, np.float32).reshape(-1, layout.size)
-    random = np.random.default_rng(options.seed)
-    weights = layout.create_views(vectors[0])
+class SharedState:
+    """The memory that one machine's processes share. The condition guards all but the weights."""
+
+    def __init__(self, layout: ParameterLayout) -> None:
+        self.layout, self.condition = layout, _CONTEXT.Condition()
+        self.weights, self.gradient = _allocate_shared(2, layout.size)
+        self.batch_count = _allocate_shared(1)  # in `gradient`
+        self.scores = _allocate_shared(len(SHIPPED_WEIGHTS), 2, 2)  # summed since the last report
+
+    def add_gradient(self, gradient: Floats, scores: Floats) -> None:
+        with self.condition:
+            self.gradient += gradient
+            self.scores += scores
+            self.batch_count += 1
+            self.condition.notify()
+
+    def take_gradient(self, min_batch_count: int) -> tuple[Floats, int]:
+        with self.condition:
+            if not self.condition.wait_for(lambda: self.batch_count >= min_batch_count, TIMEOUT_S):
+                raise RuntimeError(f"the worker processes added no gradient for {TIMEOUT_S} s")
+            result = self.gradient.copy(), int(self.batch_count[0])
+            self.gradient[:] = self.batch_count[:] = 0
+        return result
+
+
+def train_weights(tasks: list[Task], options: TrainingOptions, peers: Peers, output: Path) -> None:
+    """Write each of SHIPPED_WEIGHTS to the directory `output`."""
+    initial = _create_weights(options)
+    owned = _assign_tensors(initial, peers.count)
+    state = SharedState(ParameterLayout({x: initial[x].shape for names in owned for x in names}))
+    weights = state.layout.create_views(state.weights)
     for name, tensor in weights.items():
-        tensor[:] = random.standard_normal(tensor.shape) / tensor.shape[1] ** 0.5
-        tensor *= 0.05 if name.endswith(("output", "gates", "sides", "queries", ".logits")) else 0.7
-        if name.endswith("_logits"):
-            tensor += 0.3
-        if name.endswith((".input", "encoder.hidden")):  # only a site learns its covariates
-            tensor[:, FEATURES["speed"]] = tensor[:, FEATURES["occupancy"]] = 0
-    weights["encoder.output"][:, -ENCODER_FEATURE_COUNT:] = 0
-
-    context = multiprocessing.get_context("fork")
-    barrier = context.Barrier(options.process_count, timeout=300)
-    processes = [
-        context.Process(target=_run_process, args=(index, tasks, layout, vectors, barrier, options))
-        for index in range(options.process_count)
+        tensor[:] = initial[name]
+    workers = [
+        _CONTEXT.Process(target=_add_gradients, args=(state, tasks, [options.seed, peers.index, i]))
+        for i in range(options.process_count)
     ]
-    for process in processes:
-        process.start()
-    for process in processes:
-        process.join()
-        if process.exitcode:
-            raise RuntimeError(f"a training process exited with status {process.exitcode}")
-    return weights
+    for worker in workers:
+        worker.start()
+    try:
+        for _ in _run_updates(state, owned, options, peers):
+            if exit_codes := [worker.exitcode for worker in workers if not worker.is_alive()]:
+                raise RuntimeError(f"worker processes exited with statuses {exit_codes}")
+            _save_weights(weights, output)
+    finally:
+        for worker in workers:
+            worker.kill()
+            worker.join()
+    _save_weights(weights, output)
 
 
-def compute_episode_gradient(
-    episode: Episode, lags: Integers, weights: Tensors, is_joint: bool, gradients: Tensors
-) -> list[float]:
-    """Add one batch's gradient to `gradients`, and return each member's relative error."""
-    inputs = episode.draw_inputs(ROW_COUNT, lags)
-    watched = Tape().watch_tensors(weights)
-    slots = episode.exchange_embeddings(watched, inputs) if is_joint else None
-    member_inputs = network.learn_profiles(watched, inputs, episode.site_count)
-    targets, label_weights = (
-        network.split_blocks(item, episode.site_count)[:, None]
-        for item in (inputs.targets, inputs.has_label * inputs.unit)
-    )
-    label_weights /= episode.error_scale * targets.size
-    losses, errors = 0, []
-    for member in MEMBERS:
-        member_weights = select_member(watched, member)
-        attention = network.compute_attention(member_weights, episode.pairs)
-        deviations, state = network.forecast_values(member_weights, member_inputs, attention, slots)
-        losses = losses + np.abs(deviations - targets)
-        if member == "frozen":  # the quantile loss of each side of the interval
-            sides = network.forecast_sides(member_weights, state)
-            excess = np.maximum((targets - get_value(deviations)) * SIDE_SIGNS - sides, 0)
-            side_losses = (excess + sides * network.INTERVAL_TAIL).sum(1, keepdims=True)
-            losses = losses + side_losses * INTERVAL_LOSS_WEIGHT
-        errors.append(float(np.vdot(np.abs(get_value(deviations) - targets), label_weights)))
-    results = compute_gradients([(losses, label_weights)], list(watched.values()))
-    for gradient, result in zip(gradients.values(), results, strict=True):
-        if result is not None:
-            gradient += result
-    return errors
+def _run_updates(
+    state: SharedState, owned: list[list[str]], options: TrainingOptions, peers: Peers
+) -> Iterator[None]:
+    """Yield after every report."""
+    weights = state.layout.create_views(state.weights)
+    optimizers = {name: TensorOptimizer(name, weights[name]) for name in owned[peers.index]}
+    spans = list(map(state.layout.get_span, owned))
+    own_span = spans[peers.index]
+    received = np.zeros((peers.count, own_span.stop - own_span.start), np.float32)
+    start_time, batch_count = time.monotonic(), 0
+    for step in range(1, options.step_count + 1):
+        gradient, count = state.take_gradient(options.process_count)
+        peers.exchange_arrays([gradient[span] for span in spans], received)
+        gradient[own_span] += received.sum(axis=0)
+        gradients = state.layout.create_views(gradient)
+        fraction = min(step / WARM_UP_STEPS, 1, 1.25 * (1 - step / options.step_count))
+        for name, optimizer in optimizers.items():
+            optimizer.apply_gradient(gradients[name], options.learning_rate * fraction)
+        parts = [state.weights[span] for span in spans]
+        peers.exchange_arrays([parts[peers.index]] * peers.count, parts)
+        batch_count += count
+        if step % REPORT_STEPS == 0:
+            with state.condition:
+                scores = (state.scores.astype(float) / batch_count).round(4).tolist()
+                state.scores[:] = 0
+            elapsed_s = time.monotonic() - start_time
+            print(
+                f"step {step}, {elapsed_s:.0f} s, {batch_count} batches: {scores}", file=sys.stderr
+            )
+            batch_count = 0
+            yield
 
 
-def _run_process(
-    index: int,
-    tasks: list[Task],
-    layout: ParameterLayout,
-    vectors: Floats,
-    barrier: Barrier,
-    options: TrainingOptions,
-) -> None:
+def _add_gradients(state: SharedState, tasks: list[Task], seed: list[int]) -> None:
     configure_process()
-    random = np.random.default_rng([options.seed, index])
-    weights, *all_gradients = map(layout.create_views, vectors)
-    by_size = sorted(weights, key=lambda name: -weights[name].size)
-    optimizers = {
-        name: TensorOptimizer(name, weights[name])
-        for name in by_size[index :: options.process_count]
-    }
-    shares = np.array([share for _, _, share in tasks])
+    random, shares = np.random.default_rng(seed), np.array([share for _, _, share in tasks])
+    vectors = np.stack([state.weights, state.weights])
+    weights, gradients = (
+        {name: select_member(state.layout.create_views(item), name) for name in SHIPPED_WEIGHTS}
+        for item in vectors
+    )
 
     def create_episode() -> Episode:
         road_network, target, _ = tasks[random.choice(len(tasks), p=shares / shares.sum())]
-        return Episode(random, road_network, target, weights, Conditions())
+        return Episode(random, road_network, target, weights["joint"], Conditions())
 
     episodes = [create_episode() for _ in range(EPISODE_POOL_SIZE)]
-    start_time, errors, gradient = time.monotonic(), [], vectors[1 + index]
-    for step in range(1, options.step_count + 1):
-        if step % STEPS_PER_NEW_EPISODE == 0:
+    for index in itertools.count(random.integers(BATCHES_PER_NEW_EPISODE)):
+        if index % BATCHES_PER_NEW_EPISODE == 0:
             episodes = [*episodes[1:], create_episode()]
-        gradient.fill(0)
-        lags = TRAINING_LAGS if step % 6 else FORECAST_LAGS
-        for choice in random.choice(len(episodes), EPISODES_PER_STEP, replace=False):
-            errors.append(
-                compute_episode_gradient(
-                    episodes[choice], lags, weights, options.is_joint, all_gradients[index]
-                )
-            )
-        gradient /= max(1.0, float(np.linalg.norm(gradient)) / EPISODES_PER_STEP)
-        barrier.wait()
-        fraction = min(step / WARM_UP_STEPS, 1, 1.25 * (1 - step / options.step_count))
-        for name, optimizer in optimizers.items():
-            total = sum(gradients[name] for gradients in all_gradients)
-            optimizer.apply_gradient(total, options.learning_rate * fraction)
-        barrier.wait()
-        if index == 0 and step % REPORT_STEPS == 0:
-            elapsed_s = time.monotonic() - start_time
-            print(f"step {step}, {elapsed_s:.0f} s: {np.mean(errors, 0).round(4)}", file=sys.stderr)
-            errors = []
+        episode = episodes[random.integers(len(episodes))]
+        inputs = episode.draw_inputs(ROW_COUNT, TRAINING_LAGS if index % 5 else FORECAST_LAGS)
+        vectors[0] = state.weights
+        scores = [
+            compute_episode_gradient(episode, inputs, weights[x], x == "joint", gradients[x])
+            for x in SHIPPED_WEIGHTS
+        ]
+        if math.isfinite(norm := float(np.linalg.norm(vectors[1]))):
+            vectors[1] /= max(norm / GRADIENT_LIMIT, 1)
+            state.add_gradient(vectors[1], np.float32(scores))
+
+
+def _create_weights(options: TrainingOptions) -> Tensors:
+    """Return the same tensors for each of SHIPPED_WEIGHTS, which prefixes their names."""
+    widths = {part: getattr(options, f"{part}_width") for part in network.LAYER_COUNTS}
+    random, weights = np.random.default_rng(options.seed), {}
+    for name, shape in network.get_shapes(widths).items():
+        tensor = random.standard_normal(shape, np.float32) / shape[1] ** 0.5
+        is_output = name.endswith(("output", "gates", "sides", "queries", "scores", "congestion"))
+        tensor *= 0.05 if is_output else 0.7
+        if name.endswith("_logits"):
+            tensor += 0.3
+        if name.endswith((".input", "encoder.hidden")):  # only a site learns its covariates
+            tensor[:, FEATURES["covariates"]] = 0
+        if name == "encoder.output":
+            tensor[:, -ENCODER_FEATURE_COUNT:] = 0
+        weights |= {f"{prefix}.{name}": tensor for prefix in SHIPPED_WEIGHTS}
+    return weights
+
+
+def _assign_tensors(tensors: Tensors, machine_count: int) -> list[list[str]]:
+    """Return each machine's tensors, with about equal total sizes."""
+    if machine_count > len(tensors):
+        raise ValueError(f"machine_count is {machine_count}; expected at most {len(tensors)}")
+    owned: list[list[str]] = [[] for _ in range(machine_count)]
+    for name in sorted(tensors, key=lambda name: -tensors[name].size):
+        min(owned, key=lambda names: sum(tensors[x].size for x in names)).append(name)
+    return owned
+
+
+def _save_weights(weights: Tensors, output: Path) -> None:
+    for name in SHIPPED_WEIGHTS:
+        tensors = sorted(select_member(weights, name).items())
+        np.savez(output / name, **{key: item.astype(np.float16) for key, item in tensors})
+
+
+def _allocate_shared(*shape: int) -> Floats:
+    return np.frombuffer(_CONTEXT.RawArray("f", math.prod(shape)), np.float32).reshape(shape)

@@ -3,8 +3,9 @@
     python -m benchmarks.accuracy DATA RESULTS
 
 A finished run is saved in RESULTS and not repeated; after a change of the model, delete all but
-the files of the trees and of release 0.3.0. Cells are gains in percent [95% interval] (seeds), the
-MAE over horizons and seeds, or the coverage in percent per horizon.
+the files of the trees and of release 0.4.0. Cells are gains in percent [95% interval] (seeds), the
+MAE over horizons and seeds, the coverage in percent per horizon, or the 15-minute onsets' average
+precision and calibration error in points.
 """
 
 import os

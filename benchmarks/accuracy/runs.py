@@ -21,6 +21,7 @@ TARGETS = {
     "METR-LA": "speed",
     "LUZERN": "flow",
     "AMSTERDAM": "speed",
+    "AMSTERDAM-flow": "flow",  # for the speed that is served beside flow
 }
 # (case, layout, seed, variants that each get a run), the most important first
 PLAN = [
@@ -29,7 +30,7 @@ PLAN = [
     ("upgraded", "interleaved", 0, ["joint"]),
     ("mature", "interleaved", 0, ["no_gradient"]),
     ("mature", "contiguous", 0, ["joint", "local", "trees", "shared_trees", "profile"]),
-    *[("mature", "interleaved", seed, ["joint", "local"]) for seed in (1, 2)],
+    *[("mature", "interleaved", seed, ["joint", "local", "no_gradient"]) for seed in (1, 2)],
     *[(case, "interleaved", 0, ["trees"]) for case in ("new", "week", "small")],
 ]
 UPGRADED_S = 2 * DAY_S  # scored after an upgrade at the start of the span
@@ -59,6 +60,7 @@ def list_runs(span):
 
 def prepare_readings(data_directory, results_directory, name):
     """Return the readings' path. AMSTERDAM gets 5-minute rows, which release 0.3.0 requires."""
+    name = name.removesuffix("-flow")
     source_path = data_directory / name / "readings.npz"
     path = results_directory / f"{name}.npz"
     if name != "AMSTERDAM":
@@ -91,7 +93,7 @@ def pad_to_days(dataset):
 
 def load_backtests(data_directory, results_directory, run):
     manifest, dataset = load_inputs(
-        data_directory / run.name / run.layout,
+        data_directory / run.name.removesuffix("-flow") / run.layout,
         prepare_readings(data_directory, results_directory, run.name),
         TARGETS[run.name],
         run.seed,
@@ -100,7 +102,7 @@ def load_backtests(data_directory, results_directory, run):
     schedule = build_schedule(dataset.row_count, run.span)
     if run.case != "upgraded":
         return split_case(Backtest(manifest, dataset, schedule), run.case)
-    # An upgrade from release 0.3.0 keeps the readings and restarts from the pretrained weights.
+    # An upgrade to other pretrained weights keeps the readings and restarts the training.
     start = schedule.scored_rows.start
     rows = range(start, start + UPGRADED_S // manifest.parameters.interval_s)
     dataset = dataset.select_rows(0, rows.stop)

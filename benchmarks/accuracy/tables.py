@@ -6,25 +6,30 @@ from functools import reduce
 from operator import add
 
 from benchmarks.accuracy.runs import Run, load_backtests
+from splitcast.evaluation.congestion import compute_average_precision, compute_calibration_error
 from splitcast.evaluation.forecasts import Forecasts
 from splitcast.evaluation.metrics import compute_gain
 from splitcast.evaluation.scores import (
     COVERAGE_KEYS,
+    INTERVAL_SCORE_KEYS,
     MEAN_MEMBERS,
     MEAN_VARIANT,
-    SPEED_KEY,
+    ONSET_KEY,
+    SPEED_KEYS,
     Scorer,
 )
 from splitcast.evaluation.tables import format_gain, format_number
 
-PREVIOUS = "0.3.0"  # saved by journal/experiments/release_forecasts.py
+PREVIOUS = "0.4.0"  # saved by journal/experiments/release_0.4.0_forecasts.py
 UNSEEDED = ("trees", "shared_trees", "profile", "persistence")
 VARIANTS = ("joint", PREVIOUS, "local", "fallback", "no_gradient", MEAN_VARIANT, *UNSEEDED)
 COMPARISONS = [  # (variant, control, slice)
     *[("joint", name, "all") for name in (PREVIOUS, "best_local", "local", "no_gradient")],
     ("fallback", "local", "all"),
-    *[("joint", name, "sudden_change") for name in (PREVIOUS, "profile")],
-    *[("joint", name, "feed_outage") for name in ("shared_trees", PREVIOUS, "local")],
+    *[("joint", "local", key) for key in ("congested", "neighbor_queue")],
+    *[("joint", x, "feed_outage") for x in ("shared_trees", PREVIOUS, "local", "no_gradient")],
+    *[("joint", name, key) for name in (PREVIOUS, "local") for key in SPEED_KEYS.values()],
+    *[("joint", PREVIOUS, key) for key in INTERVAL_SCORE_KEYS.values()],
 ]
 
 
@@ -69,7 +74,11 @@ def describe_mean(totals, variant, key):
     seeds = [seed for seed, item in totals[variant].items() if key in item]
     if not seeds:
         return ""
-    means = sum_seeds(totals, variant, key, seeds).compute_mae()
+    total = sum_seeds(totals, variant, key, seeds)
+    if key == ONSET_KEY:
+        precision, error = compute_average_precision(total)[0], compute_calibration_error(total)[0]
+        return f"{precision:.3f}, {100 * error:.1f}"
+    means = total.compute_mae()
     if key in COVERAGE_KEYS.values():
         return " / ".join(f"{100 * share:.1f}" for share in means)
     return format_number(means.mean())
@@ -78,6 +87,7 @@ def describe_mean(totals, variant, key):
 def describe_gain(totals, variant, control, key):
     is_best = control == "best_local"
     seeds = totals[variant].keys() & totals[MEAN_VARIANT if is_best else control].keys()
+    seeds = [seed for seed in seeds if key in totals[variant][seed]]
     if not seeds:
         return ""
     names = (*MEAN_MEMBERS, MEAN_VARIANT) if is_best else (control,)
@@ -95,7 +105,7 @@ def format_table(title, totals_by_name):
         ]
         for variant, control, key in COMPARISONS
     }
-    for key in ("all", "sudden_change", "feed_outage", SPEED_KEY, *COVERAGE_KEYS.values()):
+    for key in ("all", "feed_outage", SPEED_KEYS["all"], ONSET_KEY, *COVERAGE_KEYS.values()):
         for variant in VARIANTS:
             rows[f"`{variant}`, {key}"] = [describe_mean(item, variant, key) for item in columns]
     lines = [f"| {label} | {' | '.join(cells)} |" for label, cells in rows.items() if any(cells)]

@@ -168,6 +168,21 @@ def test_included_fields_are_shaped_like_the_forecasts():
     }
 
 
+def test_congestion_is_served_in_every_format_and_is_null_without_speeds():
+    query = "include=congestion&horizons=15&detectors=a"
+    encoder = ForecastEncoder(MANIFEST)
+    assert encode_document(query, build_forecast(), encoder)["congestion"] == {"a": [None]}
+    forecast = build_forecast(congestion=np.full((3, 3), 0.12345, np.float32))
+    assert encode_document(query, forecast, encoder)["congestion"] == {"a": [0.123]}
+    (feature,) = encode_document(f"{query}&format=geojson", forecast)["features"]
+    assert feature["properties"]["congestion_15"] == 0.123
+    response = encoder.encode_response(
+        forecast, *parse_forecast_query(f"{query}&format=csv".encode())
+    )
+    (row,) = csv.DictReader(response.decode().split("\r\n\r\n")[1].splitlines())
+    assert row["congestion_15"] == "0.123"
+
+
 def test_included_field_follows_its_own_changes():
     encoder = ForecastEncoder(MANIFEST)
     for speed in (50, 60):

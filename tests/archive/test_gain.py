@@ -1,8 +1,13 @@
+from contextlib import closing
+
 import numpy as np
 import pytest
 
 from splitcast.archive.gain import build_gain_report, compute_period_gain, format_gain_report
+from splitcast.archive.records import Layout
+from splitcast.archive.store import HOURLY_TOTALS, ArchiveStore
 from splitcast.history.time_grid import DAY_S, HOUR_S
+from splitcast.region.readings import ReadingBlock
 from tests.support.archive import START, ArchivingSite, build_configuration
 
 
@@ -76,6 +81,32 @@ def test_report_separates_periods_and_scores_an_outage_after_its_backfill(tmp_pa
     assert "at most 50 KB/s" in text and "in veh/h" in text
     assert "+75.00%" in text and "separately" in text
     assert not any(detector_id in text for detector_id in detector_ids)
+
+
+def test_report_scores_the_congestion_probability_and_reads_totals_without_it(tmp_path):
+    site = ArchivingSite(build_configuration(tmp_path, tuple("abcd"), interval_s=3600))
+    site.record_forecast(START - HOUR_S)
+    store = ArchiveStore(tmp_path / "state", site.parameters.unit, is_writer=True)
+    with closing(store), store.begin_write():  # as release 0.4.0 stored an hour
+        layout, totals = Layout(store.unit, ()), np.full((2, 4, 3), 7.0).tobytes()
+        store.put_record(HOURLY_TOTALS, START - 2 * HOUR_S, layout, totals)
+    report = site.build_gain_report()
+    assert (report.congestion, report.periods["month"].label_count) == (None, 21)
+    random = np.random.default_rng(0)
+    for hour in range(48):
+        origin, is_congested = START + hour * HOUR_S, hour % 4 == 3
+        served, fallback = (np.full((4, 3), abs(is_congested - x), "f4") for x in (0.1, 0.2))
+        site.record_forecast(origin, congestion=served, fallback_congestion=fallback)
+        values = {"flow": 900, "speed": 40 if is_congested else 100}
+        values = {x: np.float32(y * random.uniform(0.95, 1.05, (1, 4))) for x, y in values.items()}
+        site.history.add_readings(ReadingBlock(np.array([origin]), site.detector_ids, values))
+    report = site.build_gain_report()
+    scores = report.congestion.served_mae, report.congestion.fallback_mae
+    assert scores == pytest.approx((0.01, 0.04), rel=1e-3)
+    assert "Brier score is 0.01, and 0.04 without" in " ".join(
+        format_gain_report(report, site.parameters).split()
+    )
+    assert list(site.read_forecasts(["a"], ["congestion"])[-1].congestion["a"]) == [0.9] * 3
 
 
 def test_report_of_a_site_without_an_archive(tmp_path):

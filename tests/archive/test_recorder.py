@@ -75,17 +75,17 @@ def test_forecasts_and_running_errors_survive_a_restart(site):
 
 
 def test_unchanged_inputs_are_recorded_once(site):
-    predict_fallback = Mock(return_value=np.ones((2, 3), np.float32))
+    get_fallback = Mock(return_value=build_forecast())
     for origin in (0, START, START):  # 0 is the origin of a replay without readings
         site.recorder.record_forecast(
-            build_forecast(origin=origin, detector_ids=("a", "b")), site.history, predict_fallback
+            build_forecast(origin=origin, detector_ids=("a", "b")), site.history, get_fallback
         )
-    assert predict_fallback.call_count == 1
+    assert get_fallback.call_count == 1
     site.add_readings(START - 300, [11])
     site.recorder.record_forecast(
-        build_forecast(origin=START, detector_ids=("a", "b")), site.history, predict_fallback
+        build_forecast(origin=START, detector_ids=("a", "b")), site.history, get_fallback
     )
-    assert predict_fallback.call_count == 2
+    assert get_fallback.call_count == 2
 
 
 @pytest.mark.parametrize(

@@ -21,6 +21,7 @@ def test_json_has_every_variant_and_slice(tmp_path):
     variants = report["variants"]
     assert ",".join(variants) == "joint,local,no_gradient,fallback,pooled,profile,persistence"
     for slices in variants.values():
+        assert [slices.pop(name) for name in ("congested", "neighbor_queue")] == [[None] * 3] * 2
         assert ",".join(slices) == "all,boundary,sudden_change,feed_late,feed_outage,not_repeated"
         assert (np.array(list(slices.values())) > 0).all()
     flow = np.load(path)["flow"][95:]  # from the last reading before the first scored origin
@@ -28,6 +29,20 @@ def test_json_has_every_variant_and_slice(tmp_path):
     assert variants["persistence"]["all"] == pytest.approx(expected)
     low, high = report["confidence_intervals"]["persistence"]["all"][0]
     assert low < expected[0] < high
+
+
+def test_readings_with_speeds_get_the_congestion_slices_and_the_onset_score(tmp_path):
+    path = write_inputs(tmp_path, interval_s=300, hours=24)
+    speeds = np.random.default_rng(0).normal(100, 2, (288, 6))
+    speeds[np.arange(288) % 24 < 6, 3] = 30
+    np.savez(path, **dict(np.load(path)) | {"speed": speeds})
+    variants = "--variants=joint,fallback,persistence"
+    report = json.loads(invoke_command(run_evaluation, path, "--json", variants).stdout)
+    assert list(report["onset_ap"]) == ["joint", "fallback"]
+    assert all(0 < value <= 1 for value in report["onset_ap"]["joint"])
+    for name in ("congested", "neighbor_queue"):
+        assert min(report["variants"]["joint"][name]) > 0
+    assert "Average precision" in invoke_command(run_evaluation, path, variants).stdout
 
 
 def test_true_zeros_are_scored_and_an_empty_slice_is_null(tmp_path):

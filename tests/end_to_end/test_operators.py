@@ -111,7 +111,7 @@ def test_operators_form_extend_and_restore_a_region(tmp_path):
         toll.join_region(manifest_path, harbor)
         harbor.wait_for_neighbors(toll)
         toll.wait_for_neighbors(ring, harbor)
-        assert "ok    note: manifest_outdated" in ring.run("doctor").stdout
+        wait_until(lambda: "ok    note: manifest_outdated" in ring.run("doctor").stdout)
 
         # One operator loses its disk.
         readings = toll.run("export").stdout.splitlines()

@@ -90,6 +90,16 @@ def test_neighbor_with_other_parameters_gets_no_embedding(region):
     wait_until(lambda: get_neighbor(region, "b")["connection"] == "manifest_mismatch")
 
 
+def test_neighbor_with_the_previous_wire_version_gets_no_embedding(region):
+    configuration = region.configurations["b"]
+    hello = encode_hello(Hello(compute_edge_digest(configuration.manifest.parameters), 1))
+    received = exchange_bytes(region, configuration.identity_path, b"\x02" + hello[1:])
+    assert len(received) <= HELLO_SIZE + HEADER_SIZE
+    wait_until(lambda: get_neighbor(region, "b")["connection"] == "version_mismatch")
+    assert "wire format version 2" in get_neighbor(region, "b")["connection_error"]
+    assert_training(region)
+
+
 def test_malformed_frames_close_only_that_edge(region):
     configuration = region.configurations["b"]
     hello = encode_hello(Hello(compute_edge_digest(configuration.manifest.parameters), 1))

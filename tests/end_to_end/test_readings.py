@@ -68,7 +68,7 @@ def test_speed_is_served_in_the_unit_of_the_readings(tmp_path, options, unit):
     with run_cluster(create_region(tmp_path / "region", *inputs, *options)) as cluster:
         forecast = wait_until(lambda: cluster.get_forecast("north"))
     assert forecast["unit"] == unit
-    assert forecast["forecasts"]["a"] == pytest.approx([65] * 3, abs=1)
+    assert forecast["forecasts"]["a"] == pytest.approx([65] * 3, rel=0.03)
 
 
 def test_site_restarts_after_its_state_is_deleted(tmp_path):

@@ -12,6 +12,7 @@ from splitcast.engine.report import build_status
 from splitcast.protocol.messages import (
     HEADER_SIZE,
     MESSAGE_SIZES,
+    ROW_SIZE,
     ProtocolError,
     decode_frames,
     encode_frame,
@@ -22,7 +23,7 @@ from tests.support.frames import GRADIENT, LIVE, TRAINING, create_frame, create_
 SEED_COUNT = int(os.environ.get("SPLITCAST_FUZZ_SEEDS", "4"))
 STEP_COUNT = 50
 INPUTS_PER_STEP = 40
-MAX_FRAME_SIZE = HEADER_SIZE + sum(MESSAGE_SIZES.values())
+MAX_FRAME_SIZE = HEADER_SIZE + sum(MESSAGE_SIZES.values()) + ROW_SIZE  # with speeds
 MESSAGE_OFFSETS = list(accumulate(MESSAGE_SIZES.values(), initial=HEADER_SIZE))[:-1]
 FIELD_OFFSETS = (
     *range(2, HEADER_SIZE, 8),
@@ -42,7 +43,7 @@ def mutate_frame(data, generator):
         data[generator.randrange(len(data))] = generator.randrange(256)
     match generator.randrange(20):
         case 0:
-            data[1] = generator.randrange(32)
+            data[1] = generator.randrange(64)
         case 1:
             del data[generator.randrange(len(data)) :]
         case 2:

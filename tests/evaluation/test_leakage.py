@@ -17,8 +17,9 @@ def test_default_embeddings_carry_nothing_of_a_lone_detector(tmp_path):
     assert [case["max_correlation"]["embeddings"]["level"] for case in cases.values()] == [0, 0, 0]
 
 
-def test_report_exposes_a_configuration_without_pooling(tmp_path):
-    [case] = measure_cases(tmp_path, ModelConfig(group_size=1), "1 detector").values()
+def test_report_exposes_a_configuration_without_pooling_and_rounding(tmp_path):
+    model = ModelConfig(group_size=1, level_count=1000, outage_fraction=0)  # and sends all rows
+    [case] = measure_cases(tmp_path, model, "1 detector").values()
     for attack in ("one_known_day", "known_encoder"):
         assert case[attack]["embeddings"]["mae"] < 0.8 * case[attack]["unaided"]["mae"]
 

@@ -6,7 +6,7 @@ from splitcast.evaluation.cases import Backtest
 from splitcast.evaluation.forecasts import Forecasts
 from splitcast.evaluation.report import build_report
 from splitcast.evaluation.schedule import Schedule
-from splitcast.evaluation.scores import Scorer, build_labels
+from splitcast.evaluation.scores import CONGESTION_SLICES, Scorer, build_labels
 from tests.support.backtest import create_inputs
 
 ROWS = range(92, 192)
@@ -24,6 +24,7 @@ def test_each_slice_selects_its_labels_and_condition(tmp_path):
     values = ONES * np.outer([1, 10, 100], [1, 2, 6])[..., None]
     totals = build_labels(backtest)["a"].score_forecasts(Forecasts(values))
     assert {name: item.compute_mae()[0] for name, item in totals.items()} == {
+        **dict.fromkeys(CONGESTION_SLICES, pytest.approx(np.nan, nan_ok=True)),
         "all": 3,
         "boundary": 6,
         "sudden_change": 1,

@@ -8,6 +8,7 @@ from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
 from splitcast.model.site_model import SiteModel
 from splitcast.region.manifest import Link, Manifest, SiteEntry
+from splitcast.region.readings import ReadingBlock
 from tests.history.support import DAY_S, NOON, add_flows, create_parameters
 
 
@@ -39,6 +40,24 @@ def generate_flows(detector_count, day_count=7, interval_s=300, mean=100, seed=0
     rates = mean * (1 + 0.5 * np.cos(2 * np.pi * days)) * (1 + 0.2 * fluctuation)
     counts = np.random.default_rng(seed).poisson(rates[:, None], (len(days), detector_count))
     return counts.astype(np.float32)
+
+
+def generate_speeds(detector_count, day_count=7, lead_rows=0, seed=0):
+    """5-minute speeds near 100, with queues on the first 3 detectors at times that all sites share.
+
+    They reach this site lead_rows earlier than a site with the default.
+    """
+    starts = np.random.default_rng(98).random(288 * 30) < 1 / 60
+    is_queued = np.convolve(starts, np.ones(12))[lead_rows : lead_rows + day_count * 288] > 0
+    noise = np.random.default_rng(seed).lognormal(0, 0.03, (len(is_queued), detector_count))
+    return np.float32(
+        np.where(is_queued[:, None] & (np.arange(detector_count) < 3), 35, 100) * noise
+    )
+
+
+def add_speeds(history, end, speeds):
+    timestamps = end - 300 * np.arange(len(speeds), 0, -1)
+    history.add_readings(ReadingBlock(timestamps, history.detector_ids, {"speed": speeds}))
 
 
 class LockstepRegion:
@@ -89,6 +108,10 @@ class LockstepRegion:
             name: model.create_forecaster().encode_live(self.histories[name], origin)
             for name, model in self.models.items()
         }
-        received = self.route_messages({s: e.embeddings for s, e in encodings.items()}, site_id)
+        sent = {
+            name: np.pad(item.embeddings, [(0, 0), (0, 2 - item.embeddings.shape[1]), (0, 0)])
+            for name, item in encodings.items()
+        }
+        received = self.route_messages(sent, site_id)
         mask = np.full(len(received), use_neighbors)
         return self.models[site_id].create_forecaster().predict(encodings[site_id], received, mask)

@@ -4,8 +4,16 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 from splitcast.model.config import ModelConfig
 from splitcast.model.network import CHANNEL_COUNT
-from splitcast.protocol.messages import BATCH_SIZE
-from tests.model.support import NOON, LockstepRegion, add_flows, generate_flows
+from splitcast.model.split_network import arrange_slots
+from splitcast.protocol.messages import BATCH_SIZE, LIVE_ROW_COUNT
+from tests.model.support import (
+    NOON,
+    LockstepRegion,
+    add_flows,
+    add_speeds,
+    generate_flows,
+    generate_speeds,
+)
 
 
 def train_region(means):
@@ -53,16 +61,24 @@ def compute_returned_gradient(region, batch):
 def test_too_few_or_low_count_detectors_send_zeros(means, sends_embedding, returns_gradient):
     region = train_region(means)
     batch = region.encode_batch("a", find_full_batch(region))
-    assert batch.embeddings.any() == sends_embedding
+    assert batch.embeddings[..., :-LIVE_ROW_COUNT].any() == sends_embedding
     assert compute_returned_gradient(region, batch).any() == returns_gradient
 
 
 def test_low_count_groups_all_carry_the_same_mean():
     region = train_region([3] * 12)
     embeddings = region.encode_batch("a", find_full_batch(region)).embeddings
-    first, second, third, *_ = embeddings.reshape(BATCH_SIZE, -1, CHANNEL_COUNT).swapaxes(0, 1)
+    first, second, third, *_ = arrange_slots(embeddings, np.True_, 0).swapaxes(0, 1)
     assert first.all()
     assert_allclose([second, third], [first, first], atol=1e-6)
+
+
+@pytest.mark.parametrize(("mean", "sends_speeds"), [(3, False), (99, True)])
+def test_speeds_of_low_count_detectors_are_withheld_too(mean, sends_speeds):
+    region = train_region([mean] * 6)
+    add_speeds(region.histories["a"], NOON, generate_speeds(6))
+    encoding = region.models["a"].create_forecaster().encode_live(region.histories["a"], NOON)
+    assert encoding.embeddings[:, 1, :-LIVE_ROW_COUNT].any() == sends_speeds
 
 
 def test_returned_gradient_does_not_depend_on_low_count_labels():
@@ -78,4 +94,4 @@ def test_group_with_one_newest_reading_withholds_its_live_channels():
     region = LockstepRegion({"a": 3, "b": 3})
     add_flows(region.histories["a"], NOON + 300, [[50, np.nan, np.nan]])
     encoding = region.models["a"].create_forecaster().encode_live(region.histories["a"], NOON + 300)
-    assert (encoding.embeddings[0, :CHANNEL_COUNT] != 0).tolist() == [False] * 2 + [True] * 4
+    assert (encoding.embeddings[0, 0, :CHANNEL_COUNT] != 0).tolist() == [False] * 2 + [True] * 4

@@ -6,17 +6,23 @@ import pytest
 from splitcast.model import network, online_member
 from splitcast.model.autodiff import Tape, compute_gradients
 from splitcast.model.config import ModelConfig
-from splitcast.model.network import CHANNEL_LIMIT, Slots
+from splitcast.model.network import CHANNEL_COUNT, CHANNEL_LIMIT, Slots
 from splitcast.model.optimizer import Optimizer
 from splitcast.model.parameters import select_member
-from splitcast.model.split_network import SplitNetwork, arrange_slots, pack_embeddings
+from splitcast.model.samples import SampleReader
+from splitcast.model.site_layout import SLOT_COUNT
+from splitcast.model.split_network import SplitNetwork, arrange_slots
 from splitcast.model.trainable import TrainableWeights
-from splitcast.protocol.messages import EMBEDDING_SIZE
+from splitcast.protocol.messages import EMBEDDING_SIZE, LIVE_ROW_COUNT
 from splitcast.protocol.quantization import dequantize_rows, quantize_rows
-from tests.model.support import NOON, LockstepRegion
+from tests.model.support import NOON, LockstepRegion, add_speeds, create_manifest, generate_speeds
 
 CONFIG = ModelConfig(
-    returned_gradient_limit=1000, local_fraction=0, late_fraction=0, outage_fraction=0
+    returned_gradient_limit=1000,
+    level_count=10**7,
+    local_fraction=0,
+    late_fraction=0,
+    outage_fraction=0,
 )
 
 
@@ -32,19 +38,22 @@ def check_gradients(compute_loss, weights, gradients):
         assert (losses[0] - losses[1]) / 2e-6 == pytest.approx(norm, rel=5e-3), name
 
 
-def test_split_training_gives_the_gradients_of_one_graph(monkeypatch):
+@pytest.mark.parametrize("quantity", ["flow", "speed"])
+def test_split_training_gives_the_gradients_of_one_graph(monkeypatch, quantity):
     applied = []
     monkeypatch.setattr(Optimizer, "apply_gradient", lambda _, x, __: applied.append(x.copy()))
     monkeypatch.setattr(online_member, "ATTENTION_INTERVAL", 1)
     region = LockstepRegion({"a": 7, "b": 9, "c": 130}, CONFIG)
     sites = {name: SplitNetwork(region.manifest, name, CONFIG) for name in region.models}
     layouts = {name: TrainableWeights(site).layout for name, site in sites.items()}
-    weights = {}
+    weights, row = {}, sites["a"].quantities.index(quantity)
     for name, model in region.models.items():
-        vector = model.get_state()["weights"]
+        add_speeds(region.histories[name], NOON, generate_speeds(len(sites[name].layout.columns)))
+        vector = model._models[quantity].get_state()["weights"]
         vector += np.random.default_rng(0).normal(0, 0.02, len(vector))
         weights[name] = layouts[name].create_views(vector.astype(float))
-    step = next(x for x in range(99) if region.encode_batch("a", x).embeddings[..., 0].all())
+    candidates = (region.encode_batch("a", step).embeddings for step in range(99))
+    step = next(i for i, x in enumerate(candidates) if x[..., [0, row - LIVE_ROW_COUNT]].all())
     batches = {name: region.encode_batch(name, step) for name in sites}
 
     def train_site(name, returned):
@@ -57,12 +66,13 @@ def test_split_training_gives_the_gradients_of_one_graph(monkeypatch):
         for name, batch in batches.items():
             live_weights, expectations = batch.samples.pooling
             live = network.encode_groups(weights[name], batch.samples.features, live_weights)
-            sent[name] = pack_embeddings(live, expectations)
+            slots = np.concatenate([live, expectations], 1).mT  # in double precision
+            sent[name] = np.split(slots, len(sites) - 1, axis=1)
         for name, site in region.manifest.sites.items():
             rows = [sent[x][region.manifest.sites[x].neighbors.index(name)] for x in site.neighbors]
-            embeddings = arrange_slots(np.array(rows), np.ones(sent[name].shape[:2], bool))
+            embeddings = np.concatenate(rows, 1)
             samples, member = batches[name].samples, select_member(weights[name], "online")
-            deviations, _ = network.forecast_values(
+            deviations, state = network.forecast_values(
                 member,
                 samples.member_inputs,
                 network.compute_attention(member, sites[name].road_pairs),
@@ -71,34 +81,43 @@ def test_split_training_gives_the_gradients_of_one_graph(monkeypatch):
             loss += (
                 np.abs(deviations - samples.targets) * samples.units
             ).sum() * samples.loss_scale
+            if quantity == "speed":
+                logits = network.forecast_congestion(member, state)
+                labels, label_weights = samples.congestion
+                loss += ((np.logaddexp(0, logits) - logits * labels) * label_weights).sum()
         return loss
 
     returned = {name: train_site(name, []).gradients for name in sites}
     for name in sites:
         train_site(name, [(batches[name], region.route_messages(returned, name))])
-        check_gradients(compute_region_loss, weights[name], layouts[name].create_views(applied[-1]))
+        gradients = layouts[name].create_views(applied[-1])
+        if quantity == "flow":
+            assert not gradients.pop("online.congestion").any()
+        check_gradients(compute_region_loss, weights[name], gradients)
 
 
-def test_pretraining_differentiates_the_profiles_and_the_frozen_member():
+def test_pretraining_differentiates_the_trunk_and_the_frozen_member():
     region = LockstepRegion({"a": 9, "b": 9})
     site = SplitNetwork(region.manifest, "a", CONFIG)
-    own, other = (
-        region.models[x].create_forecaster().encode_live(region.histories[x], NOON) for x in "ab"
-    )
-    embeddings = arrange_slots(other.embeddings[:, None], np.ones((1, 1), bool))
+    own = SampleReader(region.histories["a"], site.layout).read_live_inputs(NOON, "flow")
+    other = region.models["b"].create_forecaster().encode_live(region.histories["b"], NOON)
+    embeddings = arrange_slots(other.embeddings[:, :1], np.True_, 0)
     slots = Slots(network.mask_slots(embeddings, np.ones((1, 1, 1), bool)))
     weights = {
         name: tensor.astype(float)
         for name, tensor in site.pretrained.items()
-        if name.startswith(("profile", "frozen"))
+        if name.startswith(("trunk", "frozen"))
     }
 
     def compute_outputs(weights):
-        member = select_member(weights, "frozen")
-        inputs = network.learn_profiles(weights, own.live.inputs, 1)
+        trunk, member = (select_member(weights, part) for part in ("trunk", "frozen"))
+        inputs = network.run_trunk(
+            trunk, own, network.compute_own_attention(trunk, site.road_pairs)
+        )
         attention = network.compute_attention(member, site.road_pairs)
         deviations, state = network.forecast_values(member, inputs, attention, slots)
-        return np.abs(deviations) + network.forecast_sides(member, state)
+        logits = network.forecast_congestion(member, state)
+        return np.abs(deviations) + network.forecast_sides(member, state) + logits
 
     watched = Tape().watch_tensors(weights)
     outputs = compute_outputs(watched)
@@ -111,10 +130,13 @@ def test_pretraining_differentiates_the_profiles_and_the_frozen_member():
 def test_implausible_embedding_counts_as_missing(value):
     embeddings = np.ones((2, 1, EMBEDDING_SIZE), np.float32)
     embeddings[0] = value
-    first, second = np.split(arrange_slots(embeddings, np.ones((2, 1), bool)), 2, axis=1)
+    first, second = np.split(arrange_slots(embeddings, np.ones((2, 1), bool), 0), 2, axis=1)
     assert (first == 0).all() and (second == 1).all()
 
 
 def test_saturated_embedding_is_accepted_after_quantization():
-    embeddings = np.full((1, 1, EMBEDDING_SIZE), CHANNEL_LIMIT, np.float32)
-    assert arrange_slots(dequantize_rows(quantize_rows(embeddings)), np.ones((1, 1), bool)).all()
+    channels = np.full((1, CHANNEL_COUNT, SLOT_COUNT), CHANNEL_LIMIT, np.float32)
+    channels[0, 0, 0] = 1e-4  # rounds to the level next to zero
+    site = SplitNetwork(create_manifest({"a": 3, "b": 3}), "a", ModelConfig())
+    embeddings = site.pack_embeddings(channels[:, :2], channels[:, 2:], "flow")
+    assert arrange_slots(dequantize_rows(quantize_rows(embeddings)), np.True_, 0).all()

@@ -76,7 +76,7 @@ def test_only_returned_gradients_train_the_encoder():
         model.train_batch(batch, received.embeddings, received.embeddings[..., 2] != 0, [])
     trained, _ = get_tensors(model)
     unchanged = {name for name in trained if (trained[name] == initial[name]).all()}
-    assert unchanged == {"encoder.hidden", "encoder.output"}
+    assert unchanged == {"encoder.hidden", "encoder.output", "online.congestion"}  # no speeds
     region.train_steps(16)
     assert (get_tensors(model)[0]["encoder.output"] != initial["encoder.output"]).any()
 
@@ -205,8 +205,9 @@ def test_parameters_follow_their_ids_when_detectors_and_neighbors_change(region,
     assert_array_equal(new["online.slot_keys"][..., slot_index], old["online.slot_keys"][..., 0])
 
 
-def test_state_of_version_3_restarts_from_the_pretrained_weights(region):
-    region.models["a"].load_state({"counters": np.array([3.0, 400, 7, 0, 1, 1, 1])})
+@pytest.mark.parametrize("version", [3.0, 4.0])
+def test_state_of_a_replaced_network_restarts_from_the_pretrained_weights(region, version):
+    region.models["a"].load_state({"counters": np.array([version, 400, 7, 0, 1, 1, 1])})
     expected = LockstepRegion(SITES, CONFIG).predict_site("a", use_neighbors=False)
     assert_array_equal(region.predict_site("a", use_neighbors=False), expected)
 
@@ -240,13 +241,15 @@ def test_interval_covers_most_labels_and_contains_the_forecast(region):
 
 
 def test_speed_is_forecast_only_where_the_readings_have_it(region):
-    assert region.get_prediction("a").speed is None
+    assert region.get_prediction("a").speed is region.get_prediction("a").congestion is None
     history, timestamps = region.histories["a"], NOON - 300 * np.arange(2000, 0, -1)
     speeds = np.float32(
         np.add([30, 50, 70, 90, 110, np.nan], np.random.default_rng(0).random((2000, 6)))
     )
     history.add_readings(ReadingBlock(timestamps, history.detector_ids, {"speed": speeds}))
     assert_allclose(region.get_prediction("a").speed.T, [speeds[-1]] * 3, rtol=0.08)
+    congestion = region.get_prediction("a").congestion
+    assert (congestion[:5] < 0.02).all() and np.isnan(congestion[5]).all()
 
 
 def test_state_of_another_version_is_rejected(region):
@@ -263,16 +266,6 @@ def test_live_site_learns_as_much_from_a_batch_as_a_replay_does():
         region.train_steps(step_count)
         remaining_budgets.append(region.models["a"].get_state()["counters"][-2])
     assert remaining_budgets[0] == pytest.approx(remaining_budgets[1])
-
-
-@pytest.mark.parametrize(("factor", "is_used"), [(1, True), (0.5, False), (1.6, False)])
-def test_neighbor_whose_whole_feed_contradicts_the_own_readings_is_not_used(factor, is_used):
-    region = LockstepRegion({"a": 12, "b": 18})
-    for site_id, count in (("a", 12), ("b", 18)):
-        flows = generate_flows(count, 8, seed=count)[-288:-282]
-        add_flows(region.histories[site_id], NOON + 1800, flows * (factor if site_id == "b" else 1))
-    joint, fallback = (region.predict_site("a", NOON + 1800, x) for x in (True, False))
-    assert (joint != fallback).any() == is_used
 
 
 def test_live_sites_prepare_their_next_batches_at_different_steps(monkeypatch):

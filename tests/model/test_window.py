@@ -24,11 +24,11 @@ def test_inputs_equal_those_of_a_site_that_never_had_the_hidden_and_later_readin
     flows = generate_flows(3, 9)
     complete = create_reader(flows, NOON + DAY_S)
     interrupted = create_reader(flows[: -(DAY_S + hidden_s) // 300], NOON - hidden_s)
-    interrupted.means = complete.means
-    actual = complete.read_training_inputs(np.array([NOON]), np.array([hidden_s]))
-    expected = interrupted.read_training_inputs(np.array([NOON]), np.array([0]))
+    interrupted.get_levels = complete.get_levels
+    actual = complete.read_training_inputs(np.array([NOON]), "flow", np.array([hidden_s]))
+    expected = interrupted.read_training_inputs(np.array([NOON]), "flow", np.array([0]))
     assert actual.has_label.all() and not expected.has_label.any()
-    for name in {field.name for field in fields(actual)} - {"targets", "has_label"}:
+    for name in {field.name for field in fields(actual)} - {"targets", "has_label", "is_congested"}:
         assert_allclose(getattr(actual, name), getattr(expected, name), atol=1e-4, err_msg=name)
 
 
@@ -42,7 +42,9 @@ def test_earlier_days_have_the_same_local_time_across_a_clock_change():
 def test_labels_that_copy_the_previous_week_are_not_trained_on():
     flows = generate_flows(3, 9)
     flows[-20:, 0] = flows[-20 - 7 * 288 : -7 * 288, 0]
-    inputs = create_reader(flows).read_training_inputs(np.array([NOON - 3600]), np.array([0]))
+    inputs = create_reader(flows).read_training_inputs(
+        np.array([NOON - 3600]), "flow", np.array([0])
+    )
     assert inputs.has_label[0].tolist() == [[False, True, True]] * 3
 
 

@@ -1,11 +1,17 @@
+from concurrent.futures import ThreadPoolExecutor
+
 import numpy as np
 import pytest
 
 from pretraining import episode, motorway, training
 from pretraining.augmentation import find_copies, reorder_rows
 from pretraining.episode import Conditions, Episode
+from pretraining.loss import compute_episode_gradient
+from pretraining.networks import read_corpus, write_corpus
+from pretraining.peers import Peers
 from splitcast.model.parameters import load_pretrained_weights
 from splitcast.model.window import TRAINING_LAGS
+from tests.support.cluster import reserve_ports
 
 
 @pytest.fixture(scope="module")
@@ -16,30 +22,55 @@ def motorways():
         return motorway.simulate_motorways(0)
 
 
-def measure_errors(motorways, weights):
+def measure_losses(motorways, weights):
     random, gradients = np.random.default_rng(1), {x: np.zeros_like(weights[x]) for x in weights}
-    region = Episode(random, motorways, "flow", weights, Conditions(is_augmented=False), (2, 6))
-    errors = [
-        training.compute_episode_gradient(region, TRAINING_LAGS, weights, True, gradients)
-        for _ in range(100)
-    ]
-    return np.mean(errors, axis=0)
+    region = Episode(random, motorways, "speed", weights, Conditions(is_augmented=False), (2, 6))
+    batches = (region.draw_inputs(4, TRAINING_LAGS) for _ in range(100))
+    return np.mean(
+        [compute_episode_gradient(region, x, weights, True, gradients) for x in batches], 0
+    )
 
 
-def test_pretraining_lowers_the_error_and_writes_weights_that_a_site_loads(
-    motorways, monkeypatch, tmp_path
+def test_pretraining_lowers_the_losses_and_writes_weights_that_a_site_loads(
+    motorways, monkeypatch, tmp_path_factory
 ):
     monkeypatch.setattr(episode, "SITE_SHAPES", ((2, 6),))
     monkeypatch.setattr(episode, "CORRELATION_ROW_COUNT", 16)
-    monkeypatch.setattr(training, "EPISODE_POOL_SIZE", 6)
     monkeypatch.setattr(training, "WARM_UP_STEPS", 5)
-    errors = []
-    for step_count in (0, 200):
-        options = training.TrainingOptions(True, step_count, 2, 4e-3, 24, 12, seed=0)
-        path = tmp_path / f"{step_count}.npz"
-        np.savez(path, **training.train_weights([(motorways, "flow", 1)], options))
-        errors.append(measure_errors(motorways, load_pretrained_weights(str(path))))
-    assert (errors[1] < 0.95 * errors[0]).all()
+    losses = []
+    for step_count in (0, 300):
+        options = training.TrainingOptions(step_count, 2, 4e-3, 24, 18, 12, seed=0)
+        output = tmp_path_factory.mktemp("weights")
+        with Peers(["127.0.0.1"], 0, 0) as peers:
+            training.train_weights([(motorways, "speed", 1)], options, peers, output)
+        losses.append(measure_losses(motorways, load_pretrained_weights(str(output / "joint.npz"))))
+    assert (losses[1] < 0.95 * losses[0]).all()
+
+
+def test_each_machine_receives_its_array_from_every_other():
+    first_port = reserve_ports(3)
+
+    def exchange_arrays(index):
+        received = np.zeros((3, 500_000), np.float32)  # more than a socket buffers
+        with Peers(["127.0.0.1"] * 3, index, first_port) as peers:
+            peers.exchange_arrays(received + np.float32([[0], [10], [20]]) + index, received)
+        return [*received[:, -1]]
+
+    with ThreadPoolExecutor(3) as executor:
+        assert list(executor.map(exchange_arrays, range(3))) == [
+            [0, 1, 2],
+            [10, 0, 12],
+            [20, 21, 0],
+        ]
+
+
+def test_corpus_keeps_counts_within_a_fraction_of_their_noise(motorways, tmp_path):
+    motorways.values["flow"][5, 3] = np.nan
+    write_corpus(tmp_path / "corpus.zip", {"road": motorways})
+    restored, flow = read_corpus(tmp_path / "corpus.zip")["road"], motorways.values["flow"]
+    assert restored.links == motorways.links
+    assert (np.isnan(restored.values["flow"]) == np.isnan(flow)).all()
+    assert np.nanmean(np.abs(restored.values["flow"] - flow) / np.sqrt(flow + 1)) < 0.05
 
 
 def test_undeclared_holidays_move_whole_days_and_copy_none():

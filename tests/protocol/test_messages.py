@@ -6,6 +6,7 @@ from splitcast.protocol.messages import (
     BATCH_SIZE,
     EMBEDDING_SIZE,
     Hello,
+    Message,
     PeerRecord,
     ProtocolError,
     VersionError,
@@ -56,6 +57,12 @@ def test_frames_round_trip_in_any_chunk_size(frames, chunk_size):
 def test_frame_size_depends_only_on_the_kinds(kinds, size):
     messages = tuple(create_message(kind, 5) for kind in kinds)
     assert len(encode_frame(create_frame(messages=messages))) == size
+
+
+def test_live_embedding_can_have_a_second_row():
+    live = Message(LIVE, 5, 0, 7, bytes(range(2 * (EMBEDDING_SIZE + 2))))
+    frame = create_frame(messages=(live, create_message(GRADIENT, 5)))
+    assert decode_frames(2 * encode_frame(frame)) == ([frame, frame], b"")
 
 
 @pytest.mark.parametrize(("index", "cause"), [(0, "version is 200"), (1, "flags 0xc8")])

@@ -47,7 +47,9 @@ class ArchivingSite:
         block = ReadingBlock(timestamps, self.detector_ids, {self.parameters.target: values})
         self.history.add_readings(block)
 
-    def record_forecast(self, origin, values=20, fallback=30, write=True, **changes):
+    def record_forecast(
+        self, origin, values=20, fallback=30, write=True, fallback_congestion=None, **changes
+    ):
         ones = np.ones((len(self.detector_ids), 3), np.float32)
         defaults = {
             "origin": origin,
@@ -59,7 +61,10 @@ class ArchivingSite:
             "detector_flags": {},
         }
         forecast = build_forecast(**defaults | changes)
-        self.recorder.record_forecast(forecast, self.history, lambda: ones * np.float32(fallback))
+        local = replace(
+            forecast, values=ones * np.float32(fallback), congestion=fallback_congestion
+        )
+        self.recorder.record_forecast(forecast, self.history, lambda: local)
         if write:
             self.recorder.write_pending()
 

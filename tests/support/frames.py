@@ -2,7 +2,13 @@
 
 import numpy as np
 
-from splitcast.protocol.messages import BATCH_SIZE, EMBEDDING_SIZE, Frame, Message, MessageKind
+from splitcast.protocol.messages import (
+    BATCH_SIZE,
+    EMBEDDING_SIZE,
+    Frame,
+    Message,
+    MessageKind,
+)
 from splitcast.protocol.quantization import quantize_rows
 
 LIVE, GRADIENT, TRAINING = MessageKind

@@ -17,14 +17,22 @@ FRAME_HEADER = struct.Struct("<BBQQ40x")
 MESSAGE_HEADER_SIZE = 24  # step, origin, incarnation
 ROW_SIZE = EMBEDDING_SIZE + 2  # int8 values and a bfloat16 scale
 ROW_COUNTS = (1, BATCH_SIZE, BATCH_SIZE)  # per flag bit: live embedding, gradient, training one
-FLAG_LIMIT = 32  # two more bits: the sender is serving; it has seen a duplicate of the receiver
+# Three more bits: the sender is serving; it has seen a duplicate of the receiver; the live
+# embedding has a second row, of speed.
+FLAG_LIMIT = 64
+SPEED_ROW_FLAGS = 0b100001
 
 
 def get_frame_size(flags: int) -> int:
-    return FRAME_HEADER.size + sum(
-        MESSAGE_HEADER_SIZE + row_count * ROW_SIZE
-        for bit, row_count in enumerate(ROW_COUNTS)
-        if flags >> bit & 1
+    speed_size = ROW_SIZE * (flags & SPEED_ROW_FLAGS == SPEED_ROW_FLAGS)
+    return (
+        FRAME_HEADER.size
+        + speed_size
+        + sum(
+            MESSAGE_HEADER_SIZE + row_count * ROW_SIZE
+            for bit, row_count in enumerate(ROW_COUNTS)
+            if flags >> bit & 1
+        )
     )
 
 

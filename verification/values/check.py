@@ -16,8 +16,8 @@ from pathlib import Path
 import numpy as np
 
 from splitcast.history.baselines import predict_typical
-from splitcast.protocol.messages import EMBEDDING_SIZE
-from splitcast.protocol.quantization import dequantize_rows, quantize_rows
+from splitcast.protocol.messages import LIVE_ROW_COUNT
+from splitcast.protocol.quantization import dequantize_payloads, quantize_rows
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.topology import extract_site_manifests
 from verification.checks.findings import Finding
@@ -54,19 +54,19 @@ class ResponseChecker:
         versions = [
             site.list_weights(body["step"]),
             site.list_readings(response.sent_at - READING_DELAY_S, end),
-            *(self._list_embeddings(key, response) for key in self._neighbors),
+            *(self._list_payloads(key, response) for key in self._neighbors),
         ]
         if not 0 < math.prod(map(len, versions)) <= MAX_COMBINATION_COUNT:
             return None
         mask = np.array([key in body["neighbor_steps"] for key in self._neighbors], np.bool_)
         smallest = math.inf
-        for weights, readings, *embeddings in product(*versions):
+        for weights, readings, *payloads in product(*versions):
             history = site.build_history(readings)
             if history.latest_timestamp != parse_time(body["latest_reading"]):
                 continue
             prediction = site.build_forecaster(weights).predict(
                 site.encode_readings(weights, readings, origin),
-                np.array(embeddings, np.float32).reshape(-1, EMBEDDING_SIZE),
+                dequantize_payloads(payloads, LIVE_ROW_COUNT),
                 mask,
             )
             expected = {"forecasts": prediction.values}
@@ -78,9 +78,9 @@ class ResponseChecker:
                 break
         return smallest
 
-    def _list_embeddings(self, neighbor_id: str, response: Response) -> list[np.ndarray]:
+    def _list_payloads(self, neighbor_id: str, response: Response) -> list[bytes | None]:
         if (step := response.body["neighbor_steps"].get(neighbor_id)) is None:
-            return [np.zeros(EMBEDDING_SIZE, np.float32)]
+            return [None]
         site, interval_s = self._sites[neighbor_id], self._manifest.parameters.interval_s
         start, end = response.sent_at - TAG_AGE_S, response.received_at + CLOCK_TOLERANCE_S
         origins = {int(time // interval_s * interval_s) for time in (start - ORIGIN_DELAY_S, end)}
@@ -93,7 +93,7 @@ class ResponseChecker:
                 sorted(origins, reverse=True),
             )
         )
-        return list({row.tobytes(): dequantize_rows(row) for row in rows}.values())
+        return list(dict.fromkeys(row.tobytes() for row in rows))
 
     def _compare_fields(self, body: dict, expected: dict[str, np.ndarray]) -> float:
         detectors = self._manifest.sites[self._site_id].detectors

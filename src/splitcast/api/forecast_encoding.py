@@ -93,7 +93,8 @@ class ForecastEncoder:
         )
 
     def _replace_forecast(self, forecast: Forecast) -> None:
-        arrays = forecast.values, forecast.typical, forecast.lower, forecast.upper, forecast.speed
+        arrays = [forecast.values, forecast.typical, forecast.lower, forecast.upper]
+        arrays += forecast.speed, forecast.congestion
         content = (
             [values is None or values.tobytes() for values in arrays],
             forecast.origin,

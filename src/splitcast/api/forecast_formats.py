@@ -21,7 +21,7 @@ from splitcast.api.forecast_query import Variant
 from splitcast.api.forecast_schema import INCLUDED_FIELDS
 from splitcast.api.responses import JSON_CONTENT_TYPE, build_response_template
 from splitcast.engine.forecast import Forecast
-from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN, Manifest
+from splitcast.region.manifest import HORIZONS_MIN, Manifest
 from splitcast.region.table import escape_formula
 
 Fields = dict[str, NDArray[np.float32]]
@@ -208,7 +208,7 @@ def _select_fields(forecast: Forecast, variant: Variant) -> Fields:
     for name, values in arrays.items():
         if variant.horizons != HORIZONS_MIN:
             values = values[:, [HORIZONS_MIN.index(horizon) for horizon in variant.horizons]]
-        arrays[name] = values.round(DECIMAL_COUNTS["speed" if name == "speed" else forecast.target])
+        arrays[name] = values.round(forecast.get_decimal_count(name))
     return arrays
 
 

@@ -9,8 +9,13 @@ from splitcast.api.endpoint import describe
 from splitcast.engine.forecast import Mode
 
 Horizon = Literal[15, 30, 60]
-Inclusion = Literal["typical", "interval", "speed"]
-INCLUDED_FIELDS = {"typical": ["typical"], "interval": ["lower", "upper"], "speed": ["speed"]}
+Inclusion = Literal["typical", "interval", "speed", "congestion"]
+INCLUDED_FIELDS = {
+    "typical": ["typical"],
+    "interval": ["lower", "upper"],
+    "speed": ["speed"],
+    "congestion": ["congestion"],
+}
 Format = Literal["json", "csv", "geojson"]
 Values = dict[str, list[float | None]]
 
@@ -19,7 +24,7 @@ class Selection(Struct):
     detectors: Annotated[list[str], describe("Detector ids, in the response's order")] = []
     horizons: Annotated[list[Horizon], describe("Minutes, in the response's order")] = []
     include: Annotated[
-        list[Inclusion], describe("Adds typical; lower and upper; and speed to the response")
+        list[Inclusion], describe("Adds typical; lower and upper; speed; and congestion")
     ] = []
 
 
@@ -59,3 +64,10 @@ class Forecast(Struct):
     upper: Annotated[Values, describe("With include=interval: the end of an 80% interval")] = {}
     speed: Annotated[Values, describe("With include=speed: the forecast of the mean speed")] = {}
     speed_unit: Annotated[str, describe("With include=speed: the unit of speed")] = ""
+    congestion: Annotated[
+        Values,
+        describe(
+            "With include=congestion: the probability that the speed is under 60% of the "
+            "detector's free-flow speed; null without speeds"
+        ),
+    ] = {}

@@ -28,7 +28,9 @@ METHOD = (
     "An outage forecast is one for a detector that had not reported for 15 minutes (or 2 "
     "intervals, if longer); it counts once the reading that it predicts has arrived. The 95% "
     f"interval comes from the variation among {BLOCK_COUNT} consecutive blocks of the scored "
-    "hours. The report contains no readings and no detector ids."
+    "hours. The error of the congestion probability is its Brier score: the mean squared "
+    "difference from 1 if the road was congested, and from 0 if not. The report contains no "
+    "readings and no detector ids."
 )
 PERIODS = {  # name: (days, condition, title)
     "day": (1, scoring.ALL_FORECASTS, "Last 24 hours"),
@@ -36,6 +38,7 @@ PERIODS = {  # name: (days, condition, title)
     "month": (30, scoring.ALL_FORECASTS, "Last 30 days"),
     "outages": (30, scoring.OUTAGE_FORECASTS, "Outages in the last 30 days"),
 }
+CONGESTION_TITLE = "Congestion probability in the last 30 days"
 
 GainResult = Literal["better", "worse", "no_measurable_difference", "too_little_data"]
 
@@ -73,6 +76,10 @@ class GainReport(Struct, kw_only=True):
         int, Meta(description="What the gain costs at most: the limit on traffic to neighbors")
     ]
     periods: Annotated[dict[str, PeriodGain], Meta(description="day, week, month and outages")]
+    congestion: Annotated[
+        PeriodGain | None,
+        Meta(description="The month's congestion probabilities, with Brier scores as the errors"),
+    ]
     method: Annotated[str, Meta(description="What is compared, and how")]
 
 
@@ -85,12 +92,13 @@ def build_gain_report(
     start = end - max(day_count for day_count, _, _ in PERIODS.values()) * DAY_S
     rows = list(store.read_records(HOURLY_TOTALS, start, end))
     hours = np.array([hour for hour, _, _ in rows])
-    totals = np.frombuffer(b"".join(data for _, _, data in rows), "<f8")
+    totals = np.array([scoring.decode_totals(data) for _, _, data in rows])
     totals = totals.reshape(-1, *scoring.TOTALS_SHAPE)
     periods = {
         name: compute_period_gain(title, totals[hours >= end - day_count * DAY_S, condition])
         for name, (day_count, condition, title) in PERIODS.items()
     }
+    congestion = compute_period_gain(CONGESTION_TITLE, totals[:, scoring.CONGESTION_FORECASTS])
     parameters = configuration.manifest.parameters
     return GainReport(
         site_id=configuration.site_id,
@@ -101,6 +109,7 @@ def build_gain_report(
         horizons_min=HORIZONS_MIN,
         peer_budget_bytes_per_s=configuration.settings.peer_budget_bytes_per_s,
         periods=periods,
+        congestion=congestion if congestion.label_count else None,
         method=METHOD,
     )
 
@@ -182,9 +191,17 @@ def format_gain_report(report: GainReport, parameters: RegionParameters) -> str:
         f"Mean absolute error in {unit.name}, up to {report.end:%Y-%m-%d %H:%M} UTC:",
         "\n".join(f"| {' | '.join(map(str.ljust, row, widths))} |" for row in rows),
         textwrap.fill(report.periods["outages"].summary, 100),
+        *map(_describe_congestion, filter(None, [report.congestion])),
         textwrap.fill(report.method, 100),
     ]
     return "\n\n".join(paragraphs) + "\n"
+
+
+def _describe_congestion(period: PeriodGain) -> str:
+    scores = (
+        f" Its Brier score is {period.served_mae}, and {period.fallback_mae} without neighbors."
+    )
+    return textwrap.fill(period.summary + scores * (period.served_mae is not None), 100)
 
 
 def _compute_gain_percent(served_error: float, fallback_error: float) -> float:

@@ -31,6 +31,7 @@ class ArchivedForecast(Struct, kw_only=True):
     lower: OptionalValues = UNSET
     upper: OptionalValues = UNSET
     speed: OptionalValues = UNSET
+    congestion: OptionalValues = UNSET
 
 
 def find_missing_periods(

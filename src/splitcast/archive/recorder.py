@@ -42,6 +42,7 @@ logger = logging.getLogger(__name__)
 
 class PendingForecast(NamedTuple):
     forecast: Forecast
+    fallback: Forecast
     baselines: list[NDArray[np.float32]]
     history: History
 
@@ -70,7 +71,7 @@ class ForecastRecorder:
         self,
         forecast: Forecast,
         history: History,
-        predict_fallback: Callable[[], NDArray[np.float32]],
+        get_fallback: Callable[[], Forecast],
     ) -> None:
         """Queue `forecast`, unless its origin and readings are unchanged. Does no I/O."""
         key = (forecast.origin, forecast.latest_reading, history.version)
@@ -80,14 +81,14 @@ class ForecastRecorder:
             return
         self._recorded_key = key
         baselines = [
-            predict_fallback(),
             predict_profile(history, forecast.origin),
             predict_persistence(history, forecast.origin),
         ]
+        entry = PendingForecast(forecast, get_fallback(), baselines, history)
         with self._condition:
             if not self._pending:
                 self._condition.notify()
-            self._pending[forecast.origin] = PendingForecast(forecast, baselines, history)
+            self._pending[forecast.origin] = entry
             if len(self._pending) > MAX_PENDING_ORIGINS:
                 del self._pending[next(iter(self._pending))]
 
@@ -153,7 +154,7 @@ class ForecastRecorder:
     def _update_archive(
         self, configuration: SiteConfiguration, entries: list[PendingForecast]
     ) -> None:
-        newest, _, history = entries[-1]
+        newest, *_, history = entries[-1]
         unit, bin_s = history.parameters.unit, history.grid.bin_s
         if self._store and self._store.is_removed():
             self.close_store()
@@ -163,9 +164,9 @@ class ForecastRecorder:
             self._store = ArchiveStore(configuration.state_directory, unit, is_writer=True)
         store, end = self._store, newest.origin + 1
         with store.begin_write():
-            for forecast, baselines, source in entries:
+            for forecast, fallback, baselines, source in entries:
                 layout = Layout(source.parameters.unit, forecast.detector_ids)
-                record, comparison = build_records(forecast, baselines)
+                record, comparison = build_records(forecast, fallback, baselines)
                 store.put_record(FORECASTS, forecast.origin, layout, record)
                 store.put_record(RECENT_COMPARISONS, forecast.origin, layout, comparison)
                 if forecast.origin % bin_s == 0:  # the labels of these origins do not overlap

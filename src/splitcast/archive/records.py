@@ -7,10 +7,9 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from splitcast.engine.forecast import Forecast, Mode
-from splitcast.region.manifest import DECIMAL_COUNTS, Quantity
 
 PREDICTORS = ("served", "fallback", "profile", "persistence")
-OPTIONAL_FIELDS = ("typical", "lower", "upper", "speed")
+OPTIONAL_FIELDS = ("typical", "lower", "upper", "speed", "congestion")
 OUTAGE_FLAG = "stale"
 
 Float = TypeVar("Float", np.float32, np.float64)
@@ -52,10 +51,10 @@ class ComparisonRecord(Struct, frozen=True, array_like=True):
     uses_neighbors: bool
     outage_columns: list[int]
     predictions: PackedValues  # [predictor, horizon, detector]
+    congestion: PackedValues | None = None  # the same for the first two predictors, with speeds
 
 
-def pack_values(values: NDArray[np.float32], quantity: Quantity) -> PackedValues:
-    decimal_count = DECIMAL_COUNTS[quantity]
+def pack_values(values: NDArray[np.float32], decimal_count: int) -> PackedValues:
     codes = np.fmax(np.rint(values * 10**decimal_count).clip(0, 2**31) + 1, 0)
     dtype = "<u2" if codes.max(initial=0) < 2**16 else "<u4"
     return PackedValues(decimal_count, dtype, codes.astype(dtype).tobytes())
@@ -72,18 +71,25 @@ def unpack_codes(
 
 
 def build_records(
-    forecast: Forecast, baselines: list[NDArray[np.float32]]
+    forecast: Forecast, fallback: Forecast, baselines: list[NDArray[np.float32]]
 ) -> tuple[ForecastRecord, ComparisonRecord]:
-    """`baselines` are the values of PREDICTORS[1:] for the same origin and readings."""
+    """`baselines` are the values of PREDICTORS[2:] for the same origin and readings."""
     columns = {detector_id: index for index, detector_id in enumerate(forecast.detector_ids)}
     flagged_columns = {
         flag: [columns[detector_id] for detector_id in detector_ids]
         for flag, detector_ids in forecast.detector_flags.items()
     }
-    fields = {"forecasts": pack_values(forecast.values, forecast.target)}
+    fields = {"forecasts": pack_values(forecast.values, forecast.get_decimal_count("values"))}
     for name in OPTIONAL_FIELDS:
         if (values := getattr(forecast, name)) is not None:
-            fields[name] = pack_values(values, "speed" if name == "speed" else forecast.target)
+            fields[name] = pack_values(values, forecast.get_decimal_count(name))
+
+    def pack_predictions(name: str, arrays: list[NDArray[np.float32]]) -> PackedValues:
+        return pack_values(np.stack(arrays).swapaxes(1, 2), forecast.get_decimal_count(name))
+
+    congestion = None
+    if forecast.congestion is not None and fallback.congestion is not None:
+        congestion = pack_predictions("congestion", [forecast.congestion, fallback.congestion])
     return (
         ForecastRecord(
             forecast.step,
@@ -96,6 +102,7 @@ def build_records(
         ComparisonRecord(
             bool(forecast.neighbor_steps),
             flagged_columns.get(OUTAGE_FLAG, []),
-            pack_values(np.stack([forecast.values, *baselines]).swapaxes(1, 2), forecast.target),
+            pack_predictions("values", [forecast.values, fallback.values, *baselines]),
+            congestion,
         ),
     )

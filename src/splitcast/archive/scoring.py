@@ -3,6 +3,7 @@
 Totals are recomputed from the predictions, so late and corrected readings need no bookkeeping.
 """
 
+import math
 from collections.abc import Iterator
 from itertools import groupby, islice
 from typing import NamedTuple
@@ -12,6 +13,9 @@ from numpy.typing import NDArray
 
 from splitcast.archive.records import PREDICTORS, ComparisonRecord, unpack_codes
 from splitcast.archive.store import RECENT_COMPARISONS, SAMPLED_COMPARISONS, ArchiveStore, Table
+from splitcast.engine.forecast import PROBABILITY_DECIMAL_COUNT
+from splitcast.history.arrays import Floats
+from splitcast.history.congestion import CONGESTED_RATIO, compute_free_flow_speeds
 from splitcast.history.history import History
 from splitcast.history.time_grid import HOUR_S
 from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN
@@ -23,9 +27,10 @@ RUNNING_WINDOW_S = (
 MAX_LABEL_AGE_S = 1800  # of the newest labels of a running error
 MAX_BATCH_ROWS = 8000  # origins times detectors; bounds the memory and the time of one NumPy call
 # An hour's totals are float64 [condition, total, horizon].
-ALL_FORECASTS, OUTAGE_FORECASTS = range(2)
+# Those of CONGESTION_FORECASTS have squared errors, and an older record lacks them.
+ALL_FORECASTS, OUTAGE_FORECASTS, CONGESTION_FORECASTS = range(3)
 SERVED_ERROR, FALLBACK_ERROR, LABEL_COUNT, NEIGHBOR_LABEL_COUNT = range(4)
-TOTALS_SHAPE = (2, 4, len(HORIZONS_MIN))
+TOTALS_SHAPE = (3, 4, len(HORIZONS_MIN))
 
 RunningErrors = dict[str, list[float | None]]
 
@@ -35,6 +40,7 @@ class ErrorBatch(NamedTuple):
     errors: NDArray[np.float32]  # [origin, predictor, horizon, detector]; NaN if unknown
     is_outage: NDArray[np.bool_]  # [origin, detector]
     uses_neighbors: NDArray[np.bool_]  # [origin]
+    congestion_errors: NDArray[np.float32] | None  # squared, of the first two predictors
 
 
 def compute_running_errors(store: ArchiveStore, history: History, end: int) -> RunningErrors:
@@ -72,17 +78,36 @@ def compute_hourly_totals(
 ) -> dict[int, NDArray[np.float64]]:
     """Return the totals by the start of the hour that contains the origins."""
     hourly_totals: dict[int, NDArray[np.float64]] = {}
-    for batch in _read_errors(store, SAMPLED_COMPARISONS, history, start, end):
-        errors = batch.errors[:, :2]
-        is_scored = np.isfinite(errors.sum(axis=1, keepdims=True))
-        counts = [is_scored, is_scored & batch.uses_neighbors[:, None, None, None]]
-        terms = np.concatenate([np.fmax(errors, 0) * is_scored, *counts], axis=1)
-        selections = np.stack([np.ones_like(batch.is_outage), batch.is_outage], axis=2)
-        totals = (terms @ selections[:, None].astype(np.float32)).transpose(0, 3, 1, 2)
+    congested_speeds = None
+    if history.has_quantity("speed"):
+        speeds = history.sample_window("speed")
+        congested_speeds = CONGESTED_RATIO * compute_free_flow_speeds(speeds)
+    for batch in _read_errors(store, SAMPLED_COMPARISONS, history, start, end, congested_speeds):
+        totals = np.zeros((len(batch.origins), *TOTALS_SHAPE))
+        terms = _list_terms(batch.errors[:, :2], batch.uses_neighbors)
+        totals[:, ALL_FORECASTS] = terms.sum(axis=3)
+        totals[:, OUTAGE_FORECASTS] = (terms * batch.is_outage[:, None, None]).sum(axis=3)
+        if batch.congestion_errors is not None:
+            terms = _list_terms(batch.congestion_errors, batch.uses_neighbors)
+            totals[:, CONGESTION_FORECASTS] = terms.sum(axis=3)
         for origin, origin_totals in zip(batch.origins.tolist(), totals, strict=True):
             hour = origin // HOUR_S * HOUR_S
             hourly_totals[hour] = hourly_totals.get(hour, np.zeros(TOTALS_SHAPE)) + origin_totals
     return hourly_totals
+
+
+def decode_totals(data: bytes) -> NDArray[np.float64]:
+    padded = data.ljust(8 * math.prod(TOTALS_SHAPE), b"\0")
+    return np.frombuffer(padded, "<f8").reshape(TOTALS_SHAPE)
+
+
+def _list_terms(
+    errors: NDArray[np.float32], uses_neighbors: NDArray[np.bool_]
+) -> NDArray[np.float32]:
+    """[origin, 2, horizon, detector] -> [origin, total, horizon, detector]"""
+    is_scored = np.isfinite(errors.sum(axis=1, keepdims=True))
+    counts = [is_scored, is_scored & uses_neighbors[:, None, None, None]]
+    return np.concatenate([np.fmax(errors, 0) * is_scored, *counts], axis=1)
 
 
 def _round_mean_error(total: float, label_count: float, decimal_count: int) -> float | None:
@@ -97,8 +122,14 @@ def _round_mean_error(total: float, label_count: float, decimal_count: int) -> f
 
 
 def _read_errors(
-    store: ArchiveStore, table: Table[ComparisonRecord], history: History, start: int, end: int
+    store: ArchiveStore,
+    table: Table[ComparisonRecord],
+    history: History,
+    start: int,
+    end: int,
+    congested_speeds: Floats | None = None,
 ) -> Iterator[ErrorBatch]:
+    """Congestion is scored if congested_speeds [detector] is given."""
     for layout, rows in groupby(store.read_records(table, start, end), lambda row: row[1]):
         columns = layout.find_columns(history.detector_ids)
         has_same_detectors = layout.detector_ids == history.detector_ids
@@ -117,4 +148,25 @@ def _read_errors(
                 if record.outage_columns:
                     is_outage[index, record.outage_columns] = True
             uses_neighbors = np.array([record.uses_neighbors for record in records])
-            yield ErrorBatch(origins, np.abs(errors), is_outage[:, columns], uses_neighbors)
+            congestion_errors = None
+            if congested_speeds is not None:
+                speeds = history.read_means(origins[:, None] + history.grid.label_ends_s, "speed")
+                labels = np.where(speeds >= 0, speeds < congested_speeds, np.float32("nan"))
+                congestion_errors = np.square(
+                    _unpack_congestion(records, columns) - labels[:, None]
+                )
+            yield ErrorBatch(
+                origins, np.abs(errors), is_outage[:, columns], uses_neighbors, congestion_errors
+            )
+
+
+def _unpack_congestion(
+    records: list[ComparisonRecord], columns: NDArray[np.intp]
+) -> NDArray[np.float32]:
+    """Return [record, predictor, horizon, column], NaN where a record has no probability."""
+    codes = np.zeros((len(records), 2, len(HORIZONS_MIN), len(columns)), np.uint32)
+    for record_codes, record in zip(codes, records, strict=True):
+        if record.congestion:
+            stored = record.congestion.get_codes().reshape(*record_codes.shape[:2], -1)
+            record_codes[:] = stored.take(columns, axis=2) * (columns >= 0)
+    return unpack_codes(codes, PROBABILITY_DECIMAL_COUNT, np.float32)

@@ -69,17 +69,22 @@ def _summarize_neighbors(
 ) -> dict[str, dict[str, Any]]:
     """Return totals since the site was initialized, former neighbors included.
 
-    message_bytes counts every message at its present size.
+    message_bytes counts every message at the newest size of its kind.
     """
     last_sent_times = {
         neighbor_id: format_timestamp(record.wall_time)
         for record in records
         for neighbor_id, _, _ in record.messages_sent
     }
+    sizes = MESSAGE_SIZES | {
+        kind: record.message_sizes[kind]
+        for record in records
+        for _, kind, _ in record.messages_sent
+    }
     return {
         neighbor_id: {
             **{f"{kind.name.lower()}s_sent": counts[kind] for kind in MessageKind},
-            "message_bytes": sum(counts[kind] * MESSAGE_SIZES[kind] for kind in MessageKind),
+            "message_bytes": sum(counts[kind] * sizes[kind] for kind in MessageKind),
             "gradients_applied": checkpoint.gradient_counts.get(neighbor_id, 0),
             "last_sent": last_sent_times.get(neighbor_id),
         }

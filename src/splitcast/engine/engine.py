@@ -50,6 +50,7 @@ from splitcast.protocol.messages import (
     PeerRecord,
     compute_edge_digest,
     encode_frame,
+    get_message_size,
 )
 from splitcast.protocol.outbox import Outbox, SendWindow, get_frame_cost, is_expired
 from splitcast.protocol.quantization import quantize_payloads
@@ -357,11 +358,12 @@ class Engine:
         for neighbor_id, _ in training.gradients_applied:
             gradient_counts[neighbor_id] = gradient_counts.get(neighbor_id, 0) + 1
         sent_counts = dict(previous.sent_counts)
-        messages_sent = []
+        messages_sent, message_sizes = [], MESSAGE_SIZES.copy()
         for neighbor_id, messages in self._selected.items():
             counts = sent_counts[neighbor_id] = list(sent_counts.get(neighbor_id, (0, 0, 0)))
             for message in messages:
                 counts[message.kind] += 1
+                message_sizes[message.kind] = get_message_size(message)
                 messages_sent.append((neighbor_id, message.kind, message.step))
         state = previous.model_state
         state = pack_arrays(self.model.get_state(), state) if is_update else state
@@ -389,7 +391,7 @@ class Engine:
             now.wall,
             training.gradients_applied,
             messages_sent,
-            tuple(MESSAGE_SIZES.values()),
+            tuple(message_sizes.values()),
             checkpoint.shed_count,
         )
         return PendingStep(checkpoint, audit_record)

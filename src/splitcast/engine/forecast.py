@@ -6,9 +6,10 @@ from typing import Literal
 import numpy as np
 from numpy.typing import NDArray
 
-from splitcast.region.manifest import Quantity
+from splitcast.region.manifest import DECIMAL_COUNTS, Quantity
 
 Mode = Literal["joint", "partial", "local_only"]
+PROBABILITY_DECIMAL_COUNT = 3
 
 
 @dataclass(frozen=True, eq=False, slots=True)
@@ -30,3 +31,10 @@ class Forecast:
     lower: NDArray[np.float32] | None = None  # the bounds of an 80% interval
     upper: NDArray[np.float32] | None = None
     speed: NDArray[np.float32] | None = None  # None if the readings have no speed
+    congestion: NDArray[np.float32] | None = None  # its probability; None without speeds
+
+    def get_decimal_count(self, field_name: str) -> int:
+        """Return the precision at which the API and the archive have an array field."""
+        if field_name == "congestion":
+            return PROBABILITY_DECIMAL_COUNT
+        return DECIMAL_COUNTS["speed" if field_name == "speed" else self.target]

@@ -16,7 +16,7 @@ from splitcast.history.baselines import predict_typical
 from splitcast.history.history import History
 from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
 from splitcast.protocol.clock import ROUNDING_S, Instant, RegionClock, compute_phase
-from splitcast.protocol.messages import MAX_STALENESS, Message
+from splitcast.protocol.messages import LIVE_ROW_COUNT, MAX_STALENESS, Message
 from splitcast.protocol.quantization import dequantize_payloads
 from splitcast.region.manifest import Manifest
 
@@ -155,12 +155,10 @@ class ForecastPublisher:
                 lower=prediction.lower,
                 upper=prediction.upper,
                 speed=prediction.speed,
+                congestion=prediction.congestion,
             )
             cached = self._fallback = publication, fallback
         return cached[1]
-
-    def predict_fallback(self) -> NDArray[np.float32]:
-        return self.get_fallback_forecast().values
 
     def _build_publication(self, snapshot: Snapshot, now: Instant) -> Publication:
         # Read before the readings: a concurrent write then invalidates this result.
@@ -203,6 +201,7 @@ class ForecastPublisher:
             lower=prediction.lower,
             upper=prediction.upper,
             speed=prediction.speed,
+            congestion=prediction.congestion,
         )
         expiry_step = (
             min(neighbor_steps.values(), default=math.inf) + MAX_STALENESS + 1 - EXPIRY_MARGIN
@@ -227,7 +226,9 @@ class ForecastPublisher:
             return local[1]
         forecaster, encoding, payloads = inputs
         mask = np.array([payload is not None for payload in payloads], np.bool_)
-        prediction = forecaster.predict(encoding, dequantize_payloads(payloads, 1)[:, 0], mask)
+        prediction = forecaster.predict(
+            encoding, dequantize_payloads(payloads, LIVE_ROW_COUNT), mask
+        )
         if not any(payloads):
             self._local_prediction = inputs, prediction
         return prediction

@@ -15,10 +15,11 @@ class Forecasts(NamedTuple):
     lower: Floats | None = None  # the bounds of the 80% interval
     upper: Floats | None = None
     speed: Floats | None = None
+    congestion: Floats | None = None  # its probability
 
     def select_detectors(self, columns: Sequence[int]) -> "Forecasts":
-        bounds_and_speed = (None if item is None else item[..., columns, :] for item in self[1:])
-        return Forecasts(self.values[..., columns, :], *bounds_and_speed)
+        others = (None if item is None else item[..., columns, :] for item in self[1:])
+        return Forecasts(self.values[..., columns, :], *others)
 
 
 def stack_forecasts(items: Sequence[Forecasts]) -> Forecasts:

@@ -11,10 +11,11 @@ from splitcast.evaluation.metrics import Float64s
 from splitcast.evaluation.parallel import Frames
 from splitcast.evaluation.schedule import Schedule
 from splitcast.evaluation.site_runner import BacktestSite, RunOptions
-from splitcast.protocol.batch_schedule import get_batch_origins
+from splitcast.protocol.batch_schedule import get_batch_origins, get_quantity_index
 from splitcast.protocol.messages import (
     BATCH_SIZE,
     EMBEDDING_SIZE,
+    LIVE_ROW_COUNT,
     PIPELINE_DEPTH,
     MessageKind,
     decode_frames,
@@ -26,7 +27,10 @@ BATCH_OFFSETS = {MessageKind.TRAINING_EMBEDDING: PIPELINE_DEPTH, MessageKind.GRA
 
 
 class Observations(NamedTuple):
-    """Each array is [row, EMBEDDING_SIZE], for the sample whose newest input is that row."""
+    """Each array is [row, value], for the sample whose newest input is that row.
+
+    The values are a payload of the target and then one of speed, which also describes the traffic.
+    """
 
     received: dict[MessageKind, Float64s]  # the mean payloads of the training messages
     sent_live: Float64s | None  # the site's own live embeddings, if it is scored
@@ -36,12 +40,14 @@ def observe_neighbor(
     manifest: Manifest, site_id: str, dataset: Dataset, schedule: Schedule, options: RunOptions
 ) -> Generator[Frames, Frames, Observations]:
     """Run a site, and average what it receives per sample over the second half of the updates."""
-    sums = {kind: np.zeros((dataset.row_count, EMBEDDING_SIZE)) for kind in BATCH_OFFSETS}
-    counts = {kind: np.zeros((dataset.row_count, 1)) for kind in BATCH_OFFSETS}
+    shape = (dataset.row_count, LIVE_ROW_COUNT)
+    sums = {kind: np.zeros((*shape, EMBEDDING_SIZE)) for kind in BATCH_OFFSETS}
+    counts = {kind: np.zeros((*shape, 1)) for kind in BATCH_OFFSETS}
     origin = dataset.get_time(dataset.row_count)
     history = Feed(dataset).advance_to(dataset.row_count)
     site = BacktestSite(manifest, site_id, history, options)
     site.set_origin(origin)
+    quantity_count = len({manifest.parameters.target, *{"speed"} & dataset.values.keys()})
     for round_index in range(schedule.initial_updates):
         received = yield from site.run_round(is_paused=False)
         if round_index < schedule.initial_updates // 2:
@@ -54,11 +60,13 @@ def observe_neighbor(
             origins = get_batch_origins(manifest.parameters, batch_step, origin)
             rows = (origins - dataset.start) // dataset.parameters.interval_s - 1
             values = dequantize_payloads([message.payload], BATCH_SIZE)[0]
-            is_informative = (rows >= 0) & values.any(axis=1)
-            np.add.at(sums[message.kind], rows[is_informative], values[is_informative])
-            np.add.at(counts[message.kind], rows[is_informative], 1)
+            is_informative = (rows >= 0) & values[:, :-LIVE_ROW_COUNT].any(axis=1)
+            quantity_index = get_quantity_index(manifest.parameters, batch_step, quantity_count)
+            cells = rows[is_informative], quantity_index
+            np.add.at(sums[message.kind], cells, values[is_informative])
+            np.add.at(counts[message.kind], cells, 1)
     return Observations(
-        {kind: sums[kind] / np.maximum(counts[kind], 1) for kind in BATCH_OFFSETS},
+        {kind: _join_payloads(sums[kind] / np.maximum(counts[kind], 1)) for kind in BATCH_OFFSETS},
         _replay_live_embeddings(site, dataset) if options.is_scored else None,
     )
 
@@ -70,4 +78,10 @@ def _replay_live_embeddings(site: BacktestSite, dataset: Dataset) -> Float64s:
     for row in range(1, dataset.row_count + 1):
         encoding = forecaster.encode_live(feed.advance_to(row), dataset.get_time(row))
         payloads += quantize_payloads(encoding.embeddings)
-    return dequantize_payloads(payloads, 1)[:, 0].astype(float)
+    return _join_payloads(dequantize_payloads(payloads, LIVE_ROW_COUNT).astype(float))
+
+
+def _join_payloads(values: Float64s) -> Float64s:
+    """[row, quantity, EMBEDDING_SIZE] -> [row, value], without flags and unused quantities."""
+    quantity_count = LIVE_ROW_COUNT if values[:, 1:].any() else 1
+    return values[:, :quantity_count, :-LIVE_ROW_COUNT].reshape(len(values), -1)

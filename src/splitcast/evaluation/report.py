@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 
+from splitcast.evaluation.congestion import compute_average_precision, compute_calibration_error
 from splitcast.evaluation.metrics import (
     CONFIDENCE_LEVEL,
     ErrorTotals,
@@ -15,10 +16,12 @@ from splitcast.evaluation.metrics import (
 )
 from splitcast.evaluation.scores import (
     COVERAGE_KEYS,
+    INTERVAL_SCORE_KEYS,
     MEAN_MEMBERS,
     MEAN_VARIANT,
+    ONSET_KEY,
     SLICES,
-    SPEED_KEY,
+    SPEED_KEYS,
     Scores,
 )
 from splitcast.region.manifest import HORIZONS_MIN, Manifest
@@ -49,6 +52,8 @@ def build_report(scores: Scores) -> dict[str, Any]:
     if controls:
         comparable["best_local"] = {name: totals[controls[name]][name] for name in SLICES}
     site_ids = sorted(next(iter(scores.totals.values())))
+    speed_errors = _compute_means(scores, SPEED_KEYS)
+    onsets = {x: scores.sum_sites(x, ONSET_KEY) for x in totals if scores.has_key(x, ONSET_KEY)}
     return {
         "format_version": REPORT_VERSION,
         "horizons_min": HORIZONS_MIN,
@@ -76,18 +81,13 @@ def build_report(scores: Scores) -> dict[str, Any]:
             for variant, control in COMPARISONS
             if variant in totals and control in comparable
         },
-        "coverage": {
-            variant: {
-                name: scores.sum_sites(variant, key).compute_mae().tolist()
-                for name, key in COVERAGE_KEYS.items()
-            }
-            for variant in totals
-            if scores.has_key(variant, COVERAGE_KEYS["all"])
-        },
-        "speed_mae": {
-            variant: scores.sum_sites(variant, SPEED_KEY).compute_mae().tolist()
-            for variant in totals
-            if scores.has_key(variant, SPEED_KEY)
+        "coverage": _compute_means(scores, COVERAGE_KEYS),
+        "interval_score": _compute_means(scores, INTERVAL_SCORE_KEYS),
+        "speed_mae": {variant: slices["all"] for variant, slices in speed_errors.items()},
+        "speed_mae_by_slice": speed_errors,
+        "onset_ap": {x: compute_average_precision(item).tolist() for x, item in onsets.items()},
+        "onset_calibration_error": {
+            x: compute_calibration_error(item).tolist() for x, item in onsets.items()
         },
         "sites": {site_id: _describe_site(scores, site_id) for site_id in site_ids},
         "mae_by_block": {
@@ -108,6 +108,18 @@ def choose_best_local_controls(totals: dict[str, dict[str, ErrorTotals]]) -> dic
             key=lambda variant: totals[variant][name].compute_mae().mean(),
         )
         for name in SLICES
+    }
+
+
+def _compute_means(scores: Scores, keys: dict[str, str]) -> dict[str, dict[str, list[float]]]:
+    """Return the means per horizon by variant and slice, for the variants that have `keys`."""
+    return {
+        variant: {
+            name: scores.sum_sites(variant, key).compute_mae().tolist()
+            for name, key in keys.items()
+        }
+        for variant in scores.totals
+        if scores.has_key(variant, keys["all"])
     }
 
 

@@ -11,21 +11,28 @@ import numpy as np
 from splitcast.errors import InputError
 from splitcast.evaluation.baselines import Baselines
 from splitcast.evaluation.cases import Backtest
+from splitcast.evaluation.congestion import TrafficStates, count_onsets, find_traffic_states
 from splitcast.evaluation.dataset import Dataset
 from splitcast.evaluation.feeds import HIDDEN_S
 from splitcast.evaluation.forecasts import Forecasts
 from splitcast.evaluation.metrics import ErrorTotals, choose_block_rows, sum_errors
 from splitcast.history.arrays import Booleans, Floats
+from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.time_grid import DAY_S
+from splitcast.model.network import INTERVAL_TAIL
 from splitcast.region.manifest import Manifest
 from splitcast.region.membership import get_detector_owners
 
-SLICES = ("all", "boundary", "sudden_change", "feed_late", "feed_outage", "not_repeated")
+GENERAL_SLICES = ("all", "boundary", "sudden_change", "feed_late", "feed_outage", "not_repeated")
+CONGESTION_SLICES = ("congested", "neighbor_queue")  # empty without speeds
+SLICES = GENERAL_SLICES + CONGESTION_SLICES
 SUDDEN_CHANGE_FRACTION = 0.05
 MEAN_VARIANT = "local_mean"  # scored whenever both of MEAN_MEMBERS are
 MEAN_MEMBERS = ("local", "trees")
-SPEED_KEY = "speed"
-COVERAGE_KEYS = {name: f"coverage_{name}" for name in HIDDEN_S}
+ONSET_KEY = "onset"
+SPEED_KEYS = {name: f"speed_{name}" for name in ("all", "feed_outage", *CONGESTION_SLICES)}
+COVERAGE_KEYS = {name: f"coverage_{name}" for name in (*HIDDEN_S, "congested")}
+INTERVAL_SCORE_KEYS = {name: f"interval_score_{name}" for name in COVERAGE_KEYS}
 
 
 @dataclass(frozen=True)
@@ -33,8 +40,8 @@ class Scores:
     start: int  # the first scored origin
     end: int
     block_s: int
-    # By variant, site id and key: a slice, SPEED_KEY, or one of COVERAGE_KEYS, whose "error" is
-    # 1 for a label inside the interval.
+    # By variant, site id and key: a slice, or one of the keys above. The "error" of a coverage is
+    # 1 for a label inside the interval, and ONSET_KEY has the totals of `count_onsets`.
     totals: dict[str, dict[str, dict[str, ErrorTotals]]]
 
     def has_key(self, variant: str, key: str) -> bool:
@@ -87,7 +94,12 @@ class SiteLabels:
     """
 
     def __init__(
-        self, dataset: Dataset, scored_rows: range, boundary_ids: list[str], omits_repeated: bool
+        self,
+        dataset: Dataset,
+        scored_rows: range,
+        boundary_ids: list[str],
+        states: TrafficStates,
+        omits_repeated: bool,
     ) -> None:
         self._block_rows = choose_block_rows(len(scored_rows), dataset.parameters.interval_s)
         self._labels = dataset.compute_labels(scored_rows)
@@ -101,39 +113,68 @@ class SiteLabels:
         self.masks = {
             "boundary": np.isin(dataset.detector_ids, boundary_ids)[:, None],
             "not_repeated": ~is_repeated,
+            "congested": states.is_congested[..., None],
+            "neighbor_queue": states.has_neighbor_queue[..., None],
         }
+        self._states = states
         baselines = Baselines(dataset, dataset.parameters.target, scored_rows)
         distances = np.abs(self._labels - baselines.predict_extrapolation())
         self.extrapolation_errors = np.where(has_joined, distances, np.nan)
 
     def score_forecasts(self, forecasts: Forecasts) -> dict[str, ErrorTotals]:
         """A withheld (NaN) forecast counts as 0, so that no variant escapes a hard label."""
-        labels, totals = self._labels, {}
-        values = np.nan_to_num(forecasts.values).swapaxes(0, 1)
-        errors = dict(zip(HIDDEN_S, np.abs(values - labels), strict=True))
-        for name in SLICES:
-            is_scored = self.is_known & self.masks.get(name, True)
-            totals[name] = sum_errors(errors.get(name, errors["all"]), is_scored, self._block_rows)
+        labels, speeds = self._labels[:, None], self._speeds
+        errors = np.abs(np.nan_to_num(forecasts.values) - labels)
+        totals = self._sum_slices(errors, self.is_known, {name: name for name in SLICES})
         if forecasts.lower is not None and forecasts.upper is not None:
-            for index, key in enumerate(COVERAGE_KEYS.values()):
-                lower, upper = forecasts.lower[:, index], forecasts.upper[:, index]
-                is_covered = ((lower <= labels) & (labels <= upper)).astype(np.float32)
-                totals[key] = sum_errors(is_covered, self.is_known, self._block_rows)
-        if forecasts.speed is not None and self._speeds is not None:
-            speed_errors = np.abs(np.nan_to_num(forecasts.speed[:, 0]) - self._speeds)
-            is_scored = np.isfinite(speed_errors) & self._is_eligible
-            totals[SPEED_KEY] = sum_errors(speed_errors, is_scored, self._block_rows)
+            lower, upper = forecasts.lower, forecasts.upper
+            is_covered = ((lower <= labels) & (labels <= upper)).astype(np.float32)
+            totals |= self._sum_slices(is_covered, self.is_known, COVERAGE_KEYS)
+            lower, upper = np.nan_to_num([lower, upper])
+            misses = np.abs(labels - labels.clip(lower, upper))
+            scores = upper - lower + misses / INTERVAL_TAIL
+            totals |= self._sum_slices(scores, self.is_known, INTERVAL_SCORE_KEYS)
+        if speeds is None:
+            return totals
+        has_speed = np.isfinite(speeds) & self._is_eligible
+        if forecasts.speed is not None:
+            errors = np.abs(np.nan_to_num(forecasts.speed) - speeds[:, None])
+            totals |= self._sum_slices(errors, has_speed, SPEED_KEYS)
+        if forecasts.congestion is not None:
+            is_onset = speeds < CONGESTED_RATIO * self._states.free_flow_speeds[:, None]
+            is_scored = has_speed & self._states.is_flowing[..., None]
+            totals[ONSET_KEY] = count_onsets(forecasts.congestion[:, 0], is_onset, is_scored)
         return totals
+
+    def _sum_slices(
+        self, errors: Floats, is_known: Booleans, keys: dict[str, str]
+    ) -> dict[str, ErrorTotals]:
+        """`errors` is [origin, condition, detector, horizon], and `keys` is by slice."""
+        by_condition = dict(zip(HIDDEN_S, errors.swapaxes(0, 1), strict=True))
+        return {
+            key: sum_errors(
+                by_condition.get(name, by_condition["all"]),
+                is_known & self.masks.get(name, True),
+                self._block_rows,
+            )
+            for name, key in keys.items()
+        }
 
 
 def build_labels(backtest: Backtest, omits_repeated: bool = False) -> dict[str, SiteLabels]:
     """Return the scored sites' labels. The threshold of a sudden change is common to them."""
     boundary_ids = _find_boundary_detectors(backtest.manifest)
     scored_rows = backtest.schedule.scored_rows
-    labels = {
-        name: SiteLabels(backtest.select_sites(name), scored_rows, boundary_ids, omits_repeated)
-        for name in backtest.list_scored_sites()
-    }
+    region = backtest.select_sites(*backtest.manifest.sites)
+    states = find_traffic_states(backtest.manifest, region, scored_rows)
+    columns = {name: column for column, name in enumerate(region.detector_ids)}
+    labels = {}
+    for site_id in backtest.list_scored_sites():
+        dataset = backtest.select_sites(site_id)
+        site_states = states.select_detectors([columns[name] for name in dataset.detector_ids])
+        labels[site_id] = SiteLabels(
+            dataset, scored_rows, boundary_ids, site_states, omits_repeated
+        )
     errors = np.concatenate([site.extrapolation_errors for site in labels.values()], axis=1)
     thresholds = [
         np.quantile(known, 1 - SUDDEN_CHANGE_FRACTION) if len(known) else np.inf

@@ -24,7 +24,7 @@ from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
 from splitcast.model.forecaster import Forecaster
 from splitcast.protocol.clock import Instant
-from splitcast.protocol.messages import MessageKind, decode_frames
+from splitcast.protocol.messages import LIVE_ROW_COUNT, MessageKind, decode_frames
 from splitcast.protocol.quantization import dequantize_payloads, quantize_rows
 from splitcast.region.manifest import Manifest
 
@@ -112,7 +112,7 @@ class BacktestSite:
         """Return [condition, detector, horizon] as served, and the fallback if it is scored."""
         forecaster = self._get_forecaster()
         payloads = self._get_fresh_payloads()
-        embeddings = dequantize_payloads(payloads, 1)[:, 0]
+        embeddings = dequantize_payloads(payloads, LIVE_ROW_COUNT)
         masks = [np.array([payload is not None for payload in payloads], np.bool_)]
         if self._options.scores_fallback:
             masks.append(np.zeros_like(masks[0]))
@@ -121,7 +121,9 @@ class BacktestSite:
             [forecaster.predict(item, embeddings, mask) for item in encodings] for mask in masks
         ]
         return [
-            stack_forecasts([Forecasts(x.values, x.lower, x.upper, x.speed) for x in conditions])
+            stack_forecasts(
+                [Forecasts(x.values, x.lower, x.upper, x.speed, x.congestion) for x in conditions]
+            )
             for conditions in predictions
         ]
 

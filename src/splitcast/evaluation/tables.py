@@ -10,10 +10,11 @@ from rich.table import Table
 from rich.text import Text
 
 from splitcast.evaluation.metrics import Gain
-from splitcast.evaluation.scores import COVERAGE_KEYS, SLICES
+from splitcast.evaluation.scores import COVERAGE_KEYS, GENERAL_SLICES, SPEED_KEYS
 from splitcast.region.manifest import HORIZONS_MIN
 
-GAIN_SLICES = SLICES[:5]  # as many as fit 80 columns
+GAIN_SLICES = GENERAL_SLICES[:5]  # as many as fit 80 columns
+SPEED_SLICES = list(SPEED_KEYS)[1:]
 
 
 def build_tables(report: dict[str, Any]) -> Iterator[Table]:
@@ -21,11 +22,11 @@ def build_tables(report: dict[str, Any]) -> Iterator[Table]:
         f"MAE, {report['scored_from']:%Y-%m-%d %H:%M} to {report['scored_to']:%Y-%m-%d %H:%M} UTC "
         "(slices: mean over horizons)",
         ["variant", *(f"{horizon} min" for horizon in HORIZONS_MIN)]
-        + [name.replace("_", "\n") for name in SLICES[1:]],  # so that 80 columns suffice
+        + [name.replace("_", "\n") for name in GENERAL_SLICES[1:]],  # so that 80 columns suffice
         [
             [variant]
             + [format_number(value) for value in slices["all"]]
-            + [format_number(np.mean(slices[name])) for name in SLICES[1:]]
+            + [format_number(np.mean(slices[name])) for name in GENERAL_SLICES[1:]]
             for variant, slices in report["variants"].items()
         ],
     )
@@ -47,15 +48,25 @@ def build_tables(report: dict[str, Any]) -> Iterator[Table]:
             "Labels inside the 80% interval, in percent per horizon",
             ["variant", *COVERAGE_KEYS],
             [
-                [variant, *(" / ".join(f"{100 * x:.1f}" for x in item) for item in shares.values())]
+                [variant, *(_format_percents(item) for item in shares.values())]
                 for variant, shares in report["coverage"].items()
             ],
         )
     if report["speed_mae"]:
         yield create_table(
-            "MAE of the speed forecast",
+            "MAE of the speed forecast (slices: mean over horizons)",
+            ["variant", *(f"{horizon} min" for horizon in HORIZONS_MIN), *SPEED_SLICES],
+            [
+                [variant, *map(format_number, slices["all"])]
+                + [format_number(np.mean(slices[name])) for name in SPEED_SLICES]
+                for variant, slices in report["speed_mae_by_slice"].items()
+            ],
+        )
+    if report["onset_ap"]:
+        yield create_table(
+            "Average precision of the congestion probability, where traffic flows freely",
             ["variant", *(f"{horizon} min" for horizon in HORIZONS_MIN)],
-            [[name, *map(format_number, mae)] for name, mae in report["speed_mae"].items()],
+            [[name, *map(format_number, item)] for name, item in report["onset_ap"].items()],
         )
     if "joint_vs_local" in report["gains"]:
         yield create_table(
@@ -105,6 +116,10 @@ def create_table(title: str, headers: list[str], rows: list[list[str]]) -> Table
 
 def format_number(value: float) -> str:
     return "n/a" if math.isnan(value) else f"{value:.{3 if value < 10 else 2}f}"
+
+
+def _format_percents(shares: list[float]) -> str:
+    return "n/a" if np.isnan(shares).all() else "/".join(f"{100 * x:.1f}" for x in shares)
 
 
 def format_gain(gain: Gain, separator: str = " ") -> str:

@@ -40,7 +40,7 @@ class Estimates(NamedTuple):
 class Adjusted(NamedTuple):
     estimates: Estimates
     detector_flags: dict[str, list[str]]
-    is_overridden: bool  # the whole site's values are not the model's
+    overridden: list[Quantity]  # of which the whole site's values are not the model's
 
 
 def adjust_forecasts(history: History, origin: int, model: Estimates, is_shared: bool) -> Adjusted:
@@ -78,8 +78,8 @@ def adjust_forecasts(history: History, origin: int, model: Estimates, is_shared:
         if speed is not None:
             speed = np.where(health.has_traffic, speed, np.float32(np.nan))
     estimates = Estimates(values, lower, upper, values if target == "speed" else speed)
-    is_overridden = target in health.disruptions and health.disruptions[target].is_site_wide
-    return Adjusted(estimates, history.get_detector_flags(origin, is_shared), is_overridden)
+    overridden = [name for name, item in health.disruptions.items() if item.is_site_wide]
+    return Adjusted(estimates, history.get_detector_flags(origin, is_shared), overridden)
 
 
 def _follow_readings(

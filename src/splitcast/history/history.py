@@ -20,6 +20,7 @@ from splitcast.region.readings import ReadingBlock
 
 SHIFT_FLAGS = ("implausible", "undecided", "disrupted")
 READING_FLAGS = ("stale", "stuck", "closed", *SHIFT_FLAGS)
+WINDOW_SAMPLE_COUNT = 499  # prime, so that the samples cover every time of day
 
 
 class History:
@@ -124,6 +125,17 @@ class History:
         Times are rounded down to a multiple of bin_s. NaN if under half of the bins are usable.
         """
         return self._readings.hour_means.read_rows(end_times // self.grid.bin_s - 1)
+
+    def sample_window(self, quantity: Quantity) -> Floats:
+        """Return [sample, D]: bin means at fixed times of the window, and the newest few.
+
+        The fixed times keep a statistic of them steady, and the newest start it at a new site.
+        """
+        grid, newest = self.grid, (self.latest_timestamp or 0) + self.grid.interval_s
+        window_s = self.parameters.history_days * DAY_S
+        phases = np.arange(WINDOW_SAMPLE_COUNT) * window_s // WINDOW_SAMPLE_COUNT
+        ages_s = np.append((newest - phases) % window_s, np.arange(4) * grid.bin_s)
+        return self.read_means(newest - ages_s // grid.interval_s * grid.interval_s, quantity)
 
     def get_labels(self, origins: Integers) -> Floats:
         """Return [len(origins), D, 3]: the value at each horizon, NaN if missing or suspect."""

@@ -14,7 +14,7 @@ from splitcast.model.config import ModelConfig
 from splitcast.model.correlations import get_detector_signals
 from splitcast.model.disclosure import Pooling
 from splitcast.model.features import RELATIVE_UNIT
-from splitcast.model.network import MemberInputs, learn_profiles, split_blocks
+from splitcast.model.network import MemberInputs, split_blocks
 from splitcast.model.samples import SampleReader
 from splitcast.model.split_network import SplitNetwork
 from splitcast.protocol.batch_schedule import (
@@ -22,8 +22,10 @@ from splitcast.protocol.batch_schedule import (
     get_batch_number,
     get_batch_origins,
     get_cycle_count,
+    get_quantity_index,
 )
 from splitcast.protocol.messages import BATCH_SIZE
+from splitcast.region.manifest import Quantity
 
 PREPARED_SAMPLE_COUNT = 800  # rows times detectors; more no longer fit the processor's cache
 OUTAGE_RANGE_S = (1200, 12 * HOUR_S)
@@ -31,6 +33,7 @@ OUTAGE_RANGE_S = (1200, 12 * HOUR_S)
 
 @dataclass(frozen=True, slots=True)
 class Batch:
+    quantity: Quantity
     origins: Integers  # [B]
     features: Floats  # [B, FEATURE_COUNT, D]
     pooling: Pooling
@@ -38,6 +41,8 @@ class Batch:
     targets: Floats  # [P, 1, 3, N]
     units: Floats  # [P, 1, 3, N] of a deviation; 0 without a label
     loss_scale: float  # which makes the loss about 1 for any unit and number of detectors
+    # For speed, [P, 3, N] twice: the label, and the weight of its cross entropy in the loss
+    congestion: list[Floats]
     has_labels: bool
     gradient_sources: Floats | None  # [P, 1, N]; None if every detector is one
     uses_neighbors: Booleans  # [1, B, 1]
@@ -77,14 +82,16 @@ class BatchCache:
         origins = np.concatenate([get_batch_origins(parameters, step, origin) for step in steps])
         first = get_batch_number(parameters, steps[0])
         numbers = range(first, first + len(steps))
-        self._batches.update(
-            zip(numbers, self._prepare_batches(reader, numbers, origins), strict=True)
-        )
+        quantities = self._network.list_quantities(reader)
+        quantity = quantities[get_quantity_index(parameters, steps[0], len(quantities))]
+        batches = self._prepare_batches(reader, quantity, numbers, origins)
+        self._batches.update(zip(numbers, batches, strict=True))
 
     def _prepare_batches(
-        self, reader: SampleReader, numbers: range, origins: Integers
+        self, reader: SampleReader, quantity: Quantity, numbers: range, origins: Integers
     ) -> list[Batch]:
-        site, config, means = self._network, self._config, reader.means
+        site, config = self._network, self._config
+        means, mean_counts = reader.get_levels(quantity).means, reader.get_mean_counts()
         block_count, block_size = site.layout.block_count, site.layout.block_size
         # Some rows simulate a late or stopped feed, which the neighbors see as they would live.
         rows = range(numbers.start * BATCH_SIZE, numbers.stop * BATCH_SIZE)
@@ -96,15 +103,21 @@ class BatchCache:
             (shortest_s * (longest_s / shortest_s) ** length).astype(np.int64),
             (fault > 1 - config.late_fraction) * (1 + (length > 0.5)) * reader.grid.bin_s,
         )
-        inputs = reader.read_training_inputs(origins, hidden_s)
+        inputs = reader.read_training_inputs(origins, quantity, hidden_s)
 
-        pooling = site.compute_pooling(inputs, means)
-        member_inputs = learn_profiles(site.pretrained, inputs, block_count)
+        pooling = site.compute_pooling(inputs, mean_counts)
+        member_inputs = site.run_trunk(inputs)
         targets, units = (
             split_blocks(item, block_count)[:, None]
             for item in (inputs.targets, inputs.has_label * inputs.unit)
         )
-        is_source = site.disclosure.select_gradient_sources(inputs, means)
+        label_weight = np.float32(config.congestion_weight / (len(means) * BATCH_SIZE * 3))
+        congestion = [
+            split_blocks(item, block_count)
+            for item in (inputs.is_congested.astype(np.float32), inputs.has_label * label_weight)
+            if quantity == "speed"
+        ]
+        is_source = site.disclosure.select_gradient_sources(inputs, mean_counts)
         sources = split_blocks(is_source[:, None], block_count)
         receivers, own = get_detector_signals(inputs, means)
         has_labels, is_restricted = (
@@ -118,6 +131,7 @@ class BatchCache:
             rows = slice(index * BATCH_SIZE, (index + 1) * BATCH_SIZE)
             columns = np.s_[..., rows.start * block_size : rows.stop * block_size]
             return Batch(
+                quantity=quantity,
                 origins=origins[rows],
                 features=inputs.features[rows],
                 pooling=Pooling(*(item[rows] for item in pooling)),
@@ -125,6 +139,7 @@ class BatchCache:
                 targets=targets[columns],
                 units=units[columns],
                 loss_scale=loss_scale,
+                congestion=[item[columns] for item in congestion],
                 has_labels=has_labels[index],
                 gradient_sources=sources[columns] if is_restricted[index] else None,
                 uses_neighbors=uses_neighbors[:, rows],

@@ -14,6 +14,9 @@ class ModelConfig:
     gradient_group_size: int = 6  # fewest labeled detectors that a returned gradient sums
     low_count: float = 5.0  # mean vehicles per interval below which a detector returns no gradient
     low_count_group_size: int = 12  # replaces group_size for groups with a mean below low_count
+    # The learned channels are rounded to this many levels of each sign. That hides the small
+    # variations of the readings, and costs no accuracy (journal/model-congestion.md).
+    level_count: int = 8
 
     # Optimizer
     learning_rate: float = 3e-4
@@ -27,10 +30,12 @@ class ModelConfig:
     max_feed_factor: float = 3.0  # with more history, it grows for a live feed up to this factor
     annealing_updates: float = 4000.0  # the learning rate falls once fewer than this remain
 
+    congestion_weight: float = 0.6  # of its cross entropy, beside the absolute error of speed
+
     # Simulated faults, as fractions of the training rows
     local_fraction: float = 0.2  # every neighbor is masked
     late_fraction: float = 0.07  # the newest own readings are hidden
-    outage_fraction: float = 0.1  # hours of own readings are hidden
+    outage_fraction: float = 0.2  # hours of own readings are hidden
 
     returned_gradient_limit: float = 0.1  # L2 norm per neighbor and batch
 
@@ -48,6 +53,8 @@ _RANGES: dict[str, tuple[float, float]] = {
     **dict.fromkeys(("full_budget_days", "annealing_updates"), (1, 1e6)),
     "average_interval": (1, math.inf),
     "learning_rate": (0, 0.1),
+    "congestion_weight": (0, 1000),
     "average_decay": (0, 1),
+    "level_count": (8, 1e9),
     "returned_gradient_limit": (1e-6, 1000),
 }

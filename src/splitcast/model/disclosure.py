@@ -1,8 +1,8 @@
 """Which detectors may contribute to the embeddings and gradients that leave the site.
 
 A count of a few vehicles has so few likely values that the mean of 3 detectors, or the sign of a
-forecast error, often gives it away. Such low-count detectors have stricter rules.
-journal/leakage.md has the measurements behind the thresholds.
+forecast error, often gives it away. Such low-count detectors have stricter rules, for their speeds
+too. journal/leakage.md has the measurements behind the thresholds.
 """
 
 from typing import NamedTuple
@@ -12,7 +12,8 @@ import numpy as np
 from splitcast.history.arrays import Floats
 from splitcast.model.config import ModelConfig
 from splitcast.model.features import Inputs
-from splitcast.region.manifest import Quantity
+
+UNKNOWN_COUNT = 1e9  # the mean count of a detector at a site without flows
 
 
 class Pooling(NamedTuple):
@@ -21,17 +22,16 @@ class Pooling(NamedTuple):
 
 
 class DisclosureRules:
-    def __init__(self, membership: Floats, target: Quantity, config: ModelConfig) -> None:
+    def __init__(self, membership: Floats, config: ModelConfig) -> None:
         """membership [D, G] is 1 where a detector belongs to a group."""
         self._membership = membership
         self._averaging = membership / membership.sum(axis=0)
-        self._low_count = config.low_count if target == "flow" else 0.0
         self._config = config
 
-    def compute_pooling(self, inputs: Inputs, means: Floats) -> Pooling:
+    def compute_pooling(self, inputs: Inputs, mean_counts: Floats) -> Pooling:
         """All low-count groups are merged, and each of them carries the mean of the union."""
         config, membership = self._config, self._membership
-        is_low = means @ self._averaging < self._low_count  # [G]
+        is_low = mean_counts @ self._averaging < config.low_count  # [G]
         if is_low.any():
             membership = np.where(is_low, membership @ is_low[:, None], membership)
         min_counts = np.where(is_low, config.low_count_group_size, config.group_size)
@@ -49,8 +49,9 @@ class DisclosureRules:
             (inputs.expectations * masks[:, 3:]) @ membership * factors[:, 3:],
         )
 
-    def select_gradient_sources(self, inputs: Inputs, means: Floats) -> Floats:
+    def select_gradient_sources(self, inputs: Inputs, mean_counts: Floats) -> Floats:
         """Return [B, D]: 1 where an error may enter the returned gradients."""
-        sources: Floats = (inputs.has_label.all(axis=1) & (means >= self._low_count)).astype("f4")
+        is_busy = mean_counts >= self._config.low_count
+        sources: Floats = (inputs.has_label.all(axis=1) & is_busy).astype(np.float32)
         sources *= sources.sum(axis=1, keepdims=True) >= self._config.gradient_group_size
         return sources

@@ -11,15 +11,16 @@ from itertools import accumulate
 import numpy as np
 
 from splitcast.history.arrays import Booleans, Floats
+from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.time_grid import LABEL_S, SATURDAY, SUNDAY
 from splitcast.model.window import (
     COLUMN_COUNT,
-    COVARIATES,
     FUTURE_HORIZONS,
     FUTURE_SHIFTS,
     LABEL_COLUMNS,
     NEAR_COUNT,
     PAST_COUNT,
+    Levels,
     Window,
 )
 
@@ -30,13 +31,15 @@ FEATURE_WIDTHS = {
     "extremes": 2,  # highest and lowest of the near deviations
     "roughness": 2,  # of the near deviations, and of the profile there
     "spread": 4,  # of the earlier days: in the near past and at each horizon
-    "speed": 6,
-    "occupancy": 6,
+    "covariates": 12,  # of the other two quantities
     "missing": 4,  # share of today's bins: the newest two, the near and the far past
     "coverage": 4,  # weight of the earlier days with readings: near past and each horizon
     "level": 4,
     "kind": 4,  # constant, is speed, is occupancy, bin length
+    "ratios": 5,  # to the 85th percentile: newest, recent, lowest; the profile now, its lowest
     "profile_shape": 11,
+    "future_ratios": 3,  # of the profile
+    "congested_days": 4,  # their share: now and at each horizon
     "calendar": 10,
 }
 FEATURES = {
@@ -100,6 +103,7 @@ _SHAPE_POOLING = np.vstack(
     ]
 )
 _EXPECTED_SHAPES = [4, 5, 8, 10]  # 30 and 60 minutes ahead; 6 bins ago; 2 to 5 hours ago
+_CONGESTION_COLUMNS = np.array([0, *LABEL_COLUMNS])
 _CURVATURE = np.diff(np.eye(NEAR_COUNT, dtype=np.float32), 2, axis=0) / NEAR_COUNT
 _HARMONICS = 2 * np.pi * np.arange(1, 4, dtype=np.float32)
 _FLAGGED_WEEKDAYS = np.array([0, SATURDAY - 1, SATURDAY, SUNDAY])
@@ -122,10 +126,12 @@ class Inputs:
     has_reading: Booleans  # [B, 3, D] varying ones in the near past; the newest bin; the next
     targets: Floats  # [B, 3, D] the labels as deviations, 0 if missing
     has_label: Booleans  # [B, 3, D]
+    is_congested: Booleans  # [B, 3, D] the label, if it is a speed
 
 
-def build_inputs(window: Window, means: Floats, block_count: int) -> Inputs:
-    """`means` [D] is each detector's positive long-term mean. Overwrites `window.days`."""
+def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
+    """Overwrites `window.days`."""
+    means, highs = levels
     row_count, _, detector_count = window.today.shape
     is_present = window.today >= 0
     today, valid = np.fmax(window.today, 0), is_present.astype(np.float32)
@@ -149,6 +155,11 @@ def build_inputs(window: Window, means: Floats, block_count: int) -> Inputs:
     deviations = (today - profile[:, :PAST_COUNT]) * valid / unit
     pooled = _TODAY_POOLING @ deviations / (valid_shares + 1e-4)
     near = deviations[:, :NEAR_COUNT]
+    slow_shares = 0.0
+    if window.quantity == "speed":
+        is_slow = days[:, _CONGESTION_COLUMNS] < CONGESTED_RATIO * highs
+        slow_days = weighting @ (is_slow * days_valid[:, _CONGESTION_COLUMNS])
+        slow_shares = slow_days[:, :, 0] / (coverage[:, _CONGESTION_COLUMNS] + 0.5)
     # A day's missing columns count as the profile's. From here on, only pooled columns are used.
     np.copyto(days, profile[:, :, None], where=days_valid == 0)
     day_deviations = _pool_days(_DAY_POOLING, days)
@@ -184,26 +195,30 @@ def build_inputs(window: Window, means: Floats, block_count: int) -> Inputs:
     curvature = _CURVATURE @ profile[:, :NEAR_COUNT]
     named["roughness"][:, 1:] = 3 * np.abs(curvature).sum(axis=1, keepdims=True) / unit
     named["spread"][:] = (weighting @ day_spreads)[:, :, 0] / (span_coverage + 1e-4)
-    for name in COVARIATES:
-        if name in window.covariates:
-            named[name][:] = _describe_covariate(window.covariates[name])
+    for part, values in zip(np.split(named["covariates"], 2, 1), window.covariates, strict=True):
+        if values is not None:
+            part[:] = _describe_covariate(values)
     named["missing"][:] = 1 - valid_shares[:, [3, 4, 15, 16]]
     named["coverage"][:] = 2.2 - np.log1p(np.minimum(span_coverage, FULL_COVERAGE))
     named["level"][:, :1] = np.log(level / means)
     named["level"][:, 1:2] = 2 * (recent / level - 1)
-    highest = profile.max(axis=1)
+    highest, lowest = profile.max(axis=1), profile.min(axis=1)
     named["level"][:, 2] = (highest - present_profile[:, 0]) / (4 * unit[:, 0])
     if counts is not None:
         named["level"][:, 3:] = np.log(counts + 1) / 2 - 2.5
     kind = 1, window.quantity == "speed", window.quantity == "occupancy"
     named["kind"][:] = np.array([*kind, np.log(window.grid.bin_s / LABEL_S)])[:, None]
-    changes = shapes[:, :-1] - present_profile
+    future, changes = shapes[:, :3], shapes[:, :-1] - present_profile
+    filled = np.where(is_present[:, :NEAR_COUNT], today[:, :NEAR_COUNT], recent)
+    past = [filled[:, :1], recent, filled.min(axis=1)[:, None], present_profile, lowest[:, None]]
+    ratios = np.minimum(np.concatenate([*past, future], 1) * (4 / highs) - 3.2, 2.5)
+    named["ratios"][:], named["future_ratios"][:] = ratios[:, :-3], ratios[:, -3:]
+    named["congested_days"][:] = 3 * np.sqrt(slow_shares)
     named["profile_shape"][:] = changes / unit
     angles = window.day_fractions[:, None] * _HARMONICS
     calendar = [np.sin(angles), np.cos(angles), window.weekdays[:, :1] == _FLAGGED_WEEKDAYS]
     named["calendar"][:] = np.hstack(calendar)[:, :, None]
 
-    future = shapes[:, :3]
     bases = np.empty((row_count, BASIS_COUNT, 3, detector_count), np.float32)
     bases[:, 0] = 1
     bases[:, 1] = pooled[:, :3]
@@ -218,7 +233,7 @@ def build_inputs(window: Window, means: Floats, block_count: int) -> Inputs:
     is_varying = np.fmax.reduce(near_readings, 1) > np.fmin.reduce(near_readings, 1)
     has_reading = np.concatenate([is_varying[:, None], is_present[:, :2]], 1)
     has_profile = span_coverage[:, [0, 2]].min(axis=1) >= MIN_SHARED_COVERAGE
-    has_profile &= highest > 1.001 * profile.min(axis=1)
+    has_profile &= highest > 1.001 * lowest
     return Inputs(
         features=compress_values(features),
         day_features=day_features,
@@ -233,6 +248,7 @@ def build_inputs(window: Window, means: Floats, block_count: int) -> Inputs:
         has_reading=has_reading,
         targets=(np.fmax(window.labels, 0) - future) / unit * has_label,
         has_label=has_label,
+        is_congested=window.labels < CONGESTED_RATIO * highs,
     )
 
 

@@ -1,4 +1,4 @@
-"""The gradients of the online member's absolute error: for its weights, and for the neighbors."""
+"""The gradients of the online member's loss: for its weights, and for the neighbors."""
 
 import numpy as np
 
@@ -9,7 +9,7 @@ from splitcast.model.batches import Batch
 from splitcast.model.network import LIVE_CHANNEL_COUNT, Attention, MemberInputs, Pairs, Slots
 from splitcast.model.parameters import Tensors
 from splitcast.model.replay import Replay, Trace
-from splitcast.model.split_network import pack_embeddings
+from splitcast.model.split_network import pack_live_channels
 
 # Attention does not depend on the batch, and costs as much as the rest. So this many updates share
 # one forward and one backward pass of it.
@@ -56,6 +56,7 @@ class OnlineMember:
             batch.units,
             np.array(batch.loss_scale, np.float32),
             *batch.member_inputs,
+            *batch.congestion,
         ]
         self._replay = self._replay or Replay(self._backpropagate_batch, inputs)
         errors, error_gradient, live_gradient = self._replay.run(inputs)
@@ -67,10 +68,8 @@ class OnlineMember:
                 self._gradients[name][:] = gradient
             self._attention = None
 
-        returned = np.zeros_like(embeddings.mT)
-        returned[:, :LIVE_CHANNEL_COUNT] = live_gradient.swapaxes(0, 1)
         mean_error = float(np.vdot(error_gradient, errors) / np.count_nonzero(batch.units))
-        return mean_error, pack_embeddings(returned)
+        return mean_error, pack_live_channels(live_gradient.swapaxes(0, 1))
 
     def _backpropagate_batch(
         self,
@@ -80,22 +79,31 @@ class OnlineMember:
         targets: Floats,
         units: Floats,
         loss_scale: Floats,
-        *member_inputs: Floats,
+        features: Floats,
+        bases: Floats,
+        baseline: Floats,
+        *congestion: Floats,
     ) -> list[Floats]:
         """Return the errors, their gradient and that of the live channels. It is replayed."""
         tape = Tape()
         weights = {x: tape.watch(trace.bind_array(y)) for x, y in self._other_weights.items()}
         own, slots, watched = map(tape.watch, (*map(trace.bind_array, self._scores), channels))
-        deviations, _ = network.forecast_values(
+        deviations, state = network.forecast_values(
             weights,
-            MemberInputs(*member_inputs),
+            MemberInputs(features, bases, baseline),
             Attention(own, slots, None),
             Slots(watched, sources) if channels.size else None,
         )
         errors = get_value(deviations) - targets
         error_gradient = np.copysign(units, errors)
+        seeds = [(deviations, error_gradient * loss_scale)]
+        if congestion:
+            labels, label_weights = congestion
+            logits = network.forecast_congestion(weights, state)
+            residuals = network.compute_probabilities(get_value(logits)) - labels
+            seeds.append((logits, residuals * label_weights))
         channel_gradient, *gradients = compute_gradients(
-            [(deviations, error_gradient * loss_scale)], [watched, own, slots, *weights.values()]
+            seeds, [watched, own, slots, *weights.values()]
         )
         for total, term in zip(self._score_gradients, gradients, strict=False):
             if term is not None:

@@ -10,7 +10,7 @@ import numpy as np
 
 from splitcast.errors import InputError
 from splitcast.history.arrays import Floats
-from splitcast.model.network import get_member_shapes, get_shared_shapes
+from splitcast.model.network import LAYER_COUNTS, get_shapes
 
 Tensors = dict[str, Floats]
 
@@ -41,14 +41,6 @@ def select_member(weights: Mapping[str, Floats], member: str) -> Tensors:
     return {name[len(prefix) :]: item for name, item in weights.items() if name.startswith(prefix)}
 
 
-def get_pretrained_shapes(widths: Mapping[str, int]) -> dict[str, tuple[int, ...]]:
-    return get_shared_shapes() | {
-        f"{member}.{name}": shape
-        for member in MEMBERS
-        for name, shape in get_member_shapes(widths[member], member == "frozen").items()
-    }
-
-
 @cache
 def load_pretrained_weights(source: str) -> Tensors:
     """`source` is one of SHIPPED_WEIGHTS, or a path. The caller must not change the result."""
@@ -56,7 +48,7 @@ def load_pretrained_weights(source: str) -> Tensors:
     path = Path(__file__).with_name("weights") / f"{source}.npz" if is_shipped else Path(source)
     try:
         weights: Tensors = {name: x.astype(np.float32) for name, x in np.load(path).items()}
-        expected = get_pretrained_shapes({x: len(weights[f"{x}.input"]) for x in MEMBERS})
+        expected = get_shapes({part: len(weights[f"{part}.input"]) for part in LAYER_COUNTS})
     except (OSError, ValueError, KeyError, AttributeError, BadZipFile) as error:
         raise InputError(
             f"model: weights {source!r} must be one of {SHIPPED_WEIGHTS} or a file written by"

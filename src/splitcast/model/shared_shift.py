@@ -8,6 +8,7 @@ import numpy as np
 
 from splitcast.history.arrays import Floats
 from splitcast.model.network import CHANNEL_COUNT, LIVE_CHANNEL_COUNT
+from splitcast.model.site_layout import SLOT_COUNT
 
 MIN_SENT_NORM = 0.3  # of the mean live channels; a normal day stays below it
 MIN_PROJECTION = 2 / 3  # of a neighbor's mean live channels on the site's own
@@ -15,10 +16,10 @@ MIN_NEIGHBOR_SHARE = 0.5  # of those that send live channels; one may have a wro
 
 
 def is_shift_shared(sent: Floats, received: Floats) -> bool:
-    """Both are [neighbor, EMBEDDING_SIZE], with zeros for a slot or neighbor that is absent."""
+    """Both are from `arrange_slots`, with zeros for a slot or neighbor that is absent."""
     if not sent.size:
         return False
-    slots = np.array([sent, received]).reshape(2, len(sent), -1, CHANNEL_COUNT)
+    slots = np.array([sent, received]).reshape(2, -1, SLOT_COUNT, CHANNEL_COUNT)
     live = slots[..., :LIVE_CHANNEL_COUNT]
     totals, counts = live.sum(axis=2), live.any(axis=3).sum(axis=2)
     own, is_live = totals[0].sum(axis=0) / max(counts[0].sum(), 1), counts[1] > 0

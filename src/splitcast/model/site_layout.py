@@ -18,10 +18,10 @@ from splitcast.model.road_graph import (
     partition_detectors,
     select_links,
 )
-from splitcast.protocol.messages import EMBEDDING_SIZE
+from splitcast.protocol.messages import EMBEDDING_SIZE, LIVE_ROW_COUNT
 from splitcast.region.manifest import Link, Manifest
 
-SLOT_COUNT = EMBEDDING_SIZE // CHANNEL_COUNT  # per neighbor
+SLOT_COUNT = (EMBEDDING_SIZE - LIVE_ROW_COUNT) // CHANNEL_COUNT  # per neighbor
 MAX_BLOCK_SIZE = 128
 
 Group = tuple[str, ...]

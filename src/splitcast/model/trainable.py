@@ -12,7 +12,7 @@ from splitcast.model.network import HEAD_COUNT
 from splitcast.model.parameters import ParameterLayout, Tensors
 from splitcast.model.split_network import SplitNetwork
 
-STATE_VERSION = 4
+STATE_VERSION = 5
 ATTENTION_RANK = 8
 KEY_SCALE = 0.5
 

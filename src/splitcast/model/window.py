@@ -5,7 +5,7 @@ the bins around each horizon. Everything in a window precedes its origin, except
 """
 
 from dataclasses import dataclass
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
@@ -29,7 +29,7 @@ TRAINING_LAGS = np.array([*range(1, 17), 20, 21, 22, 27, 28, 35, 42])
 WEEK_LAG = 7
 MIN_COPIED_VALUE = 10  # smaller counts repeat by chance
 
-COVARIATES: tuple[Quantity, ...] = ("speed", "occupancy")
+QUANTITIES: tuple[Quantity, ...] = ("flow", "speed", "occupancy")
 COVARIATE_COLUMNS = np.array([0, 1, 2, 4, 7, *LABEL_COLUMNS[1:]])
 COVARIATE_LAGS = np.array([0, 1, 2, 7, 14])  # in days
 
@@ -45,6 +45,13 @@ class ReadingSource(Protocol):
     def read_hour_means(self, end_times: Integers, quantity: Quantity) -> Floats: ...
 
 
+class Levels(NamedTuple):
+    """Positive long-term statistics [D] of one quantity."""
+
+    means: Floats
+    highs: Floats  # the 85th percentile; of speed, that is the free-flow speed
+
+
 @dataclass(frozen=True, slots=True)
 class Window:
     """Values are in the readings' unit, and NaN if they are missing."""
@@ -54,10 +61,16 @@ class Window:
     today: Floats  # [B, PAST_COUNT, D]
     labels: Floats  # [B, 3, D]
     days: Floats  # [B, COLUMN_COUNT, K, D]
-    covariates: dict[Quantity, Floats]  # [B, covariate column, covariate lag, D]
+    covariates: list[Floats | None]  # the other two quantities: [B, their column, their lag, D]
     lags: Integers  # [K] in days
     weekdays: Integers  # [B, 1 + K] of today and of each earlier day
     day_fractions: Floats  # [B] local time of day
+
+
+def get_column_offsets(grid: TimeGrid) -> Integers:
+    """Return [COLUMN_COUNT]: the seconds from the origin to the end of each column."""
+    future_s = grid.label_ends_s[FUTURE_HORIZONS] + FUTURE_SHIFTS * grid.bin_s
+    return np.concatenate([-np.arange(NEAR_COUNT) * grid.bin_s, -HOUR_AGES_S, future_s])
 
 
 def read_window(
@@ -69,13 +82,11 @@ def read_window(
 ) -> Window:
     """Read `quantity` at origins [B], without the last hidden_s [B]. `lags` starts 1, 2, ... 14."""
     grid = source.grid
-    future_s = grid.label_ends_s[FUTURE_HORIZONS] + FUTURE_SHIFTS * grid.bin_s
-    offsets_s = np.concatenate([-np.arange(NEAR_COUNT) * grid.bin_s, -HOUR_AGES_S, future_s])
     times = origins[:, None] - DAY_S * np.append(0, lags)  # [B, 1 + K]
     local_times = grid.convert_to_local(times.ravel()).reshape(times.shape)
     zone_offsets_s = local_times - times
     times += zone_offsets_s[:, :1] - zone_offsets_s  # the same local time across a clock change
-    end_times = times[:, None] + offsets_s[:, None]  # [B, column, 1 + K]
+    end_times = times[:, None] + get_column_offsets(grid)[:, None]  # [B, column, 1 + K]
     label_times = end_times[:, LABEL_COLUMNS, 0]
     end_times[:, :, 0] *= end_times[:, :, 0] <= (origins - hidden_s)[:, None]  # 0 is never stored
     today, days = (
@@ -94,11 +105,11 @@ def read_window(
         today=today[:, :PAST_COUNT],
         labels=labels,
         days=days,
-        covariates={
-            name: source.read_means(covariate_times, name)
-            for name in COVARIATES
-            if name != quantity and source.has_quantity(name)
-        },
+        covariates=[
+            source.read_means(covariate_times, name) if source.has_quantity(name) else None
+            for name in QUANTITIES
+            if name != quantity
+        ],
         lags=lags,
         weekdays=grid.get_weekdays(dates.ravel()).reshape(dates.shape),
         day_fractions=(local_times[:, 0] % DAY_S / DAY_S).astype(np.float32),

@@ -17,6 +17,7 @@ WINDOW_DAYS = (2, 7, 28, 28, 366, 366, 366, 366)
 # much faster, and has no updates to spare.
 CYCLE_LENGTH = 8  # batches
 LIVE_CYCLE_COUNT = 8
+SPEED_SET_PERIOD = 3  # one set in this many trains speed, at a site that has it beside the target
 
 
 def get_cycle_count(parameters: RegionParameters) -> int:
@@ -27,6 +28,12 @@ def get_batch_number(parameters: RegionParameters, batch_step: int) -> int:
     """Steps with the same number have the same samples, as long as the origin does not move."""
     cycle, position = divmod(batch_step, CYCLE_LENGTH)
     return cycle // get_cycle_count(parameters) * CYCLE_LENGTH + position
+
+
+def get_quantity_index(parameters: RegionParameters, batch_step: int, quantity_count: int) -> int:
+    """Return 0 if the batch trains the target, and 1 if it trains the speed beside it."""
+    set_number = get_batch_number(parameters, batch_step) // CYCLE_LENGTH
+    return int(quantity_count > 1 and set_number % SPEED_SET_PERIOD == 1)
 
 
 def get_batch_origins(

@@ -16,7 +16,8 @@ from splitcast.region.manifest import RegionParameters
 
 WIRE_VERSION = 3
 BATCH_SIZE = 2
-EMBEDDING_SIZE = 96
+LIVE_ROW_COUNT = 2  # the target, then speed; a sender without speeds omits the second
+EMBEDDING_SIZE = 96 + LIVE_ROW_COUNT  # the last values flag which of those quantities a row holds
 ROW_SIZE = EMBEDDING_SIZE + 2  # int8 values, then a bfloat16 scale
 PIPELINE_DEPTH = 2  # a training embedding with tag s belongs to batch s + PIPELINE_DEPTH
 MAX_STALENESS = 3  # steps
@@ -85,6 +86,7 @@ _HEADER = struct.Struct("<BBQQqqqQQ")
 _MESSAGE_HEADER = struct.Struct("<QQQ")
 _SERVING_FLAG = 1 << len(MessageKind)
 _DUPLICATE_FLAG = 2 * _SERVING_FLAG
+_SPEED_ROW_FLAG = 2 * _DUPLICATE_FLAG
 _PAYLOAD_SIZES = {
     MessageKind.LIVE_EMBEDDING: ROW_SIZE,
     MessageKind.GRADIENT: BATCH_SIZE * ROW_SIZE,
@@ -94,10 +96,21 @@ _PAYLOAD_SIZES = {
 HELLO_SIZE = _HELLO.size
 HEADER_SIZE = _HEADER.size
 MESSAGE_SIZES = {kind: _MESSAGE_HEADER.size + size for kind, size in _PAYLOAD_SIZES.items()}
-_FRAME_SIZES = [
-    HEADER_SIZE + sum(size for kind, size in MESSAGE_SIZES.items() if flags >> kind & 1)
-    for flags in range(2 * _DUPLICATE_FLAG)
+
+_LAYOUTS = [  # by flags: the kinds and sizes of the messages
+    [
+        (kind, size + ROW_SIZE * (flags >= _SPEED_ROW_FLAG and kind is MessageKind.LIVE_EMBEDDING))
+        for kind, size in MESSAGE_SIZES.items()
+        if flags >> kind & 1
+    ]
+    for flags in range(2 * _SPEED_ROW_FLAG)
 ]
+_FRAME_SIZES = [HEADER_SIZE + sum(size for _, size in layout) for layout in _LAYOUTS]
+
+
+def get_message_size(message: Message) -> int:
+    """It is that of MESSAGE_SIZES, and one row more for a live embedding with speeds."""
+    return _MESSAGE_HEADER.size + len(message.payload)
 
 
 def compute_edge_digest(parameters: RegionParameters) -> int:
@@ -138,6 +151,7 @@ def encode_frame(frame: Frame) -> bytes:
     parts = [b""] * len(_PAYLOAD_SIZES)
     for message in frame.messages:
         flags |= 1 << message.kind
+        flags |= _SPEED_ROW_FLAG * (len(message.payload) > _PAYLOAD_SIZES[message.kind])
         header = _MESSAGE_HEADER.pack(message.step, message.origin, message.incarnation)
         parts[message.kind] = header + message.payload
     return _HEADER.pack(
@@ -169,12 +183,11 @@ def decode_frames(data: bytes) -> tuple[list[Frame], bytes]:
             break
         offset += HEADER_SIZE
         messages = []
-        for kind, size in MESSAGE_SIZES.items():
-            if flags >> kind & 1:
-                step, origin, producer = _MESSAGE_HEADER.unpack_from(data, offset)
-                payload = data[offset + _MESSAGE_HEADER.size : offset + size]
-                messages.append(Message(kind, step, origin, producer, payload))
-                offset += size
+        for kind, size in _LAYOUTS[flags]:
+            step, origin, producer = _MESSAGE_HEADER.unpack_from(data, offset)
+            payload = data[offset + _MESSAGE_HEADER.size : offset + size]
+            messages.append(Message(kind, step, origin, producer, payload))
+            offset += size
         frames.append(
             Frame(
                 bool(flags & _SERVING_FLAG),

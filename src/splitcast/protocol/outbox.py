@@ -14,6 +14,7 @@ from splitcast.protocol.messages import (
     PIPELINE_DEPTH,
     Message,
     MessageKind,
+    get_message_size,
 )
 
 EMPTY_FRAME_COST = HEADER_SIZE + FRAME_OVERHEAD
@@ -48,7 +49,7 @@ def is_expired(message: Message, step: int) -> bool:
 
 
 def get_frame_cost(messages: list[Message]) -> int:
-    return EMPTY_FRAME_COST + sum(MESSAGE_SIZES[message.kind] for message in messages)
+    return EMPTY_FRAME_COST + sum(map(get_message_size, messages))
 
 
 class Outbox:
@@ -96,7 +97,8 @@ class Outbox:
                     message = None
                 if message is None and keys is training_keys:
                     continue
-                cost = MESSAGE_SIZES[kind] + (0 if neighbor_id in selected else EMPTY_FRAME_COST)
+                cost = MESSAGE_SIZES[kind] if message is None else get_message_size(message)
+                cost += 0 if neighbor_id in selected else EMPTY_FRAME_COST
                 if cost > byte_limit - reserve:
                     is_saturated = True
                     break

@@ -39,8 +39,8 @@ def dequantize_rows(rows: NDArray[np.int8]) -> NDArray[np.float32]:
 
 
 def dequantize_payloads(payloads: list[bytes | None], row_count: int) -> NDArray[np.float32]:
-    """Return [len(payloads), row_count, EMBEDDING_SIZE] values, with zeros for `None`."""
-    data = b"".join([payload or bytes(row_count * ROW_SIZE) for payload in payloads])
+    """Return [len(payloads), row_count, EMBEDDING_SIZE] values, with zeros for missing rows."""
+    data = b"".join([(payload or b"").ljust(row_count * ROW_SIZE, b"\0") for payload in payloads])
     return dequantize_rows(np.frombuffer(data, np.int8).reshape(-1, row_count, ROW_SIZE))
 
 

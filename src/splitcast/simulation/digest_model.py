@@ -41,7 +41,7 @@ class DigestForecaster(Forecaster):
 
     def encode_live(self, history: History, origin: int) -> LiveEncoding:
         values = _derive_values(self._digest + origin, len(self._site.neighbors), 1)
-        return cast(LiveEncoding, _Encoding(values[:, 0]))
+        return cast(LiveEncoding, _Encoding(values))
 
     def predict(
         self, encoding: LiveEncoding, neighbor_embeddings: Floats, neighbor_mask: Booleans

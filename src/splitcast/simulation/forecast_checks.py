@@ -43,7 +43,7 @@ class ForecastChecker:
         self._require(is_saved, "P5", f"served other weights than those of step {forecast.step}")
         neighbor_ids = self._steps.neighbor_ids
         used = {
-            neighbor_id: prediction.neighbor_embeddings[index : index + 1]
+            neighbor_id: prediction.neighbor_embeddings[index]
             for index, neighbor_id in enumerate(neighbor_ids)
             if prediction.neighbor_mask[index]
         }

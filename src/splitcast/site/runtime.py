@@ -7,9 +7,6 @@ import time
 from collections.abc import Callable
 from typing import Protocol
 
-import numpy as np
-from numpy.typing import NDArray
-
 from splitcast.archive.recorder import ForecastRecorder
 from splitcast.engine.checkpoint import PendingStep, SavedState
 from splitcast.engine.engine import Engine, EngineOptions
@@ -152,18 +149,18 @@ class SiteRuntime:
                 logger.info("serving forecasts", extra={"step": engine.checkpoint.step})
         self.record_forecast(
             lambda: engine.publisher.get_forecast(*read_instant()),
-            engine.publisher.predict_fallback,
+            engine.publisher.get_fallback_forecast,
         )
 
     def record_forecast(
         self,
         get_forecast: Callable[[], Forecast | None],
-        predict_fallback: Callable[[], NDArray[np.float32]],
+        get_fallback: Callable[[], Forecast],
     ) -> None:
         parameters = self.engine.parameters
         is_due = parameters.replay or time.time() / parameters.interval_s % 1 >= self._scoring_phase
         if (is_due or not self.recorder.has_recorded) and (forecast := get_forecast()):
-            self.recorder.record_forecast(forecast, self.loader.history, predict_fallback)
+            self.recorder.record_forecast(forecast, self.loader.history, get_fallback)
 
     def get_status(self) -> SiteStatus:
         status, network = build_status(self.engine, read_instant()), self.network

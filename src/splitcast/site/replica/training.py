@@ -158,5 +158,5 @@ class Training(RoleListener):
             return forecast
 
         runtime.record_forecast(
-            fetch_forecast, lambda: fallback_decoder.get_forecast(publication, True).values
+            fetch_forecast, lambda: fallback_decoder.get_forecast(publication, True)
         )

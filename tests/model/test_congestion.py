@@ -1,0 +1,62 @@
+"""Speed and congestion beside flow. A queue reaches site b 15 minutes before site a."""
+
+import numpy as np
+import pytest
+from numpy.testing import assert_array_equal
+
+from splitcast.model.config import ModelConfig
+from tests.model.support import DAY_S, NOON, LockstepRegion, add_speeds, generate_speeds
+
+CONFIG = ModelConfig(annealing_updates=100, average_interval=16, learning_rate=1e-3)
+SITES = {"a": 9, "b": 9, "c": 6}  # c has no speeds
+SPEEDS = {"a": generate_speeds(9, 9), "b": generate_speeds(9, 9, lead_rows=3, seed=1)}
+
+
+@pytest.fixture(scope="module")
+def region():
+    region = LockstepRegion(SITES, CONFIG)
+    for site_id, speeds in SPEEDS.items():
+        add_speeds(region.histories[site_id], NOON, speeds[: 7 * 288])
+    region.train_steps(1500)
+    for site_id, speeds in SPEEDS.items():
+        add_speeds(region.histories[site_id], NOON + 2 * DAY_S, speeds[7 * 288 :])
+    return region
+
+
+def get_mean_probability(region, is_selected, use_neighbors):
+    """Return site a's mean 15-minute probability at the unseen origins after the selected rows."""
+    rows = np.flatnonzero(is_selected[7 * 288 :])[:20] + 1
+    predictions = [region.get_prediction("a", NOON + 300 * row, use_neighbors) for row in rows]
+    return np.mean([prediction.congestion[:3, 0] for prediction in predictions])
+
+
+def test_queue_at_a_neighbor_raises_the_probability_before_it_arrives(region):
+    is_flowing, is_approaching = SPEEDS["a"][:, 0] > 80, SPEEDS["b"][:, 0] < 60
+    assert get_mean_probability(region, is_flowing & is_approaching, True) > 0.4
+    assert get_mean_probability(region, is_flowing & is_approaching, False) < 0.1
+    assert get_mean_probability(region, is_flowing & ~is_approaching, True) < 0.05
+
+
+def test_sites_with_and_without_speeds_train_together_only_on_flow(region):
+    for step, quantity in ((0, "flow"), (8, "speed")):
+        has_gradient = np.zeros(2, bool)
+        for offset in range(8):
+            batches = {x: region.encode_batch(x, 2400 + step + offset) for x in SITES}
+            assert [x.samples.quantity for x in batches.values()] == [quantity, quantity, "flow"]
+            received = region.route_messages({x: y.embeddings for x, y in batches.items()}, "a")
+            result = region.models["a"].train_batch(
+                batches["a"], received, np.ones((2, 2), bool), []
+            )
+            has_gradient |= result.gradients.any(axis=(1, 2))
+        assert has_gradient.tolist() == [True, quantity == "flow"]
+    assert region.get_prediction("c").congestion is None
+
+
+def test_only_a_site_with_speeds_saves_their_weights_and_it_restores_them(region):
+    states = {site_id: model.get_state() for site_id, model in region.models.items()}
+    assert "speed.weights" in states["a"] and "speed.weights" not in states["c"]
+    restored = LockstepRegion(SITES, CONFIG)
+    restored.histories = region.histories
+    for site_id, state in states.items():
+        restored.models[site_id].load_state(state)
+    assert_array_equal(*(x.get_prediction("a").congestion for x in (restored, region)))
