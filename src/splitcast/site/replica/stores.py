@@ -27,7 +27,7 @@ from splitcast.replication.applier import (
 )
 from splitcast.replication.log import StoreMark
 from splitcast.replication.messages import Entry, Step
-from splitcast.site.loss_monitor import dismiss_loss
+from splitcast.site.loss_monitor import record_merge
 from splitcast.site.replica.commands import (
     COMMAND_DECODER,
     Barrier,
@@ -131,7 +131,7 @@ class StoreAccess:
                 case Barrier(command_id):
                     results[command_id] = b""
                 case ConfirmMerge(command_id, step_time):
-                    dismiss_loss(self._state_directory, step_time)
+                    record_merge(self._state_directory, step_time)
                     self._on_changed()
                     results[command_id] = b""
         self._applied_index = first_index + len(entries) - 1
