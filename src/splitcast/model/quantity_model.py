@@ -8,15 +8,14 @@ import numpy as np
 from splitcast.errors import StorageError
 from splitcast.history.arrays import Floats
 from splitcast.history.history import History
-from splitcast.model import network
-from splitcast.model.autodiff import Tape, compute_gradients, get_value
 from splitcast.model.batches import Batch
 from splitcast.model.blend import Blend
 from splitcast.model.config import ModelConfig
 from splitcast.model.correlations import CorrelationMeter, build_pairs
+from splitcast.model.online_encoder import OnlineEncoder
 from splitcast.model.online_member import OnlineMember
 from splitcast.model.optimizer import Optimizer
-from splitcast.model.parameters import Tensors, select_member
+from splitcast.model.parameters import select_member
 from splitcast.model.quantity_forecaster import QuantityForecaster
 from splitcast.model.split_network import SplitNetwork, unpack_live_channels
 from splitcast.model.trainable import STATE_VERSION, Description, TrainableWeights
@@ -34,8 +33,6 @@ class EncodedBatch:
     embeddings: Floats  # [neighbor, B, EMBEDDING_SIZE]
     samples: Batch
     is_first_use: bool
-    live_channels: Floats  # on the tape of their computation
-    encoder_weights: Tensors  # as watched by that tape
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -69,7 +66,7 @@ class QuantityModel:
         weights, self._gradients = map(
             trainable.layout.create_views, (self._optimizer.weights, self._gradient)
         )
-        self._encoder_weights = {x: weights[x] for x in weights if x.startswith("encoder.")}
+        self._encoder = OnlineEncoder(weights, self._gradients)
         self._member = OnlineMember(
             select_member(weights, "online"),
             select_member(self._gradients, "online"),
@@ -82,11 +79,9 @@ class QuantityModel:
         return self._optimizer.update_count > 0
 
     def encode_batch(self, samples: Batch, is_first_use: bool) -> EncodedBatch:
-        weights = Tape().watch_tensors(self._encoder_weights)
-        live = network.encode_groups(weights, samples.features, samples.pooling.live_weights)
-        expectations = samples.pooling.expectations
-        embeddings = self._network.pack_embeddings(get_value(live), expectations, self.quantity)
-        return EncodedBatch(embeddings, samples, is_first_use, live, weights)
+        live, expectations = self._encoder.encode_channels(samples), samples.pooling.expectations
+        embeddings = self._network.pack_embeddings(live, expectations, self.quantity)
+        return EncodedBatch(embeddings, samples, is_first_use)
 
     def train_batch(
         self,
@@ -184,12 +179,8 @@ class QuantityModel:
                 gradient = gradient.clip(-limit, limit)  # so that the squares cannot overflow
                 norms = np.sqrt((gradient * gradient).sum(axis=(1, 2), keepdims=True))
                 gradient *= limit / np.maximum(norms, limit)
-            weights, has_gradient = stashed.encoder_weights, True
-            results = compute_gradients(
-                [(stashed.live_channels, unpack_live_channels(gradient))], [*weights.values()]
-            )
-            for name, result in zip(weights, results, strict=True):
-                self._gradients[name] += result
+            self._encoder.add_gradients(stashed.samples, unpack_live_channels(gradient))
+            has_gradient = True
         return has_gradient
 
     def _reset_serving_state(self) -> None:
