@@ -5,7 +5,7 @@ arrays as its predecessor.
 """
 
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
@@ -145,17 +145,9 @@ class ForecastPublisher:
         if cached is None or cached[0] is not publication:
             no_payloads: list[bytes | None] = [None] * len(self._site.neighbors)
             prediction = self._predict(publication.inputs._replace(payloads=no_payloads))
-            fallback = replace(
-                publication.forecast,
-                mode="local_only",
-                neighbor_steps={},
-                missing_neighbors=self._site.neighbors,
-                values=prediction.values,
-                detector_flags=prediction.detector_flags,
-                lower=prediction.lower,
-                upper=prediction.upper,
-                speed=prediction.speed,
-                congestion=prediction.congestion,
+            joint = publication.forecast
+            fallback = self._create_forecast(
+                joint.step, {}, joint.origin, joint.latest_reading, joint.typical, prediction
             )
             cached = self._fallback = publication, fallback
         return cached[1]
@@ -174,19 +166,39 @@ class ForecastPublisher:
             for neighbor_id, message in zip(neighbor_ids, snapshot.live_messages, strict=True)
             if message is not None and self.is_usable(message, snapshot.step, clock_step, origin)
         }
-        missing = tuple(name for name in neighbor_ids if name not in neighbor_steps)
-        if missing and self.is_strict:
-            neighbor_steps, missing = {}, neighbor_ids
-        mode: Mode = "local_only" if not neighbor_steps else "partial" if missing else "joint"
+        if self.is_strict and len(neighbor_steps) < len(neighbor_ids):
+            neighbor_steps = {}
         payloads = [
             message.payload if message and name in neighbor_steps else None
             for name, message in zip(neighbor_ids, snapshot.live_messages, strict=True)
         ]
         inputs = ModelInputs(snapshot.forecaster, encoding, payloads)
         prediction = self._predict(inputs)
-        forecast = Forecast(
+        forecast = self._create_forecast(
+            snapshot.step, neighbor_steps, origin, latest_reading, typical, prediction
+        )
+        expiry_step = (
+            min(neighbor_steps.values(), default=math.inf) + MAX_STALENESS + 1 - EXPIRY_MARGIN
+        )
+        expiry_region_time = expiry_step * self._clock.step_period_s
+        return Publication(
+            snapshot, inputs, prediction, forecast, history_version, expiry_region_time
+        )
+
+    def _create_forecast(
+        self,
+        step: int,
+        neighbor_steps: dict[str, int],
+        origin: int,
+        latest_reading: int | None,
+        typical: NDArray[np.float32] | None,
+        prediction: Prediction,
+    ) -> Forecast:
+        missing = tuple([name for name in self._site.neighbors if name not in neighbor_steps])
+        mode: Mode = "local_only" if not neighbor_steps else "partial" if missing else "joint"
+        return Forecast(
             site_id=self._site_id,
-            step=snapshot.step,
+            step=step,
             mode=mode,
             neighbor_steps=neighbor_steps,
             missing_neighbors=missing,
@@ -202,13 +214,6 @@ class ForecastPublisher:
             upper=prediction.upper,
             speed=prediction.speed,
             congestion=prediction.congestion,
-        )
-        expiry_step = (
-            min(neighbor_steps.values(), default=math.inf) + MAX_STALENESS + 1 - EXPIRY_MARGIN
-        )
-        expiry_region_time = expiry_step * self._clock.step_period_s
-        return Publication(
-            snapshot, inputs, prediction, forecast, history_version, expiry_region_time
         )
 
     def _select_origin(self, history_version: int, wall: float) -> int:
