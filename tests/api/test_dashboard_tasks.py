@@ -3,6 +3,7 @@
 import asyncio
 import csv
 import re
+from dataclasses import replace
 from datetime import UTC, datetime
 
 import numpy as np
@@ -243,3 +244,18 @@ def test_gain_periods_cover_7_and_30_days(api, page):
         expected = [str(scored_count), f"{mean:.1f}", "20.0", f"+{100 - 5 * mean:.2f}%"]
         expect(rows.nth(index).locator("td")).to_contain_text(expected)
     expect(page.locator("#gain-cost")).to_contain_text("at most 50 KB/s")
+
+
+def test_risk_of_congestion_ranks_first_and_fits_a_phone(api, page):
+    url = prepare_site(api)
+    risks = np.float32([[0.3, 0.1, 0.1], [0.02, 0.02, 0.02], [0.7, 0.15, np.nan]])
+    api.backend.forecast = replace(api.backend.forecast, congestion=risks)
+    page.set_viewport_size({"width": 360, "height": 740})
+    page.goto(f"{url}#token={READ_TOKEN}")
+    cells = page.locator("#detectors .risk")
+    expect(cells).to_have_text(["70%", "30%", "2%"])
+    expect(page.locator("#headline")).to_contain_text("1 likely congested, 1 well below typical")
+    expect(page.locator("#map .detector[data-level=congested]")).to_have_count(1)
+    expect(cells.first).to_be_in_viewport(ratio=1)
+    page.get_by_label("30 min").check()  # small risks rank below the unusual flow of b
+    expect(cells).to_have_text(["2%", "15%", "10%"])

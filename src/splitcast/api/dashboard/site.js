@@ -167,7 +167,7 @@ async function refreshPage() {
   renderProblems(view);
   if (!status.serving) throw new Error("The site is restarting and has no forecasts yet.");
   refreshActuals();
-  view.forecast = await requestJson("v1/forecast?include=typical,interval,speed");
+  view.forecast = await requestJson("v1/forecast?include=typical,interval,speed,congestion");
   renderForecast();
   return view.origin > 0 ? view.formatter.formatFullTime(view.origin) : "";
 }
