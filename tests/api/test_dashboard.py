@@ -143,10 +143,13 @@ def test_names_and_messages_stay_text_until_the_token_is_revoked(api, page):
     status.neighbors = {MARKUP: status.neighbors["s2"]}
     page.goto(f"{url}#token={OPERATOR_TOKEN}")
     expect(page.locator("#detectors")).to_contain_text(MARKUP)  # the forecast reorders the map
+    marker = page.locator("#map .detector").nth(1)  # the unusual detector is drawn last
+    marker.hover()  # a click scrolls to the chart, which ends the hover
+    expect(page.locator(".leaflet-tooltip")).to_contain_text(MARKUP)
     with page.expect_response(re.compile("archive.*%22")) as response:
-        page.locator("#map .detector").nth(1).click()  # the unusual detector is drawn last
+        marker.click()
     assert list(response.value.json()["entries"][0]["forecasts"]) == [detector_id]
-    for selector in ("#detector-name", "#problems", "#detectors", "#neighbors", ".leaflet-tooltip"):
+    for selector in ("#detector-name", "#problems", "#detectors", "#neighbors"):
         expect(page.locator(selector)).to_contain_text(MARKUP)
     page.reload()
     expect(page.locator("#detector-name")).to_have_text(MARKUP)
