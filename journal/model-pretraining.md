@@ -97,7 +97,7 @@ short pretraining the site's error rose 4-7% above its fallback's; **with the sh
 12.3 to 29.1.** Longer pretraining had learned that a level shared by all neighbors is more reliable
 than a detector's own noisy reading, and only 1% of its senders were corrupt, all to saturated values.
 
-Pretraining with scaled senders would be the better fix, and remains to be done. For now a forecast drops
+Pretraining with scaled senders is the better fix, and replaced the following (model-congestion.md). A forecast dropped
 a neighbor whose median slot is far from the site's own mean. `experiments/neighbor_disagreement.py`,
 error relative to the fallback in percent over six networks and layouts, without updates, when only the
 live channels were dropped:
