@@ -5,7 +5,7 @@
 A finished run is saved in RESULTS and not repeated; after a change of the model, delete all but
 the files of the trees and of release 0.4.0. Cells are gains in percent [95% interval] (seeds), the
 MAE over horizons and seeds, the coverage in percent per horizon, or the 15-minute onsets' average
-precision and calibration error in points.
+precision and the worst seed's calibration error in points.
 """
 
 import os

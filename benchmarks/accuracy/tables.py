@@ -76,8 +76,9 @@ def describe_mean(totals, variant, key):
         return ""
     total = sum_seeds(totals, variant, key, seeds)
     if key == ONSET_KEY:
-        precision, error = compute_average_precision(total)[0], compute_calibration_error(total)[0]
-        return f"{precision:.3f}, {100 * error:.1f}"
+        # Seeds forecast the same labels, so their sum would overstate the size of a band.
+        error = max(compute_calibration_error(totals[variant][seed][key])[0] for seed in seeds)
+        return f"{compute_average_precision(total)[0]:.3f}, {100 * error:.1f}"
     means = total.compute_mae()
     if key in COVERAGE_KEYS.values():
         return " / ".join(f"{100 * share:.1f}" for share in means)
