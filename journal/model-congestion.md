@@ -44,12 +44,15 @@ changes. So the added capacity is a trunk that reads only the site's own reading
 cached per interval and per training batch, and both members read it. The frozen member lost a layer. The trunk's own
 gain was not separated from that of the data and the steps.
 
-`benchmarks/model_step.py`, warm caches, three runs side by side, ms per step:
+`benchmarks/model_step.py`, three runs side by side, ms per step; the first two rows have warm caches:
 
 | | Before | After |
 |---|---|---|
 | Flows only | 1.08, 1.22, 1.25 | 1.26, 1.36, 1.51 |
-| With speeds | 1.19, 1.32, 1.39 | 1.51, 1.54, 1.62 |
+| With speeds, then half of the batches | 1.19, 1.32, 1.39 | 1.51, 1.54, 1.62 |
+| Final code, `--cold`: flows only | 1.26, 1.43, 1.61 | 1.31, 1.48, 1.61 |
+| ... with speeds | 1.25, 1.32, 1.34 | 1.27, 1.46, 1.75 |
+| Retained memory, MB: flows only / with speeds | 29.0 / 37.2 | 30.6 / 40.1 |
 
 The update itself is unchanged. The trunk adds 6 ms to each set of 8 batches, which is bound by arithmetic. Twice the
 `LIVE_CYCLE_COUNT` would cancel it, but would also double the time that a new or upgraded site needs to train.
@@ -124,6 +127,25 @@ The new encoder let the known-encoder attack on METR-LA reach 2.459, which is 3.
 Forecasts need the large deviations, and the attack also uses the small ones. The levels are offset from zero, which still means
 "withheld". The report now gives the attacker the speed embeddings too. It attacks the target only, so a flow site's speeds
 are covered by the run with `--target speed`.
+
+With the final code, the worst of 13 cases and 3 attacks on PEMS04 has an MAE 2.5% below 0.4.0's, and 7.6% more exact estimates.
+On METR-LA's whole site those figures are 2.2% and 1.3%.
+
+## Against 0.4.0 on the last span
+
+Three seeds of both; one for contiguous ownership and new members. Gains are in percent.
+
+| | PEMS04 | PEMS08 | METR-LA | LUZERN | AMSTERDAM | Target |
+|---|---|---|---|---|---|---|
+| MAE of the target | 0.30 | 0.21 | 0.40 | -0.05 | 1.04 | 1, and 2 on speeds |
+| ... contiguous | 0.30 | 0.31 | 0.59 | 0.12 | 0.80 | |
+| ... in an outage | 0.95 | 1.52 | 1.64 | 0.37 | 1.37 | |
+| ... of a new member | 3.5 | 3.2 | 2.8 | 5.0 | 4.4 | |
+| Speed beside flow: all / congested / outage | 5.4 / 7.6 / 9.8 | 6.4 / 5.3 / 4.6 | | | 5.2 / 7.9 / 15.8 | 3 / 5 / 7 |
+| Interval score when congested | 0.4 | 0.8 | -0.5 | | 8.6 | 0 |
+| `joint` over `no_gradient`: all / outage | | 0.0 / -0.4 | 0.07 / 0.7 | | 0.16 / 0.2 | 0.4 / 1 |
+
+With AMSTERDAM's flow as the target (one seed), its MAE is 0.15% lower and its interval score 1.2% higher.
 
 ## The upgrade
 
