@@ -9,7 +9,8 @@ them recompute, and a gradient needs steps of both ends. [pacing.md](pacing.md) 
 `simulation/overload` runs production engines on a round-robin processor with Linux's 3 ms slice, from which serving's
 share is subtracted. Its costs come from [step-cost.md](step-cost.md). The feed posts to every site within 2 s of each
 minute, at 17 ms per site with the features. `experiments/overload_controllers.py` runs 40 sites for one minute, with the
-cores scaled to match 400. It is deterministic, so each cell is one run.
+cores scaled to match 400. It is deterministic, so each cell is one run. The table predates the rule for prompt starts,
+which moved the shipped row by at most 1 point down to 4 cores.
 
 Each cell has, in percent: the slowest site's updates; neighbors used; gradients applied per update and neighbor; and
 then the forecasts per site and minute. Serving takes 1.9 cores.
@@ -36,6 +37,7 @@ then the forecasts per site and minute. Serving takes 1.9 cores.
   third. 3 is also coprime to the cycle of 8 batches, so a shedding site still sees every sample.
 - **The start's lateness limits the current step, and the save's sets the share.** A share takes two steps to act, and lateness
   rises steeply near saturation, so every controller on the save alone oscillated.
+- **A step that starts promptly counts a third.** Otherwise an idle site with 5,000 detectors, or with a commit of 160 ms, shed for good.
 - **A reserve outlasts bursts.** On a live region, lateness was back at 0.01 periods 2 s after the posts, while the share needed 3 s more.
 - **An overrun site computes no joint forecast.** It would expire unpublished, and these forecasts took up to 0.8 cores of a backlog.
 - **An expired forecast becomes the fallback,** without a recomputation. An input that would expire before the next step gets one

@@ -1,5 +1,7 @@
 # Keeping a CPU backlog out of the run queue
 
+Release 0.5.0 replaced this design: see [overload-control.md](overload-control.md).
+
 ## Problem
 
 400 sites used 6.5 of 8 cores, yet p99 was 25 to 556 ms. At the start of each minute every origin

@@ -41,3 +41,23 @@ With the pretrained model, whose changing weights are larger, three more runs:
 | 0.64, 0.99 | 5.29, 5.70 | 4.4, 6.8 | 139, 245 |
 | 0.68, 1.04 | 5.33, 5.84 | 4.7, 7.5 | 145, 280 |
 | 0.68, 1.02 | 5.21, 5.48 | 4.0, 7.2 | 149, 317 |
+
+## Version 2: appended entries with deltas
+A step without an update must write little, but a cumulative slot always held the weights. Entries are now appended, each on new pages,
+and hold only what their step changed. Such a step writes one page. The file grows to 4 MB by its first entries, because filling it at
+once would make 400 new sites write 1.6 GB together.
+
+The target was half of the disk writes with bit-identical weights. Between two updates of a new site, the 32,366 bit patterns differ by 11.8
+bits on average, and the second difference by 9.7. Sizes in KB of 129, and times in µs with all caches evicted:
+
+| Coding | KB | µs |
+|---|---|---|
+| First difference: 16 bits, and a bitmap of exceptions | 79 | not comparable |
+| First difference, by byte, zstd | 64 | not comparable |
+| **Second difference, by byte, zstd** | 52 | 375 |
+| The same, with a bitmap for the upper two bytes | 56 | 380 |
+| Second difference: 12 bits and exceptions, without zstd | 60 | 310 |
+
+We expected the entropy coder to dominate the time, but cold NumPy calls do, so the smallest was taken. A live site writes 70 to 75 KB per
+step instead of 153, for 0.3 to 0.4 ms of CPU time, and a restart decodes up to 80 deltas. Quantizing the update itself to 8 bits would need
+33 KB and less time. It changes the training, and was not tried.

@@ -32,7 +32,7 @@ class Never(UpdateShedder):
 
 class WithoutStart(UpdateShedder):
     def record_start(self, lateness):
-        pass
+        self._start_lateness = np.inf
 
 
 class Proportional(WithoutStart):

@@ -1,3 +1,5 @@
+import pytest
+
 from splitcast.engine.shedding import RANK_COUNT, UpdateShedder
 from splitcast.protocol.messages import MAX_STALENESS, MessageKind
 from tests.support.engine import FIRST
@@ -72,3 +74,14 @@ def test_short_burst_sheds_only_the_steps_that_start_late(driver):
     shed_count = driver.engine.checkpoint.shed_count
     driver.run_steps(RANK_COUNT)
     assert driver.engine.checkpoint.shed_count == shed_count > 0
+
+
+@pytest.mark.parametrize(("duration_s", "is_shed"), [(0.2, False), (0.43, False), (0.49, True)])
+def test_slow_step_that_starts_promptly_is_shed_only_if_it_fills_the_period(
+    driver, duration_s, is_shed
+):
+    for _ in range(150):
+        assert driver.begin_step()
+        driver.advance_time(duration_s)
+        driver.engine.confirm_step(driver.now)
+    assert (driver.engine.checkpoint.shed_count > 0) == is_shed

@@ -66,10 +66,17 @@ def test_flags_become_problems_of_bounded_length():
 
 
 @pytest.mark.parametrize(
-    ("update_rate", "disk_share", "expected"),
-    [(0.36, 0.9, ["slow_disk"]), (0.36, 0.01, ["training_slow"]), (1.9, 0.5, [])],
+    ("update_rate", "shed_count", "disk_share", "expected"),
+    [
+        (0.36, 0, 0.9, ["slow_disk"]),
+        (0.1, 20, 0.9, ["slow_disk"]),
+        (0.36, 0, 0.01, ["training_slow"]),
+        (1.9, 0, 0.5, []),
+    ],
 )
-def test_slow_training_names_its_cause(tmp_path, monkeypatch, update_rate, disk_share, expected):
+def test_slow_training_names_its_cause(
+    tmp_path, monkeypatch, update_rate, shed_count, disk_share, expected
+):
     with ExitStack() as stack:
         runtime = open_runtime(stack, create_configurations(tmp_path)[0])
         checkpoints, engine = runtime._checkpoints, runtime.engine
@@ -78,7 +85,9 @@ def test_slow_training_names_its_cause(tmp_path, monkeypatch, update_rate, disk_
         monitor.observe_site()
         monkeypatch.setattr(time, "monotonic", partial(float, time.monotonic() + 50))
         monkeypatch.setattr(checkpoints, "get_commit_time_s", lambda: 50 * disk_share)
-        engine.checkpoint = replace(engine.checkpoint, update_count=int(50 * update_rate))
+        engine.checkpoint = replace(
+            engine.checkpoint, update_count=int(50 * update_rate), shed_count=shed_count
+        )
         monitor.extend_status(status := runtime.get_status())
     assert [item.code for item in status.problem_details if "slow" in item.code] == expected
 

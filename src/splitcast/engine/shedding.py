@@ -16,6 +16,10 @@ RANK_COUNT = BATCH_STRIDE * BASE_COUNT
 # Lateness counts from the time at which a step was due, in step periods. From about twice this
 # target on, neighbors' inputs expire before their successors arrive.
 TARGET_LATENESS = 0.3  # of the saved step; a step should start within half of it
+# A step that waits for a CPU also starts late. After a prompt start, the time is that of a large
+# site or a slow disk, and reaches the target only when it nearly fills the period.
+MAX_SAVE_TO_START_RATIO = 4
+PROMPT_STEP_WEIGHT = 1 / 3
 # A step that starts this late, after one that was saved twice as late, would publish a joint
 # forecast that has expired.
 EXPIRY_LATENESS = 0.7
@@ -36,6 +40,7 @@ class UpdateShedder:
         self.kept_count = RANK_COUNT + MAX_RESERVE_COUNT  # of every RANK_COUNT batches
         self.is_forecast_late = False
         self._step_limit = RANK_COUNT  # on `kept_count`, in the current step
+        self._start_lateness = 0.0
         self._latenesses = deque([0.0] * BATCH_STRIDE, maxlen=BATCH_STRIDE)
 
     def is_shedding(self) -> bool:
@@ -46,7 +51,7 @@ class UpdateShedder:
 
     def record_start(self, lateness: float) -> None:
         """The lateness of the previous step tells a backlog from a pause of the process."""
-        previous = self._latenesses[-1]
+        self._start_lateness, previous = lateness, self._latenesses[-1]
         self.is_forecast_late = min(lateness, previous / 2) > EXPIRY_LATENESS
         if min(lateness, previous) > TARGET_LATENESS:
             self._step_limit = 1
@@ -55,7 +60,8 @@ class UpdateShedder:
 
     def record_save(self, lateness: float) -> None:
         """Colocated sites train in the same slots, so the latest step of a stride counts."""
-        self._latenesses.append(lateness)
+        waiting_lateness = min(lateness, MAX_SAVE_TO_START_RATIO * self._start_lateness)
+        self._latenesses.append(max(waiting_lateness, PROMPT_STEP_WEIGHT * lateness))
         error = max(1 - max(self._latenesses) / TARGET_LATENESS, -1)
         is_always_late = min(self._latenesses) > TARGET_LATENESS
         min_count = 1 if is_always_late else min(self.kept_count, BASE_COUNT)

@@ -20,6 +20,7 @@ MIN_FREE_BYTES = 500_000_000
 SPACE_CHECK_INTERVAL_S = 15
 MAX_SHED_SHARE = 0.05  # the service level
 MIN_UPDATE_SHARE = 0.75  # of the steps; a loaded but healthy host reaches 0.95
+MIN_SHEDDING_DISK_SHARE = 0.75  # of the time; a shorter wait for the disk sheds no update
 MIN_WINDOW_S = 20
 MAX_WINDOW_S = 60
 
@@ -88,7 +89,9 @@ class SiteMonitor:
         engine, now = self._runtime.engine, self._take_sample()
         oldest = self._samples[0] if self._samples else now
         duration_s = now.monotonic - oldest.monotonic
-        if shed_count := now.shed_count - oldest.shed_count:
+        disk_share = (now.commit_time_s - oldest.commit_time_s) / max(duration_s, MIN_WINDOW_S)
+        shed_count = now.shed_count - oldest.shed_count
+        if shed_count and disk_share < MIN_SHEDDING_DISK_SHARE:
             slot_count = shed_count + now.update_count - oldest.update_count
             yield Problem(
                 "training_shed",
@@ -105,7 +108,6 @@ class SiteMonitor:
         if rate >= MIN_UPDATE_SHARE * expected_rate:
             return
         effect = f"the site saves {rate:.2f} of its {expected_rate:g} updates per second"
-        disk_share = (now.commit_time_s - oldest.commit_time_s) / duration_s
         if disk_share > 1 - MIN_UPDATE_SHARE:
             message = f"the disk is slow: {effect}, and waits for it {disk_share:.0%} of the time"
             remedy = "move state/ to a faster disk, or stop what else uses this one"
