@@ -1,6 +1,8 @@
 """Two replicas' directories, and a `Configuration` in place of the log."""
 
 import itertools
+import math
+import re
 from pathlib import Path
 
 import pytest
@@ -8,6 +10,7 @@ from msgspec.structs import replace
 
 from splitcast.cluster.inventory import build_inventory
 from splitcast.region.annotations import read_annotations
+from splitcast.region.manifest_file import read_manifest
 from splitcast.region.site_configuration import read_settings, write_settings
 from splitcast.replication.configuration import Change, Configuration, apply_change
 from splitcast.site.replica import configuration_files
@@ -136,3 +139,27 @@ def test_concurrent_annotations_both_hold_and_deleting_the_file_removes_them(sit
     (site.directories[1] / "annotations.toml").unlink()
     site.update_files()
     assert not any(map(read_annotations, site.directories))
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [{"model": {"updates_per_data_day": math.inf}}, {"model": {"unknown": 1}}, {"site_id": "b"}],
+)
+def test_setting_with_which_no_replica_starts_is_rejected_but_its_revocation_holds(site, changes):
+    before = list(map(read_settings, site.directories))
+    edit_settings(site.directories[1], read_tokens=(), **changes)
+    site.update_files()
+    for directory, settings in zip(site.directories, before, strict=True):
+        assert read_settings(directory) == replace(settings, read_tokens=())
+    assert site.list_rejected_files() == [site.directories[1] / "site.toml.rejected"]
+
+
+def test_manifest_without_the_site_is_rejected(site):
+    path = site.directories[1] / "region.toml"
+    manifest = path.read_text()
+    path.write_text(re.sub(r'(?<=sites\.)a\b|(?<=")a(?=")', "c", manifest))
+    assert read_manifest(path).sites.keys() == {"b", "c"}
+    site.update_files()
+    for directory in site.directories:
+        assert (directory / "region.toml").read_text() == manifest
+    assert site.list_rejected_files() == [path.with_name("region.toml.rejected")]

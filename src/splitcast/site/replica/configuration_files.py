@@ -13,9 +13,10 @@ from pathlib import Path
 
 from msgspec import MsgspecError, Struct, json
 
+from splitcast.engine.model_settings import parse_model_settings
 from splitcast.errors import InputError
 from splitcast.region.files import PRIVATE_MODE, PUBLIC_MODE, replace_file, sync_directory
-from splitcast.region.manifest_file import MANIFEST_FILE
+from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.membership import CARD_FILE
 from splitcast.region.replica_settings import ORIGINS_FILE
 from splitcast.region.site_configuration import SETTINGS_FILE, SiteSettings, read_settings
@@ -97,6 +98,7 @@ class ConfigurationFiles:
         self.errors: dict[str, str] = {}  # of invalid files, by name
         self._directory = directory
         self._settings = settings
+        self._site_id = settings.site_id
         self._commit_plan = commit_plan
         self._origins = read_origins(directory) or read_unedited_origins(directory)
         # The content and the committed items with which each file was last found to be in order.
@@ -153,8 +155,11 @@ class ConfigurationFiles:
 
             def plan_edits(current: Configuration) -> Edits:
                 edits, keys = rebase_edits(origin.values, origin.history, edited or {}, current)
-                conflicts[:] = map(documents.describe_key, keys)
-                return edits
+                invalid = {
+                    key: cause for key in edits if (cause := self._find_error(key, edits[key]))
+                }
+                conflicts[:] = *map(documents.describe_key, keys), *invalid.values()
+                return {key: value for key, value in edits.items() if key not in invalid}
 
             configuration = self._commit_plan(plan_edits)
         values = documents.group_by_file(configuration.get_values()).get(name, {})
@@ -177,6 +182,21 @@ class ConfigurationFiles:
             self._origins[name] = new_origin
         self._checked[name] = content, items
         return configuration
+
+    def _find_error(self, key: str, value: bytes | None) -> str | None:
+        """Return why no replica could start with this edit of a file that is valid by itself."""
+        if key == f"{documents.SETTING_PREFIX}site_id":
+            return f"site_id must stay {self._site_id!r}"
+        try:
+            if key == f"{documents.SETTING_PREFIX}model":
+                parse_model_settings(json.decode(value or b"{}"))
+            elif key == documents.FILE_PREFIX + MANIFEST_FILE:
+                site_ids = read_manifest(self._directory / MANIFEST_FILE).sites
+                if self._site_id not in site_ids:
+                    return f"{MANIFEST_FILE} does not list site {self._site_id!r}"
+        except InputError as error:
+            return str(error)
+        return None
 
     def _read_content(self, name: str) -> bytes | None:
         try:
