@@ -1,4 +1,4 @@
-"""Two real replicas in one process, whose workers are the test's thread and plain stores."""
+"""Three real replicas in one process, whose workers are the test's thread and plain stores."""
 
 import asyncio
 import socket
@@ -15,14 +15,17 @@ from msgspec import msgpack
 
 from splitcast.cluster.inventory import build_inventory
 from splitcast.engine.checkpoint import AuditRecord, Checkpoint, PendingStep
-from splitcast.errors import InputError
+from splitcast.errors import InputError, StorageError
 from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import load_site_configuration
+from splitcast.replication import applier
+from splitcast.replication.leader import Leader
 from splitcast.site.channel import Channel
 from splitcast.site.publication import Publication, PublicationEncoder
 from splitcast.site.replica import replica as replica_module
 from splitcast.site.replica.commands import build_readings_command
 from splitcast.site.replica.replica import Replica
+from splitcast.site.replica.snapshots import SnapshotTransfer
 from splitcast.site.replica.stores import StoreAccess
 from splitcast.site.replica.training import Training
 from splitcast.site.shared_record import SharedRecord
@@ -70,7 +73,7 @@ async def start_replica(directory, stack):
 
 @pytest.fixture(scope="module")
 def replicas(tmp_path_factory):
-    region = create_two_site_region(tmp_path_factory.mktemp("region"), "--site-replicas", "a", 2)
+    region = create_two_site_region(tmp_path_factory.mktemp("region"), "--site-replicas", "a", 3)
     loop = asyncio.new_event_loop()
     start_thread("loop", loop.run_forever)
     with ExitStack() as stack:
@@ -164,3 +167,34 @@ def test_command_that_raises_fails_alone(replicas, trainer, monkeypatch):
             each.training.apply_operation(post_flow(13, timestamp))
         each.training.apply_operation(post_flow(number, timestamp))
         assert read_flow(each, timestamp) == number
+
+
+def test_follower_that_waits_for_a_snapshot_does_not_answer_from_its_stores(
+    replicas, trainer, monkeypatch
+):
+    follower = next(each for each in replicas if each is not trainer)
+    core, node = trainer.replica._service.core, follower.replica._service.node
+    timestamp, send_append = START + 3600, Leader._send_append
+    wait_until(follower.replica.has_current_stores)
+
+    async def fail_transfer(transfer, follower):
+        raise StorageError("no space for a second copy")
+
+    def send_to_others(leader, name, *arguments):
+        if name != node.name:
+            send_append(leader, name, *arguments)
+
+    monkeypatch.setattr(SnapshotTransfer, "fetch_snapshot", fail_transfer)
+    with monkeypatch.context() as partition:
+        partition.setattr(Leader, "_send_append", send_to_others)
+        partition.setattr(applier, "FOLLOWER_TIMEOUT_S", 0)
+        partition.setattr(core.applier, "_retention", applier.Retention(entry_count=0))
+        trainer.training.apply_operation(post_flow(7, timestamp))
+        core.applier.request_flush()
+        wait_until(lambda: core.node.log.base.index > node.log.last_index)
+    wait_until(lambda: node.follower.needs_snapshot and follower.replica.has_current_access())
+    assert not follower.replica.has_current_stores()
+
+    monkeypatch.undo()
+    wait_until(follower.replica.has_current_stores)
+    assert read_flow(follower, timestamp) == 7

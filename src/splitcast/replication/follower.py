@@ -36,6 +36,11 @@ class Follower:
         return index >= self._admission_index and self._log.durable_mark is not None
 
     @property
+    def can_continue_log(self) -> bool:
+        """False while it needs a snapshot or a truncation, and so gets no committed entry."""
+        return not self.needs_snapshot and self.divergence_index is None
+
+    @property
     def accepts_entries(self) -> bool:
         log = self._log
         is_full = log.byte_count > MAX_LOG_BYTES and log.commit_index > log.base.index

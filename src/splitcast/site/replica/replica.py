@@ -166,8 +166,9 @@ class Replica:
         node, applier = self._service.node, self._service.core.applier
         is_failing = node.health.has_disk_error or applier.is_corrupt
         is_admitted = node.get_standing(read_monotonic()) is Standing.VERIFIED
+        is_outdated = node.follower is not None and not node.follower.can_continue_log
         return is_admitted and not (
-            applier.has_lost_stores or (is_failing and not applier.is_current)
+            applier.has_lost_stores or is_outdated or (is_failing and not applier.is_current)
         )
 
     async def run_request(self, start_request: Callable[[], asyncio.Future[bytes]]) -> bytes:
