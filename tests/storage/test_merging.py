@@ -49,6 +49,7 @@ def list_flows(blocks):
         ([1, 2], [1], [], [1], []),
         ([], [1], [1, 2], [2], []),
         ([1], [2], [3], [3], [2]),
+        ([1], [2], [3, 1], [1], [2]),
         ([], [1], [2], [2], [1]),
         ([1], [], [DELETE], [], []),
         ([1], [2], [DELETE], [], []),
@@ -95,3 +96,12 @@ def test_lost_part_completes_an_interval_that_has_no_reading(stores, later, expe
     change_flow(store, *later)
     merge_readings(copy, store, store.apply_operation, expiry=0)
     assert list_flows(store.read_blocks()) == expected
+
+
+def test_return_to_an_earlier_value_within_one_change_is_kept(stores):
+    copy, store = stores
+    for each, flows in ((copy, [1, 2]), (store, [1, 2, 1])):
+        for flow in flows:
+            each.apply_operation(plan_post(create_flows({(START, "a"): flow})))
+    merge_readings(copy, store, store.apply_operation, expiry=0)
+    assert list_flows(store.read_blocks()) == [1]

@@ -138,7 +138,9 @@ def _compare_chunks(lost: _ChunkState, kept: _ChunkState) -> tuple[ReadingBlock,
         is_new &= value != present
         # A deletion that the copy has too precedes the copy's value.
         is_deleted = (kept_layers == TOMBSTONE).sum(axis=0) > (lost_layers == TOMBSTONE).sum(axis=0)
-        is_later = np.where(np.isnan(present), ~is_deleted, (lost_layers == present).any(axis=0))
+        # The store may have returned to a value that the copy has replaced.
+        is_replaced = (lost_layers == present).sum(axis=0) >= (kept_layers == present).sum(axis=0)
+        is_later = np.where(np.isnan(present), ~is_deleted, is_replaced)
         stored[quantity] = np.where(is_new & is_later, value, missing)
         conflicts[quantity] = np.where(is_new & ~is_later & np.isfinite(present), value, missing)
         expected[quantity] = present
