@@ -1,7 +1,13 @@
 import pytest
 
 from splitcast.errors import InputError
-from splitcast.region.table import decode_text, parse_number, parse_table
+from splitcast.region.table import (
+    decode_text,
+    escape_formula,
+    parse_number,
+    parse_table,
+    unescape_formula,
+)
 
 
 def read_rows(text):
@@ -62,3 +68,9 @@ def test_number_formats(text, expected):
 def test_invalid_numbers(text, cause):
     with pytest.raises(ValueError, match=cause):
         parse_number(text)
+
+
+@pytest.mark.parametrize("text", ["=1", "'=1", "\t=1", "\r@a", " +1"])
+def test_formula_is_escaped_after_whitespace_too(text):
+    assert escape_formula(text) == f"'{text}"
+    assert unescape_formula(f"'{text}") == text

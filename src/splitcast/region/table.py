@@ -15,7 +15,7 @@ from splitcast.errors import InputError
 DELIMITERS = ",;\t|"
 MAX_HEADER_LINE_NUMBER = 100
 MISSING_TEXTS = frozenset(["", "-", "--", "na", "n/a", "#n/a", "nan", "null", "none", "\\n"])
-FORMULA_PATTERN = re.compile(r"'*[=+\-@]")
+FORMULA_PATTERN = re.compile(r"['\s]*[=+\-@]")
 
 
 @dataclass(frozen=True)
