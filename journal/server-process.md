@@ -72,3 +72,31 @@ and code pages that a request touches, and not its instructions.
 
 The variant cache held 8 layouts and was cleared when full, so 9 variants missed every time. It now holds 32, and evicts
 at random, since any order is defeated by a cycle.
+
+## The minute's posts, on 5 cores
+On an idle machine, 5 cores kept p99 under 1 ms without errors, but neighbor use fell to 61-82% and two probes timed
+out. The CPUs were only 90-94% busy. In the logs of a saturated run, 763 connections ended with "no valid frame for 5 s",
+although an equal share would have given every worker a step each second. No worker was killed as hung.
+
+Two changes ran beside the shipped code, as three regions of 160 sites on 3 cores each, twice, on a host so busy that a
+step cost 1.5 times its idle figure:
+
+| | Updates/s of 320 | Neighbors, % | p99, ms |
+|---|---|---|---|
+| Shipped | 124, 130 | 74, 69 | 2.5, 5.1 |
+| A GIL switch interval of 25 ms, except during long jobs (`experiments/switch_interval.patch`) | 99, 167 | 70, 76 | 4.1, 36 |
+| Also nice 19 in place of `SCHED_IDLE`, with slices of 4 ms for steps and 60 ms for ingest (`experiments/step_slices.patch`) | 155, 169 | 76, 77 | 252, 4.7 |
+
+The first guess, that timed waits for the GIL make work, is not confirmed. Neither change was shipped, since these runs
+cannot separate it from the host. The second deserves an idle machine. An untested explanation for it, and for the idle
+CPU time: the kernel treats a CPU that runs only `SCHED_IDLE` threads as idle, so waking workers pile up on one CPU.
+
+A profile of the collapse (160 sites on 2 cores, ms per site in 35 s, of 225) shows the work that overload still makes:
+receiving 34, preparing sets of 8 batches of which few are then trained 32, polling and new TLS handshakes 29, commits 28,
+forecasts 26, sending 23, training 6.
+
+## Start
+A start costs about 0.23 s of CPU, and its profile is flat: loading the history 107 ms under the profiler, allocating it 19, the
+first batches 30, the checkpoint 11, the site's layout 18, the pretrained weights 8. The launcher now loads the weights once, and the
+checkpoint is no longer decoded twice; the two were not timed by themselves. A saved copy of the history would remove at most a
+third, and was not built.
