@@ -1,8 +1,10 @@
+from dataclasses import replace
+
 import pytest
 
 from verification.commands.check import Event, Fault, Record, check_record
 
-ROLLBACK = Fault("rollback", "r1", 0, 10)
+ROLLBACK = Fault("rollback", "r1", 0, 10, loss_time=3)
 REPORT = (12, "replica_change_rejected", "r2")
 
 
@@ -16,7 +18,9 @@ def list_violations(record):
         (False, True, 2.1, [], [], True),
         (False, True, 1.5, [], [], False),
         (False, False, 9, [], [], False),
+        (False, True, 2.5, [ROLLBACK], [], True),
         (False, True, 14, [ROLLBACK], [], False),
+        (False, True, 14, [replace(ROLLBACK, loss_time=0.5)], [], True),
         (False, True, 16, [ROLLBACK], [REPORT], True),
         (True, True, 16, [ROLLBACK], [], True),
         (True, True, 16, [ROLLBACK], [REPORT], False),
@@ -34,5 +38,7 @@ def test_answer_against_a_command(
 def test_gap_and_missing_report_are_violations():
     record = Record(faults=[Fault("hang", "r1", 0, 7)], step_times=[4], post_times=[1, 6.5])
     assert [each.split()[0] for each in list_violations(record)] == ["posts", "a"]
+    record.problems.append((8, "replica_catching_up", "r1"))
+    assert len(list_violations(record)) == 2
     record.problems.append((3, "replica_stalled", "r1"))
     assert len(list_violations(record)) == 1

@@ -50,8 +50,8 @@ def inject_faults(kinds: list[str], replicas: list[Process], clients: Clients) -
             target = random.choice(followers) if kinds[:index].count(kind) % 2 else trainer
             print(time.strftime("%T"), kind, target.name, file=sys.stderr)
             start = get_time()
-            INJECTORS[kind](target, [replica for replica in replicas if replica is not target])
-            clients.record.faults.append(Fault(kind, target.name, start, get_time()))
+            loss_time = INJECTORS[kind](target, [each for each in replicas if each is not target])
+            clients.record.faults.append(Fault(kind, target.name, start, get_time(), loss_time))
             time.sleep(MERGE_TIMEOUT_S if kind == "rollback" else 0)
             for replica in replicas if kind == "rollback" else ():
                 clients.observe_readings(replica)
@@ -126,6 +126,9 @@ def main() -> None:
     for finding in findings:
         counts = f"{finding.violation_count} of {finding.checked_count} violated"
         print(f"{finding.description}: {counts}", *finding.examples, sep="\n  ")
+    answered_kinds = {answer.key.partition("/")[0] for answer in record.answers}
+    if missing_kinds := {"token", "annotation", "reading"} - answered_kinds:
+        sys.exit(f"no answer was checked for {sorted(missing_kinds)}")
     sys.exit(any(finding.violation_count for finding in findings))
 
 

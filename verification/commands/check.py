@@ -32,6 +32,7 @@ class Fault:
     replica: str
     start: float
     end: float  # for a rollback, the return of the replica that has kept the lost entries
+    loss_time: float | None = None  # at which a rollback replaces the disk
 
 
 @dataclass
@@ -71,15 +72,21 @@ def _check_answers(record: Record) -> list[Finding]:
 
 
 def _is_excused(record: Record, command: Event, answer: Event) -> bool:
-    """A rollback loses the commands since its image, until they are merged or reported."""
+    """A rollback loses the commands since its image, until they are merged or reported.
+
+    A later unblocking finds no block and changes nothing, so the merge can still undo it.
+    """
     kind = command.key.partition("/")[0]
     for fault in record.faults:
-        if fault.kind == "rollback" and fault.start < command.end and command.start < fault.end:
+        if fault.loss_time is None or answer.end < fault.loss_time:
+            continue
+        last_start = fault.end if kind == "block" else fault.loss_time
+        if fault.start < command.end and command.start < last_start:
             if answer.start < fault.end + MERGE_TIMEOUT_S + DELAYS_S[kind] * (kind == "block"):
                 return True
             is_lost = answer.is_present != command.is_present
             if is_lost and (kind, command.is_present) in UNMERGED_COMMANDS:
-                return _is_reported(record, fault, "replica_change_rejected")
+                return _has_rejection(record, fault)
     return False
 
 
@@ -91,14 +98,20 @@ def _check_faults(record: Record) -> list[Finding]:
         finding.add_results("", faults, [measure_gap(times, each) > MAX_GAP_S for each in faults])
         findings.append(finding)
     finding = Finding("commands", "a problem names the failed replica")
-    finding.add_results("", faults, [not _is_reported(record, each, "") for each in faults])
+    finding.add_results("", faults, [not _is_reported(record, each) for each in faults])
     return [*findings, finding]
 
 
-def _is_reported(record: Record, fault: Fault, code_prefix: str) -> bool:
+def _is_reported(record: Record, fault: Fault) -> bool:
+    """A problem after the fault's end could be that of the recovery, or of the next fault."""
     return any(
-        fault.start < time < fault.end + 2 * MERGE_TIMEOUT_S
-        and code.startswith(code_prefix)
-        and (bool(code_prefix) or subject == fault.replica)
-        for time, code, subject in record.problems
+        fault.start < time < fault.end and subject == fault.replica
+        for time, _, subject in record.problems
+    )
+
+
+def _has_rejection(record: Record, fault: Fault) -> bool:
+    return any(
+        fault.end < time < fault.end + 2 * MERGE_TIMEOUT_S and code == "replica_change_rejected"
+        for time, code, _ in record.problems
     )

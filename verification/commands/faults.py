@@ -12,6 +12,7 @@ from pathlib import Path
 
 import psutil
 
+from verification.clock import get_time
 from verification.commands.site import Process
 from verification.harness.deployment import wait_until
 from verification.signals import signal_site
@@ -21,7 +22,8 @@ LOSS_DURATION_S = 3.0
 READINGS_FILE = "state/readings/data.mdb"
 CORRUPTED_TIME = "2020-01-01T00:00:00Z"
 
-Injector = Callable[[Process, list[Process]], None]  # gets the target and the other replicas
+# It gets the target and the other replicas, and returns the time at which entries were lost.
+Injector = Callable[[Process, list[Process]], float | None]
 
 
 def flip_bits(directory: Path, flow: float) -> int:
@@ -108,7 +110,7 @@ def corrupt_store(target: Process, others: list[Process]) -> None:
     time.sleep(DURATION_S)
 
 
-def roll_back_disk(target: Process, others: list[Process]) -> None:
+def roll_back_disk(target: Process, others: list[Process]) -> float:
     """Roll a disk image back while the only other replica with the later entries is paused."""
     lagging, holder = random.sample(others, 2)
     image = target.directory.with_name(f"{target.name}.image")
@@ -118,11 +120,13 @@ def roll_back_disk(target: Process, others: list[Process]) -> None:
     time.sleep(LOSS_DURATION_S)
     with pause_replica(holder):
         target.kill_server()
+        loss_time = get_time()
         restore_image(image, target.directory)
         for replica in (target, lagging):
             replica.start_server()
         wait_until(lambda: lagging.send_request("/readyz")[0] == 200, 60)
         time.sleep(2)
+    return loss_time
 
 
 INJECTORS: dict[str, Injector] = {
