@@ -163,3 +163,10 @@ def test_manifest_without_the_site_is_rejected(site):
     for directory in site.directories:
         assert (directory / "region.toml").read_text() == manifest
     assert site.list_rejected_files() == [path.with_name("region.toml.rejected")]
+
+
+def test_file_whose_name_is_not_utf8_stays_local(site):
+    (site.directories[0] / "z\udcfcrich.toml").write_text("a = 1\n")
+    version = site.configuration.version
+    site.update_files()
+    assert site.configuration.version == version

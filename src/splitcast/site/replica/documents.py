@@ -62,6 +62,7 @@ def list_shared_files(directory: Path) -> list[str]:
         for name in os.listdir(directory)
         if name in (IDENTITY_FILE, NEXT_IDENTITY_FILE) or name.endswith(".toml")
         if not (name == REPLICA_FILE or name.startswith("."))
+        if name.isprintable()  # a key must be UTF-8
     )
 
 
