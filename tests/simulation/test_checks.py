@@ -89,6 +89,12 @@ def wait_for_neighbors(original, self, now, window):
     return original(self, now, window)
 
 
+@patch_function(Engine, "_get_lateness")
+def shed_for_a_silent_neighbor(original, self, now):
+    is_silent = any(2 < now.monotonic - item.arrival < 9 for item in self.neighbors.values())
+    return original(self, now) + is_silent
+
+
 @patch_function(trainer.SplitTrainer, "_encode_batch")
 def embed_other_samples(original, self, batch_step, origin):
     entry = original(self, batch_step, origin - 86400 * ("s000" in self._neighbors))
@@ -181,6 +187,7 @@ CASES = [
         ),
     ),
     ("P8", "saved no step", wait_for_neighbors, create_schedule(FaultKind.PAUSE)),
+    ("P8", "shed an update", shed_for_a_silent_neighbor, create_schedule(FaultKind.PAUSE)),
     ("alignment", "other samples", embed_other_samples, create_schedule()),
     (
         "values",

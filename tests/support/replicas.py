@@ -19,11 +19,16 @@ def get_role(replica):
 def wait_for_roles(replicas):
     """Return the trainer and the followers, once all serve joint forecasts."""
 
+    def are_joint():
+        return all(get_json(each, "/v1/forecast").get("mode") == "joint" for each in replicas)
+
     def find_roles():
-        if any(get_json(each, "/v1/forecast").get("mode") != "joint" for each in replicas):
+        if not are_joint():
             return None
         roles = [get_role(replica) for replica in replicas]
         if sorted(roles) != ["follower"] * (len(roles) - 1) + ["trainer"]:
+            return None
+        if not are_joint():  # a status waits for the election, so the first modes may precede it
             return None
         trainer = replicas[roles.index("trainer")]
         return trainer, [replica for replica in replicas if replica is not trainer]

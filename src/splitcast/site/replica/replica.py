@@ -141,10 +141,6 @@ class Replica:
             self._published = data, decode_publication(data)
         return self._decoder.get_forecast(self._published[1], now >= input_expiry)
 
-    def get_publication_data(self) -> bytes:
-        """Return the newest publication, whether or not it may be served now."""
-        return self._recent_publications[0]
-
     def get_served_publication(self) -> tuple[bytes, bool] | None:
         """Return what `get_forecast` serves, and whether its inputs have expired."""
         lease, now = self._service.lease, read_monotonic()
