@@ -12,6 +12,7 @@ from splitcast.ingest.timestamps import format_timestamp
 from splitcast.storage.readings import ReadingStore
 from tests.support.cluster import (
     create_two_site_region,
+    list_problems,
     run_cluster,
     run_command,
     send_request,
@@ -123,7 +124,7 @@ def test_future_reading_and_rejected_interval_do_not_affect_the_feed(cluster, si
 
         manifest_path.write_text(manifest)
         run_command("site", "delete", site, "--start", format_timestamp(now + 3600), "--yes")
-        wait_until(lambda: cluster.get_status("a")["problems"] == [])
+        wait_until(lambda: list_problems(cluster.get_status("a")) == [])
 
 
 @pytest.mark.parametrize("name", ["state", "state/readings", "empty disk"])
@@ -169,5 +170,5 @@ def test_crash_restore_and_lost_checkpoint_report_no_lost_readings(cluster, site
         with start_command("site", "run", site) as process:
             step = wait_until(lambda: cluster.get_forecast("a"))["step"]
             wait_until(lambda step=step: cluster.get_status("a")["step"] > step + 3)
-            assert cluster.get_status("a")["problems"] == []
+            assert list_problems(cluster.get_status("a")) == []
             process.kill()

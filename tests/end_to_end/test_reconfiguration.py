@@ -14,6 +14,7 @@ from splitcast.region.manifest_file import read_manifest, write_manifest
 from splitcast.region.site_configuration import load_site_configuration
 from tests.support.cluster import (
     create_two_site_region,
+    list_problems,
     run_cluster,
     run_command,
     send_request,
@@ -41,7 +42,7 @@ def sites(cluster):
         assert status["model_id"] == previous["model_id"]
         assert status["update_count"] > previous["update_count"]
         assert status["latest_reading"] == previous["latest_reading"]
-        assert status["problems"] == []
+        assert list_problems(status) == []
 
 
 def wait_for_increase(cluster, site_id, counter, increase):

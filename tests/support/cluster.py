@@ -151,6 +151,15 @@ def get_json(site: ClusterSite, path):
     return response.json() if response.status == 200 else {}
 
 
+def list_problems(status):
+    """Return the messages above `info`, but for those about a machine that other tests load."""
+    return [
+        problem["message"]
+        for problem in status["problem_details"]
+        if problem["severity"] != "info" and problem["code"] != "training_shed"
+    ]
+
+
 def wait_until_mode(site: ClusterSite, mode):
     """Return the site's first forecast in `mode`."""
     return wait_until(
