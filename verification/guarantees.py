@@ -15,7 +15,6 @@ from dataclasses import replace
 from pathlib import Path
 
 import click
-import psutil
 
 from benchmarks.load_generator.runner import Workload, generate_load
 from verification.checks.responses import check_responses
@@ -27,6 +26,7 @@ from verification.harness.disk_scenarios import get_state_directory
 from verification.harness.supervisor import SupervisedProcesses
 from verification.host_faults import restart_sites
 from verification.region import Site, load_region
+from verification.signals import list_descendants, set_site_limit, wait_for_exit
 
 SITE_COUNT = 9
 RELOAD_TIMEOUT_S = 1.0
@@ -124,11 +124,12 @@ def check_deleted_state(site: Site) -> None:
     """A site whose state/ is deleted confirms no write, and restarts with a new model_id"""
     model_id = request_status(site)[1]["model_id"]
     get_state_directory(site).rename(Path(site.directory, "deleted"))
+    workers = list_descendants(site.pid)
     shutil.rmtree(Path(site.directory, "deleted"))
     require_equal(post_flows(site, {get_past_timestamp(): 1.0})[0] == 200, False)
-    wait_for_value(lambda: psutil.pid_exists(site.pid), False, START_TIMEOUT_S)
+    wait_for_exit(workers)
+    wait_for_value(lambda: request_status(site)[1]["model_id"] == model_id, False, START_TIMEOUT_S)
     wait_until_joint(site)
-    require_equal(request_status(site)[1]["model_id"] == model_id, False)
 
 
 def check_start_without_writes(site: Site) -> None:
@@ -140,7 +141,7 @@ def check_start_without_writes(site: Site) -> None:
             try:
                 wait_for_value(lambda: request_forecast(site)[0], 503, START_TIMEOUT_S)
                 require_equal(wait_until(lambda: request_forecast(site)[0] != 503, 5.0), False)
-                resource.prlimit(process.pid, limit, resource.getrlimit(limit))
+                set_site_limit(process.pid, limit, resource.getrlimit(limit))
                 wait_until_joint(site)
             finally:
                 process.kill()

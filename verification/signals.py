@@ -1,4 +1,4 @@
-"""Signals to a whole site: its server, whose pid is the site's, and the server's descendants."""
+"""Signals and limits for a whole site: its server, which has the site's pid, and its worker."""
 
 import os
 import time
@@ -25,6 +25,12 @@ def signal_site(pid: int, signal_number: int) -> None:
     for process in {*descendants, *list_descendants(pid)}:
         with suppress(psutil.NoSuchProcess):
             process.send_signal(signal_number)
+
+
+def set_site_limit(pid: int, resource_number: int, limits: tuple[int, int]) -> None:
+    for process in (psutil.Process(pid), *list_descendants(pid)):
+        with suppress(psutil.NoSuchProcess):
+            process.rlimit(resource_number, limits)
 
 
 def wait_for_exit(processes: list[psutil.Process]) -> None:

@@ -19,6 +19,7 @@ from verification.harness.deployment import (
 )
 from verification.harness.processes import SiteProcesses
 from verification.region import Region, Site
+from verification.signals import set_site_limit
 
 PAGE_SIZE = 4096
 DAY_S = 86400
@@ -169,9 +170,9 @@ def limit_file_size(deployment: Deployment, site: Site) -> Iterator[None]:
     """Like a full copy-on-write file system, on which overwriting a page fails too."""
     pid = deployment.processes.get_process(site).pid
     limits = resource.prlimit(pid, resource.RLIMIT_FSIZE)
-    resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    set_site_limit(pid, resource.RLIMIT_FSIZE, (0, limits[1]))
     yield
-    resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
+    set_site_limit(pid, resource.RLIMIT_FSIZE, limits)
 
 
 def fail_all_writes(deployment: Deployment, duration_s: float) -> None:

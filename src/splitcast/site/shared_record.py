@@ -8,6 +8,7 @@ with the version, rejects a slot that was being overwritten, on any memory model
 import ctypes
 import mmap
 import os
+import resource
 import struct
 
 from xxhash import xxh3_64_intdigest
@@ -25,7 +26,11 @@ class SharedRecord:
             libc = ctypes.CDLL(None, use_errno=True)
             if (descriptor := libc.memfd_create(b"splitcast", 0)) < 0:
                 raise OSError(ctypes.get_errno(), "memfd_create failed")
+            # The kernel applies the limit on file sizes to this memory too.
+            limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+            resource.setrlimit(resource.RLIMIT_FSIZE, (limits[1], limits[1]))
             os.ftruncate(descriptor, VERSION_BYTES + 2 * SLOT_BYTES)
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
         self.descriptor = descriptor
         self._memory = mmap.mmap(descriptor, 0)
         self.version = memoryview(self._memory)[:VERSION_BYTES].cast("Q")  # 0 while it is empty
