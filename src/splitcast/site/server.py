@@ -103,12 +103,13 @@ class SiteServer(ServerInterface):
 
     def get_status(self) -> SiteStatus:
         is_post_newer = self._supervisor.publication_record.version[0] <= self._posted_reading[1]
-        status = self._reader.decode_status()
+        # The worker may publish between these reads, and `step` must not get ahead of the counters.
+        forecast, status = self.get_forecast(), self._reader.decode_status()
         if is_post_newer:
             status.latest_reading = self._posted_reading[0]
         if self.replica:
             status = self.replica.build_status(status)
-        forecast, published_mode = self.get_forecast(), status.mode
+        published_mode = status.mode
         status.serving, status.mode = forecast is not None, forecast.mode if forecast else None
         if forecast:
             status.step = max(status.step, forecast.step)
