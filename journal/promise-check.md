@@ -1,4 +1,6 @@
-# The promise check of 0.4.0
+# The promise checks
+
+The check of 0.5.0 is in the last section. The others describe the method and the check of 0.4.0.
 
 ## Problem
 
@@ -97,3 +99,73 @@ the service level's 97% of neighbors and 90% of gradients. A destroyed machine t
 `storage/step_log.py` has no defect that reading found: a step is confirmed after an `O_DSYNC` write, a torn slot leaves
 the previous one, the marker is never ahead, and the first save after a start or a failure goes to LMDB. A reader in
 another process that stalls across an LMDB commit can get an older, but whole, checkpoint.
+
+## The check of 0.5.0
+
+Each site is now a server and a worker, so either can fail alone, and the kernel decides what gives way under overload. The
+checker again wrote none of the product, apart from the fix below. `docs/verification.md` has the tables; this section has the
+commits, the failures and the mistakes. No limit or tool in `verification/` was changed.
+
+| Run | Commit | Result |
+|---|---|---|
+| Flood, 100 sites on 25 VMs | `7363543` | No violation in the 974,788 responses of the normal load. The other machines' sites kept every update. |
+| Faults, run 1 | `7363543` | **P8: 6 of 647 cases** |
+| Faults, run 2 | `206f72f` | **P8: 6 of 647 cases** |
+| Harness on one machine | `7363543` | **P8: 22 of 46 cases** |
+| Harness | `206f72f` | **P2's counter check: 2 of 1,593** |
+| Harness | `206f72f` and the fix of the status | No violation |
+
+The runs at `206f72f` were made because shedding and replicas had changed since. They have the same region, load, seed and
+schedule, and replace nothing. The harness ran as `--sites 12 --history-days 3 --values no-fault kill-workers=20 power-loss partition=15`.
+
+The sites ran as `nobody`, each in its own session, and the workers' scheduler groups had nice 10. Because `host_faults` needs
+`cluster up`, a script on each machine sent the signals and logged their times. A site with one replica on a machine that was
+hit was recorded as `minority`, or `replica_disk`. Clocks were set forward and synchronized over UDP with round trips under 3 ms,
+and midnight fell in the partition. The destroyed disk was a deleted `state/`, not a replaced machine.
+
+### The status mixed two steps, again
+
+Two polls 170 ms apart gave step 116 with 106 updates, and step 116 with 107. The audit log had no duplicate, so P2 itself held.
+`SiteServer.get_status` read the worker's record for the status, read it again for the forecast, and reported the larger step.
+A publication between the reads put a new step beside old counters. It now reads the forecast first, and
+`tests/site/test_server_status.py` fails without that. The 106,000 pairs of polls on the VMs never hit the race, probably because on
+one core the worker rarely runs between the reads. The passing harness run is thus weak evidence, and the test is the proof.
+0.3.0 had the same symptom ([real-machine-verification.md](real-machine-verification.md)).
+
+### P8 on the VMs: failed, and not fixed
+
+| Run | Fault | Sites and their share | Evidence |
+|---|---|---|---|
+| 1 | Power loss | s006, s031, s056, s081: 42 to 55% | They share a machine, whose replica of the busiest site was elected 2 s after the loss and got half of its 1,000 requests/s. Their steps went on, and shedding began with that election. The other 46 healthy neighbors of failed sites kept 100%. CPU time was not recorded. |
+| 1 | Erased disk | s050, s068: 91% | Two updates each. s050 has no neighbor that was hit. Cause unknown. |
+| 2 | Pause; power loss | s081; s064: 94% | Each shares a machine with a replica of the busiest site, whose third replica was down. Idle time was 21-22%, and 0 in some seconds. |
+| 2 | Erased disk | s009: 94%; s034: 75% | Their machine, with s034's trainer and a replica of the second busiest site, had 19% idle time, and 0 in some seconds. |
+| 2 | Killed workers; erased disk | s048; s042: 90% | Both are replicated, and lost four updates. Their trainers' machines were not examined. |
+
+So eight cases look like a machine's own overload, which `docs/promises.md` allows and the check does not. The check's own load is
+part of it: each replica gets 4 probe writes and 20 polls a second, and the packet capture and the disk sampler have a server's
+weight, ten times a worker's. In the 34 s before the first fault, the slowest site kept 99% in both runs. The check of 0.4.0, with
+the same requests per machine, had 64 such cases in 1,835 and 230 failed requests; now no request of a healthy site fails.
+
+Other missed targets: a restarted site served within 5 s after none of the five restarts, and was joint within 10 s after three of
+them. Healthy sites had a p99 above 10 ms in 3 of 10 faults (at most 12.9 ms). After 17 and 13 of 46 faults of replicas a site
+was not joint within 10 s, but the faults also hit their neighbors, so this run again does not measure that target.
+
+### P8 in the first harness run
+
+All 12 sites shed updates and skipped steps in the same six seconds, which lay between two faults but inside the windows of both.
+Posts took up to 2.3 s at every site while forecasts took under 9 ms. In those seconds an unrelated benchmark on the same disk
+finished writing files of 1.2 GB, so the cause appears to be that disk. During the second run, none of 3,954 synchronous writes of a
+separate probe took 0.2 s, and P8 held.
+
+### The flood
+
+Under the flood, servers got 21-30% of the core, workers 3-5% and steal 24-29%; the rest was presumably the tunnel. At 6,000 requests/s
+one machine's sites saved as little as 20% of their steps, so "a late worker still saves steps" holds only while a worker gets
+about 1% of a core. Their neighbors lost no update, and used 90-99% of their neighbors in forecasts. Recovery took 6 s after the
+largest flood, against a target of 5 s after three times the rate.
+
+Wrong guess: the first analysis showed recoveries of 18-22 s. The next flood's generators had opened their 512 TLS connections per
+machine 17 s after the previous flood. Those handshakes alone raised the p99 of a 20 s window to 130-190 ms, and made the sites shed some
+updates. Recovery is therefore measured over the 16 s before them. Another: step numbers seemed 96 s ahead of the wall clock in run 2.
+That is `DRIFT_MARGIN`, 0.1% of the region's age of 27 hours after the clocks were set forward.
