@@ -63,7 +63,7 @@ all alike. Nearly every request finds cold caches.
 and code pages that a request touches, and not its instructions.
 
 ## One client against the rest
-`python -m benchmarks.heavy_clients`, on a busy machine; docs/performance.md has the idle figures.
+`python -m benchmarks.heavy_clients`, on a busy machine; a later run by itself gave p99 7-22 ms, and 10 undisturbed.
 
 | Case | After the split | Cause | Change | Then |
 |---|---|---|---|---|
@@ -100,3 +100,8 @@ A start costs about 0.23 s of CPU, and its profile is flat: loading the history 
 first batches 30, the checkpoint 11, the site's layout 18, the pretrained weights 8. The launcher now loads the weights once, and the
 checkpoint is no longer decoded twice; the two were not timed by themselves. A saved copy of the history would remove at most a
 third, and was not built.
+
+## The reference load on 8 cores
+At 9593388, p99 was 0.96, 0.62 and 0.54 ms, and the service level held in 2 of 3 runs. At 85bf400, with the new model and on a
+host with heavy steal, p99 was 0.6, 12.7 and 17.7 ms without errors, against 859-1,556 ms with errors for 0.4.0. There the
+freshness probe timed out in every run of both, so the probe itself is suspect.
