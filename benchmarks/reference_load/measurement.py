@@ -8,13 +8,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
-from urllib.parse import quote
 
 import click
 import numpy as np
 import psutil
 
 from benchmarks.load_generator.runner import Workload, generate_load
+from benchmarks.reference_load.freshness import measure_freshness_s
 from benchmarks.reference_load.restart import (
     kill_sites,
     select_restarted_indexes,
@@ -29,7 +29,6 @@ from verification.region import Region, Site
 from verification.signals import list_descendants
 
 FRESHNESS_PROBE_COUNT = 20
-FRESHNESS_TIMEOUT_S = 10.0
 SURGE_S, RECOVERY_S = 30.0, 5.0
 
 
@@ -59,34 +58,6 @@ def read_busy_time_s(cpus: list[int]) -> float:
     """Return elapsed minus idle time of cpus, which includes kernel threads and interrupts."""
     times = psutil.cpu_times(percpu=True)
     return sum(time.monotonic() - times[cpu].idle - times[cpu].iowait for cpu in cpus)
-
-
-def measure_freshness_s(site: Site, interval_s: int, delay_s: float) -> tuple[float, float]:
-    """Correct a detector's last 15 readings.
-
-    Return the time to the forecast's change, from the acknowledgment and from the request.
-    """
-    time.sleep(delay_s)
-    detector_id = random.choice(site.detectors)
-    path = f"/v1/forecast?detectors={quote(detector_id, safe='')}"
-    with SiteClient(site) as client:
-        status, reply = client.send_request(path)
-        if status != 200:
-            return FRESHNESS_TIMEOUT_S, FRESHNESS_TIMEOUT_S
-        before = reply["forecasts"][detector_id][0]
-        origin = int(time.time()) // interval_s * interval_s
-        level = before / 5 if before > 25 else before + 40
-        flows = {origin - age * interval_s: round(level) + age % 3 for age in range(1, 16)}
-        post_time = time.monotonic()
-        if client.post_readings(detector_id, flows)[1].get("accepted") != len(flows):
-            return FRESHNESS_TIMEOUT_S, FRESHNESS_TIMEOUT_S
-        start = time.monotonic()
-        while time.monotonic() < start + FRESHNESS_TIMEOUT_S:
-            status, reply = client.send_request(path)
-            if status == 200 and abs(reply["forecasts"][detector_id][0] - before) >= 1:
-                break
-            time.sleep(0.02)
-        return time.monotonic() - start, time.monotonic() - post_time
 
 
 def get_neighbor_use(timeline: Timeline, site_ids: set[str]) -> float:
