@@ -15,7 +15,7 @@ from verification.client import SiteClient
 from verification.region import Site, load_region
 
 CONFIGURATION = """
-daemon off; master_process off; pid nginx.pid; worker_rlimit_nofile 16384;
+daemon off; master_process off; pid {name}.pid; worker_rlimit_nofile 16384;
 events {{ worker_connections 16000; }}
 http {{
     access_log off; keepalive_requests 1000000000; default_type application/json;
@@ -50,6 +50,12 @@ def format_server(site: Site, port_offset: int, groups: str) -> str:
     return f"server {{ {listen}; {format_return(body)} }}"
 
 
+def write_nginx_configuration(path: Path, servers: list[str]) -> list[str]:
+    """Return the command that runs it."""
+    path.write_text(CONFIGURATION.format(name=path.stem, servers="\n".join(servers)))
+    return ["nginx", "-p", str(path.parent), "-c", str(path), "-e", "stderr"]
+
+
 @click.command(help=__doc__)
 @click.argument("region_directory", type=click.Path(resolve_path=True, path_type=Path))
 @click.option("--port-offset", default=1000, show_default=True)
@@ -57,9 +63,8 @@ def format_server(site: Site, port_offset: int, groups: str) -> str:
 def main(region_directory, port_offset, groups) -> None:
     sites = [site for site in load_region(region_directory).sites if site.pid]
     path = region_directory / f"nginx-{port_offset}.conf"
-    servers = "\n".join(format_server(site, port_offset, groups) for site in sites)
-    path.write_text(CONFIGURATION.format(servers=servers))
-    os.execvp("nginx", ["nginx", "-p", region_directory, "-c", path, "-e", "stderr"])
+    servers = [format_server(site, port_offset, groups) for site in sites]
+    os.execvp("nginx", write_nginx_configuration(path, servers))
 
 
 if __name__ == "__main__":
