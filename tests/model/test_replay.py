@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from splitcast.model.replay import Replay
+from splitcast.model.replay import Replay, Workspace
 
 
 def compute_outputs(weights, total, first, second):
@@ -17,13 +17,13 @@ def test_replay_equals_the_function_on_new_inputs_and_changed_weights():
     examples = [np.zeros((4, 5), np.float32), np.zeros((3, 5), np.float32)]
     replay = Replay(
         lambda trace, *inputs: compute_outputs(*map(trace.bind_array, (weights, total)), *inputs),
-        examples,
+        Workspace(),
     )
     for _ in range(3):
         weights[:] = generator.normal(size=weights.shape)
         inputs = [generator.standard_normal(item.shape, np.float32) for item in examples]
         expected = compute_outputs(weights, expected_total, *inputs)
-        for output, expected_output in zip(replay.run(inputs), expected, strict=True):
+        for output, expected_output in zip(replay.run(*inputs), expected, strict=True):
             assert np.array_equal(output, expected_output)
         assert np.array_equal(total, expected_total)
 
@@ -33,4 +33,4 @@ def test_replay_equals_the_function_on_new_inputs_and_changed_weights():
 )
 def test_code_that_a_replay_would_not_repeat_is_rejected(function):
     with pytest.raises(TypeError):
-        Replay(lambda _, values: [function(values)], [np.ones((2, 2), np.float32)])
+        Replay(lambda _, values: [function(values)], Workspace()).run(np.ones((2, 2), np.float32))

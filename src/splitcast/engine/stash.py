@@ -7,9 +7,6 @@ removes it, and nothing adds it again, because each embedding is sent once.
 from collections import Counter
 from dataclasses import dataclass, field
 
-import numpy as np
-from numpy.typing import NDArray
-
 from splitcast.model.site_model import EncodedBatch
 from splitcast.protocol.messages import MAX_STALENESS, Message
 
@@ -17,7 +14,6 @@ from splitcast.protocol.messages import MAX_STALENESS, Message
 @dataclass(slots=True)
 class StashEntry:
     origin: int
-    sample_origins: NDArray[np.int64]
     batch: EncodedBatch
     awaited: set[str] = field(default_factory=set)
     gradients: dict[str, bytes] = field(default_factory=dict)

@@ -1,5 +1,6 @@
 """A step's training: aligns neighbor embeddings, applies gradients, and encodes ahead."""
 
+from collections import defaultdict
 from typing import NamedTuple
 
 import numpy as np
@@ -9,17 +10,25 @@ from splitcast.engine.shedding import UpdateShedder
 from splitcast.engine.stash import Stash, StashEntry
 from splitcast.history.arrays import Booleans, Floats
 from splitcast.history.history import History
+from splitcast.model.replay import Replay, Workspace
 from splitcast.model.site_model import SiteModel, TrainResult
 from splitcast.protocol.batch_schedule import get_batch_origins
 from splitcast.protocol.messages import (
     BATCH_SIZE,
-    EMBEDDING_SIZE,
     PIPELINE_DEPTH,
+    ROW_SIZE,
     Message,
     MessageKind,
 )
-from splitcast.protocol.quantization import dequantize_payloads, quantize_payloads
+from splitcast.protocol.quantization import (
+    dequantize_rows,
+    join_payloads,
+    quantize_rows,
+    split_payloads,
+)
 from splitcast.region.manifest import RegionParameters
+
+_NO_ROWS, _ALL_ROWS = bytes([False] * BATCH_SIZE), bytes([True] * BATCH_SIZE)
 
 
 class TrainingStep(NamedTuple):
@@ -42,6 +51,14 @@ class SplitTrainer:
         self._history = history
         self._neighbors = neighbors
         self._stash = stash
+        # Each converts the rows of all neighbors at once. The key is the number of batches.
+        workspace = Workspace()
+        self._quantizers = defaultdict[int, Replay](
+            lambda: Replay(lambda _, *rows: [quantize_rows(np.concatenate(rows, 0))], workspace)
+        )
+        self._dequantizers = defaultdict[int, Replay](
+            lambda: Replay(lambda _, rows: list(dequantize_rows(rows)), workspace)
+        )
 
     def run_step(self, step: int, origin: int, shedder: UpdateShedder) -> TrainingStep:
         received = [
@@ -58,8 +75,7 @@ class SplitTrainer:
             entry = self._encode_batch(step + PIPELINE_DEPTH, origin)
             self._stash.entries[step + PIPELINE_DEPTH] = entry
             rows.append(entry.batch.embeddings)
-        # One conversion per direction, because a NumPy call costs more than its arithmetic.
-        payloads = iter(quantize_payloads(np.concatenate(rows)) if rows else ())
+        payloads = iter(split_payloads(*self._quantizers[len(rows)].run(*rows)) if rows else ())
         messages = []
         if loss is not None:
             messages += [
@@ -85,28 +101,27 @@ class SplitTrainer:
             gradients_applied += [(neighbor_id, batch_step) for neighbor_id in gradients]
             payloads += map(gradients.get, self._neighbors)
             batches.append(batch)
-        shape = (1 + len(batches), len(received), BATCH_SIZE, EMBEDDING_SIZE)
-        values = dequantize_payloads(payloads, BATCH_SIZE).reshape(shape)
+        count = 1 + len(batches)
+        rows = join_payloads(payloads, BATCH_SIZE).reshape(count, -1, BATCH_SIZE, ROW_SIZE)
+        embeddings, *returned = self._dequantizers[count].run(rows)
+        mask = self._align_rows(step, entry.origin, received)
         result = self._model.train_batch(
-            entry.batch,
-            values[0],
-            self._align_rows(step, entry, received),
-            [(batch, values[index]) for index, batch in enumerate(batches, 1)],
+            entry.batch, embeddings, mask, list(zip(batches, returned, strict=True))
         )
         return result, gradients_applied
 
-    def _align_rows(self, step: int, entry: StashEntry, received: list[Message | None]) -> Booleans:
-        """Return [neighbor, row]: whether the neighbor embedded the sample of `entry`."""
-        mask = np.zeros((len(received), BATCH_SIZE), np.bool_)
-        for index, message in enumerate(received):
-            if message is not None:
-                mask[index] = message.origin == entry.origin or (
-                    get_batch_origins(self._parameters, step, message.origin)
-                    == entry.sample_origins
-                )
-        return mask
+    def _align_rows(self, step: int, origin: int, received: list[Message | None]) -> Booleans:
+        """Return [neighbor, row]: whether the neighbor embedded the sample that `origin` gives."""
+        mask = b""
+        for message in received:
+            if message is None:
+                mask += _NO_ROWS
+            elif message.origin == origin:
+                mask += _ALL_ROWS
+            else:
+                sent = get_batch_origins(self._parameters, step, message.origin)
+                mask += (sent == get_batch_origins(self._parameters, step, origin)).tobytes()
+        return np.ndarray((len(received), BATCH_SIZE), np.bool_, mask)
 
     def _encode_batch(self, batch_step: int, origin: int) -> StashEntry:
-        sample_origins = get_batch_origins(self._parameters, batch_step, origin)
-        batch = self._model.encode_batch(self._history, batch_step, origin)
-        return StashEntry(origin, sample_origins, batch)
+        return StashEntry(origin, self._model.encode_batch(self._history, batch_step, origin))

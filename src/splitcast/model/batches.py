@@ -13,7 +13,7 @@ from splitcast.history.time_grid import HOUR_S
 from splitcast.model.config import ModelConfig
 from splitcast.model.correlations import get_detector_signals
 from splitcast.model.disclosure import Pooling
-from splitcast.model.features import RELATIVE_UNIT
+from splitcast.model.features import ENCODER_FEATURE_COUNT, RELATIVE_UNIT
 from splitcast.model.network import MemberInputs, split_blocks
 from splitcast.model.samples import SampleReader
 from splitcast.model.split_network import SplitNetwork
@@ -31,20 +31,21 @@ PREPARED_SAMPLE_COUNT = 800  # rows times detectors; more no longer fit the proc
 OUTAGE_RANGE_S = (1200, 12 * HOUR_S)
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Batch:
     quantity: Quantity
     origins: Integers  # [B]
-    features: Floats  # [B, FEATURE_COUNT, D]
+    live_origin: int  # the last one for which the schedule gave `origins`
+    features: Floats  # [B, ENCODER_FEATURE_COUNT, D]
     pooling: Pooling
     member_inputs: MemberInputs
     targets: Floats  # [P, 1, 3, N]
     units: Floats  # [P, 1, 3, N] of a deviation; 0 without a label
-    loss_scale: float  # which makes the loss about 1 for any unit and number of detectors
+    loss_scale: Floats  # [] which makes the loss about 1 for any unit and number of detectors
     # For speed, [P, 3, N] twice: the label, and the weight of its cross entropy in the loss
     congestion: list[Floats]
-    has_labels: bool
-    gradient_sources: Floats | None  # [P, 1, N]; None if every detector is one
+    label_count: int
+    gradient_sources: Floats  # [P, 1, N]
     uses_neighbors: Booleans  # [1, B, 1]
     signals: tuple[Floats, Floats]  # for the correlations
 
@@ -62,7 +63,10 @@ class BatchCache:
         number, position = get_batch_number(parameters, step), step % CYCLE_LENGTH
         if (batch := self._batches.get(number)) is None:
             self._add_batches(reader, range(step, step - position + CYCLE_LENGTH), origin)
-        elif (batch.origins != get_batch_origins(parameters, step, origin)).any():
+        elif (
+            batch.live_origin != origin
+            and (batch.origins != get_batch_origins(parameters, step, origin)).any()
+        ):
             self._add_batches(reader, range(step, step + 1), origin)
         elif (set_length := CYCLE_LENGTH * get_cycle_count(parameters)) > CYCLE_LENGTH:
             # All sites change sets in the same step, so each prepares the next at its own time.
@@ -74,7 +78,9 @@ class BatchCache:
                 self._add_batches(reader, steps, origin)
         if min(self._batches) < number - position:
             self._batches = {x: y for x, y in self._batches.items() if x >= number - position}
-        return self._batches[number]
+        batch = self._batches[number]
+        batch.live_origin = origin
+        return batch
 
     def _add_batches(self, reader: SampleReader, steps: range, origin: int) -> None:
         """Prepare as many of `steps`, which lie in one cycle, as fit the processor's cache."""
@@ -84,11 +90,16 @@ class BatchCache:
         numbers = range(first, first + len(steps))
         quantities = self._network.list_quantities(reader)
         quantity = quantities[get_quantity_index(parameters, steps[0], len(quantities))]
-        batches = self._prepare_batches(reader, quantity, numbers, origins)
+        batches = self._prepare_batches(reader, quantity, numbers, origins, origin)
         self._batches.update(zip(numbers, batches, strict=True))
 
     def _prepare_batches(
-        self, reader: SampleReader, quantity: Quantity, numbers: range, origins: Integers
+        self,
+        reader: SampleReader,
+        quantity: Quantity,
+        numbers: range,
+        origins: Integers,
+        live_origin: int,
     ) -> list[Batch]:
         site, config = self._network, self._config
         means, mean_counts = reader.get_levels(quantity).means, reader.get_mean_counts()
@@ -120,10 +131,7 @@ class BatchCache:
         is_source = site.disclosure.select_gradient_sources(inputs, mean_counts)
         sources = split_blocks(is_source[:, None], block_count)
         receivers, own = get_detector_signals(inputs, means)
-        has_labels, is_restricted = (
-            mask.reshape(len(numbers), -1).sum(axis=1) > 0
-            for mask in (inputs.has_label, inputs.has_label.any(axis=1) > is_source)
-        )
+        label_counts = inputs.has_label.reshape(len(numbers), -1).sum(axis=1).tolist()
         uses_neighbors = (link >= config.local_fraction)[None, :, None]
         loss_scale = 1 / (RELATIVE_UNIT * float(means.sum()) * BATCH_SIZE * 3)
 
@@ -133,15 +141,16 @@ class BatchCache:
             return Batch(
                 quantity=quantity,
                 origins=origins[rows],
-                features=inputs.features[rows],
+                live_origin=live_origin,
+                features=inputs.features[rows, :ENCODER_FEATURE_COUNT].copy(),
                 pooling=Pooling(*(item[rows] for item in pooling)),
                 member_inputs=MemberInputs(*(item[columns].copy() for item in member_inputs)),
                 targets=targets[columns],
                 units=units[columns],
-                loss_scale=loss_scale,
+                loss_scale=np.array(loss_scale, np.float32),
                 congestion=[item[columns] for item in congestion],
-                has_labels=has_labels[index],
-                gradient_sources=sources[columns] if is_restricted[index] else None,
+                label_count=label_counts[index],
+                gradient_sources=sources[columns],
                 uses_neighbors=uses_neighbors[:, rows],
                 signals=(receivers[rows], own[rows]),
             )

@@ -139,7 +139,7 @@ def encode_groups(weights: Weights, features: Floats, pooling: Floats) -> Floats
     features = features[:, :ENCODER_FEATURE_COUNT]
     hidden = np.concatenate([_rectify(weights["encoder.hidden"] @ features), features], 1)
     channels: Floats = np.tanh(weights["encoder.output"] @ hidden + _ENCODER_SHORTCUT @ features)
-    return channels @ (pooling * CHANNEL_LIMIT)
+    return (channels * CHANNEL_LIMIT) @ pooling
 
 
 def compute_own_attention(weights: Weights, pairs: Pairs) -> Floats:

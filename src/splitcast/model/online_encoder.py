@@ -4,34 +4,52 @@ from splitcast.history.arrays import Floats
 from splitcast.model import network
 from splitcast.model.autodiff import Tape, compute_gradients
 from splitcast.model.batches import Batch
-from splitcast.model.features import ENCODER_FEATURE_COUNT
 from splitcast.model.parameters import Tensors
-from splitcast.model.replay import Replay, Trace
+from splitcast.model.replay import Replay, Workspace
+from splitcast.model.split_network import SplitNetwork, unpack_live_channels
+from splitcast.model.trace import Trace
+from splitcast.region.manifest import Quantity
 
 
 class OnlineEncoder:
-    def __init__(self, weights: Tensors, gradients: Tensors) -> None:
+    def __init__(
+        self,
+        split_network: SplitNetwork,
+        quantity: Quantity,
+        weights: Tensors,
+        gradients: Tensors,
+        workspace: Workspace,
+    ) -> None:
         """`weights` and `gradients` are views of the optimizer's vectors."""
+        self._network, self._quantity = split_network, quantity
         self._weights = {x: weights[x] for x in weights if x.startswith("encoder.")}
         self._gradients = gradients
-        self._replay: Replay | None = None
+        self._forward_pass = Replay(self._encode_features, workspace)
+        self._backward_pass = Replay(self._backpropagate_embeddings, workspace)
 
-    def encode_channels(self, batch: Batch) -> Floats:
-        return network.encode_groups(self._weights, batch.features, batch.pooling.live_weights)
+    def compute_embeddings(self, batch: Batch) -> Floats:
+        return self._forward_pass.run(batch.features, *batch.pooling)[0]
 
-    def add_gradients(self, batch: Batch, channel_gradient: Floats) -> None:
+    def add_gradients(self, batch: Batch, embedding_gradient: Floats) -> None:
         """The forward pass is repeated, with weights that are up to 5 updates newer."""
-        features = batch.features[:, :ENCODER_FEATURE_COUNT]
-        inputs = [features, batch.pooling.live_weights, channel_gradient]
-        self._replay = self._replay or Replay(self._backpropagate_channels, inputs)
-        self._replay.run(inputs)
+        self._backward_pass.run(batch.features, batch.pooling.live_weights, embedding_gradient)
 
-    def _backpropagate_channels(
-        self, trace: Trace, features: Floats, pooling: Floats, channel_gradient: Floats
+    def _encode_features(
+        self, trace: Trace, features: Floats, pooling: Floats, expectations: Floats
     ) -> list[Floats]:
-        weights = Tape().watch_tensors({x: trace.bind_array(y) for x, y in self._weights.items()})
-        seeds = [(network.encode_groups(weights, features, pooling), channel_gradient)]
+        live = network.encode_groups(self._bind_weights(trace), features, pooling)
+        return [self._network.pack_embeddings(live, expectations, self._quantity)]
+
+    def _backpropagate_embeddings(
+        self, trace: Trace, features: Floats, pooling: Floats, embedding_gradient: Floats
+    ) -> list[Floats]:
+        weights = Tape().watch_tensors(self._bind_weights(trace))
+        live = network.encode_groups(weights, features, pooling)
+        seeds = [(live, unpack_live_channels(embedding_gradient))]
         for name, term in zip(weights, compute_gradients(seeds, [*weights.values()]), strict=True):
             total = trace.bind_array(self._gradients[name])
             total += term
         return []
+
+    def _bind_weights(self, trace: Trace) -> Tensors:
+        return {name: trace.bind_array(tensor) for name, tensor in self._weights.items()}

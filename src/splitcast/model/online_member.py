@@ -2,14 +2,15 @@
 
 import numpy as np
 
-from splitcast.history.arrays import Floats
+from splitcast.history.arrays import Booleans, Floats
 from splitcast.model import network
 from splitcast.model.autodiff import Tape, compute_gradients, get_value
 from splitcast.model.batches import Batch
 from splitcast.model.network import LIVE_CHANNEL_COUNT, Attention, MemberInputs, Pairs, Slots
 from splitcast.model.parameters import Tensors
-from splitcast.model.replay import Replay, Trace
-from splitcast.model.split_network import pack_live_channels
+from splitcast.model.replay import Replay, Workspace
+from splitcast.model.split_network import arrange_slots, pack_live_channels
+from splitcast.model.trace import Trace
 
 # Attention does not depend on the batch, and costs as much as the rest. So this many updates share
 # one forward and one backward pass of it.
@@ -17,26 +18,38 @@ ATTENTION_INTERVAL = 16
 
 
 class OnlineMember:
-    def __init__(self, weights: Tensors, gradients: Tensors, pairs: Pairs) -> None:
+    def __init__(
+        self,
+        weights: Tensors,
+        gradients: Tensors,
+        pairs: Pairs,
+        quantity_index: int,
+        workspace: Workspace,
+    ) -> None:
         """`weights` and `gradients` are views of the optimizer's vectors."""
         self._attention_weights = {
             x: weights[x] for x in weights if x.startswith(("own_", "slot_"))
         }
         self._other_weights = {x: weights[x] for x in weights if x not in self._attention_weights}
-        self._gradients = gradients
+        self._gradients, self._quantity_index = gradients, quantity_index
         shapes = [item.shape for item in network.compute_attention(weights, pairs)[:2]]
         self._scores, self._score_gradients = (
             [np.zeros(shape, np.float32) for shape in shapes] for _ in range(2)
         )
-        self._replay: Replay | None = None
+        self._replay = Replay(self._backpropagate_batch, workspace)
         self.reset_attention(pairs)
 
     def reset_attention(self, pairs: Pairs) -> None:
         self.pairs = pairs
         self._attention: tuple[Attention, Tensors] | None = None  # with the weights on its tape
 
-    def backpropagate_labels(self, batch: Batch, embeddings: Floats) -> tuple[float, Floats]:
-        """Write the weights' gradients. Return the mean error, and the embeddings' gradients."""
+    def backpropagate_labels(
+        self, batch: Batch, embeddings: Floats, mask: Booleans
+    ) -> tuple[float, Floats, Floats]:
+        """Write the weights' gradients.
+
+        Return the mean error, the gradients of `embeddings`, and the result of `arrange_slots`.
+        """
         if self._attention is None:
             watched = Tape().watch_tensors(self._attention_weights)
             self._attention = network.compute_attention(watched, self.pairs), watched
@@ -47,19 +60,17 @@ class OnlineMember:
             self._batch_count = 0
         attention, attention_weights = self._attention
 
-        channels = network.mask_slots(embeddings, batch.uses_neighbors)
-        sources = batch.gradient_sources
-        inputs = [
-            channels,
-            np.ones_like(batch.units[:, :, 0]) if sources is None else sources,
+        error_sum, embedding_gradient, slots = self._replay.run(
+            embeddings,
+            mask,
+            batch.uses_neighbors,
+            batch.gradient_sources,
             batch.targets,
             batch.units,
-            np.array(batch.loss_scale, np.float32),
+            batch.loss_scale,
             *batch.member_inputs,
             *batch.congestion,
-        ]
-        self._replay = self._replay or Replay(self._backpropagate_batch, inputs)
-        errors, error_gradient, live_gradient = self._replay.run(inputs)
+        )
         self._batch_count += 1
         if self._batch_count == ATTENTION_INTERVAL:
             seeds = list(zip(attention[:2], self._score_gradients, strict=True))
@@ -67,14 +78,14 @@ class OnlineMember:
             for name, gradient in zip(attention_weights, gradients, strict=True):
                 self._gradients[name][:] = gradient
             self._attention = None
-
-        mean_error = float(np.vdot(error_gradient, errors) / np.count_nonzero(batch.units))
-        return mean_error, pack_live_channels(live_gradient.swapaxes(0, 1))
+        return float(error_sum) / batch.label_count, embedding_gradient, slots
 
     def _backpropagate_batch(
         self,
         trace: Trace,
-        channels: Floats,
+        embeddings: Floats,
+        mask: Booleans,
+        uses_neighbors: Booleans,
         sources: Floats,
         targets: Floats,
         units: Floats,
@@ -84,7 +95,8 @@ class OnlineMember:
         baseline: Floats,
         *congestion: Floats,
     ) -> list[Floats]:
-        """Return the errors, their gradient and that of the live channels. It is replayed."""
+        arranged = arrange_slots(embeddings, mask, self._quantity_index)
+        channels = network.mask_slots(arranged, uses_neighbors)
         tape = Tape()
         weights = {x: tape.watch(trace.bind_array(y)) for x, y in self._other_weights.items()}
         own, slots, watched = map(tape.watch, (*map(trace.bind_array, self._scores), channels))
@@ -113,4 +125,6 @@ class OnlineMember:
                 trace.bind_array(self._gradients[name])[...] = gradient
         # The expectations have no weights, so only the live channels of present slots get any.
         channel_gradient = channels if channel_gradient is None else channel_gradient  # no slots
-        return [errors, error_gradient, channel_gradient[0, :LIVE_CHANNEL_COUNT] * channels[0, -1]]
+        live_gradient = channel_gradient[0, :LIVE_CHANNEL_COUNT] * channels[0, -1]
+        embedding_gradient = pack_live_channels(live_gradient.transpose(1, 0, 2))
+        return [(error_gradient * errors).sum(), embedding_gradient, arranged]

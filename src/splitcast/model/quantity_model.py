@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from splitcast.errors import StorageError
-from splitcast.history.arrays import Floats
+from splitcast.history.arrays import Booleans, Floats
 from splitcast.history.history import History
 from splitcast.model.batches import Batch
 from splitcast.model.blend import Blend
@@ -17,7 +17,8 @@ from splitcast.model.online_member import OnlineMember
 from splitcast.model.optimizer import Optimizer
 from splitcast.model.parameters import select_member
 from splitcast.model.quantity_forecaster import QuantityForecaster
-from splitcast.model.split_network import SplitNetwork, unpack_live_channels
+from splitcast.model.replay import Workspace
+from splitcast.model.split_network import SplitNetwork
 from splitcast.model.trainable import STATE_VERSION, Description, TrainableWeights
 from splitcast.model.update_budget import UpdateBudget
 from splitcast.region.manifest import Quantity
@@ -55,6 +56,7 @@ class QuantityModel:
         config: ModelConfig,
         cycle_count: int,
         phase: int,
+        workspace: Workspace,
     ) -> None:
         """Each batch is used cycle_count times. `phase` is that of the `Optimizer`."""
         self.quantity = quantity
@@ -66,11 +68,13 @@ class QuantityModel:
         weights, self._gradients = map(
             trainable.layout.create_views, (self._optimizer.weights, self._gradient)
         )
-        self._encoder = OnlineEncoder(weights, self._gradients)
+        self._encoder = OnlineEncoder(split_network, quantity, weights, self._gradients, workspace)
         self._member = OnlineMember(
             select_member(weights, "online"),
             select_member(self._gradients, "online"),
             split_network.road_pairs,
+            split_network.quantities.index(quantity),
+            workspace,
         )
         self._reset_training()
 
@@ -79,28 +83,29 @@ class QuantityModel:
         return self._optimizer.update_count > 0
 
     def encode_batch(self, samples: Batch, is_first_use: bool) -> EncodedBatch:
-        live, expectations = self._encoder.encode_channels(samples), samples.pooling.expectations
-        embeddings = self._network.pack_embeddings(live, expectations, self.quantity)
-        return EncodedBatch(embeddings, samples, is_first_use)
+        return EncodedBatch(self._encoder.compute_embeddings(samples), samples, is_first_use)
 
     def train_batch(
         self,
         history: History,
-        labeled: tuple[EncodedBatch, Floats] | None,
+        labeled: tuple[EncodedBatch, Floats, Booleans] | None,
         returned_gradients: list[tuple[EncodedBatch, Floats]],
     ) -> TrainResult | None:
-        """Make one update. `labeled` is a batch with the neighbors' slots; None without labels."""
+        """Make one update. `labeled` is a batch with the neighbors' embeddings and their mask."""
         # Only an update may change the state, because a step without one does not save it.
         if self._credited != (history, history.version):
             self._credited = history, history.version
             self._budget.add_data(history.get_observed_days(), history.latest_timestamp or 0)
         self._gradient.fill(0)
         result, member_rate, encoder_rate = None, 0.0, 0.0
-        if labeled and labeled[0].samples.has_labels:
-            batch, slots = labeled
+        if labeled and labeled[0].samples.label_count:
+            batch, embeddings, mask = labeled
+            loss, gradients, slots = self._member.backpropagate_labels(
+                batch.samples, embeddings, mask
+            )
             if batch.is_first_use:
                 self._correlations.add_rows(*batch.samples.signals, slots)
-            result = TrainResult(*self._member.backpropagate_labels(batch.samples, slots))
+            result = TrainResult(loss, gradients)
             member_rate = self._budget.spend_update(MEMBER, self._cycle_count)
         if self._backpropagate_returned(returned_gradients):
             encoder_rate = self._config.encoder_rate_factor * self._budget.spend_update(
@@ -179,7 +184,7 @@ class QuantityModel:
                 gradient = gradient.clip(-limit, limit)  # so that the squares cannot overflow
                 norms = np.sqrt((gradient * gradient).sum(axis=(1, 2), keepdims=True))
                 gradient *= limit / np.maximum(norms, limit)
-            self._encoder.add_gradients(stashed.samples, unpack_live_channels(gradient))
+            self._encoder.add_gradients(stashed.samples, gradient)
             has_gradient = True
         return has_gradient
 

@@ -13,7 +13,8 @@ from splitcast.model.forecaster import Forecaster, Prediction
 from splitcast.model.live_inputs import LiveInputCache
 from splitcast.model.parameters import select_member
 from splitcast.model.quantity_model import EncodedBatch, QuantityModel, TrainResult
-from splitcast.model.split_network import SplitNetwork, arrange_slots
+from splitcast.model.replay import Workspace
+from splitcast.model.split_network import SplitNetwork
 from splitcast.model.trainable import TrainableWeights
 from splitcast.protocol.batch_schedule import CYCLE_LENGTH, get_cycle_count
 from splitcast.region.manifest import Manifest
@@ -38,10 +39,10 @@ class SiteModel:
         )
         seed = xxhash.xxh3_64_intdigest(f"{manifest.parameters.seed}:{site_id}".encode())
         self._network = site = SplitNetwork(manifest, site_id, config)
-        trainable = TrainableWeights(site)
+        trainable, workspace = TrainableWeights(site), Workspace()
         self._models = {
             quantity: QuantityModel(
-                site, trainable, quantity, config, self._cycle_count, seed >> 32
+                site, trainable, quantity, config, self._cycle_count, seed >> 32, workspace
             )
             for quantity in site.quantities
         }
@@ -70,17 +71,16 @@ class SiteModel:
         The loss is that of the target's last batch.
         """
         assert self._history is not None, "encode_batch has not been called"
-        gradients = np.zeros_like(neighbor_embeddings)
+        result, labeled = None, (batch, neighbor_embeddings, neighbor_mask)
         for row, (quantity, model) in enumerate(self._models.items()):
             returned = [item for item in returned_gradients if item[0].samples.quantity == quantity]
             if batch.samples.quantity == quantity:
-                slots = arrange_slots(neighbor_embeddings, neighbor_mask, row)
-                result = model.train_batch(self._history, (batch, slots), returned)
-                gradients = gradients if result is None else result.gradients
+                result = model.train_batch(self._history, labeled, returned)
                 if row == 0:
                     self._loss = 0.0 if result is None else result.loss
             elif returned:
                 model.train_batch(self._history, None, returned)
+        gradients = np.zeros_like(neighbor_embeddings) if result is None else result.gradients
         return TrainResult(self._loss, gradients)
 
     def observe_prediction(self, prediction: Prediction) -> None:

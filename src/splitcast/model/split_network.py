@@ -60,7 +60,8 @@ class SplitNetwork:
 
 def pack_live_channels(live: Floats) -> Floats:
     """[B, LIVE_CHANNEL_COUNT, S] -> [neighbor, B, EMBEDDING_SIZE], whose other values are zero."""
-    embeddings = np.zeros((live.shape[2] // SLOT_COUNT, len(live), EMBEDDING_SIZE), np.float32)
+    shape = (live.shape[2] // SLOT_COUNT, len(live), EMBEDDING_SIZE)
+    embeddings = np.zeros(shape, np.float32, like=live)
     _get_slots(embeddings)[:, :LIVE_CHANNEL_COUNT] = _split_neighbors(live)
     return embeddings
 
@@ -79,7 +80,7 @@ def arrange_slots(embeddings: Floats, mask: Booleans | np.bool_, quantity_index:
     is_valid = mask & (embeddings[:, :, _FLAG_START + quantity_index] != 0)
     is_valid &= np.abs(embeddings).max(axis=2) <= MAX_VALID_CHANNEL
     screened = np.where(is_valid[:, :, None], embeddings[:, :, :_FLAG_START], np.float32(0))
-    return screened.swapaxes(0, 1).reshape(embeddings.shape[1], -1, CHANNEL_COUNT)
+    return screened.transpose(1, 0, 2).reshape(embeddings.shape[1], -1, CHANNEL_COUNT)
 
 
 def _get_slots(embeddings: Floats) -> Floats:

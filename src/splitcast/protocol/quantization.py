@@ -14,12 +14,12 @@ MIN_MAGNITUDE = np.float32(1e-20)
 
 def quantize_rows(values: NDArray[np.float32]) -> NDArray[np.int8]:
     """Map finite [..., EMBEDDING_SIZE] values to [..., ROW_SIZE] wire bytes."""
-    # A maximum over the leading axis is vectorized; over the short last axis it is not.
-    columns = np.abs(values.reshape(-1, EMBEDDING_SIZE).T, order="C")
-    magnitude = columns.max(axis=0, initial=MIN_MAGNITUDE).reshape(*values.shape[:-1], 1)
+    # The bit patterns of non-negative floats have the same order, and their maximum is faster.
+    magnitude = np.abs(values).view(np.int32).max(-1, keepdims=True).view(np.float32)
+    magnitude = np.fmax(magnitude, MIN_MAGNITUDE)
     # Rounding the scale up keeps every quotient within [-127, 127].
     scale_bits = ((magnitude / np.float32(127)).view(np.uint32) + 0xFFFF) >> 16
-    rows = np.empty((*values.shape[:-1], ROW_SIZE), np.int8)
+    rows = np.empty((*values.shape[:-1], ROW_SIZE), np.int8, like=values)
     rows[..., :EMBEDDING_SIZE] = np.rint(values / (scale_bits << 16).view(np.float32))
     rows.view("<u2")[..., -1:] = scale_bits
     return rows
@@ -27,7 +27,11 @@ def quantize_rows(values: NDArray[np.float32]) -> NDArray[np.int8]:
 
 def quantize_payloads(values: NDArray[np.float32]) -> list[bytes]:
     """Return the wire bytes of each item along the first axis."""
-    data, size = quantize_rows(values).tobytes(), math.prod(values.shape[1:-1]) * ROW_SIZE
+    return split_payloads(quantize_rows(values))
+
+
+def split_payloads(rows: NDArray[np.int8]) -> list[bytes]:
+    data, size = rows.tobytes(), math.prod(rows.shape[1:])
     return [data[offset : offset + size] for offset in range(0, len(data), size)]
 
 
@@ -40,8 +44,13 @@ def dequantize_rows(rows: NDArray[np.int8]) -> NDArray[np.float32]:
 
 def dequantize_payloads(payloads: list[bytes | None], row_count: int) -> NDArray[np.float32]:
     """Return [len(payloads), row_count, EMBEDDING_SIZE] values, with zeros for missing rows."""
-    data = b"".join([(payload or b"").ljust(row_count * ROW_SIZE, b"\0") for payload in payloads])
-    return dequantize_rows(np.frombuffer(data, np.int8).reshape(-1, row_count, ROW_SIZE))
+    return dequantize_rows(join_payloads(payloads, row_count))
+
+
+def join_payloads(payloads: list[bytes | None], row_count: int) -> NDArray[np.int8]:
+    size = row_count * ROW_SIZE
+    data = b"".join([(payload or b"").ljust(size, b"\0") for payload in payloads])
+    return np.ndarray((len(payloads), row_count, ROW_SIZE), np.int8, data)
 
 
 def has_valid_scales(payload: bytes) -> bool:
