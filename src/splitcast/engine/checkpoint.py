@@ -1,7 +1,7 @@
 """What a step commits: the checkpoint and its audit record."""
 
 from enum import StrEnum
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 from msgspec import Struct
@@ -65,17 +65,15 @@ class SavedState(Struct, frozen=True):
 def pack_arrays(
     arrays: dict[str, NDArray[Any]], previous: dict[str, PackedArray] | None = None
 ) -> dict[str, PackedArray]:
-    """An array that `previous` holds is not copied, and keeps that object."""
+    """An unchanged array keeps its object of `previous`. A view of whole bytes is not read."""
     packed = {}
     for name, array in arrays.items():
-        known, dtype = previous and previous.get(name), array.dtype.str
-        if not (
-            known
-            and (known.dtype, known.shape) == (dtype, array.shape)
-            and known.data.startswith(np.ascontiguousarray(array).data)
-        ):
-            known = PackedArray(dtype, array.shape, array.tobytes())
-        packed[name] = known
+        base: object = array.base
+        is_whole = type(base) is bytes and len(base) == array.nbytes and array.flags.c_contiguous
+        item = PackedArray(
+            array.dtype.str, array.shape, cast(bytes, base) if is_whole else array.tobytes()
+        )
+        packed[name] = previous[name] if previous and previous.get(name) == item else item
     return packed
 
 

@@ -39,7 +39,7 @@ class Optimizer:
     def apply_gradient(self, gradient: Floats, rate_fractions: Sequence[float]) -> bool:
         """Update each span at its fraction of the learning rate; return whether average changed.
 
-        A non-finite gradient is skipped.
+        `gradient` is overwritten. A non-finite one is skipped.
         """
         if not math.isfinite(gradient @ gradient):
             return False
@@ -47,7 +47,7 @@ class Optimizer:
         self.update_count += 1
         self._moment_count += 1
         # The offset keeps the moments of unused parameters out of the slow subnormal range.
-        step = gradient + 1e-15
+        step = np.add(gradient, 1e-15, out=gradient)
         self._momentum *= MOMENTUM_DECAY
         self._momentum += step
         step *= step

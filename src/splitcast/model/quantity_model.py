@@ -121,7 +121,7 @@ class QuantityModel:
     def create_forecaster(self) -> QuantityForecaster:
         """Return the same object until the serving weights change."""
         if self._forecaster is None:
-            weights = self._trainable.layout.create_views(self._optimizer.average.copy())
+            weights = self._trainable.layout.create_views(self._serving_weights)
             self._forecaster = QuantityForecaster(
                 self._network, self.quantity, weights, self._member.pairs, self.blend.get_weights()
             )
@@ -132,8 +132,8 @@ class QuantityModel:
         return {
             "description": self._description,
             "weights": self._optimizer.weights,
-            "serving_weights": self._optimizer.average,
-            "correlation_sums": self._correlations.sums,
+            "serving_weights": self._serving_weights,
+            "correlation_sums": self._correlation_sums,
             "blend": self.blend.state,
             "counters": np.array(counters),
         }
@@ -192,4 +192,11 @@ class QuantityModel:
         self._member.reset_attention(
             build_pairs(self._network.layout.closeness, self._correlations.sums)
         )
+        self._serving_weights = _freeze_array(self._optimizer.average)
+        self._correlation_sums = _freeze_array(self._correlations.sums)
         self._forecaster = None
+
+
+def _freeze_array(array: Floats) -> Floats:
+    """Return a copy in immutable bytes, which every checkpoint can share without comparing it."""
+    return np.ndarray(array.shape, array.dtype, array.tobytes())

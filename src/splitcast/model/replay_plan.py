@@ -22,6 +22,12 @@ class ReplayPlan:
     def bind_memory(self, memory: Array) -> None:
         """Move the temporaries into `memory`, which has at least `memory_size` bytes."""
         self._move_arrays({key: memory[start:] for key, (start, _) in self._spans.items()})
+        views: dict[object, Array] = {}  # equal ones share an object, which is then cached
+        for items in self._list_uses():
+            for index, item in enumerate(items):
+                if isinstance(item, np.ndarray):
+                    key = item.ctypes.data, item.shape, item.strides, item.dtype
+                    items[index] = views.setdefault(key, item)
 
     def _select_needed_calls(self, calls: Sequence[Call]) -> list[Call]:
         needed, selected = set(self._list_keys(self.outputs)), []

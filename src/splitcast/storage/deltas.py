@@ -36,19 +36,20 @@ class DeltaCoder:
 
     def __init__(self, data: bytes) -> None:
         self._values: NDArray[np.uint32] = np.frombuffer(data, "<u4")
-        self._prediction = self._values.copy()  # of the next values
+        buffer = bytearray(data + bytes(3))
+        # The lowest byte of each element of view i is byte i of the buffer's value.
+        self._byte_views = [np.frombuffer(buffer, "<u4", len(self._values), i) for i in range(4)]
+        self._prediction = self._byte_views[0]  # of the next values
         self._compressor = zstandard.ZstdCompressor(compression_params=_COMPRESSION_PARAMETERS)
 
     def encode_delta(self, data: bytes) -> Delta:
         values, difference = np.frombuffer(data, "<u4"), self._prediction
         np.subtract(values, difference, out=difference)
         difference += BIAS
-        planes = [difference.astype(np.uint8).tobytes()]
-        for _ in range(3):
-            difference >>= 8
-            planes.append(self._compressor.compress(difference.astype(np.uint8).data))
+        lowest, second, third, highest = [view.astype(np.uint8).data for view in self._byte_views]
         self._advance_to(values)
-        return planes[0], planes[1], planes[2], planes[3]
+        compress = self._compressor.compress
+        return bytes(lowest), compress(second), compress(third), compress(highest)
 
     def decode_delta(self, delta: Delta) -> bytes:
         planes = np.empty((len(self._values), 4), np.uint8)
