@@ -1,7 +1,8 @@
 """A bounded queue of the requests that the event loop does not answer itself.
 
 Jobs wait here, and not in the worker, so that one whose timeout has expired never starts. If it has
-started, no other starts until it ends, so it cannot overwrite what its client sends after the 503.
+started, no job of this queue or a linked one starts until it ends, so it cannot overwrite what its
+client sends after the 503.
 Clients are served round-robin, so that one client's backlog delays another by a single job.
 """
 
@@ -21,11 +22,17 @@ StartJob = Callable[[], asyncio.Future[bytes]]
 class JobQueue:
     def __init__(self, name: str, timeout_s: float, max_running_count: int = 1) -> None:
         self._name = name
+        self._linked_queues = [self]
         self._timeout_s = timeout_s
         self._max_running_count = max_running_count
         self._running_responses: set[asyncio.Future[bytes]] = set()
         self._jobs_by_client: dict[Hashable, dict[asyncio.Future[bytes], StartJob]] = {}
         self._byte_counts: dict[asyncio.Future[bytes], int] = {}  # of the waiting jobs
+
+    def link_queue(self, other: "JobQueue") -> None:
+        """Declare that the jobs of both queues write to the same store."""
+        self._linked_queues.append(other)
+        other._linked_queues.append(self)
 
     def submit_job(
         self, start_job: StartJob, byte_count: int, client: Hashable
@@ -62,8 +69,11 @@ class JobQueue:
             response.set_result(encode_error_response(error))
 
     def _can_start_job(self) -> bool:
-        running = self._running_responses
-        return len(running) < self._max_running_count and not any(each.done() for each in running)
+        return len(self._running_responses) < self._max_running_count and not any(
+            response.done()
+            for queue in self._linked_queues
+            for response in queue._running_responses
+        )
 
     def _start_jobs(self) -> None:
         while self._jobs_by_client and self._can_start_job():
@@ -85,4 +95,5 @@ class JobQueue:
             error = job.exception()
             if not response.done():
                 response.set_result(encode_error_response(error) if error else job.result())
-        self._start_jobs()
+        for queue in self._linked_queues:
+            queue._start_jobs()

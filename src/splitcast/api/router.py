@@ -51,6 +51,7 @@ class Router:
             "ingest": JobQueue("ingest", job_timeout_s, MAX_CONCURRENT_POSTS),
             "bulk": JobQueue("bulk ingest", BULK_TIMEOUT_FACTOR * job_timeout_s),
         }
+        self._queues["ingest"].link_queue(self._queues["bulk"])
         self.streams = StreamHub(backend)
         self._forecasts = ForecastService(backend, partial(self._verify_token, "read"))
         self.head_cache = HeadCache(backend, self._forecasts, counters)
