@@ -105,3 +105,13 @@ def test_return_to_an_earlier_value_within_one_change_is_kept(stores):
             each.apply_operation(plan_post(create_flows({(START, "a"): flow})))
     merge_readings(copy, store, store.apply_operation, expiry=0)
     assert list_flows(store.read_blocks()) == [1]
+
+
+@pytest.mark.parametrize(("imported", "expected"), [(False, []), (True, [1])])
+def test_merged_readings_expire_like_the_originals(stores, imported, expected):
+    copy, store = stores
+    copy.write_block(create_flows({(START, "a"): 1}), imported)
+    merge_readings(copy, store, store.apply_operation, expiry=0)
+    assert list_flows(store.read_blocks()) == [1]
+    run_operations(store.apply_operation, ChangePlanner(store, 1).plan_retention(2**33, 2**33))
+    assert list_flows(store.read_blocks()) == expected

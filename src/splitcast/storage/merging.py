@@ -39,6 +39,7 @@ class Merge(NamedTuple):
 class _ChunkState(NamedTuple):
     current: list[ReadingBlock]  # empty if it has no readings
     layers: list[ReadingBlock]
+    imported: bool
 
 
 def merge_readings(
@@ -67,6 +68,7 @@ def merge_readings(
                     description="readings that a rollback had removed",
                     block=block,
                     expected=expected,
+                    imported=lost.imported,
                 )
             )
     for parts in _list_missing_parts(copy, store):
@@ -118,7 +120,9 @@ def _read_chunk(store: ReadingStore, index: int, expiry: int) -> _ChunkState:
         chunk = records.read_chunk(index)
         layers = [layer.content.get_block() for layer in records.read_layers(index, chunk)]
     is_kept = chunk is not None and (chunk.imported or chunk.get_last_timestamp() >= expiry)
-    return _ChunkState([chunk.get_block()] if chunk and is_kept else [], layers)
+    return _ChunkState(
+        [chunk.get_block()] if chunk and is_kept else [], layers, bool(chunk and chunk.imported)
+    )
 
 
 def _compare_chunks(lost: _ChunkState, kept: _ChunkState) -> tuple[ReadingBlock, ...]:

@@ -32,6 +32,7 @@ class ImportReadings(_Operation, frozen=True, kw_only=True):
     description: str
     block: ReadingBlock
     expected: ReadingBlock | None = None  # if set, only cells that still have these values change
+    imported: bool = True  # exempt from retention
 
 
 class DeleteReadings(_Operation, frozen=True, kw_only=True):

@@ -125,7 +125,7 @@ class StateMachine:
         if operation.expected:
             parts = split_block(operation.block, self._records.chunk_span_s)
             blocks = [self._select_unchanged(part, operation.expected) for part in parts]
-        return self._extend_change(operation, self._prepare_writes(blocks, imported=True))
+        return self._extend_change(operation, self._prepare_writes(blocks, operation.imported))
 
     def _select_unchanged(self, block: ReadingBlock, expected: ReadingBlock) -> ReadingBlock:
         """Return the cells of one chunk's `block` whose stored values are those of `expected`."""
