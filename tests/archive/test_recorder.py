@@ -259,3 +259,17 @@ def test_running_errors_cover_the_last_three_hours(tmp_path):
         site.record_forecast(START + 300 * (index + 1), 100 if index < 60 else 300.5)
     site.recorder.close_store()
     assert site.recorder.running_errors["served"][0] == 200
+
+
+@pytest.mark.parametrize("bit_index", [0, 1, 17, 31])
+def test_flipped_bit_in_the_format_version_loses_no_forecast(site, database_path, bit_index):
+    site.record_forecast(START)
+    site.recorder.close_store()
+    with database_path.open("r+b") as file:
+        file.seek(60)  # user_version in SQLite's header
+        file.write((1 ^ 1 << bit_index).to_bytes(4))
+    assert site.list_origins() == [START]
+    site.record_forecast(START + 300)
+    site.recorder.close_store()
+    assert site.list_origins() == [START, START + 300]
+    assert int.from_bytes(database_path.read_bytes()[60:64]) == 1

@@ -19,7 +19,7 @@ from splitcast.archive.records import ComparisonRecord, ForecastRecord, Layout
 from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.storage.checksums import CHECKSUM_SIZE, add_checksum, verify_checksum
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 1  # it has no checksum, so any two versions must differ in 3 bits: the next is 6
 ARCHIVE_DIRECTORY = "archive"
 DATABASE_FILE = "archive.sqlite"
 MAX_TIME = 2**62
@@ -172,18 +172,19 @@ class ArchiveStore:
         return self._read_integer(query) or 0
 
     def _prepare_database(self, is_writer: bool) -> None:
-        version = self._read_integer("PRAGMA user_version")
+        """A version with one flipped bit is accepted, and the writer repairs it."""
+        is_empty = not self._read_integer("SELECT count(*) FROM sqlite_master")
+        version = FORMAT_VERSION if is_empty else self._read_integer("PRAGMA user_version") or 0
+        if ((version ^ FORMAT_VERSION) & 0xFFFFFFFF).bit_count() > 1:
+            raise StorageError(
+                f"store {self._directory} has format_version {version}; expected {FORMAT_VERSION}"
+            )
         with self._translate_errors():
-            if version == 0:
-                if not is_writer:
-                    self._connection.close()
-                    self._connection = sqlite3.connect(":memory:")
+            if is_empty and not is_writer:
+                self._connection.close()
+                self._connection = sqlite3.connect(":memory:")
+            if is_empty or (is_writer and version != FORMAT_VERSION):
                 self._connection.executescript(_SCHEMA)
-            elif version != FORMAT_VERSION:
-                raise StorageError(
-                    f"store {self._directory} has format_version {version}; "
-                    f"expected {FORMAT_VERSION}"
-                )
             self._connection.executescript(_SETTINGS)
 
     def _store_layout(self, blob: bytes) -> int:
