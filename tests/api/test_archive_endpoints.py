@@ -154,7 +154,12 @@ def test_series_csv_puts_forecasts_beside_their_measurement_and_keeps_text(api, 
         "detector_id": "a",
         "name": f"'{name}",
         **{"actual": "192", "forecast_15": "180", "forecast_30": "", "forecast_60": ""},
-        **{"unit": "veh/h", "suspect": "", "annotation": "closure", "note": f"'{note}"},
+        **{
+            "unit": "veh/h",
+            "suspect": "",
+            "annotation": "closure",
+            "note": f"'{note}".replace("\n", "\n'"),
+        },
     }
     assert (before["actual"], before["note"]) == ("150", "")
     last = get_rows(api, target)[-1]

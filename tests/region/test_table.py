@@ -72,5 +72,19 @@ def test_invalid_numbers(text, cause):
 
 @pytest.mark.parametrize("text", ["=1", "'=1", "\t=1", "\r@a", " +1"])
 def test_formula_is_escaped_after_whitespace_too(text):
-    assert escape_formula(text) == f"'{text}"
-    assert unescape_formula(f"'{text}") == text
+    assert escape_formula(text).startswith(f"'{text[0]}")
+    assert unescape_formula(escape_formula(text)) == unescape_formula(f"'{text}") == text
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("x;=1", "x;'=1"),
+        ("x;'=1", "x;''=1"),
+        ('x;"=1', "x;'\"=1"),
+        ("x\n@a\t+1", "x\n'@a\t'+1"),
+        ("x; y=1", "x; y=1"),
+    ],
+)
+def test_formula_is_escaped_after_another_delimiter(text, expected):
+    assert (escape_formula(text), unescape_formula(expected)) == (expected, text)

@@ -15,7 +15,9 @@ from splitcast.errors import InputError
 DELIMITERS = ",;\t|"
 MAX_HEADER_LINE_NUMBER = 100
 MISSING_TEXTS = frozenset(["", "-", "--", "na", "n/a", "#n/a", "nan", "null", "none", "\\n"])
-FORMULA_PATTERN = re.compile(r"['\s]*[=+\-@]")
+# A spreadsheet that splits on semicolons or tabs also ignores the quotes around a line break.
+CELL_START = r"(?<![^;\t\r\n])(?!(?<=\r)\n)"
+FORMULA_START = r"""(?=['"\s]{0,255}[=+\-@]|['"\s]{256})"""  # bounded, so the time is linear
 
 
 @dataclass(frozen=True)
@@ -55,12 +57,12 @@ def normalize_column_name(name: str) -> str:
 
 
 def escape_formula(text: str) -> str:
-    """Prefix an apostrophe to a text cell that a spreadsheet would evaluate."""
-    return f"'{text}" if FORMULA_PATTERN.match(text) else text
+    """Prefix an apostrophe to each part of `text` that a spreadsheet could evaluate."""
+    return re.sub(CELL_START + FORMULA_START, "'", text)
 
 
 def unescape_formula(text: str) -> str:
-    return text.removeprefix("'") if FORMULA_PATTERN.match(text) else text
+    return re.sub(f"{CELL_START}'{FORMULA_START}", "", text)
 
 
 def decode_text(content: bytes, source: str) -> str:
