@@ -49,7 +49,14 @@ def create_site(directory):
     detectors = "".join(f"{detector_id},site\n" for detector_id in DETECTOR_IDS)
     (directory / "detectors.csv").write_text(f"detector_id,site_id\n{detectors}")
     (directory / "links.csv").write_text("from_detector,to_detector\nloop-000,loop-001\n")
-    arguments = ["region", "create", directory / "region", "--topology", directory]
+    arguments = [
+        "region",
+        "create",
+        directory / "region",
+        "--time-zone=UTC",
+        "--topology",
+        directory,
+    ]
     subprocess.run([*COMMAND, *arguments], check=True, stdout=subprocess.DEVNULL)
     return directory / "region/sites/site"
 

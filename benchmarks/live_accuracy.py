@@ -55,7 +55,15 @@ def run_cluster(topology, history, base_port):
         readings, region = Path(temporary, "history.npz"), Path(temporary, "region")
         index = {"timestamps": history.timestamps, "detector_ids": history.detector_ids}
         np.savez(readings, **index, **history.values)
-        inputs = ["--topology", topology, "--readings", readings, "--replay", "--seed=0"]
+        inputs = [
+            "--time-zone=UTC",
+            "--topology",
+            topology,
+            "--readings",
+            readings,
+            "--replay",
+            "--seed=0",
+        ]
         subprocess.run(
             [*COMMAND, "region", "create", region, *inputs, f"--base-port={base_port}"], check=True
         )

@@ -96,7 +96,15 @@ def main(detector_count, day_count):
         rows = "".join(f"{detector_id},a\n" for detector_id in detector_ids)
         (root / "detectors.csv").write_text(f"detector_id,site_id\n{rows}")
         (root / "links.csv").write_text("from_detector,to_detector\nd0,d1\n")
-        create = [*COMMAND, "region", "create", root / "region", "--topology", root]
+        create = [
+            *COMMAND,
+            "region",
+            "create",
+            root / "region",
+            "--time-zone=UTC",
+            "--topology",
+            root,
+        ]
         subprocess.run(create, check=True, capture_output=True)
         site, backup = root / "region/sites/a", root / "backup.zip"
         with closing(ReadingStore(site / "state", 60)) as store:

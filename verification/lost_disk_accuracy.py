@@ -162,7 +162,15 @@ def main(topology, readings, target, training_s, period_s, day_count, base_port)
         raise click.UsageError(f"the last 20% of {readings} is too short for --days {day_count}")
     with TemporaryDirectory() as temporary, ExitStack() as stack:
         recording.save_history(history := Path(temporary, "history.npz"), start_row)
-        arguments = ["--topology", topology, "--readings", history, "--target", target]
+        arguments = [
+            "--time-zone=UTC",
+            "--topology",
+            topology,
+            "--readings",
+            history,
+            "--target",
+            target,
+        ]
         arguments += ["--replay", "--seed", 0, "--base-port"]
         regions = {
             name: ReplayedRegion(Path(temporary, name), [*arguments, base_port + 100 * i], stack)

@@ -15,7 +15,7 @@ from splitcast.storage.readings import ReadingStore
 from tests.support.cluster import start_command, wait_until
 
 REGION = Path("region")
-RECORDED = "--topology . --readings readings.npz"
+RECORDED = "--topology . --readings readings.npz --time-zone UTC"
 
 
 def invoke(command, options):
@@ -64,7 +64,7 @@ def test_each_site_receives_only_its_own_readings():
 )
 def test_csv_is_read_for_the_target_of_the_region(content):
     Path("speeds.csv").write_text(content)
-    invoke(create_region, "--topology . --readings speeds.csv --target speed")
+    invoke(create_region, "--topology . --readings speeds.csv --target speed --time-zone UTC")
     (block,) = read_blocks("region/sites/a")
     assert block.values["speed"].tolist() == [[60], [61]]
 
@@ -145,8 +145,14 @@ def test_workers_exit_with_a_killed_parent():
         wait_until(lambda: all(map(has_exited, workers)))
 
 
-def test_assumed_time_zone_and_speed_unit_are_not_silent():
+def test_neither_time_zone_nor_speed_unit_is_assumed():
     Path("speeds.csv").write_text("timestamp,detector_id,flow,speed\n1700000100,a1,5,62\n")
-    assert "time zone is UTC" in invoke(create_region, "--topology . --readings speeds.csv")
+    result = CliRunner().invoke(create_region, f"{REGION} --topology .")
+    assert (result.exit_code, "pass --time-zone" in result.output, REGION.exists()) == (
+        2,
+        True,
+        False,
+    )
+    invoke(create_region, "--topology . --readings speeds.csv --time-zone UTC")
     parameters = load_site_configuration(REGION / "sites/a").manifest.parameters
     assert parameters.get_speed_unit() == "unspecified"

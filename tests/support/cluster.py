@@ -95,6 +95,8 @@ def create_region(directory, *arguments, site_count=3):
     if "--topology" not in arguments:
         defaults = ("--sites", site_count, "--detectors-per-site", 8, "--history-days", 3)
         arguments = (*defaults, *arguments)
+    elif "--time-zone" not in arguments:
+        arguments = ("--time-zone", "UTC", *arguments)
     base_port = reserve_ports(PORT_BLOCK_SIZE - 1)
     run_command("region", "create", directory, "--base-port", base_port, *arguments)
     return directory

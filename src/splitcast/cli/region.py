@@ -44,7 +44,8 @@ from splitcast.region.readings import ReadingBlock
 from splitcast.region.topology import build_manifest, read_topology
 from splitcast.simulation.topology import generate_topology
 
-TIME_ZONE_REASON = (
+MISSING_TIME_ZONE_MESSAGE = (
+    "pass --time-zone, such as Europe/Amsterdam: "
     "traffic follows local time, so in another zone forecasts are an hour off after a clock change"
 )
 REPLICA_COUNT = click.IntRange(1, 32)
@@ -136,6 +137,8 @@ def create_region(directory: Path, **options: Any) -> None:
     fields["synthetic"] = not (options["topology"] or options["readings"])
     if fields["synthetic"] and fields["target"] not in (None, "flow"):
         raise click.UsageError("--sites generates only flow; another --target needs --topology")
+    if fields["time_zone"] is None and not fields["synthetic"]:
+        raise click.UsageError(MISSING_TIME_ZONE_MESSAGE)
     if options["readings"] and UNSPECIFIED_UNIT in UNITS[fields["target"] or "flow"]:
         fields["unit"] = (
             fields["unit"] or getattr(description, f"{fields['target']}_unit") or UNSPECIFIED_UNIT
@@ -175,12 +178,6 @@ def create_region(directory: Path, **options: Any) -> None:
                 import_site_history(site_directory, block)
         elif parameters.synthetic and not options["no_history"]:
             _generate_with_progress(site_directories)
-    if fields["time_zone"] is None and not parameters.synthetic:
-        click.echo(
-            f"Warning: the region's time zone is UTC, and cannot change. Unless the roads are in "
-            f"UTC, create it with --time-zone: {TIME_ZONE_REASON}.",
-            err=True,
-        )
     start_command = f"splitcast cluster up {shlex.quote(str(directory))}"
     click.echo(f"Created {len(manifest.sites)} sites. Start them: {start_command}")
 
@@ -200,7 +197,7 @@ def initialize_region(manifest_path: Path, **fields: Any) -> None:
     if manifest_path.exists():
         raise InputError(f"{manifest_path} already exists; choose a new file")
     if fields["time_zone"] is None:
-        raise click.UsageError(f"pass --time-zone, such as Europe/Amsterdam: {TIME_ZONE_REASON}")
+        raise click.UsageError(MISSING_TIME_ZONE_MESSAGE)
     manifest = Manifest(parameters=create_parameters(**fields), sites={}, links=())
     manifest_path.parent.mkdir(parents=True, exist_ok=True)
     write_manifest(manifest_path, manifest)
