@@ -123,7 +123,7 @@ class ReadingsParser:
             spacing = Spacing(sample_set.iterate_windows(), len(periods))
             interval_s = interval_s or spacing.infer_interval()
             periods = spacing.infer_periods(interval_s, sample_set.is_end_time)
-        validation.infer_occupancy_unit(sample_set)
+        validation.infer_occupancy_unit(sample_set, periods)
         result = ParsedReadings(
             context.source, target, interval_s, detectors.known_ids, facts, sample_set.findings
         )

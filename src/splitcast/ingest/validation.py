@@ -17,6 +17,8 @@ from splitcast.region.manifest import UNITS, UNSPECIFIED_UNIT, Quantity
 # Far above any road, so that only corrupt values are rejected. Flow is in vehicles per second.
 MAXIMUM_VALUES: dict[Quantity, int] = {"flow": 100, "speed": 250, "occupancy": 100}
 MAX_FRACTION_OUTLIER_SHARE = 0.01
+MAX_PASSAGE_S = 10.0  # a moving vehicle covers a detector for 0.15 to 3 s; 100 times that is longer
+MAX_QUEUE_SPEED, MIN_FREE_SPEED = 10, 40  # in km/h or mph
 ERROR_CODES = (9999.0, 32767.0, 65535.0, 99999.0)
 UNIT_FACTORS = {"mph": 1.609344, "m/s": 3.6, "percent": 0.01}  # to the default unit
 PERIOD_HINT = f"if the period is another, set {format_option('source_interval')}"
@@ -67,20 +69,61 @@ def align_samples(samples: Samples, sample_set: SampleSet, interval_s: int) -> S
     return sample_set.reject_future(samples, last_starts, "the {period} s from {time} reach into")
 
 
-def infer_occupancy_unit(sample_set: SampleSet) -> None:
-    """No fraction exceeds 1. A request is never refused for it, since it has other readings."""
+def infer_occupancy_unit(sample_set: SampleSet, periods: NDArray[np.int32]) -> None:
+    """`periods` is by detector. A request is never refused, since it has other readings."""
     context, (low_count, count) = sample_set.context, sample_set.occupancy_counts
     is_stated = context.description.occupancy_unit or "occupancy" in sample_set.facts.units
     if is_stated or not count or context.stored_units.get("occupancy", "fraction") != "fraction":
         return
-    share, option = 1 - low_count / count, format_option("occupancy_unit")
-    is_ambiguous = MAX_FRACTION_OUTLIER_SHARE < share < 0.5
-    if is_ambiguous and not context.max_cell_count:
-        raise InputError(f"{context.source}: {share:.0%} of the occupancies exceed 1; set {option}")
-    if is_ambiguous and context.description.quantity != "occupancy":
+    share = 1 - low_count / count
+    if share > MAX_FRACTION_OUTLIER_SHARE:
+        unit, cause = (
+            "percent" if share >= 0.5 else None,
+            f"{share:.0%} of the occupancies exceed 1",
+        )
+    else:
+        unit = _infer_unit_from_traffic(sample_set, periods)
+        cause = "the occupancies are percentages, or fractions in standing traffic"
+    if unit is None and not context.max_cell_count:
+        raise InputError(f"{context.source}: {cause}; set {format_option('occupancy_unit')}")
+    if (
+        unit is None
+        and context.description.quantity == "occupancy"
+        and share > MAX_FRACTION_OUTLIER_SHARE
+    ):
+        unit = "fraction"  # as the region declares, so the values above 1 are rejected
+    if unit is None:
         sample_set.facts.ambiguous_quantity = "occupancy"
     else:
-        sample_set.facts.units["occupancy"] = "percent" if share >= 0.5 else "fraction"
+        sample_set.facts.units["occupancy"] = unit
+
+
+def _infer_unit_from_traffic(sample_set: SampleSet, periods: NDArray[np.int32]) -> str | None:
+    """Return the unit of occupancies up to 1, or None if the flows and speeds leave it open.
+
+    Read as a fraction, a percentage means that each vehicle stood on its detector.
+    """
+    flow_unit = sample_set.facts.units.get("flow") or sample_set.context.description.flow_unit
+    denominator_s = flow_unit and get_flow_denominator(flow_unit)
+    counts = np.zeros(4, np.int64)
+    for samples in sample_set.iterate_windows():
+        flows, speeds, occupancies = samples["flow"], samples["speed"], samples["occupancy"]
+        periods_s = denominator_s or np.where(
+            samples["period_s"], samples["period_s"], periods[samples["detector"]]
+        )
+        has_vehicles = (flows > 0) & (occupancies > 0)
+        is_long = has_vehicles & (occupancies.clip(0, 1) * periods_s / MAX_PASSAGE_S > flows)
+        masks = (
+            has_vehicles,
+            is_long,
+            is_long & (speeds < MAX_QUEUE_SPEED),
+            is_long & (speeds > MIN_FREE_SPEED) & (speeds <= MAXIMUM_VALUES["speed"]),
+        )
+        counts += [np.count_nonzero(mask) for mask in masks]
+    row_count, long_count, slow_count, fast_count = counts.tolist()
+    if 2 * (long_count - slow_count) <= row_count:
+        return "fraction"
+    return "percent" if 2 * fast_count > row_count else None
 
 
 def clean_values(samples: Samples, sample_set: SampleSet, target: Quantity) -> Samples:
