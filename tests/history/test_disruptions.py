@@ -347,3 +347,24 @@ def test_drop_is_followed_at_a_detector_without_typical_values():
     region.feed(1200, flow=0.2)
     values = region.predict().values[:, 0]
     assert values[0] == pytest.approx(values[1:].mean(), rel=0.2)
+
+
+def test_drop_to_nearly_nothing_is_no_dead_feed_while_several_detectors_count_traffic():
+    site = Region().site
+    readings = site.generate_readings(HOUR_S, flow=0.3)
+    readings.values["flow"][:, :10] = site.generate_readings(HOUR_S, flow=0.02).values["flow"][
+        :, :10
+    ]
+    site.history.add_readings(readings)
+    end = site.now + HOUR_S
+    assert "implausible" not in site.history.get_detector_flags(end)
+    assert_array_equal(
+        site.history.read_means(np.array([end]))[0, 10:], readings.values["flow"][-1, 10:]
+    )
+
+
+def test_jam_at_most_detectors_is_followed_only_where_it_is():
+    region = Region("speed")
+    region.feed(1800, is_shared=False, columns=slice(13), speed=0.3)
+    served = region.predict()
+    assert_allclose(served.values[:, 0], [30] * 13 + [100] * 2, rtol=0.1)

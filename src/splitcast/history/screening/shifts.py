@@ -240,7 +240,8 @@ class ShiftFinder:
         if offset > 0:
             is_impossible = is_unit_sized and votes <= 0
         else:
-            is_impossible = offset < DEAD_LEVEL and mean_offset < 0.85 * DEAD_LEVEL
+            is_impossible = sample.upper_level - baseline < DEAD_LEVEL
+            is_impossible &= mean_offset < 0.85 * DEAD_LEVEL
             is_impossible &= sample.detector_count >= MIN_NETWORK_DETECTORS
         is_wrong = is_rescaled or (is_impossible and not sample.is_declared)
         return Shift(
