@@ -13,7 +13,7 @@ from msgspec import Struct
 from splitcast.replication.election import get_era
 from splitcast.replication.follower import Follower
 from splitcast.replication.log import Base, StoreMark
-from splitcast.replication.messages import Entry
+from splitcast.replication.messages import Entry, Group
 from splitcast.replication.node import Node
 
 RETRY_DELAY_S = 1.0
@@ -39,6 +39,7 @@ class PreserveReadings(Struct, frozen=True, array_like=True, tag=True):
 
     first_index: int
     entries: list[Entry]
+    group: Group  # of the discarded log, whose changes of members are reported
 
 
 class InstallSnapshot(Struct, frozen=True, array_like=True, tag=True):
@@ -234,7 +235,9 @@ class Applier:
         log = self._log
         if self._preserved is None or self._preserved[0] != log.get_last_position():
             first_index = log.base.index + 1
-            return PreserveReadings(first_index, log.list_entries(first_index, log.last_index))
+            return PreserveReadings(
+                first_index, log.list_entries(first_index, log.last_index), log.group
+            )
         log.set_orphans((*log.orphans, log.find_configuration(log.last_index)))
         return None
 

@@ -32,6 +32,22 @@ class Group(Struct, frozen=True):
     def list_voters(self) -> list[str]:
         return [name for name, member in self.members.items() if member.has_vote]
 
+    def describe_missing_changes(self, orphan: "Group") -> list[str]:
+        """Describe the additions and removals that only the group of a discarded log has."""
+        return [
+            f"the addition of replica {name} at {member.host}:{member.port}"
+            for name, member in orphan.members.items()
+            if name not in self.removed_names
+            and (
+                (own := self.members.get(name)) is None
+                or (own.host, own.port) != (member.host, member.port)
+            )
+        ] + [
+            f"the removal of replica {name}"
+            for name in orphan.removed_names
+            if name in self.members
+        ]
+
 
 class Step(Struct, frozen=True, array_like=True):
     number: int

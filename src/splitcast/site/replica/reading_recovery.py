@@ -4,13 +4,16 @@ import io
 import logging
 import shutil
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
-from splitcast.errors import SplitcastError
+from msgspec import msgpack
+
+from splitcast.errors import CorruptStoreError, SplitcastError
 from splitcast.history.time_grid import DAY_S
 from splitcast.ingest.csv_export import write_csv
 from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.replication.messages import Group
 from splitcast.site.channel import Channel
 from splitcast.site.replica.commands import (
     Barrier,
@@ -23,7 +26,13 @@ from splitcast.site.replica.commands import (
 from splitcast.site.replica.configuration_files import keep_rejected_file
 from splitcast.site.replica.migration import take_queued_commands
 from splitcast.site.replica.replica import Replica
-from splitcast.site.replica.stores import PRESERVED_DIRECTORY, TRANSFER_DIRECTORY, StoreAccess
+from splitcast.site.replica.stores import (
+    GROUP_FILE,
+    PRESERVED_DIRECTORY,
+    TRANSFER_DIRECTORY,
+    StoreAccess,
+)
+from splitcast.storage.checksums import verify_checksum
 from splitcast.storage.merging import merge_readings
 from splitcast.storage.operations import Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
@@ -74,6 +83,12 @@ class ReadingRecovery:
             write_csv(merge.conflicts, output := io.BytesIO())
             cause = "the site has other values for these readings"
             keep_rejected_file(site_directory, "readings.csv", output.getvalue(), [cause])
+        with suppress(FileNotFoundError, CorruptStoreError):  # the merge does not depend on it
+            content = bytes(verify_checksum((directory / GROUP_FILE).read_bytes(), directory))
+            group = self._channel.call_method(Replica.get_group)
+            merge.unrepeated.extend(
+                group.describe_missing_changes(msgpack.decode(content, type=Group))
+            )
         if merge.unrepeated:
             content = "".join(f"{line}\n" for line in merge.unrepeated).encode()
             keep_rejected_file(site_directory, "changes.txt", content, merge.unrepeated)

@@ -22,7 +22,7 @@ from splitcast.region.site_configuration import SiteConfiguration, SiteSettings
 from splitcast.replication import leases
 from splitcast.replication.core import Ready, ReplicaCore, TrainerLease
 from splitcast.replication.log import Log, StoreMark
-from splitcast.replication.messages import Standing, Step
+from splitcast.replication.messages import Group, Standing, Step
 from splitcast.replication.status import ReplicationStatus
 from splitcast.site.channel import Channel
 from splitcast.site.publication import ForecastDecoder, Publication, decode_publication
@@ -156,6 +156,9 @@ class Replica:
 
     def wait_for_access(self) -> asyncio.Future[None] | None:
         return self._service.access_gap.wait_for_lease()
+
+    def get_group(self) -> Group:
+        return self._service.node.log.committed_group
 
     def has_current_stores(self) -> bool:
         """A replica that only lags for a moment counts as current."""

@@ -26,7 +26,7 @@ from splitcast.replication.applier import (
     StoreJob,
 )
 from splitcast.replication.log import StoreMark
-from splitcast.replication.messages import Entry, Step
+from splitcast.replication.messages import Entry, Group, Step
 from splitcast.site.loss_monitor import record_merge
 from splitcast.site.replica.commands import (
     COMMAND_DECODER,
@@ -46,6 +46,7 @@ from splitcast.storage.replica_log import ReplicaLogStore
 TRANSFER_DIRECTORY = "transfers"
 PRESERVED_DIRECTORY = "diverged"
 HEADER_FILE = "header"
+GROUP_FILE = "group"
 READINGS_FILE = f"readings/{DATA_FILE}"
 SNAPSHOT_FILES = (HEADER_FILE, READINGS_FILE)
 
@@ -91,8 +92,8 @@ class StoreAccess:
                 case ApplyEntries(first_index, entries, is_flushed):
                     results = self._apply_entries(first_index, entries)
                     return JobResult(results, self._flush_step() if is_flushed else None)
-                case PreserveReadings(first_index, entries):
-                    self._preserve_readings(first_index, entries)
+                case PreserveReadings(first_index, entries, group):
+                    self._preserve_readings(first_index, entries, group)
                     return JobResult(readings_index=self._readings.get_applied_index())
                 case InstallSnapshot(name):
                     directory = self._state_directory / TRANSFER_DIRECTORY / name
@@ -149,7 +150,7 @@ class StoreAccess:
                 del self._audit_records[index]
         return self.build_mark()
 
-    def _preserve_readings(self, first_index: int, entries: list[Entry]) -> None:
+    def _preserve_readings(self, first_index: int, entries: list[Entry], group: Group) -> None:
         """The copy's name begins with the time of the last step. A corrupt store is left out."""
         commands = {
             index: COMMAND_DECODER.decode(entry.command)
@@ -173,6 +174,7 @@ class StoreAccess:
                         with suppress(CorruptStoreError):
                             _apply_operation(copy, command.operation, index)
                 copy.environment.sync_data()
+            replace_file(directory / GROUP_FILE, add_checksum(msgpack.encode(group)), PRIVATE_MODE)
             parent = self._state_directory / PRESERVED_DIRECTORY
             parent.mkdir(mode=0o700, exist_ok=True)
             directory.rename(parent / name)
