@@ -83,6 +83,20 @@ def test_operator_declares_ends_and_cancels_a_closure(api, page):
     assert list_periods(api) == [("closure", ("b",), start, datetime.fromtimestamp(ORIGIN, UTC))]
 
 
+def test_operator_declares_an_event(api, page):
+    page.goto(f"{prepare_site(api)}#token={OPERATOR_TOKEN}")
+    expect(page.locator("#detector-name")).to_have_text("Ring north")
+    click_button(page, "Close this road…")
+    dialog = page.get_by_role("dialog")
+    dialog.locator("[name=kind]").select_option("event")
+    dialog.get_by_label("Start").fill("2024-01-08T08:10")
+    dialog.get_by_label("End").fill("2024-01-08T10:10")
+    click_button(dialog, "Save")
+    expect(page.locator("#annotations")).to_contain_text("Event Mon 8 Jan, 08:10 to 10:10")
+    [(kind, detectors, start, end)] = list_periods(api)
+    assert (kind, detectors, (end - start).seconds) == ("event", ("b",), 7200)
+
+
 def test_every_problem_says_where_since_when_and_what_to_do(api, page):
     url, backend = prepare_site(api), api.backend
     site = ArchivingSite(backend.configuration, backend.history)
@@ -136,6 +150,7 @@ def test_stalled_worker_hides_neither_problems_nor_forecasts(api, page, monkeypa
         patch.setattr(backend, "forward_request", refuse_request)
         page.goto(f"{url}#token={OPERATOR_TOKEN}")
         expect(page.locator("#problems")).to_contain_text("No progress")
+        expect(page.locator("#detectors .value").first).to_have_text(re.compile(r"\d\.\d\d"))
         page.get_by_label("Filter detectors").fill("ring")
         page.get_by_label("Time range").select_option("24")
     expect(page.locator("#detectors .now")).to_have_text("1,080")

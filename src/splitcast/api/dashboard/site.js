@@ -74,6 +74,19 @@ function replaceSite(site) {
   roadMap = positions.size ? new RoadMap(getElement("map"), positions, site.links, options) : null;
 }
 
+// Stands in for /v1/detectors until the worker answers: no names, the API's unit, and UTC.
+function buildProvisionalSite({ site_id, unit, interval_s, forecasts }) {
+  return {
+    site_id,
+    interval_s,
+    isProvisional: true,
+    time_zone: "UTC",
+    display_unit: { name: unit, factor: 1, decimal_count: 2 },
+    detectors: Object.keys(forecasts).map((id) => ({ detector_id: id, latitude: null })),
+    links: [],
+  };
+}
+
 function renderForecast() {
   const { forecast, formatter } = view;
   if (!forecast) return;
@@ -155,12 +168,14 @@ async function refreshPage() {
   document.body.classList.add("signed-in");
   const flagsKey = JSON.stringify(status.flagged_detectors);
   const isDue = Date.now() - slowPoll.timeMs >= SLOW_POLL_PERIOD_MS;
-  if (!view.site || isDue || flagsKey !== slowPoll.flagsKey) {
+  if (!view.site || view.site.isProvisional || isDue || flagsKey !== slowPoll.flagsKey) {
     slowPoll = { timeMs: Date.now(), flagsKey };
     if (view.site) refreshSlowParts().catch(showGainError);
     else {
       renderProblems(view);
-      await refreshSlowParts();
+      await refreshSlowParts().catch(async () =>
+        replaceSite(buildProvisionalSite(await requestJson("v1/forecast"))),
+      );
     }
   }
   renderHealth(status, view.site, view.formatter);
@@ -183,7 +198,10 @@ const ACTIONS = {
     if (listFlagged(flag).length) selectDetector(listFlagged(flag)[0]);
   },
   notices: () => getElement("notice-section").focus(),
-  declare: ({ kind, flag }) => editor.openForm(kind, flag ? listFlagged(flag) : [view.selectedId]),
+  declare: ({ kind, flag }) =>
+    view.site.isProvisional // the form needs the region's time zone
+      ? setText("annotation-result", "Nothing can be declared until the site's worker answers.")
+      : editor.openForm(kind, flag ? listFlagged(flag) : [view.selectedId]),
   cancel: ({ id }) => editor.cancelAnnotation(id),
   end: ({ id }) => editor.endAnnotation(id),
   undo: () => editor.undoCancellation(),
