@@ -20,11 +20,13 @@ from benchmarks.load_generator.runner import Workload, generate_load
 from verification.checks.responses import check_responses
 from verification.checks.timeline import load_timeline
 from verification.client import SiteClient
+from verification.clock import get_time
 from verification.harness.commands import SPLITCAST, create_region, run_command, start_process
 from verification.harness.deployment import request_forecast, wait_until
 from verification.harness.disk_scenarios import get_state_directory
 from verification.harness.supervisor import SupervisedProcesses
 from verification.host_faults import restart_sites
+from verification.record import Fault, append_events
 from verification.region import Site, load_region
 from verification.signals import list_descendants, set_site_limit, wait_for_exit
 
@@ -189,7 +191,13 @@ def main(directory: Path, base_port: int) -> None:
             wait_until_joint(site)
         region = load_region(directory)  # with the process ids
         with generate_load(region, workload, directory / "record"):
-            outcomes = list(map(run_check, CHECKS, region.sites))
+            outcomes = []
+            for check, site in zip(CHECKS, region.sites, strict=False):
+                start = get_time()
+                outcomes.append(run_check(check, site))
+                if check is check_deleted_state:
+                    fault = Fault("deleted-state", "empty_disk", [site.site_id], start, get_time())
+                    append_events(directory / "record", [fault])
     for finding in check_responses(load_timeline(directory / "record")):
         counts = f"{finding.violation_count:,} violations in {finding.checked_count:,}"
         print(f"{finding.promise}      {finding.description}: {counts}")
