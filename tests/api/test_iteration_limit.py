@@ -11,11 +11,16 @@ def test_callback_runs_while_over_1024_connections_stay_ready(api, monkeypatch):
     clients = [api.connect() for _ in range(CONNECTION_COUNT)]
     sockets_by_address = {client.socket.getsockname(): client.socket for client in clients}
     wait_until(lambda: counters.open_connections == CONNECTION_COUNT)
+    addresses = {
+        each._descriptor: each._transport.get_extra_info("peername")
+        for each in api.server._limiter._connections
+    }
     response_counts = []
 
-    def send_next_request(self, response):
+    def send_next_request(descriptor, response):
         if len(response_counts) < 3:
-            sockets_by_address[self._transport.get_extra_info("peername")].sendall(request)
+            sockets_by_address[addresses[descriptor]].sendall(request)
+        return len(response)
 
     def record_iteration():
         response_counts.append(counters.get_response_count())
@@ -23,9 +28,12 @@ def test_callback_runs_while_over_1024_connections_stay_ready(api, monkeypatch):
             api.loop.call_soon(record_iteration)
 
     with monkeypatch.context() as patch:
-        patch.setattr(connection.HttpConnection, "_write_data", send_next_request)
-        for each in api.server._limiter._connections:
-            patch.setattr(each, "_send_data", each._write_data)
+        patch.setattr(connection, "write", send_next_request)
+        patch.setattr(
+            connection.HttpConnection,
+            "_write_data",
+            lambda self, response: send_next_request(self._descriptor, response),
+        )
         with api.pause_loop():
             for client in clients:
                 client.socket.sendall(request)

@@ -18,6 +18,7 @@ from benchmarks.reference_load.deployment import run_splitcast, wait_until_joint
 from benchmarks.serving_cost import measure_serving, run_nginx_processes
 from splitcast.cli.cluster import parse_cpu_list
 
+CELL = "{us_per_request} us, p99 {p99_ms} ms, {error_count} errors"
 cpus, (rate, duration_s, repeat_count) = parse_cpu_list(sys.argv[1]), map(int, sys.argv[2:5])
 workload = Workload(rate, duration_s, connection_count=rate // 5, process_count=1)
 with ExitStack() as stack:
@@ -39,5 +40,5 @@ with ExitStack() as stack:
     for _ in range(repeat_count):
         with ThreadPoolExecutor() as executor:
             results = executor.map(lambda load: measure_serving(*load), loads.values())
-            cells = [f"{each['us_per_request']} ({each['error_count']} errors)" for each in results]
+            cells = list(map(CELL.format_map, results))
         print(*cells, sep=" | ", flush=True)

@@ -6,8 +6,8 @@ therefore never ages in a queue behind a slow reader or a slow POST.
 """
 
 import asyncio
-from collections.abc import Callable
 from functools import partial
+from os import write
 from time import CLOCK_BOOTTIME, clock_gettime
 from typing import cast
 
@@ -33,6 +33,7 @@ MAX_OPERATIONS_PER_CALLBACK = 32  # parser calls and responses before other conn
 class HttpConnection(asyncio.Protocol):
     __slots__ = (
         "_counters",
+        "_descriptor",
         "_head",
         "_input",
         "_is_closing",
@@ -44,17 +45,16 @@ class HttpConnection(asyncio.Protocol):
         "_parser",
         "_rejection",
         "_router",
-        "_send_data",
         "_transport",
+        "_uses_tls",
         "is_authenticated",
         "last_request_time",
     )
 
-    uses_tls = False
-
     def __init__(self, router: Router, limiter: ConnectionLimiter) -> None:
         self.last_request_time = read_monotonic()
         self.is_authenticated = False
+        self._uses_tls = False
         self._router = router
         self._counters = router.counters
         self._head: Head | None = None  # of its last forecast request
@@ -70,26 +70,31 @@ class HttpConnection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        # Without TLS, a response then passes through no further Python function.
-        self._send_data: Callable[[bytes], object] = (
-            self._write_data if self.uses_tls else self._transport.write
-        )
+        self._descriptor: int = transport.get_extra_info("socket").fileno()
         self._transport.set_write_buffer_limits(high=0)
-        self._limiter.add_connection(self, is_tls=self.uses_tls)
+        self._limiter.add_connection(self, is_tls=self._uses_tls)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._discard_input()
-        self._send_data = len  # a bound method would be a reference cycle
         self._limiter.remove_connection(self)
         self._router.streams.remove_stream(self)
 
     def data_received(self, data: bytes) -> None:
         now = clock_gettime(CLOCK_BOOTTIME)
         head = self._head
-        if head and self._is_idle and (response := head.answer_request(data, now)):
-            self._send_data(response)
+        response = head.answer_request(data, now) if head is not None and self._is_idle else None
+        if response is not None:
             self.last_request_time = now
-            if self._is_write_paused:
+            if self._uses_tls and not (response := self._encrypt_data(response)):
+                return
+            # The transport has just read from the descriptor and has no pending output, so a
+            # direct write is safe. It saves a twentieth of the CPU time of a request.
+            try:
+                sent_bytes = write(self._descriptor, response)
+            except OSError:
+                sent_bytes = 0  # the transport repeats the call, and handles the error
+            if sent_bytes < len(response):
+                self._transport.write(response[sent_bytes:])
                 self._update_flow_control()
         elif self._is_closing:
             return
@@ -219,8 +224,12 @@ class HttpConnection(asyncio.Protocol):
         response = add_headers(response, headers + b"Connection: close\r\n")
         (self._write_data if self._is_streaming else self._write_last_data)(response)
 
+    def _encrypt_data(self, data: bytes) -> bytes:
+        return data
+
     def _write_data(self, data: bytes) -> None:
-        self._transport.write(data)
+        if records := self._encrypt_data(data):
+            self._transport.write(records)
 
     def _write_last_data(self, data: bytes) -> None:
         self._transport.write(data)
@@ -230,7 +239,7 @@ class HttpConnection(asyncio.Protocol):
     def _discard_input(self) -> None:
         self._is_closing = True
         self._is_idle = False
-        self._input, self._rejection = b"", None
+        self._input, self._rejection, self._head = b"", None, None
         if self._parser is not None:
             self._parser.close()
             self._parser = None

@@ -7,7 +7,6 @@ caches cold, where each call costs microseconds (journal/serving-fast-path.md).
 
 import json
 import random
-from collections.abc import Callable
 from typing import NamedTuple
 
 import orjson
@@ -28,8 +27,9 @@ class ResponseParts(NamedTuple):
     after_length: bytes  # up to the body
     tag_fields: dict[str, object]
     site_tail: bytes  # the rest of the body for all detectors
-    subset_tail: bytes  # the same up to the first entry, for detectors without flags
-    get_entry: Callable[[bytes], bytes]  # raises KeyError for a flagged detector
+    subset_tail: bytes  # the same up to the value of detector_flags
+    entries: dict[bytes, bytes | None]  # those of JsonLayout; None for a flagged detector
+    flagged_entries: dict[bytes, tuple[bytes, bytes]]  # the entry, and detector_flags for it alone
 
 
 class ForecastEncoder:
@@ -81,15 +81,13 @@ class ForecastEncoder:
         headers, name, rest = headers.partition(b"Content-Length: ")
         layout = self._layouts[DEFAULT_VARIANT]
         assert isinstance(layout, JsonLayout)
-        empty_body = layout.encode_response(forecast, b"", ()).partition(b"\r\n\r\n")[2]
         return ResponseParts(
             status_line,
             headers + name,
             rest.lstrip(b"0123456789") + b"\r\n\r\n",
             _build_tag_fields(forecast),
             body.removeprefix(self._tags),
-            empty_body.removesuffix(b"]}}"),
-            layout.unflagged_entries.__getitem__,
+            *layout.subset_parts,
         )
 
     def _replace_forecast(self, forecast: Forecast) -> None:

@@ -8,6 +8,7 @@ import csv
 import io
 from abc import ABC, abstractmethod
 from collections.abc import Collection, Iterable, Sequence
+from functools import cached_property
 from operator import add
 from time import gmtime, strftime
 from urllib.parse import quote
@@ -39,7 +40,7 @@ class Detectors:
             orjson.dumps([(each, manifest.coordinates.get(each)) for each in detector_ids])
         )
         self.quoted_ids = {each: quote(each).encode() for each in detector_ids}
-        self.json_prefixes = [orjson.dumps(each) + b":[" for each in detector_ids]
+        self.json_prefixes = [b"],%b:[" % orjson.dumps(each) for each in detector_ids]
 
 
 class Layout(ABC):
@@ -83,6 +84,8 @@ class Layout(ABC):
 
 
 class JsonLayout(Layout):
+    """An entry starts with the two bytes `],`, which end the previous one."""
+
     content_type = JSON_CONTENT_TYPE
 
     def _encode_entries(self, fields: Fields, detectors: Detectors, variant: Variant) -> None:
@@ -94,19 +97,24 @@ class JsonLayout(Layout):
             )
         self.entries = self._included.pop(b"forecast")
         self._flagged_ids = {detectors.quoted_ids[each]: each for each in self._flags}
-        self.unflagged_entries = self.entries.copy() if self._flags else self.entries
-        for quoted_id in self._flagged_ids:
-            del self.unflagged_entries[quoted_id]
 
     def encode_response(self, forecast: Forecast, tags: bytes, keys: Collection[bytes]) -> bytes:
         body = b'%b%b"detector_flags":%b,"forecasts":{%b]}%b}' % (
             tags,
             self._context,
             self._encode_flags(keys) if self._flagged_ids else b"{}",
-            b"],".join(map(self.entries.__getitem__, keys)),
+            b"".join(map(self.entries.__getitem__, keys))[2:],
             self._encode_included_fields(keys) if self._included else b"",
         )
         return self._template % (len(body), body)
+
+    @cached_property
+    def subset_parts(
+        self,
+    ) -> tuple[bytes, dict[bytes, bytes | None], dict[bytes, tuple[bytes, bytes]]]:
+        """The last three fields of ResponseParts."""
+        flagged = {key: (self.entries[key], self._encode_flags([key])) for key in self._flagged_ids}
+        return self._context + b'"detector_flags":', self.entries | dict.fromkeys(flagged), flagged
 
     def _encode_flags(self, quoted_ids: Iterable[bytes]) -> bytes:
         flags: dict[str, list[str]] = {}
@@ -117,7 +125,7 @@ class JsonLayout(Layout):
 
     def _encode_included_fields(self, quoted_ids: Collection[bytes]) -> bytes:
         return b"".join(
-            b',"%b":{%b]}' % (name, b"],".join(map(entries.__getitem__, quoted_ids)))
+            b',"%b":{%b]}' % (name, b"".join(map(entries.__getitem__, quoted_ids))[2:])
             for name, entries in self._included.items()
         )
 

@@ -21,9 +21,11 @@ from splitcast.api.responses import add_headers, encode_date_header, get_status_
 
 MAX_CACHED_HEADS = 128  # each at most MAX_FEED_BYTES long
 DATE_TTL_S = 1.0
+MAX_SUBSET_SIZE = 16  # for the concatenation in `answer_request`, whose time is quadratic
 LINE_END = b" HTTP/1.1\r\n"
 # The request parser accepts these bytes in a query, and passes them on unchanged.
 _QUERY_BYTES = f",-{digits}{ascii_letters}_.~%=&+:/".encode()
+_NUMBERS = [b"%d" % number for number in range(4096)]  # a lookup costs less than formatting
 
 
 class Head:
@@ -36,9 +38,9 @@ class Head:
         "_content",
         "_counters",
         "_deadline",
+        "_entries",
         "_fixed_length",
         "_forecasts",
-        "_get_entry",
         "_known_tags",
         "_named_grant",
         "_parts",
@@ -46,6 +48,7 @@ class Head:
         "_site_request",
         "_site_response",
         "_suffix",
+        "_suffix_start",
         "_version",
         "_versions",
         "is_cached",
@@ -66,6 +69,7 @@ class Head:
         self._known_tags = request.headers.get(b"if-none-match")
         self._response_headers = response_headers
         self._suffix = LINE_END + header_block
+        self._suffix_start = -len(self._suffix)
         self._site_request = b"GET /v1/forecast" + self._suffix
         self._content: object = None
         self._parts: ResponseParts
@@ -82,17 +86,26 @@ class Head:
             if data == self._site_request:
                 self._counters.cached_request_count += 1
                 return self._site_response
-            line = data.removesuffix(self._suffix)
-            detectors = line.removeprefix(b"GET /v1/forecast?detectors=")
-            if line != data and detectors != line and len(line) <= MAX_FEED_BYTES:
-                try:  # any other query than a list of percent-encoded ids fails the lookup
-                    text = b"],".join(map(self._get_entry, dict.fromkeys(detectors.split(b","))))
-                except KeyError:
+            # Operators cost less than methods here, because their machine code is in the cache.
+            end = self._suffix_start
+            if data[end:] == self._suffix and data[:27] == b"GET /v1/forecast?detectors=":
+                keys, text, flags = data[27:end].split(b","), b"]}}", b"{}"
+                try:  # any other query than a list of percent-encoded ids fails a lookup
+                    while 0 < len(keys) <= MAX_SUBSET_SIZE:
+                        if (key := keys.pop()) in keys:
+                            continue
+                        if (entry := self._entries[key]) is None:
+                            if flags != b"{}":
+                                break
+                            entry, flags = self._parts.flagged_entries[key]
+                        text = entry + text
+                        if len(keys) == 0:
+                            text = flags + b',"forecasts":{' + text[2:]
+                            length = _NUMBERS[self._fixed_length + len(text)]
+                            self._counters.cached_request_count += 1
+                            return self._before_length + length + self._after_length + text
+                except LookupError:
                     pass
-                else:
-                    self._counters.cached_request_count += 1
-                    length = self._fixed_length + len(text)
-                    return b"%b%d%b%b]}}" % (self._before_length, length, self._after_length, text)
         if self.is_cached and data.endswith(self._suffix):
             return self._answer_line(data.removesuffix(self._suffix))
         return None
@@ -114,16 +127,16 @@ class Head:
             if forecast is None or self._backend.get_tags() != tags:
                 return False
             self._parts = self._forecasts.encoder.split_response(forecast)
-            self._content, self._get_entry = tags.content, self._parts.get_entry
+            self._content, self._entries = tags.content, self._parts.entries
         elif now < self._deadline and tags.content is self._content and tags.version < 0:
             return True
-        status_line, headers, after_length, fields, site_tail, subset_tail, _ = self._parts
+        status_line, headers, after_length, fields, site_tail, subset_tail, _, _ = self._parts
         fields["step"], fields["neighbor_steps"] = tags.step, tags.neighbor_steps
         text = orjson.dumps(fields)[:-1]
         before_length = status_line + encode_date_header() + self._response_headers + headers
         after_length += text
         self._before_length, self._after_length = before_length, after_length + subset_tail
-        self._fixed_length = len(text) + len(subset_tail) + len(b"]}}")
+        self._fixed_length = len(text) + len(subset_tail)
         length = len(text) + len(site_tail)
         self._site_response = b"%b%d%b%b" % (before_length, length, after_length, site_tail)
         self._deadline = min(tags.expiry_time, now + DATE_TTL_S)

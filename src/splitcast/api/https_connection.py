@@ -29,12 +29,11 @@ class HttpsConnection(HttpConnection):
         "_session",
     )
 
-    uses_tls = True
-
     def __init__(
         self, router: Router, limiter: ConnectionLimiter, contexts: ServerContexts
     ) -> None:
         super().__init__(router, limiter)
+        self._uses_tls = True
         self._contexts = contexts
         self._handshake_bytes: int | None = 0  # None once the handshake is complete
         self._is_session_closed = False  # by the client's close_notify or by a protocol error
@@ -42,7 +41,8 @@ class HttpsConnection(HttpConnection):
     def data_received(self, data: bytes) -> None:
         if len(data) > _SLICE_BYTES:
             for offset in range(0, len(data), _SLICE_BYTES):
-                self.data_received(data[offset : offset + _SLICE_BYTES])
+                if not self._transport.is_closing():
+                    self.data_received(data[offset : offset + _SLICE_BYTES])
             return
         if self._is_closing or self._is_session_closed:
             return
@@ -98,15 +98,16 @@ class HttpsConnection(HttpConnection):
                 if is_answered or context is contexts[-1]:
                     raise
 
-    def _write_data(self, data: bytes) -> None:
+    def _encrypt_data(self, data: bytes) -> bytes:
+        """Return the pending records and those of `data`. On an error, abort and return none."""
         try:
             if len(data) > _SLICE_BYTES:
-                self._transport.write(self._encrypt_slices(data))
-            else:
-                self._session.write(data)
-                self._transport.write(self._output.read())
+                return self._encrypt_slices(data)
+            self._session.write(data)
         except ssl.SSLError:
             self._transport.abort()
+            return b""
+        return self._output.read()
 
     def _write_last_data(self, data: bytes) -> None:
         records = b""
