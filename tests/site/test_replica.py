@@ -167,6 +167,23 @@ def test_forecast_falls_back_when_an_input_expires_and_ends_with_the_lease(
         assert not each.replica.has_current_access()
 
 
+def test_tags_keep_their_content_across_steps_until_an_input_expires(trainer):
+    contents = PublicationEncoder().encode_contents(FALLBACK, build_forecast())
+
+    def publish_step(step, input_validity_s):
+        publication = Publication(
+            *contents, step=step, expiry_time=read_monotonic() + input_validity_s
+        )
+        trainer.training.publish_forecast(trainer.training.epoch, msgpack.encode(publication))
+        return wait_until(
+            lambda: (tags := trainer.replica.get_tags()) and tags.step == step and tags
+        )
+
+    first, second, expired = publish_step(101, 60), publish_step(102, 60), publish_step(103, -1)
+    assert first.content == second.content != expired.content
+    assert first.content is not second.content
+
+
 def test_repeated_proposal_does_not_overwrite_a_correction(replicas, trainer):
     commit_command = partial(trainer.channel.call_method, Replica.commit_command)
     commit_command(first := build_readings_command(post_flow(1)))

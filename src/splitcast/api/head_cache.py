@@ -130,6 +130,7 @@ class Head:
             self._content, self._entries = tags.content, self._parts.entries
         elif now < self._deadline and tags.content is self._content and tags.version < 0:
             return True
+        self._content = tags.content
         status_line, headers, after_length, fields, site_tail, subset_tail, _, _ = self._parts
         fields["step"], fields["neighbor_steps"] = tags.step, tags.neighbor_steps
         text = orjson.dumps(fields)[:-1]

@@ -96,18 +96,18 @@ def encode_counters(checkpoint: Checkpoint, peer_bytes_sent: int = 0) -> Raw:
 class ForecastDecoder:
     """Returns the same Forecast for the same publication, and the same arrays for equal content."""
 
-    __slots__ = ("_content", "_fields", "_forecast", "_publication")
+    __slots__ = ("_fields", "_forecast", "_publication", "content")
 
     def __init__(self) -> None:
         self._publication: Publication | None = None
-        self._content = b""
+        self.content = b""
 
     def get_forecast(self, publication: Publication, is_expired: bool) -> Forecast:
         """With `is_expired`, return the local-only forecast."""
         is_fallback = is_expired or not publication.forecast
         content = publication.fallback if is_fallback else publication.forecast
-        if content != self._content:
-            self._fields, self._content = _decode_content(content), content
+        if content != self.content:
+            self._fields, self.content = _decode_content(content), content
         elif publication is self._publication:
             return self._forecast
         # The content of a step that replica log 1 has saved includes its steps.

@@ -80,9 +80,7 @@ class SiteServer(ServerInterface):
         return (self.replica or self._reader).get_forecast()
 
     def get_tags(self) -> Tags | None:
-        if self.replica:
-            return Tags.from_forecast(self.replica.get_forecast())
-        return self._reader.get_tags()
+        return (self.replica or self._reader).get_tags()
 
     def wait_for_forecast(self) -> asyncio.Future[None] | None:
         return self.replica.wait_for_forecast() if self.replica else None

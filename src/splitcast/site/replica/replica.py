@@ -14,6 +14,7 @@ from typing import NamedTuple
 from msgspec import msgpack
 from msgspec.structs import replace
 
+from splitcast.api.backend import Tags
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import CorruptStoreError, ReplicaUnavailableError
@@ -112,6 +113,7 @@ class Replica:
         self._trainer_lease: TrainerLease | None = None
         self._recent_publications = b"", b""  # newest first
         self._published = b"", Publication()
+        self._tagged: tuple[Forecast | None, Tags | None] = None, None
         self._decoder = ForecastDecoder()
 
     def start_threads(self, start_thread: StartThread) -> None:
@@ -140,6 +142,15 @@ class Replica:
         if data is not self._published[0]:
             self._published = data, decode_publication(data)
         return self._decoder.get_forecast(self._published[1], now >= input_expiry)
+
+    def get_tags(self) -> Tags | None:
+        if (forecast := self.get_forecast()) is None:
+            return None
+        # The decoder keeps `content` across steps, and the head cache tells steps by identity.
+        if forecast is not self._tagged[0]:
+            content = (self._decoder.content,)
+            self._tagged = forecast, Tags(content, forecast.step, forecast.neighbor_steps)
+        return self._tagged[1]
 
     def get_served_publication(self) -> tuple[bytes, bool] | None:
         """Return what `get_forecast` serves, and whether its inputs have expired."""
