@@ -48,6 +48,7 @@ def write_probe_reading(client: SiteClient, detector_id: str, timestamp: int) ->
         status=status,
         acknowledged=acknowledged,
         error="" if acknowledged else str(reply)[:200],
+        replica_number=client.site.replica_number,
     )
 
 

@@ -112,6 +112,7 @@ class ReadingWrite(msgspec.Struct, frozen=True):
     status: int  # HTTP status, or a Failure
     acknowledged: bool
     error: str = ""
+    replica_number: int = 0  # that received it
 
 
 class Fault(msgspec.Struct, frozen=True):

@@ -73,6 +73,8 @@ def append_event(event):
         (append_event(StepPoll("a", 3, 16.01, 16.011, 200, 32)), ["P5"]),
         (lambda data: data.evidence[2].readings.clear(), ["P9"]),
         (append_event(Fault("down", "majority", ["a"], 30.0, 35.0)), ["P9"]),
+        (append_event(ReadingWrite("a", 10.1, 10.2, "d", 60, 1.5, 200, True, "", 3)), ["P9"]),
+        (append_event(ReadingWrite("a", 10.1, 10.2, "d", 60, 1.5, 200, True, "", 2)), []),
         (lambda data: data.evidence.pop(), ["record"]),
     ],
 )

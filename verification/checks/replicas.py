@@ -111,12 +111,16 @@ def check_minority_reads(site: SiteTimeline) -> Iterator[Results]:
 
 
 def check_minority_writes(site: SiteTimeline) -> Iterator[Results]:
+    """The export cannot show this defect: a replica that returns merges the readings it holds."""
     for fault in site.faults:
         writes = [
             write
             for write in site.writes
-            if fault.kind == "majority"
-            and fault.start + LEASE_S < write.sent_at < write.received_at < fault.end
+            if fault.start < write.sent_at < write.received_at < fault.end
+            and (
+                (fault.kind == "majority" and write.sent_at > fault.start + LEASE_S)
+                or (fault.kind == "minority" and write.replica_number in fault.replica_numbers)
+            )
         ]
         yield writes, [write.acknowledged for write in writes]
 
