@@ -15,6 +15,7 @@ from splitcast.history.history import History
 from splitcast.model import forecaster, samples
 from splitcast.model.config import ModelConfig
 from splitcast.model.site_model import SiteModel
+from tests.history.support import get_labels
 
 run = Run(sys.argv[3], "middle", "mature", sys.argv[4], 0, "joint")
 [backtest] = load_backtests(Path(sys.argv[1]), Path(sys.argv[2]), run)
@@ -47,7 +48,7 @@ neighbors = manifest.sites[own_id].neighbors
 for row in rows[: -12 : len(rows) // 400]:
     origin = backtest.dataset.get_time(row)
     labels, mask = (
-        histories[own_id].get_labels(np.array([origin]))[0],
+        get_labels(histories[own_id], np.array([origin]))[0],
         np.ones(len(neighbors), bool),
     )
     factor[0] = 1

@@ -7,6 +7,7 @@ from splitcast.errors import InputError
 from splitcast.evaluation.dataset import build_dataset
 from splitcast.evaluation.feeds import create_feeds
 from splitcast.region.readings import ReadingBlock
+from tests.history.support import get_labels
 from tests.support.backtest import START, create_inputs
 
 
@@ -26,7 +27,7 @@ def test_labels_agree_with_the_history_despite_missing_readings(tmp_path, interv
     _, dataset = create_inputs(tmp_path, interval_s=interval_s)
     dataset.target_values[::3, 1] = np.nan
     history = create_feeds(dataset)[0].advance_to(dataset.row_count)
-    expected = history.get_labels(START + interval_s * np.arange(50))
+    expected = get_labels(history, START + interval_s * np.arange(50))
     np.testing.assert_allclose(dataset.compute_labels(range(150))[:50], expected, rtol=1e-6)
 
 

@@ -28,6 +28,11 @@ def add_flows(history, end, flows):
     history.add_readings(ReadingBlock(timestamps, history.detector_ids, {"flow": flows}))
 
 
+def get_labels(history, origins):
+    """Return [len(origins), D, 3]: the value at each horizon, NaN if missing or suspect."""
+    return history.read_actuals(origins[:, None] + history.grid.label_ends_s).swapaxes(1, 2)
+
+
 class Road:
     """16 linked detectors with day_count days of Poisson counts before NOON."""
 

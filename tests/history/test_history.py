@@ -5,6 +5,7 @@ from numpy.testing import assert_allclose
 from splitcast.history.baselines import predict_profile
 from splitcast.history.history import History
 from splitcast.region.readings import ReadingBlock
+from tests.history.support import get_labels
 from tests.model.support import (
     DAY_S,
     NOON,
@@ -29,7 +30,7 @@ from tests.model.support import (
 def test_label_is_the_mean_of_the_five_minutes_before_the_horizon(interval_s, expected):
     history = History(create_parameters(interval_s=interval_s), ["a"])
     add_flows(history, NOON + 3600, np.arange(3600 // interval_s))
-    labels = history.get_labels(np.array([NOON, NOON + 3600]))
+    labels = get_labels(history, np.array([NOON, NOON + 3600]))
     assert labels[0].tolist() == [expected]
     assert np.isnan(labels[1]).all()
     assert history.read_means(NOON + history.grid.label_ends_s).T.tolist() == [expected]

@@ -7,7 +7,7 @@ from numpy.testing import assert_allclose, assert_array_equal
 
 from splitcast.history.baselines import predict_persistence, predict_profile
 from splitcast.history.screening.screener import Screener
-from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON, Road
+from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON, Road, get_labels
 
 
 def test_clean_readings_are_not_masked():
@@ -146,7 +146,7 @@ def test_closure_is_served_while_it_lasts_and_then_leaves_no_trace(interval_s):
     assert closed.get_flags() == {}
     assert_array_equal(closed.adjust_constant(50).values, 50)
     assert_array_equal(closed.read_all_means(), missing.read_all_means())
-    assert_array_equal(closed.history.get_labels(np.array([NOON]))[0, columns], 0)
+    assert_array_equal(get_labels(closed.history, np.array([NOON]))[0, columns], 0)
 
 
 def test_closure_in_the_morning_rise_is_found_from_its_first_reading():

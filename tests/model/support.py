@@ -9,7 +9,7 @@ from splitcast.model.config import ModelConfig
 from splitcast.model.site_model import SiteModel
 from splitcast.region.manifest import Link, Manifest, SiteEntry
 from splitcast.region.readings import ReadingBlock
-from tests.history.support import DAY_S, NOON, add_flows, create_parameters
+from tests.history.support import DAY_S, NOON, add_flows, create_parameters, get_labels
 
 
 def create_manifest(detector_counts, **fields):
@@ -29,7 +29,7 @@ def create_manifest(detector_counts, **fields):
 
 def read_flows(history, start, end):
     """Return [time, detector]: the 5-minute readings with start <= timestamp < end."""
-    return history.get_labels(np.arange(start, end, 300) - 600)[:, :, 0]
+    return get_labels(history, np.arange(start, end, 300) - 600)[:, :, 0]
 
 
 def generate_flows(detector_count, day_count=7, interval_s=300, mean=100, seed=0):

@@ -15,6 +15,7 @@ from splitcast.site.monitor import SiteMonitor
 from splitcast.site.post_monitor import PostMonitor
 from splitcast.storage.changes import ChangePlanner, run_operations
 from splitcast.storage.readings import ReadingStore
+from tests.history.support import get_labels
 from tests.support.api import build_status
 from tests.support.readings import START, create_block, create_parameters
 from tests.support.runtime import create_configurations, open_runtime
@@ -52,10 +53,18 @@ def test_stopped_feed_is_reported_relative_to_its_usual_delay(delays_min, batch_
 def test_rejections_are_a_warning_only_while_nothing_is_accepted():
     monitor, severities = PostMonitor(), []
     for accepted_count in (0, 1):
-        monitor.count_rows(accepted_count, {"future": 3})
+        monitor.count_rows(accepted_count, {"future": 3}, [])
         monitor.add_post_counters(status := build_status())
         severities += [item.severity for item in status.problem_details if "future" in item.message]
     assert (severities, status.rejected_rows) == (["warning", "info"], {"future": 6})
+
+
+def test_rejection_names_the_first_unknown_ids():
+    monitor = PostMonitor()
+    monitor.count_rows(0, {"unknown_detector": 7}, list("abcdefg"))
+    monitor.add_post_counters(status := build_status())
+    [problem] = [item for item in status.problem_details if item.code == "rows_rejected"]
+    assert problem.message.endswith("include 'a', 'b', 'c', 'd', 'e'")
 
 
 def test_flags_become_problems_of_bounded_length():
@@ -132,7 +141,7 @@ def test_history_after_an_undo_equals_one_that_never_saw_the_import(store):
     loader.rebuild_if_outdated()
     assert loader.history.version > version
     assert loader.history.latest_timestamp == clean.history.latest_timestamp
-    for read in (History.get_labels, compute_typical):
+    for read in (get_labels, compute_typical):
         np.testing.assert_array_equal(read(loader.history, origins), read(clean.history, origins))
 
 

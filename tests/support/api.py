@@ -154,7 +154,8 @@ class FakeBackend:
         return forecast
 
     def get_tags(self):
-        return Tags.from_forecast(self.get_forecast())
+        forecast = self.get_forecast()
+        return forecast and Tags(forecast, forecast.step, forecast.neighbor_steps)
 
     def has_current_access(self):
         return self.is_access_current
@@ -191,7 +192,7 @@ class FakeBackend:
     def preview_operation(self, operation):
         return OperationResult()
 
-    def count_posted_rows(self, accepted_count, rejection_counts):
+    def count_posted_rows(self, accepted_count, rejection_counts, unknown_ids):
         pass
 
     def apply_operation(self, operation):

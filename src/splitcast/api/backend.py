@@ -26,10 +26,6 @@ class Tags(Struct, gc=False):
     versions: Sequence[int] = (0,)
     version: int = -1
 
-    @classmethod
-    def from_forecast(cls, forecast: Forecast | None) -> "Tags | None":
-        return cls(forecast, forecast.step, forecast.neighbor_steps) if forecast else None
-
 
 class ServingBackend(Protocol):
     """The server's. The methods run on the event loop and must not block."""
@@ -85,7 +81,9 @@ class SiteBackend(Protocol):
     def preview_operation(self, operation: Operation) -> OperationResult:
         """Return the counts that `apply_operation` would return, and change nothing."""
 
-    def count_posted_rows(self, accepted_count: int, rejection_counts: Mapping[str, int]) -> None:
+    def count_posted_rows(
+        self, accepted_count: int, rejection_counts: Mapping[str, int], unknown_ids: list[str]
+    ) -> None:
         """Add the rows of one request to the status and the metrics."""
 
     def apply_operation(self, operation: Operation) -> OperationResult:

@@ -82,7 +82,9 @@ def post_readings(call: Call) -> bytes:
                 for index, operation in enumerate(operations)
             )
         result = run_operations(call.backend.apply_operation, operations)
-        call.backend.count_posted_rows(readings.accepted_count, readings.rejection_counts)
+        call.backend.count_posted_rows(
+            readings.accepted_count, readings.rejection_counts, readings.list_unknown_ids()
+        )
     reply = {
         **readings.get_reply(),
         "overwritten": result.overwritten,

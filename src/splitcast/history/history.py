@@ -137,11 +137,6 @@ class History:
         ages_s = np.append((newest - phases) % window_s, np.arange(4) * grid.bin_s)
         return self.read_means(newest - ages_s // grid.interval_s * grid.interval_s, quantity)
 
-    def get_labels(self, origins: Integers) -> Floats:
-        """Return [len(origins), D, 3]: the value at each horizon, NaN if missing or suspect."""
-        end_times = np.asarray(origins, np.int64)[:, None] + self.grid.label_ends_s
-        return self.read_actuals(end_times).swapaxes(1, 2)
-
     def read_actuals(self, end_times: Integers, detector_id: str | None = None) -> Floats:
         """Like read_means, but with past closures and events, and optionally of one detector."""
         column = None if detector_id is None else self._columns[detector_id]

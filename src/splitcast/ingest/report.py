@@ -34,6 +34,9 @@ class ParsedReadings:
     def rejection_counts(self) -> dict[str, int]:
         return dict(self.findings.rejection_counts)
 
+    def list_unknown_ids(self) -> list[str]:
+        return _limit_texts(self.findings.unknown_detectors)
+
     def merge_blocks(self) -> ReadingBlock:
         """Return all readings in one matrix."""
         if len(self.blocks) == 1:
@@ -61,7 +64,7 @@ class ParsedReadings:
             "rejected": [rejection._asdict() for rejection in sorted(findings.rejections)],
             "rejected_count": findings.rejection_counts.total(),
             "rejected_by_cause": self.rejection_counts,
-            "unknown_detectors": _limit_texts(findings.unknown_detectors),
+            "unknown_detectors": self.list_unknown_ids(),
             "read_columns": {
                 role: _limit_texts(labels) for role, labels in self.facts.read_columns.items()
             },

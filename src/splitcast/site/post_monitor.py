@@ -12,6 +12,7 @@ from splitcast.problems import Problem
 from splitcast.storage.operations import OperationResult
 
 REPORT_DURATION_S = 900  # of a rejection or an overwrite
+MAX_LISTED_IDS = 5
 
 logger = logging.getLogger(__name__)
 
@@ -24,7 +25,9 @@ class PostMonitor:
         self._last_overwrite: tuple[float, Problem] | None = None
         self._last_acceptance_time = -float("inf")
 
-    def count_rows(self, accepted_count: int, rejection_counts: Mapping[str, int]) -> None:
+    def count_rows(
+        self, accepted_count: int, rejection_counts: Mapping[str, int], unknown_ids: list[str]
+    ) -> None:
         now = time.monotonic()
         self._accepted_count += accepted_count
         if accepted_count:
@@ -34,6 +37,9 @@ class PostMonitor:
             causes = ", ".join(f"{count:,} as {cause}" for cause, count in rejection_counts.items())
             remedy = "the reply to the feed's POST names the rows and what is wrong with them"
             message = f"rows of a recent POST were rejected: {causes}"
+            if unknown_ids:
+                listed = ", ".join(map(repr, unknown_ids[:MAX_LISTED_IDS]))
+                message += f"; the unknown detector ids include {listed}"
             self._last_rejection = now, Problem("rows_rejected", "info", message, remedy)
 
     def count_overwrites(self, result: OperationResult) -> None:

@@ -16,7 +16,7 @@ from splitcast.api.worker_endpoints import answer_worker_request
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import CorruptStoreError, SplitcastError
 from splitcast.history.history import History
-from splitcast.problems import Problem, ProblemClock
+from splitcast.problems import Problem
 from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.region.site_files import lock_site_files, transform_file
@@ -103,7 +103,6 @@ class Worker:
         self._failures: dict[str, Problem] = {}  # by code
         self._publisher = RecordPublisher(publication_record, self._runtime, self._build_status)
         self.recorder = self._runtime.recorder
-        self._clock = ProblemClock(self.configuration.manifest.parameters.replay)
         self.is_stopping = False
         if is_replica:
             self._start_replica()
@@ -135,8 +134,12 @@ class Worker:
     def preview_operation(self, operation: Operation) -> OperationResult:
         return self._readings.preview_operation(operation)
 
-    def count_posted_rows(self, accepted_count: int, rejection_counts: Mapping[str, int]) -> None:
-        self._channel.send_notification(PostMonitor.count_rows, accepted_count, rejection_counts)
+    def count_posted_rows(
+        self, accepted_count: int, rejection_counts: Mapping[str, int], unknown_ids: list[str]
+    ) -> None:
+        self._channel.send_notification(
+            PostMonitor.count_rows, accepted_count, rejection_counts, unknown_ids
+        )
         latest_reading = self.get_history().latest_timestamp
         self._channel.send_notification(ServerInterface.report_latest_reading, latest_reading)
 
@@ -234,7 +237,6 @@ class Worker:
         self._monitor.extend_status(status)
         self._screening.extend_status(status)
         status.add_problems([*self._failures.values(), *self.recorder.list_problems()])
-        status.problem_details = self._clock.add_start_times(status.problem_details, status.origin)
         return status
 
     def _follow_configuration(self) -> None:
