@@ -84,7 +84,7 @@ step cost 1.5 times its idle figure:
 | | Updates/s of 320 | Neighbors, % | p99, ms |
 |---|---|---|---|
 | Shipped | 124, 130 | 74, 69 | 2.5, 5.1 |
-| A GIL switch interval of 25 ms, except during long jobs (`experiments/switch_interval.patch`) | 99, 167 | 70, 76 | 4.1, 36 |
+| A GIL switch interval of 25 ms, except during long jobs (shipped later: [minute-burst.md](minute-burst.md)) | 99, 167 | 70, 76 | 4.1, 36 |
 | Also nice 19 in place of `SCHED_IDLE`, with slices of 4 ms for steps and 60 ms for ingest (`experiments/step_slices.patch`) | 155, 169 | 76, 77 | 252, 4.7 |
 
 The first guess, that timed waits for the GIL make work, is not confirmed. Neither change was shipped, since these runs

@@ -1,6 +1,7 @@
 """Posts minutes to a copy of a synthetic site, with evicted caches, and forecasts from them.
 
-Usage: cold_minutes.py SITE_DIRECTORY MINUTE_COUNT [PROFILE_ROW_COUNT]. Equal digests are equal results.
+Usage: cold_minutes.py SITE_DIRECTORY MINUTE_COUNT [PROFILE_ROW_COUNT]
+Equal digests are equal results.
 """
 
 import io

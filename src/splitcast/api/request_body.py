@@ -24,8 +24,8 @@ class RequestBody:
     def __reduce__(self) -> tuple[object, ...]:
         """The worker reads a large body from the server's file, while this object exists."""
         if self._byte_count <= MAX_MEMORY_BYTES:
-            return _ForwardedBody, (self.open_stream().read(),)
-        return _ForwardedBody, (f"/proc/{os.getpid()}/fd/{self._file.fileno()}",)
+            return _ForwardedBody, (self.open_stream().read(), self._byte_count)
+        return _ForwardedBody, (f"/proc/{os.getpid()}/fd/{self._file.fileno()}", self._byte_count)
 
     def append_bytes(self, fragment: bytes) -> None:
         try:
@@ -42,9 +42,12 @@ class RequestBody:
 
 
 class _ForwardedBody:
-    def __init__(self, source: bytes | str) -> None:
+    def __init__(self, source: bytes | str, byte_count: int) -> None:
         """`source` is the content or its path."""
-        self._source = source
+        self._source, self._byte_count = source, byte_count
+
+    def __len__(self) -> int:
+        return self._byte_count
 
     def open_stream(self) -> IO[bytes]:
         if isinstance(self._source, bytes):

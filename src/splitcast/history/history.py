@@ -48,6 +48,16 @@ class History:
         """Merge block. NaN values, unknown detectors and rows before the window are ignored."""
         self.add_blocks([block])
 
+    def try_add_readings(self, block: ReadingBlock) -> bool:
+        """Like add_readings, but return False at once if another thread is writing."""
+        if not self._write_lock.acquire(blocking=False):
+            return False
+        try:
+            self.add_readings(block)
+        finally:
+            self._write_lock.release()
+        return True
+
     def add_blocks(self, blocks: Iterable[ReadingBlock]) -> None:
         """Merge blocks. Corrections of many days are screened once, after the last block."""
         is_changed = False

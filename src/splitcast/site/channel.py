@@ -8,6 +8,7 @@ import asyncio
 import inspect
 import logging
 import pickle
+from collections import deque
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Executor
 from functools import partial
@@ -37,6 +38,7 @@ class Channel(asyncio.Protocol):
         self._targets: dict[str, object] = {}  # by class name
         self._transport: asyncio.Transport | None = None
         self._input = bytearray()
+        self._attached: deque[bytes] = deque()
         self._call_ids = count(NO_REPLY + 1)
         self._pending_calls: dict[int, asyncio.Future[Any]] = {}
         self._running_calls: set[asyncio.Future[Any]] = set()
@@ -101,6 +103,15 @@ class Channel(asyncio.Protocol):
         message = NO_REPLY, method.__qualname__, (args, kwargs)
         self.loop.call_soon_threadsafe(self._send_message, *message)
 
+    def attach_notification(
+        self,
+        method: Callable[Concatenate[Any, Parameters], object],
+        *args: Parameters.args,
+        **kwargs: Parameters.kwargs,
+    ) -> None:
+        """Like `send_notification` in a received call, but in one write with the next message."""
+        self._attached.append(_encode_message(NO_REPLY, method.__qualname__, (args, kwargs)))
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self.disconnected.clear()
@@ -130,8 +141,8 @@ class Channel(asyncio.Protocol):
     def _send_message(self, call_id: int, method_name: str, payload: object) -> None:
         """A reply has no `method_name`."""
         if self._transport and not self._transport.is_closing():
-            data = pickle.dumps((call_id, method_name, payload), pickle.HIGHEST_PROTOCOL)
-            self._transport.writelines((len(data).to_bytes(LENGTH_BYTES), data))
+            attached = [self._attached.popleft() for _ in range(len(self._attached))]
+            self._transport.writelines([*attached, _encode_message(call_id, method_name, payload)])
 
     def _run_call(
         self, call_id: int, method_name: str, args: tuple[Any, ...], kwargs: dict[str, Any]
@@ -164,3 +175,8 @@ class Channel(asyncio.Protocol):
             result = RuntimeError(repr(result))
         if call_id != NO_REPLY:
             self._send_message(call_id, "", result)
+
+
+def _encode_message(call_id: int, method_name: str, payload: object) -> bytes:
+    data = pickle.dumps((call_id, method_name, payload), pickle.HIGHEST_PROTOCOL)
+    return len(data).to_bytes(LENGTH_BYTES) + data

@@ -18,6 +18,7 @@ from splitcast.storage.readings import ReadingStore
 
 # A later reading was stored under a wrong clock. It would move the window past the live feed.
 MAX_READING_LEAD_S = 900
+MAX_RECENT_AGE_S = 900  # screening resumes from a checkpoint at most a day before such a reading
 
 
 class HistoryLoader:
@@ -48,6 +49,25 @@ class HistoryLoader:
             self._loaded_version, self._loaded_end = version, end
             newest = self._store.get_latest_timestamp() or 0
             self.future_timestamp = newest if newest >= end else None
+
+    def load_recent_write(self) -> bool:
+        """Load the changes if they are one recent write and need no wait. Return whether it did."""
+        if not self._lock.acquire(blocking=False):
+            return False
+        try:
+            write, end = self._store.get_write(self._loaded_version + 1), get_loadable_end()
+            start = (self.history.latest_timestamp or 0) - MAX_RECENT_AGE_S
+            if (
+                not write
+                or write.get_first_timestamp() < start
+                or write.get_last_timestamp() >= end
+            ):
+                return False
+            is_added = self.history.try_add_readings(write.get_block())
+            self._loaded_version += is_added
+            return is_added
+        finally:
+            self._lock.release()
 
     def rebuild_if_outdated(self) -> None:
         """Rebuild the history if it holds readings that were removed, or lie in the future.

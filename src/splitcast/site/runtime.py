@@ -130,6 +130,9 @@ class SiteRuntime:
         for loader in {self._serving_loader, self.loader}:
             loader.load_changes()
 
+    def load_recent_write(self) -> bool:
+        return self._serving_loader is self.loader and self.loader.load_recent_write()
+
     def get_forecast(self) -> Forecast | None:
         return self.engine.serving_publisher.get_forecast(read_monotonic(), time.time())
 

@@ -31,8 +31,9 @@ from splitcast.site.reconfiguration import (
     report_failure,
     validate_change,
 )
+from splitcast.site.server_interface import ServerInterface
 from splitcast.site.threads import start_thread
-from splitcast.site.worker import ServerInterface, Worker
+from splitcast.site.worker import Worker
 from splitcast.site.worker_supervisor import WorkerSupervisor
 
 if TYPE_CHECKING:

@@ -5,11 +5,15 @@ A C library or kernel without one of these features ignores it.
 
 import ctypes
 import sys
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8
 PR_SET_THP_DISABLE = 41
-# A request or a step gives up the GIL at each system call, and waits this long for a busy thread.
-SWITCH_INTERVAL_S = 0.0005
+# A thread that waits for the GIL wakes up at the switch interval, and then asks for it. A short one
+# serves it sooner beside a long job, but makes work while the holder itself waits for a CPU.
+SHORT_SWITCH_INTERVAL_S, LONG_SWITCH_INTERVAL_S = 0.0005, 0.025
 
 
 def configure_process() -> None:
@@ -22,4 +26,30 @@ def configure_process() -> None:
     # NumPy requests huge pages for the history, which gains nothing from them. A virtual machine
     # may return its free ones to the host, and the first access to one then takes about 20 ms.
     libc.prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0)
-    sys.setswitchinterval(SWITCH_INTERVAL_S)
+    sys.setswitchinterval(SHORT_SWITCH_INTERVAL_S)
+
+
+class SwitchInterval:
+    """A worker's: long, except during a job that may hold the GIL for long.
+
+    Loading, screening and scoring are no such jobs: NumPy, LMDB and SQLite release it often.
+    """
+
+    def __init__(self) -> None:
+        self._lock, self._job_count = threading.Lock(), 0
+        self.add_jobs(0)
+
+    @contextmanager
+    def shorten_for_job(self) -> Iterator[None]:
+        self.add_jobs(1)
+        try:
+            yield
+        finally:
+            self.add_jobs(-1)
+
+    def add_jobs(self, count: int) -> None:
+        with self._lock:
+            self._job_count += count
+            sys.setswitchinterval(
+                SHORT_SWITCH_INTERVAL_S if self._job_count else LONG_SWITCH_INTERVAL_S
+            )

@@ -17,10 +17,11 @@ from splitcast.errors import CorruptStoreError, SplitcastError
 from splitcast.site.channel import Channel
 from splitcast.site.logs import configure_logging
 from splitcast.site.priority import WorkerPriority, end_with_parent, lower_own_priority
+from splitcast.site.server_interface import ServerInterface
 from splitcast.site.shared_record import SharedRecord
 from splitcast.site.threads import start_thread
 from splitcast.site.tuning import configure_process
-from splitcast.site.worker import ServerInterface, Worker
+from splitcast.site.worker import Worker
 
 MAX_CONCURRENT_CALLS = 32  # above what the server's queues admit, since one call can await another
 ARCHIVE_STOP_TIMEOUT_S = 1.5
@@ -43,7 +44,7 @@ def run_worker_process(arguments: WorkerArguments, directory: str) -> NoReturn:
         setproctitle(f"splitcast worker {directory}")
         end_with_parent(arguments.server_pid)
         signal.signal(signal.SIGINT, signal.SIG_IGN)  # the server stops its worker
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])  # see Worker.maintain_readings
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])  # see Maintenance.run_passes
         lower_own_priority(WorkerPriority(arguments.priority))
         configure_logging()
         channel = _open_channel(arguments.channel_descriptor)

@@ -58,9 +58,10 @@ class ReadingStore:
             records.write_metadata()
             commit_id, summary = records.transaction.id(), self._summary
         posted = state_machine.posted_chunks
-        if len(posted) == 1 and summary.commit_id == commit_id - 1 and summary.latest_timestamp:
-            latest_timestamp = max(summary.latest_timestamp, posted[0].get_last_timestamp())
-            self._summary = _Summary(commit_id, records.metadata, latest_timestamp, posted[0])
+        if posted and summary.commit_id == commit_id - 1 and summary.latest_timestamp:
+            write = merge_chunks(posted) if len(posted) > 1 else posted[0]
+            latest_timestamp = max(summary.latest_timestamp, write.get_last_timestamp())
+            self._summary = _Summary(commit_id, records.metadata, latest_timestamp, write)
         return result
 
     def preview_operation(self, operation: Operation) -> OperationResult:
@@ -85,6 +86,12 @@ class ReadingStore:
     def get_rewrite_version(self) -> int:
         """Return the newest version that a follower cannot reach by merging blocks."""
         return self._get_summary().metadata.rewrite_version
+
+    def get_write(self, version: int) -> Chunk | None:
+        """Return all that `version` changed, if it is the newest and a post to this process."""
+        summary = self._summary  # a new one could wait for another process's transaction
+        is_current = summary.commit_id == self.environment.get_commit_id()
+        return summary.last_write if is_current and summary.metadata.version == version else None
 
     def get_applied_index(self) -> int:
         return self._get_summary().metadata.applied_index
@@ -164,9 +171,8 @@ class ReadingStore:
     def _read_merged_chunks(
         self, start: int | None, changed_after: int, end: int | None
     ) -> Iterator[Chunk]:
-        summary = self._get_summary()
-        if changed_after and summary.last_write and summary.metadata.version == changed_after + 1:
-            yield summary.last_write
+        if changed_after and (write := self.get_write(changed_after + 1)):
+            yield write
             return
         with self.open_records() as records:
             indexes = records.list_changed_indexes(changed_after, start)

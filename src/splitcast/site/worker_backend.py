@@ -1,0 +1,95 @@
+"""The worker's side of the API: forwarded requests, and all of its changes of the readings."""
+
+import threading
+import time
+from collections.abc import Callable, Mapping
+from concurrent import futures
+from contextlib import nullcontext
+from typing import TYPE_CHECKING
+
+from splitcast.api.request_parser import Request
+from splitcast.api.worker_endpoints import answer_worker_request
+from splitcast.history.history import History
+from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.region.site_files import lock_site_files, transform_file
+from splitcast.site.channel import Channel
+from splitcast.site.post_monitor import PostMonitor
+from splitcast.site.runtime import SiteRuntime
+from splitcast.site.screening_file import ScreeningFile
+from splitcast.site.screening_monitor import ScreeningMonitor
+from splitcast.site.server_interface import ServerInterface
+from splitcast.site.tuning import SwitchInterval
+from splitcast.storage.operations import Operation, OperationResult
+from splitcast.storage.readings import ReadingStore
+
+if TYPE_CHECKING:
+    from splitcast.site.replica.training import Training
+
+LOAD_TIMEOUT_S = 1.0
+MAX_SHORT_POST_BYTES = 32_768  # parsed within a few milliseconds
+
+
+class WorkerBackend:
+    """A `SiteBackend`."""
+
+    def __init__(
+        self,
+        configuration: SiteConfiguration,
+        channel: Channel,
+        runtime: SiteRuntime,
+        readings: ReadingStore,
+    ) -> None:
+        self.configuration = configuration
+        self._channel, self._runtime, self._readings = channel, runtime, readings
+        self.training: Training | None = None
+        self.write_lock = threading.Lock()  # no local write is in progress when replication starts
+        self.switch_interval = SwitchInterval()
+        screening_file = ScreeningFile(configuration.state_directory, readings)
+        self.screening = ScreeningMonitor(configuration.directory, screening_file, self.get_history)
+        self._loading_thread = futures.ThreadPoolExecutor(1, "loading")
+
+    def answer_request(self, request: Request) -> bytes:
+        is_short = request.body and len(request.body) <= MAX_SHORT_POST_BYTES
+        with nullcontext() if is_short else self.switch_interval.shorten_for_job():
+            return answer_worker_request(self, request)
+
+    def get_history(self) -> History:
+        return self._runtime.loader.history
+
+    def get_origin(self) -> int:
+        return self._runtime.engine.serving_publisher.get_origin(time.time())
+
+    def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
+        if self.training:
+            self.training.update_file(name, transform)
+        else:
+            with lock_site_files(self.configuration.directory):
+                transform_file(self.configuration.directory, name, transform)
+        self.screening.apply_annotations()
+
+    def preview_operation(self, operation: Operation) -> OperationResult:
+        return self._readings.preview_operation(operation)
+
+    def count_posted_rows(
+        self, accepted_count: int, rejection_counts: Mapping[str, int], unknown_ids: list[str]
+    ) -> None:
+        self._channel.attach_notification(
+            PostMonitor.count_rows, accepted_count, rejection_counts, unknown_ids
+        )
+        latest_reading = self.get_history().latest_timestamp
+        self._channel.attach_notification(ServerInterface.report_latest_reading, latest_reading)
+
+    def apply_operation(self, operation: Operation) -> OperationResult:
+        """Every change that this process makes to the reading store passes through here."""
+        with self.write_lock:
+            training = self.training
+            result = None if training else self._readings.apply_operation(operation)
+        if result is None:
+            assert training is not None
+            result = training.apply_operation(operation)
+        if not self._runtime.load_recent_write():
+            # The loader may be busy with an import, and the readings are durable without it.
+            futures.wait([self._loading_thread.submit(self._runtime.load_readings)], LOAD_TIMEOUT_S)
+        if result.overwritten:
+            self._channel.send_notification(PostMonitor.count_overwrites, result)
+        return result
