@@ -57,7 +57,7 @@ def run_site(is_late, is_screened, events, manifest, site_id, dataset, schedule,
         for _ in range(update_count):
             yield from site.run_round(is_paused=False)
         if row in schedule.scored_rows:
-            forecast = site.engine.publisher.get_forecast(*site._now)
+            forecast = site.engine.publisher.get_forecast(site._now.monotonic, site._now.wall)
             served.origin_rows.append(row)
             served.values.append(forecast.values)
             served.flags.append(forecast.detector_flags)

@@ -1,6 +1,7 @@
 import pytest
 
 from splitcast.engine.checkpoint import Provenance, SavedState
+from splitcast.protocol.clock import Instant
 from tests.support.engine import FIRST, SECOND, START_WALL, EngineDriver
 from tests.support.frames import LIVE, create_message
 
@@ -59,7 +60,7 @@ def test_repeated_jumps_cannot_exclude_a_site_that_lost_its_state(driver):
 
 def test_wall_clock_ahead_does_not_widen_the_range_of_region_times(driver):
     true_wall = driver.now.wall
-    driver.now = driver.now._replace(wall=true_wall + 10 * 365 * 86400)
+    driver.now = Instant(driver.now.monotonic, true_wall + 10 * 365 * 86400)
     assert not driver.deliver_frame(FIRST, region_time=400 * 86400, wall=true_wall)
     assert driver.deliver_frame(FIRST, region_time=400 * 86400)
 

@@ -50,7 +50,7 @@ class EngineDriver:
         return self.engine.clock.get_time(self.now.monotonic)
 
     def get_forecast(self):
-        return self.engine.serving_publisher.get_forecast(*self.now)
+        return self.engine.serving_publisher.get_forecast(self.now.monotonic, self.now.wall)
 
     def begin_step(self):
         self.advance_time(max(self.engine.get_next_step_time() - self.now.monotonic, 0))
@@ -84,7 +84,7 @@ class EngineDriver:
     def create_frame(self, *messages, **fields):
         """Return the next frame of a healthy neighbor, with `fields` replaced."""
         self.advance_time(1e-4)
-        times = {"region_time": self.get_region_time(), **self.now._asdict()}
+        times = {"region_time": self.get_region_time(), *self.now.monotonic, self.now.wall._asdict()}
         return create_frame(
             messages=messages, **times | {"receiver_incarnation": INCARNATION} | fields
         )

@@ -346,7 +346,8 @@ class Engine:
         allowance = self.bucket.get_step_allowance(now.monotonic, self.clock.step_period_s)
         byte_limit = min(window.byte_limit, allowance)
         unsent = self._selected
-        selected = self.outbox.select_messages(step, window._replace(byte_limit=byte_limit))
+        window = SendWindow(window.neighbor_ids, byte_limit, window.throttled_ids, window.capacity)
+        selected = self.outbox.select_messages(step, window)
         if unsent:  # these neighbors go first, so that a narrow window starves none
             self.drop_counts["outbound_unsent"] += sum(map(len, unsent.values()))
             selected = {key: selected[key] for key in unsent if key in selected} | selected

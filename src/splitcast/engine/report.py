@@ -10,7 +10,7 @@ from splitcast.protocol.clock import Instant
 
 
 def build_status(engine: Engine, now: Instant) -> SiteStatus:
-    forecast = engine.serving_publisher.get_forecast(*now)
+    forecast = engine.serving_publisher.get_forecast(now.monotonic, now.wall)
     checkpoint = engine.checkpoint
     clock_step = engine.clock.get_step(now.monotonic)
     origin = engine.publisher.get_origin(now.wall)

@@ -79,7 +79,7 @@ class BacktestSite:
         """Data time also advances while every detector is silent."""
         self.engine.publisher.observe_origin(origin, origin)
         if not self._parameters.replay:  # the origin follows the wall clock, with a delay
-            self._now = self._now._replace(wall=origin + self._parameters.interval_s - 1)
+            self._now = Instant(self._now.monotonic, origin + self._parameters.interval_s - 1)
 
     def run_round(self, is_paused: bool) -> Generator[Frames, Frames, Frames]:
         """Return the received frames."""
@@ -130,7 +130,7 @@ class BacktestSite:
     def _advance_clock(self, step_count: int) -> None:
         self._step += step_count
         monotonic = (self._step + ROUND_PHASE) * self._parameters.step_period_s
-        self._now = self._now._replace(monotonic=monotonic)
+        self._now = Instant(monotonic, self._now.wall)
 
     def _get_forecaster(self) -> Forecaster:
         snapshot = self.engine.publisher.snapshot
@@ -140,7 +140,8 @@ class BacktestSite:
         if self._frozen_inputs is not None:
             return [self._frozen_inputs[name] for name in self._neighbor_ids]
         publisher = self.engine.publisher
-        forecast, snapshot = publisher.get_forecast(*self._now), publisher.snapshot
+        forecast = publisher.get_forecast(self._now.monotonic, self._now.wall)
+        snapshot = publisher.snapshot
         if forecast is None or snapshot is None:
             return [None] * len(self._neighbor_ids)
         return [

@@ -6,9 +6,9 @@ is ahead. It never moves backward.
 
 import math
 import string
-from typing import NamedTuple
 
 import xxhash
+from msgspec import Struct
 
 from splitcast.protocol.messages import Frame
 
@@ -21,7 +21,7 @@ SKEW_DECAY_RATE = 0.001
 ROUNDING_S = 1e-5  # added to a deadline, so that the step has changed at it
 
 
-class Instant(NamedTuple):
+class Instant(Struct, frozen=True, gc=False):
     monotonic: float  # seconds, from a clock that counts suspend
     wall: float  # Unix seconds
 
@@ -67,7 +67,11 @@ class _GainLimit:
 
     def add_gain(self, gain_s: float, elapsed_s: float) -> bool:
         """Return whether the limit is exceeded. It clears RATE_WINDOW_S after the last gain."""
-        level_s = self._level_s + min(gain_s - self._leak_rate * elapsed_s, self._max_gain_s)
+        gain_s -= self._leak_rate * elapsed_s
+        if gain_s <= -self._level_s:
+            self._level_s = 0.0
+            return False
+        level_s = self._level_s + min(gain_s, self._max_gain_s)
         self._level_s = min(max(level_s, 0.0), self._limit_s + self._leak_rate * RATE_WINDOW_S)
         return self._level_s > self._limit_s
 

@@ -39,7 +39,7 @@ class MessageKind(IntEnum):
     TRAINING_EMBEDDING = 2
 
 
-class Message(Struct, frozen=True):
+class Message(Struct, frozen=True, gc=False):
     kind: MessageKind
     step: int  # the sender's saved step that produced the payload
     origin: int  # Unix seconds; 0 in a gradient
@@ -47,7 +47,7 @@ class Message(Struct, frozen=True):
     payload: bytes
 
 
-class Frame(Struct, frozen=True):
+class Frame(Struct, frozen=True, gc=False):
     serving: bool
     incarnation: int
     model_id: int
@@ -190,16 +190,16 @@ def decode_frames(data: bytes) -> tuple[list[Frame], bytes]:
             offset += size
         frames.append(
             Frame(
-                bool(flags & _SERVING_FLAG),
+                flags & _SERVING_FLAG != 0,
                 incarnation,
                 model_id,
                 region_us / 1e6,
                 monotonic_us / 1e6,
                 wall_us / 1e6,
-                receiver_incarnation=echoed[0],
-                receiver_step=echoed[1],
-                messages=tuple(messages),
-                has_duplicate=bool(flags & _DUPLICATE_FLAG),
+                echoed[0],
+                echoed[1],
+                tuple(messages),
+                flags & _DUPLICATE_FLAG != 0,
             )
         )
     return frames, data[offset:]

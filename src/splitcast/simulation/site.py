@@ -102,7 +102,8 @@ class SimulatedSite:
     def request_forecast(self) -> Forecast | None:
         if self.engine is None:
             return None
-        forecast = self.engine.serving_publisher.get_forecast(*self._read_clocks())
+        now = self._read_clocks()
+        forecast = self.engine.serving_publisher.get_forecast(now.monotonic, now.wall)
         if forecast is None or forecast.mode != "joint":
             self.degraded_time = self.time
         if forecast:

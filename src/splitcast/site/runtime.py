@@ -151,7 +151,7 @@ class SiteRuntime:
             if not was_serving:
                 logger.info("serving forecasts", extra={"step": engine.checkpoint.step})
         self.record_forecast(
-            lambda: engine.publisher.get_forecast(*read_instant()),
+            lambda: engine.publisher.get_forecast(read_monotonic(), time.time()),
             engine.publisher.get_fallback_forecast,
         )
 

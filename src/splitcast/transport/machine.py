@@ -121,6 +121,8 @@ class PeerMachine:
         monotonic = now.monotonic
         if monotonic >= self._send_time:
             self.send_frames(now)
+        if not self.attempts and len(self._list_open_connections()) == len(self.edges):
+            return self._send_time
         for attempt in list(self.attempts.values()):
             if attempt.state is not State.CLOSED and monotonic >= attempt.deadline:
                 self._close_connection(attempt, TimeoutError("connection attempt timed out"), now)
@@ -329,8 +331,10 @@ class PeerMachine:
             self._close_connection(connection, error, now)
             return
         self._measure_connection(connection, now)
-        accepted = [self._deliver_frame(connection, item) for item in frames[-MAX_FRAMES_PER_STEP:]]
-        if any(accepted):
+        is_accepted = False
+        for frame in frames[-MAX_FRAMES_PER_STEP:]:
+            is_accepted |= self._deliver_frame(connection, frame)
+        if is_accepted:
             self._restart_deadline(connection, now)
         elif now.monotonic > connection.deadline:
             message = f"no valid frame for {self._get_timeout(connection):.3g} s"

@@ -6,6 +6,7 @@ import selectors
 import socket
 import ssl
 import struct
+import time
 from contextlib import suppress
 
 from splitcast.errors import SplitcastError
@@ -14,7 +15,7 @@ from splitcast.protocol.clock import Instant
 from splitcast.transport.identity import TlsIdentity
 from splitcast.transport.link import LinkStatistics
 from splitcast.transport.states import SocketMode
-from splitcast.transport.system_clock import read_instant
+from splitcast.transport.system_clock import read_monotonic
 
 READ_SIZE = 65536
 MAX_HANDSHAKE_BYTES = 16384
@@ -144,11 +145,18 @@ class SocketLink:
 
     def read_statistics(self) -> LinkStatistics:
         info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-        monotonic, wall = read_instant()
-        timeout_us, unacknowledged_segments, send_idle_ms, data_idle_ms, *rest = _TCP_INFO.unpack(
-            info
-        )
-        acknowledgment_idle_ms, round_trip_us, acknowledged, segments, unsent, retransmitted = rest
+        (
+            timeout_us,
+            unacknowledged_segments,
+            send_idle_ms,
+            data_idle_ms,
+            acknowledgment_idle_ms,
+            round_trip_us,
+            acknowledged,
+            segments,
+            unsent,
+            retransmitted,
+        ) = _TCP_INFO.unpack(info)
         segments = segments or SEGMENTS_PER_FRAME * self._write_count  # gVisor reports none
         is_drained = not (unacknowledged_segments or unsent)
         age_s = max(data_idle_ms / 1e3 - ARRIVAL_MARGIN_S, 0.0)
@@ -159,7 +167,7 @@ class SocketLink:
             timeout_us / 1e6,
             send_idle_ms / 1e3,
             min(data_idle_ms, acknowledgment_idle_ms) / 1e3,
-            Instant(monotonic - age_s, wall - age_s),
+            Instant(read_monotonic() - age_s, time.time() - age_s),
         )
 
     def close(self) -> None:

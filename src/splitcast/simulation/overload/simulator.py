@@ -71,7 +71,7 @@ class Worker:
                 frame = decode_frames(data)[0][0]
                 simulator.workers[neighbor_id].inbox.append((engine.site_id, frame, now))
             engine.publish_step()
-            if forecast := engine.publisher.get_forecast(*now):
+            if forecast := engine.publisher.get_forecast(now.monotonic, now.wall):
                 engine.publisher.get_fallback_forecast()
                 expiry_time = engine.publisher.get_expiry_time()
                 yield self._charge_calls()
