@@ -84,7 +84,11 @@ class EngineDriver:
     def create_frame(self, *messages, **fields):
         """Return the next frame of a healthy neighbor, with `fields` replaced."""
         self.advance_time(1e-4)
-        times = {"region_time": self.get_region_time(), *self.now.monotonic, self.now.wall._asdict()}
+        times = {
+            "region_time": self.get_region_time(),
+            "monotonic": self.now.monotonic,
+            "wall": self.now.wall,
+        }
         return create_frame(
             messages=messages, **times | {"receiver_incarnation": INCARNATION} | fields
         )

@@ -16,7 +16,12 @@ from setproctitle import setproctitle
 from splitcast.errors import CorruptStoreError, SplitcastError
 from splitcast.site.channel import Channel
 from splitcast.site.logs import configure_logging
-from splitcast.site.priority import WorkerPriority, end_with_parent, lower_own_priority
+from splitcast.site.priority import (
+    WorkerPriority,
+    end_with_parent,
+    lower_own_priority,
+    prioritize_step_thread,
+)
 from splitcast.site.server_interface import ServerInterface
 from splitcast.site.shared_record import SharedRecord
 from splitcast.site.threads import start_thread
@@ -96,6 +101,7 @@ def _run_worker(channel: Channel, arguments: WorkerArguments) -> None:
     start_worker_thread = partial(start_thread, handle_failure)
     start_worker_thread("readings", worker.maintain_readings)
     archiver = start_worker_thread("archive", worker.recorder.run_writer)
+    prioritize_step_thread()
     worker.run_steps()
     worker.recorder.stop_writer()
     archiver.join(ARCHIVE_STOP_TIMEOUT_S)
