@@ -16,18 +16,20 @@ def replace_nan(values: Floats, replacement: Floats | float = 0.0) -> Floats:
     return values
 
 
+def zero_missing(values: Floats) -> Floats:
+    """Return np.fmax(values, 0), which NumPy vectorizes only with an array of zeros."""
+    zeros = np.zeros(values.shape, values.dtype)
+    return np.fmax(values, zeros, out=zeros)
+
+
 def compute_quantiles(values: Floats, fractions: tuple[float, ...]) -> list[Floats]:
     """Return the nearest-rank quantiles along axis 0, ignoring NaN. NaN if there is no value."""
-    ordered = np.ascontiguousarray(values.reshape(len(values), -1).T)
-    ordered = np.sort(ordered, axis=1)  # NaN sorts last
+    ordered = values.reshape(len(values), -1).T.copy()
+    ordered.sort()  # NaN sorts last
     last_ranks = np.maximum((values == values).sum(axis=0, dtype=np.int32).ravel() - 1, 0)
-    starts = np.arange(len(ordered)) * len(values)
-    return [
-        ordered.take(starts + (last_ranks * fraction + 0.5).astype(np.int64)).reshape(
-            values.shape[1:]
-        )
-        for fraction in fractions
-    ]
+    indices = (np.array(fractions)[:, None] * last_ranks + 0.5).astype(np.int64)
+    indices += np.arange(0, ordered.size, len(values))
+    return list(ordered.take(indices).reshape(len(fractions), *values.shape[1:]))
 
 
 def fill_forward(values: NDArray[Any], is_set: Booleans, initial: NDArray[Any]) -> NDArray[Any]:
@@ -63,10 +65,16 @@ def average_trailing_rows(values: Floats, length: int, min_count: float) -> Floa
     """Return the means of each length consecutive rows, NaN with under min_count values >= 0."""
     if length == 1:
         return values
-    terms = np.array([np.fmax(values, 0), values >= 0])
-    totals = terms[:, length - 1 :].copy()
-    for offset in range(length - 1):
-        totals += terms[:, offset : offset + 1 - length]
-    totals[1][totals[1] < min_count] = np.nan
-    means: Floats = totals[0] / totals[1]
+    is_present = (values >= 0).view(np.uint8).astype(np.min_scalar_type(length), copy=False)
+    counts = _sum_trailing_rows(is_present, length).astype(np.float32)
+    counts[counts < min_count] = np.nan
+    means = _sum_trailing_rows(zero_missing(values), length)
+    means /= counts
     return means
+
+
+def _sum_trailing_rows(terms: NDArray[Any], length: int) -> NDArray[Any]:
+    totals: NDArray[Any] = terms[length - 1 :] + terms[: 1 - length]
+    for offset in range(1, length - 1):
+        totals += terms[offset : offset + 1 - length]
+    return totals

@@ -7,6 +7,7 @@ from splitcast.history.arrays import (
     Integers,
     compute_quantiles,
     replace_nan,
+    zero_missing,
 )
 from splitcast.history.history import History
 from splitcast.history.time_grid import DAY_S, SATURDAY
@@ -47,7 +48,8 @@ def compute_typical(
     times += local_times - grid.convert_to_local(times.ravel()).reshape(times.shape)
     offsets = grid.bin_s * (np.arange(len(SMOOTHING_KERNEL)) - len(SMOOTHING_KERNEL) // 2)
     means = history.read_means(np.add.outer(offsets, times), quantity)  # [bin, day, T, D]
-    coverage = np.tensordot(SMOOTHING_KERNEL, (means >= 0).astype(np.float32), 1)
+    presence = (means >= 0).astype(np.float32)
+    coverage = _smooth_bins(presence)
 
     weekdays = grid.get_weekdays((local_times - 1) // DAY_S)
     weekday = grid.get_weekdays((local_times[0] - 1) // DAY_S + first_ages)
@@ -57,18 +59,24 @@ def compute_typical(
     similarity = np.maximum(similarity, OTHER_DAY_TYPE_WEIGHT) * DAILY_DECAY**ages
     weights = similarity.astype(np.float32)[:, :, None] * coverage
     with np.errstate(invalid="ignore"):
-        days = np.tensordot(SMOOTHING_KERNEL, np.fmax(means, 0), 1) / coverage
+        days = _smooth_bins(zero_missing(means)) / coverage
         similar_days = np.where(is_same_type[:, :, None], days, np.float32(np.nan))
         low, median, high = compute_quantiles(similar_days, (0.3, 0.5, 0.7))
         (spread,) = compute_quantiles(np.abs(similar_days - median), (0.5,))
         limit = MAX_DEVIATIONS * spread
         days = np.fmin(np.fmax(days, np.fmin(low, median - limit)), np.fmax(high, median + limit))
-        typical: Floats = (np.fmax(days, 0) * weights).sum(axis=0) / weights.sum(axis=0)
+        typical: Floats = (zero_missing(days) * weights).sum(axis=0) / weights.sum(axis=0)
     if max_bin_share < 1:
-        bin_weights = (SMOOTHING_KERNEL[:, None, None, None] * (means >= 0)).max(axis=0)
+        bin_weights = (SMOOTHING_KERNEL[:, None, None, None] * presence).max(axis=0)
         largest = (bin_weights * similarity[:, :, None]).max(axis=0)
         typical[largest > max_bin_share * weights.sum(axis=0)] = np.nan
     return typical
+
+
+def _smooth_bins(values: Floats) -> Floats:
+    """[bin, day, T, D] -> [day, T, D]"""
+    totals: Floats = np.dot(SMOOTHING_KERNEL[None], values.reshape(len(values), -1))
+    return totals.reshape(values.shape[1:])
 
 
 def predict_typical(history: History, origin: int) -> Floats:

@@ -32,8 +32,9 @@ class Ring:
         if row > self.latest_row:
             with self._lock:
                 reused = range(max(self.latest_row, row - self.capacity) + 1, row + 1)
-                self.latest_row = row
-                self._values[self._find_indices(reused)] = self._fill_value
+                was_empty, self.latest_row = self.latest_row < 0, row
+                if not was_empty:
+                    self._values[self._find_indices(reused)] = self._fill_value
 
     def read_rows(self, rows: Integers | range, column: int | None = None) -> NDArray[Any]:
         """Return a new array [*rows.shape, width], or [*rows.shape, 1] for one column."""

@@ -69,7 +69,8 @@ class ScreenedReadings:
             if quantity != self.target:
                 update = np.where(update > MAX_COVARIATE, np.float32(np.nan), update)
             if first_row <= ring.latest_row or not is_present.all():
-                update = np.where(is_present, update, ring.read_rows(span))
+                previous = ring.read_rows(span) if first_row <= ring.latest_row else np.nan
+                update = np.where(is_present, update, previous)
             ring.advance_to(last_row)
             ring.write_rows(span, update)
         for ring in self._readings.values():
@@ -92,9 +93,12 @@ class ScreenedReadings:
         """Screen the rows that changed, and recompute the means that depend on them."""
         if self._changed_row is None:
             return
-        changed_row, is_appended = self._changed_row, self._changed_row >= self.screener.stop_row
+        changed_row = self._changed_row
         if self.snapshot is not None:
             self._restore_snapshot(self.snapshot)
+        # Only a cause from changed_row on can change the marks of earlier rows.
+        new_rows = range(changed_row, self.targets.latest_row + 1)
+        had_cause = self.screener.causes.read_rows(new_rows).any()
         self.screener.screen_from(self._changed_row)
         self.snapshot = self._changed_row = None
         # A closure, an event or a shift is visible while it lasts, and hidden afterwards.
@@ -105,8 +109,7 @@ class ScreenedReadings:
             np.minimum(ongoing_rows, event_rows, out=ongoing_rows)
         toggled = np.minimum(ongoing_rows, self._ongoing_rows)[ongoing_rows != self._ongoing_rows]
         self._ongoing_rows = ongoing_rows
-        new_rows = range(changed_row, latest_row + 1)
-        if not is_appended or self.screener.causes.read_rows(new_rows).any():
+        if had_cause or self.screener.causes.read_rows(new_rows).any():
             changed_row -= self._run_rows  # a run that is proven includes its first rows
         start = int(toggled.min(initial=changed_row))
         state = self.screener.state
@@ -200,7 +203,7 @@ class ScreenedReadings:
         margin = self.grid.rows_per_bin - 1
         span, rows = range(start - margin, stop), np.arange(start - margin, stop)
         causes = self.read_causes(start - margin, stop)
-        is_hidden = causes != Cause.NONE
+        is_hidden = causes.astype(np.bool_)
         if self._ongoing_rows.min() < stop:
             is_hidden &= (causes >= Cause.SHIFTED) | (rows[:, None] < self._ongoing_rows)
         if self._shift_rows[0] < stop:

@@ -1,7 +1,6 @@
 """The region's time resolution and local calendar."""
 
 from datetime import date, datetime
-from functools import lru_cache
 from zoneinfo import ZoneInfo
 
 import numpy as np
@@ -13,13 +12,22 @@ HOUR_S = 3600
 DAY_S = 86400
 LABEL_S = 300
 SATURDAY, SUNDAY = 5, 6
+MAX_CACHED_HOUR_COUNT = 4096
 _EPOCH = date(1970, 1, 1)
 
 
-@lru_cache(maxsize=2048)
-def _get_offset_s(zone: ZoneInfo, hour: int) -> int:
-    offset = datetime.fromtimestamp(hour * HOUR_S, zone).utcoffset()
-    return int(offset.total_seconds()) if offset else 0
+class _ZoneOffsets(dict[int, int]):
+    """Seconds from UTC to local time, by hour since 1970."""
+
+    def __init__(self, zone: ZoneInfo) -> None:
+        self._zone = zone
+
+    def __missing__(self, hour: int) -> int:
+        if len(self) >= MAX_CACHED_HOUR_COUNT:
+            self.clear()
+        offset = datetime.fromtimestamp(hour * HOUR_S, self._zone).utcoffset()
+        offset_s = self[hour] = int(offset.total_seconds()) if offset else 0
+        return offset_s
 
 
 class TimeGrid:
@@ -40,12 +48,13 @@ class TimeGrid:
             last_rows = horizons_s // self.interval_s - 1
         self.label_rows = last_rows - np.arange(self.rows_per_bin)[:, None]
         self.label_ends_s = (last_rows + 1) * self.interval_s  # [3] offsets for read_means
-        self._zone = ZoneInfo(parameters.time_zone)
+        self._offsets_s = _ZoneOffsets(ZoneInfo(parameters.time_zone))
         self._holidays = {(date.fromisoformat(day) - _EPOCH).days for day in parameters.holidays}
 
     def convert_to_local(self, timestamps: Integers) -> Integers:
         """Return the local wall-clock time of Unix timestamps, in seconds since 1970."""
-        return np.array([t + _get_offset_s(self._zone, t // HOUR_S) for t in timestamps.tolist()])
+        hours = (timestamps // HOUR_S).tolist()
+        return timestamps + np.fromiter(map(self._offsets_s.__getitem__, hours), np.int64)
 
     def get_weekdays(self, days: Integers) -> Integers:
         """Return 0 (Monday) to 6 for local day numbers. A holiday counts as a Sunday."""

@@ -162,6 +162,7 @@ def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
         slow_shares = slow_days[:, :, 0] / (coverage[:, _CONGESTION_COLUMNS] + 0.5)
     # A day's missing columns count as the profile's. From here on, only pooled columns are used.
     np.copyto(days, profile[:, :, None], where=days_valid == 0)
+    del days_valid  # the heap keeps its peak size, so the arrays below should reuse this memory
     day_deviations = _pool_days(_DAY_POOLING, days)
     day_deviations -= (_DAY_POOLING @ profile)[:, :, None]
     day_deviations *= 1 / unit[:, None]

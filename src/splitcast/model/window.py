@@ -123,9 +123,8 @@ def find_copied_labels(labels: Floats, week_earlier: Floats) -> Booleans:
 
 
 def _read_columns(source: ReadingSource, quantity: Quantity, end_times: Integers) -> Floats:
-    parts = [
-        source.read_means(end_times[:, :NEAR_COUNT], quantity),
-        source.read_hour_means(end_times[:, HOUR_COLUMNS], quantity),
-        source.read_means(end_times[:, PAST_COUNT:], quantity),
-    ]
-    return np.concatenate(parts, axis=1)
+    bin_times = end_times.copy()
+    bin_times[:, HOUR_COLUMNS] = 0  # reading one missing row costs less than a concatenation
+    values = source.read_means(bin_times, quantity)
+    values[:, HOUR_COLUMNS] = source.read_hour_means(end_times[:, HOUR_COLUMNS], quantity)
+    return values

@@ -135,17 +135,17 @@ class Screener:
                 break
             causes = np.zeros((day_rows, self._width), np.uint8)
             causes.flat[day.indices] = day.causes
-            self.causes.write_rows(np.arange(row, row + day_rows), causes)
-            self.speed_causes.write_rows(np.arange(row, row + day_rows), day.speed_causes)
+            self.causes.write_rows(range(row, row + day_rows), causes)
+            self.speed_causes.write_rows(range(row, row + day_rows), day.speed_causes)
         if stop is not None:
             self.periods, self.nearby = snapshot.periods, snapshot.nearby
             self._checkpoints, self._summaries = snapshot.checkpoints, snapshot.summaries
         return stop
 
     def _compute_checksum(self, first_row: int) -> int:
-        rows, digest = np.arange(first_row, first_row + self._rows_per_day), xxhash.xxh3_64()
+        rows, digest = range(first_row, first_row + self._rows_per_day), xxhash.xxh3_64()
         for quantity in sorted(self._readings):
-            digest.update(self._readings[quantity].read_rows(rows).tobytes())
+            digest.update(self._readings[quantity].read_rows(rows).data)
         return digest.intdigest()
 
     def _read_speeds(self, rows: Integers | range) -> Floats | None:
