@@ -64,3 +64,7 @@ Without `screening.msgpack`, as in a new region, the load takes 480.
 The temporaries of a set of batches stay in the heap. With `PREPARED_SAMPLE_COUNT` 800, 400 and 200 they took 10.3, 5.4 and 3.0 MB, and a
 set took 19, 21 and 26 ms. It stayed at 800. The imported modules take 32 MB, which only the sites of one launcher share: the
 likely cause of the higher PSS of restarted sites.
+
+A worker starts with the weight of a running one, which would explain 30 s on saturated cores. `experiments/start_weight.patch` starts
+it at nice 10. With 40 sites and 9,000 requests/s on one core, 4 killed sites did not all serve within 30 s, with or without it.
+The core was too overloaded to tell the two apart, so it was not shipped.
