@@ -280,3 +280,20 @@ def test_live_sites_prepare_their_next_batches_at_different_steps(monkeypatch):
             region.encode_batch(site_id, step)
     assert len(steps) == 6
     assert len(set(steps)) >= 4
+
+
+def test_shedding_site_prepares_only_the_batches_that_it_uses_and_each_once(monkeypatch):
+    shedding, complete = (LockstepRegion({"a": 6, "b": 6}, replay=False) for _ in range(2))
+    expected = {step: complete.encode_batch("a", step).samples for step in range(384, 448)}
+    prepare, numbers = BatchCache._prepare_batches, []
+    monkeypatch.setattr(
+        BatchCache, "_prepare_batches", lambda *x: numbers.extend(x[3]) or prepare(*x)
+    )
+    for step in range(0, 384, 12):
+        shedding.encode_batch("a", step)
+    assert [number for number in numbers if 32 <= number < 48] == [32, 36, 40, 44]
+    for step, expected_batch in expected.items():
+        batch = shedding.encode_batch("a", step).samples
+        assert np.array_equal(batch.origins, expected_batch.origins)
+        assert np.allclose(batch.features, expected_batch.features, atol=1e-5)
+    assert len(numbers) == len(set(numbers))

@@ -3,6 +3,7 @@
 A NumPy call on two rows costs more than its arithmetic, so several steps are prepared at once.
 """
 
+from collections import deque
 from dataclasses import dataclass
 
 import numpy as np
@@ -56,25 +57,26 @@ class BatchCache:
         sample_count = BATCH_SIZE * len(split_network.layout.detector_indices)
         self._step_count = max(PREPARED_SAMPLE_COUNT // sample_count, 1)
         self._batches: dict[int, Batch] = {}  # of this set and the next, by batch number
+        # In the cycle. A site that sheds most updates uses only some, and prepares only those.
+        self._recent_positions = deque(range(CYCLE_LENGTH), maxlen=2 * CYCLE_LENGTH)
 
     def get_batch(self, reader: SampleReader, step: int, origin: int) -> Batch:
         """The batch may lack the corrections of the last two sets of cycles."""
         parameters = reader.history.parameters
         number, position = get_batch_number(parameters, step), step % CYCLE_LENGTH
+        self._recent_positions.append(position)
         if (batch := self._batches.get(number)) is None:
-            self._add_batches(reader, range(step, step - position + CYCLE_LENGTH), origin)
+            self._add_batches(reader, self._list_missing_steps(step, number), origin)
         elif (
             batch.live_origin != origin
             and (batch.origins != get_batch_origins(parameters, step, origin)).any()
         ):
-            self._add_batches(reader, range(step, step + 1), origin)
+            self._add_batches(reader, [step], origin)
         elif (set_length := CYCLE_LENGTH * get_cycle_count(parameters)) > CYCLE_LENGTH:
             # All sites change sets in the same step, so each prepares the next at its own time.
-            next_step = step - step % set_length + set_length
-            ready_count = sum(key >= number - position + CYCLE_LENGTH for key in self._batches)
             is_due = step % set_length >= self._seed % (set_length - CYCLE_LENGTH)
-            if is_due and ready_count < CYCLE_LENGTH:
-                steps = range(next_step + ready_count, next_step + CYCLE_LENGTH)
+            next_set = step - step % set_length + set_length, number - position + CYCLE_LENGTH
+            if is_due and (steps := self._list_missing_steps(*next_set)):
                 self._add_batches(reader, steps, origin)
         if min(self._batches) < number - position:
             self._batches = {x: y for x, y in self._batches.items() if x >= number - position}
@@ -82,12 +84,19 @@ class BatchCache:
         batch.live_origin = origin
         return batch
 
-    def _add_batches(self, reader: SampleReader, steps: range, origin: int) -> None:
+    def _list_missing_steps(self, step: int, number: int) -> list[int]:
+        """Return those of `step`, which uses batch `number`, and of the rest of its cycle."""
+        return [
+            step + offset
+            for offset, position in enumerate(range(step % CYCLE_LENGTH, CYCLE_LENGTH))
+            if number + offset not in self._batches and position in self._recent_positions
+        ]
+
+    def _add_batches(self, reader: SampleReader, steps: list[int], origin: int) -> None:
         """Prepare as many of `steps`, which lie in one cycle, as fit the processor's cache."""
         parameters, steps = reader.history.parameters, steps[: self._step_count]
         origins = np.concatenate([get_batch_origins(parameters, step, origin) for step in steps])
-        first = get_batch_number(parameters, steps[0])
-        numbers = range(first, first + len(steps))
+        numbers = [get_batch_number(parameters, step) for step in steps]
         quantities = self._network.list_quantities(reader)
         quantity = quantities[get_quantity_index(parameters, steps[0], len(quantities))]
         batches = self._prepare_batches(reader, quantity, numbers, origins, origin)
@@ -97,7 +106,7 @@ class BatchCache:
         self,
         reader: SampleReader,
         quantity: Quantity,
-        numbers: range,
+        numbers: list[int],
         origins: Integers,
         live_origin: int,
     ) -> list[Batch]:
@@ -105,7 +114,7 @@ class BatchCache:
         means, mean_counts = reader.get_levels(quantity).means, reader.get_mean_counts()
         block_count, block_size = site.layout.block_count, site.layout.block_size
         # Some rows simulate a late or stopped feed, which the neighbors see as they would live.
-        rows = range(numbers.start * BATCH_SIZE, numbers.stop * BATCH_SIZE)
+        rows = [number * BATCH_SIZE + row for number in numbers for row in range(BATCH_SIZE)]
         digests = b"".join(xxhash.xxh3_64_digest(b"%d" % row, self._seed) for row in rows)
         fault, length, link, _ = np.frombuffer(digests, "<u2").reshape(-1, 4).T / 2**16
         shortest_s, longest_s = OUTAGE_RANGE_S
