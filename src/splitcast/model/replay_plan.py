@@ -79,6 +79,8 @@ class ReplayPlan:
         if not isinstance(call.function, np.ufunc) or call.function.signature:
             return []
         *inputs, output = call.arguments
+        if output.nbytes < get_owner(output).nbytes:
+            return []
         others = self._list_keys([x for x in inputs if not self._can_replace(x, output)])
         return [key for key in self._list_keys(inputs) if key not in others]
 
