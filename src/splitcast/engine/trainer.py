@@ -1,9 +1,9 @@
 """A step's training: aligns neighbor embeddings, applies gradients, and encodes ahead."""
 
 from collections import defaultdict
-from typing import NamedTuple
 
 import numpy as np
+from msgspec import Struct
 
 from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.shedding import UpdateShedder
@@ -31,7 +31,7 @@ from splitcast.region.manifest import RegionParameters
 _NO_ROWS, _ALL_ROWS = bytes([False] * BATCH_SIZE), bytes([True] * BATCH_SIZE)
 
 
-class TrainingStep(NamedTuple):
+class TrainingStep(Struct, frozen=True):
     loss: float | None  # None if the update was shed
     gradients_applied: list[tuple[str, int]]  # (neighbor_id, batch step)
     messages: list[tuple[str, Message]]  # (recipient, message)
@@ -75,19 +75,17 @@ class SplitTrainer:
             entry = self._encode_batch(step + PIPELINE_DEPTH, origin)
             self._stash.entries[step + PIPELINE_DEPTH] = entry
             rows.append(entry.batch.embeddings)
-        payloads = iter(split_payloads(*self._quantizers[len(rows)].run(*rows)) if rows else ())
-        messages = []
+        if not rows:
+            return TrainingStep(None, [], [])
+        payloads = iter(split_payloads(*self._quantizers[len(rows)].run(*rows)))
+        kind, messages = MessageKind.GRADIENT, []
         if loss is not None:
-            messages += [
-                (key, Message(MessageKind.GRADIENT, step, 0, message.incarnation, payload))
-                for key, message, payload in zip(self._neighbors, received, payloads, strict=False)
-                if message is not None
-            ]
+            for key, message, payload in zip(self._neighbors, received, payloads, strict=False):
+                if message is not None:
+                    messages.append((key, Message(kind, step, 0, message.incarnation, payload)))
         kind, incarnation = MessageKind.TRAINING_EMBEDDING, self._stash.incarnation
-        messages += [
-            (key, Message(kind, step, origin, incarnation, payload))
-            for key, payload in zip(self._neighbors, payloads, strict=False)
-        ]
+        for key, payload in zip(self._neighbors, payloads, strict=False):
+            messages.append((key, Message(kind, step, origin, incarnation, payload)))
         return TrainingStep(loss, gradients_applied, messages)
 
     def _train_batch(

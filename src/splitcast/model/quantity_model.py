@@ -1,7 +1,5 @@
 """The trained state of one quantity: its encoder, its online member, and their measurements."""
 
-from dataclasses import dataclass
-
 import msgspec
 import numpy as np
 
@@ -27,8 +25,7 @@ MEMBER, ENCODER = range(2)  # update budgets
 REPLACED_STATE_VERSIONS = (3, 4)  # of networks that share no tensor with this one
 
 
-@dataclass(frozen=True, slots=True, eq=False)
-class EncodedBatch:
+class EncodedBatch(msgspec.Struct, frozen=True, eq=False):
     """A stash entry: a batch's embeddings, and what training on it needs later."""
 
     embeddings: Floats  # [neighbor, B, EMBEDDING_SIZE]
@@ -36,8 +33,7 @@ class EncodedBatch:
     is_first_use: bool
 
 
-@dataclass(frozen=True, slots=True, eq=False)
-class TrainResult:
+class TrainResult(msgspec.Struct, frozen=True, eq=False):
     loss: float  # mean absolute error in the readings' unit; 0 without labels
     gradients: Floats  # [neighbor, B, EMBEDDING_SIZE]
 
