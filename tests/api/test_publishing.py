@@ -125,6 +125,17 @@ def test_if_match_is_evaluated_on_every_request(api, value, expected):
     assert [client.send_request(request).status for _ in range(3)] == [expected] * 3
 
 
+def test_stream_ignores_a_later_request_with_cached_headers(api):
+    client = api.connect()
+    assert [client.send_request(encode_request()).status for _ in range(2)] == [200, 200]
+    client.send_request(encode_request("/v1/forecast/stream?min_interval_s=0"))
+    assert read_event(client)[0] == "forecast"
+    client.socket.sendall(encode_request())
+    assert api.send_request(encode_request()).status == 200  # the loop has read both requests
+    api.backend.forecast = None
+    assert read_event(client)[0] == "unavailable"
+
+
 def test_stream_sends_each_change_of_the_selected_values(start_api, https):
     api = start_api(https)
     client = open_stream(api, "?detectors=a&horizons=15&min_interval_s=0")

@@ -195,8 +195,13 @@ def test_repeated_subsets_equal_those_of_the_parser(api):
         quote(DETECTOR_IDS[2]) + ",a",
         "a&horizons=15",
         "x",
+        "",
+        "a,",
+        "b,a,b",
+        "b,a," * 20 + "b",
     ]
-    for step, flags in enumerate([{}, {"stuck": ["b"]}, {"stale": ["a"]}]):
+    flag_sets = [{}, {"stuck": ["b"]}, {"stale": ["a"]}, {"stale": ["a", "b"], "stuck": ["b"]}]
+    for step, flags in enumerate(flag_sets):
         api.backend.forecast = build_forecast(step=step, site_id="100%s", detector_flags=flags)
         for index, query in enumerate(queries * 2):
             target = f"/v1/forecast?detectors={query}"
