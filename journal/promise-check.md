@@ -1,6 +1,6 @@
 # The promise checks
 
-The check of 0.5.0 is in the last section. The others describe the method and the check of 0.4.0.
+The two checks of 0.5.0 are in the last sections. The others describe the method and the check of 0.4.0.
 
 ## Problem
 
@@ -103,7 +103,7 @@ another process that stalls across an LMDB commit can get an older, but whole, c
 ## The check of 0.5.0
 
 Each site is now a server and a worker, so either can fail alone, and the kernel decides what gives way under overload. The
-checker again wrote none of the product, apart from the fix below. `docs/verification.md` has the tables; this section has the
+checker again wrote none of the product, apart from the fix below. [promise-check-tables.md](promise-check-tables.md) has the tables; this section has the
 commits, the failures and the mistakes. No limit or tool in `verification/` was changed.
 
 | Run | Commit | Result |
@@ -169,3 +169,41 @@ Wrong guess: the first analysis showed recoveries of 18-22 s. The next flood's g
 machine 17 s after the previous flood. Those handshakes alone raised the p99 of a 20 s window to 130-190 ms, and made the sites shed some
 updates. Recovery is therefore measured over the 16 s before them. Another: step numbers seemed 96 s ahead of the wall clock in run 2.
 That is `DRIFT_MARGIN`, 0.1% of the region's age of 27 hours after the clocks were set forward.
+
+## The check of 0.5.0 at `4e82561`
+
+The checker wrote none of the product, and changed no limit. For lack of time this check is much smaller than the previous one:
+one run of 200 s on 12 VMs, with values at 2 sites. `docs/verification.md` has the table. The replicated sites were not the
+busiest, and all their replicas shared three machines. The destroyed disk was a deleted `state/`. Not run: a pause of whole sites,
+a power loss of all machines or with slow disks, an unprivileged user, the simulator, and the harness on unmodified code (P6).
+The two checks of a replica without a majority had no cases, because the recorded partition named no replica numbers.
+
+### P8 failed in 11 of 245 cases, and the run was not repeated
+
+The schedule left too little time between faults. Times are seconds from its start.
+
+| Fault | Sites and their share | Cause |
+|---|---|---|
+| Flood, from 72 | s016, s028, s040: 89 to 94%; s016 answered 48 requests with 503 | Their own servers had been killed and started at 59, so the check counts them as healthy from 64. Their machine started six sites with no idle time, and they logged "serving forecasts" at 70.6, 71.8 and 73.7. The flooded machine was another one. |
+| Partition, window until 123.191 | Eight sites: 64 to 80% | The power loss of their three machines was recorded from 123.196, so the poll that encloses the window came after their restart. Until 123 each saved 5 to 7 updates in every 3 s. |
+
+No site that was not itself restarted fell under 95%. That does not explain or clear the 6 of 647 of the previous check, whose
+replicas had far more requests. The slow start is a real miss: 6.5, 13.8 and 14.6 s against a target of 5 s. In the last, 9 s passed
+before the engines had started.
+
+The flood of 12,000 requests/s left its machine 3 to 5% idle and made it shed nothing, so one of 36,000 followed on the same sites.
+Its record was checked for updates and failed requests only. 1,400 responses had `null` with `no_readings`, as is expected after erased stores.
+
+### Upgrades, guarantees and broken builds
+
+The upgrade passed 168 checks from `5a15989` and 187 from `84c372f`, and the 8 guarantees held. The edit of `readings-in-log` no
+longer applied after the worker was split, which stopped `verification.broken_builds` before any build; it is repaired.
+The harness caught 20 of the 24 builds. Not caught, or ended with an error: `forged-tags`, `readings-in-embedding`, `unused-embeddings`, `outdated-embedding`.
+
+### Review of three replaced checks
+
+| Commit | Result |
+|---|---|
+| `2a20036`, deleted state as a fault | It excuses one thing: `null` with `no_readings`, at the one site whose readings were deleted, where that is the right answer. No check of responses reads faults, so P4 and P5 are as strict. The exception lasts until the end of the run, as in the harness. |
+| `d3db03d`, writes to an isolated replica | Stricter. The old condition and the check of the export remain, and writes to the minority are added. |
+| `e0c92f7`, freshness | Stricter in what it accepts: the same timeout and minimum change, and now also the direction and `latest_reading`. It posts a ramp, so it no longer covers an abrupt jump, which screening masks by design at night. |
