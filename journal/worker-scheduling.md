@@ -40,3 +40,15 @@ A sampled profile of that run, in percent of the workers' CPU time:
 | 21 | 11 | 12 | 17 | 10 | 5 | 6 | 7 | 11 |
 
 No function of the transport, the protocol or the engine has 2%. Removing all of their Python would leave 3.4 ms on this host.
+
+## The reference load
+This entry's changes together with those of update-cost.md, cold-requests.md and minute-burst.md. Alternating runs on 8 idle cores:
+
+| | p99, ms | Slowest site, % | Neighbors, % | Cores | Servers' cores | Idle ms per update | Service level |
+|---|---|---|---|---|---|---|---|
+| 09ff6ef | 0.70, 0.64, 0.66 | 92.7, 94.2, 94.96 | 95.7, 97.3, 97.5 | 5.50, 5.12, 5.34 | 1.96, 1.85, 1.94 | 4.23, 3.80, 3.81 | 0 of 3 |
+| c5d630f | 0.58, 0.52, 0.58 | 96.9, 97.6, 96.1 | 99.2, 99.9, 99.3 | 4.63, 4.56, 4.72 | 1.64, 1.65, 1.67 | 3.67, 3.27, 3.66 | 3 of 3 |
+
+09ff6ef has the freshness probe that fails at night, but also misses on updates. In an earlier comparison, with b311b5b, the host
+withheld 36 to 332 CPU-seconds per run. Neither commit held the service level there: p99 was 44 to 69 ms before and 42 to 83 after, with 91 to 583
+and 630 to 767 updates a second.
