@@ -93,3 +93,5 @@ A proxy with the same 900 new batches per hour, each used once, finished for the
 schedules, with a trend of +0.27 +- 0.97 points. That excludes only a large drift.
 
 `benchmarks.dirty_feed` passes on PEMS04 with the shipped weights: +0.45% for the dirty feed, and +0.02% for screening clean data.
+
+`experiments/bounded_pooling.patch` applies to db72f17.
