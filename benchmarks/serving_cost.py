@@ -20,7 +20,12 @@ import click
 from benchmarks.load_generator.nginx_control import format_server, write_nginx_configuration
 from benchmarks.load_generator.options import add_workload_options
 from benchmarks.load_generator.runner import Workload, generate_load
-from benchmarks.reference_load.deployment import create_region, run_splitcast, wait_until_joint
+from benchmarks.reference_load.deployment import (
+    create_region,
+    create_run_directory,
+    run_splitcast,
+    wait_until_joint,
+)
 from splitcast.cli.cluster import parse_cpu_list
 from verification.latency import build_histogram, summarize_histogram
 from verification.record import read_requests
@@ -85,9 +90,7 @@ def main(
     os.sched_setaffinity(0, client_cpus)
     workload = Workload(**fields)
     with ExitStack() as stack:
-        temporary_directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        directory = directory or temporary_directory / "region"
-        log_path = temporary_directory / "commands.log"
+        directory, log_path = stack.enter_context(create_run_directory(directory))
         if not (directory / "region.toml").exists():
             options = ["--sites", site_count, "--base-port", base_port, "--seed", workload.seed]
             create_region(directory, options, site_cpus + client_cpus, log_path)

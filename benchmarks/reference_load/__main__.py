@@ -6,7 +6,6 @@ Exits with status 0 whenever the figures were measured, whether or not they meet
 import json
 import os
 import signal
-import tempfile
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -17,6 +16,7 @@ from benchmarks.load_generator.options import add_workload_options
 from benchmarks.load_generator.runner import Workload, build_generator
 from benchmarks.reference_load.deployment import (
     create_region,
+    create_run_directory,
     move_processes,
     run_splitcast,
     wait_until_joint,
@@ -82,9 +82,7 @@ def main(
     build_generator()
     figures = {"rate": workload.rate, "site_cpu_count": len(site_cpus)}
     with ExitStack() as stack:
-        temporary_directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        directory = directory or temporary_directory / "region"
-        log_path = temporary_directory / "commands.log"
+        directory, log_path = stack.enter_context(create_run_directory(directory))
         if not (directory / "region.toml").exists():
             options = ["--sites", site_count, "--base-port", base_port, "--seed", workload.seed]
             options += ["--https"] if https else []
@@ -100,7 +98,7 @@ def main(
         move_processes(supervisor, site_cpus)
         feed = stack.enter_context(run_splitcast(["feed", directory], client_cpus, log_path))
         time.sleep(warmup_s)
-        record_directory = record_directory or temporary_directory / "record"
+        record_directory = record_directory or log_path.with_name("record")
         figures |= measure_region(
             region, workload, idle_s, site_cpus, record_directory, restart_fraction, surge_factor
         )

@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import tempfile
 import time
 import tomllib
 from collections.abc import Iterator
@@ -16,6 +17,13 @@ from verification.client import SiteClient
 from verification.region import Region, Site, load_region
 
 JOINT_TIMEOUT_S = 180.0
+
+
+@contextmanager
+def create_run_directory(region_directory: Path | None) -> Iterator[tuple[Path, Path]]:
+    """Yield region_directory, by default a temporary path, and the path of a temporary log."""
+    with tempfile.TemporaryDirectory() as directory:
+        yield region_directory or Path(directory, "region"), Path(directory, "commands.log")
 
 
 @contextmanager

@@ -89,7 +89,7 @@ class Head:
             # Operators cost less than methods here, because their machine code is in the cache.
             end = self._suffix_start
             if data[end:] == self._suffix and data[:27] == b"GET /v1/forecast?detectors=":
-                keys, text, flags = data[27:end].split(b","), b"]}}", b"{}"
+                keys, text, flags = data[27:end].split(b",", MAX_SUBSET_SIZE), b"]}}", b"{}"
                 try:  # any other query than a list of percent-encoded ids fails a lookup
                     while 0 < len(keys) <= MAX_SUBSET_SIZE:
                         if (key := keys.pop()) in keys:
@@ -127,7 +127,7 @@ class Head:
             if forecast is None or self._backend.get_tags() != tags:
                 return False
             self._parts = self._forecasts.encoder.split_response(forecast)
-            self._content, self._entries = tags.content, self._parts.entries
+            self._entries = self._parts.entries
         elif now < self._deadline and tags.content is self._content and tags.version < 0:
             return True
         self._content = tags.content

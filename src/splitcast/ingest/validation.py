@@ -77,10 +77,8 @@ def infer_occupancy_unit(sample_set: SampleSet, periods: NDArray[np.int32]) -> N
         return
     share = 1 - low_count / count
     if share > MAX_FRACTION_OUTLIER_SHARE:
-        unit, cause = (
-            "percent" if share >= 0.5 else None,
-            f"{share:.0%} of the occupancies exceed 1",
-        )
+        unit = "percent" if share >= 0.5 else None
+        cause = f"{share:.0%} of the occupancies exceed 1"
     else:
         unit = _infer_unit_from_traffic(sample_set, periods)
         cause = "the occupancies are percentages, or fractions in standing traffic"

@@ -72,7 +72,7 @@ class _GainLimit:
             self._level_s = 0.0
             return False
         level_s = self._level_s + min(gain_s, self._max_gain_s)
-        self._level_s = min(max(level_s, 0.0), self._limit_s + self._leak_rate * RATE_WINDOW_S)
+        self._level_s = min(level_s, self._limit_s + self._leak_rate * RATE_WINDOW_S)
         return self._level_s > self._limit_s
 
 

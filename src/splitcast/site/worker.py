@@ -3,7 +3,6 @@
 import math
 import os
 from contextlib import suppress
-from typing import TYPE_CHECKING
 
 from splitcast.api.request_parser import Request
 from splitcast.engine.status import SiteStatus
@@ -30,9 +29,6 @@ from splitcast.storage.readings import ReadingStore
 from splitcast.transport.network import open_listener
 from splitcast.transport.system_clock import read_monotonic
 
-if TYPE_CHECKING:
-    from splitcast.site.replica.training import Training
-
 
 class Worker:
     def __init__(
@@ -52,7 +48,6 @@ class Worker:
             exclusive_reads=True,
         )
         is_replica = read_replica_settings(configuration.directory) is not None
-        self._training: Training | None = None
         listener = None if is_replica else open_listener(configuration.settings)
         self._runtime = SiteRuntime(configuration, checkpoints, self._readings, listener)
         self._backend = WorkerBackend(configuration, channel, self._runtime, self._readings)
@@ -71,16 +66,16 @@ class Worker:
     def request_reconfiguration(self) -> None:
         """The step thread then fetches the server's configuration, so calls may be reordered."""
         self._has_new_configuration = True
-        if self._training:
-            self._training.role_changed.set()
+        if self._backend.training:
+            self._backend.training.role_changed.set()
 
     def run_steps(self) -> None:
         """Run until `is_stopping` is set. Only this thread uses the engine."""
         while not self.is_stopping:
             self._follow_configuration()
             deadline: float | None = math.inf
-            if self._training:
-                deadline = self._training.wait_for_training(
+            if self._backend.training:
+                deadline = self._backend.training.wait_for_training(
                     self._backend.configuration, self._publisher.publish_state
                 )
             if deadline is None or self._runtime.network is None:
@@ -92,7 +87,7 @@ class Worker:
             )
             if (now := read_monotonic()) >= step_time:
                 self._follow_configuration()
-                if self._training is None or self._training.is_trainer:
+                if self._backend.training is None or self._backend.training.is_trainer:
                     with suppress(TrainingEndedError):
                         self._runtime.run_step()
             if now >= min(step_time, self._publisher.refresh_time):
@@ -104,7 +99,7 @@ class Worker:
 
     def _publish_forecast(self) -> None:
         data = self._publisher.publish_state()
-        training = self._training
+        training = self._backend.training
         if training and training.epoch and self._runtime.engine.serving_publisher.snapshot:
             training.publish_forecast(training.epoch, data)
 
@@ -124,7 +119,7 @@ class Worker:
         configuration = self._channel.call_method(ServerInterface.get_configuration)
         self._publisher.expire_status()
         with report_failure(self._failures, CONFIGURATION_REJECTED):
-            if self._training is None and read_replica_settings(configuration.directory):
+            if self._backend.training is None and read_replica_settings(configuration.directory):
                 self._start_replica()
             try:
                 self._runtime.reconfigure_peers(configuration)
@@ -158,7 +153,7 @@ class Worker:
         channel.add_target(access)
         with self._backend.write_lock:
             channel.call_method(ServerInterface.start_replica, access.build_mark())
-            self._training = self._backend.training = training
+            self._backend.training = training
         self._backend.switch_interval.add_jobs(1)  # any replicated command may be long
         recovery = ReadingRecovery(self._backend.configuration, channel, access, readings)
         start_thread(lambda _: os._exit(1), "recovery", recovery.run_recovery)
