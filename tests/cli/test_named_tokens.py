@@ -1,3 +1,4 @@
+import pickle
 from concurrent.futures import ThreadPoolExecutor
 from hashlib import sha256
 
@@ -22,6 +23,7 @@ def test_token_life_cycle(invoke_command, tmp_path):
     invoke_command(add_token, "radio")
     named_tokens = read_settings(tmp_path).named_tokens
     assert named_tokens["city app"].sha256 == sha256(token.strip().encode()).hexdigest()
+    assert pickle.loads(pickle.dumps(named_tokens)) == named_tokens  # as the worker receives them
     assert token.strip() not in (tmp_path / "site.toml").read_text()
     verifier = TokenVerifier((), (), (), named_tokens)
     assert verifier.verify_header(f"Bearer {token}".encode(), "read").name == "city app"

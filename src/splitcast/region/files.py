@@ -53,7 +53,8 @@ def read_toml(
                 f"{path} has format_version {document['format_version']}; "
                 f"this version of splitcast reads format_version {format_version}"
             )
-        return msgspec.convert(defaults | document, document_type)
+        # rtoml's datetimes have a tzinfo that cannot be pickled, so they are converted from text.
+        return msgspec.convert(defaults | msgspec.to_builtins(document), document_type)
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror}") from error
     except (rtoml.TomlParsingError, msgspec.MsgspecError) as error:

@@ -173,8 +173,12 @@ class Channel(asyncio.Protocol):
         if isinstance(result, Exception) and not isinstance(result, SplitcastError | OSError):
             logger.error("a call of the site's other process failed", exc_info=result)
             result = RuntimeError(repr(result))
-        if call_id != NO_REPLY:
+        if call_id == NO_REPLY:
+            return
+        try:
             self._send_message(call_id, "", result)
+        except (pickle.PicklingError, TypeError, AttributeError) as error:
+            self._send_reply(call_id, error)  # fails this call, and not the connection
 
 
 def _encode_message(call_id: int, method_name: str, payload: object) -> bytes:
