@@ -19,7 +19,7 @@ from verification.harness.commands import REQUIRED_PROGRAMS, can_create_namespac
 
 BUILDS_PATH = Path(__file__).with_suffix(".toml")
 SOURCE_DIRECTORY = Path(__file__).parents[1] / "src"
-HARNESS_OPTIONS = ["--sites", "6", "--rate", "400", "--history-days", "2", "--settle", "4"]
+HARNESS_OPTIONS = ["--sites", "6", "--rate", "400", "--history-days", "8", "--settle", "4"]
 
 
 class Edit(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -2,6 +2,7 @@ import pytest
 
 from splitcast.engine.checkpoint import Provenance, SavedState, pack_arrays
 from splitcast.engine.recovery import POLL_INTERVAL_S
+from splitcast.protocol.clock import MAX_JUMP_S, Instant
 from splitcast.protocol.messages import decode_frames
 from tests.support.engine import FIRST, SECOND, EngineDriver
 
@@ -49,7 +50,7 @@ def test_echoed_step_extrapolates_earlier_incarnations_only(driver):
 
 def test_remembered_step_counts_although_the_neighbor_clock_is_out_of_range():
     driver = EngineDriver()
-    assert not driver.deliver_frame(FIRST, region_time=1e9, receiver_step=5000)
+    assert not driver.deliver_frame(FIRST, region_time=2 * MAX_JUMP_S, receiver_step=5000)
     assert 5000 < driver.start_serving().step <= 5010
 
 
@@ -89,11 +90,11 @@ def test_single_frame_is_remembered_across_a_restart_and_returned_at_once(driver
     assert frame.receiver_step == 18_000
 
 
-@pytest.mark.parametrize(("lag_s", "expected_time"), [(3, 100), (45, 55)])
+@pytest.mark.parametrize(("lag_s", "expected_time"), [(3, 100.1), (45, 55.055)])
 def test_wall_clock_corrects_a_plausible_delay_of_the_answers(lag_s, expected_time):
     driver = EngineDriver()
     for neighbor_id in (FIRST, SECOND) * 2:
-        driver.deliver_frame(neighbor_id, region_time=100 - lag_s)
+        driver.deliver_frame(neighbor_id, region_time=100 - lag_s, wall=driver.now.wall - lag_s)
     driver.begin_step()
     assert driver.get_region_time() == pytest.approx(expected_time, abs=0.01)
 
@@ -129,3 +130,69 @@ def test_only_a_recovering_neighbor_is_answered_and_only_within_the_budget(drive
     assert engine.bucket.get_tokens(driver.now.monotonic) < token_count - len(data)
     engine.bucket.charge_bytes(token_count)
     assert engine.answer_neighbor(FIRST, driver.now) == {}
+
+
+def start_driver(saved_state, wall_offset_s, **options):
+    driver = EngineDriver(saved_state, **options)
+    driver.now = Instant(driver.now.monotonic, driver.now.wall + wall_offset_s)
+    return driver
+
+
+@pytest.mark.parametrize("age_days", [60, 100, 400, 1826])
+@pytest.mark.parametrize("provenance", Provenance)
+@pytest.mark.parametrize("site_count", [1, 2])
+def test_site_resumes_above_the_step_that_a_new_member_gave_it(age_days, provenance, site_count):
+    """With two sites, the answer is that of a neighbor that is far behind and has no record."""
+    age_s, driver = age_days * 86400, EngineDriver(site_count=site_count).start_serving()
+    first_checkpoint = driver.engine.checkpoint
+    driver.advance_time(age_s)
+    driver.run_steps()
+    served_step = max(driver.step, start_driver(SavedState(), age_s).start_serving().step)
+    has_checkpoint = provenance in (Provenance.SAVED, Provenance.RESTORED)
+    for checkpoint in (first_checkpoint, driver.engine.checkpoint) if has_checkpoint else (None,):
+        saved_state = SavedState(provenance, checkpoint)
+        restarted = start_driver(saved_state, age_s + 10, site_count=site_count)
+        if site_count > 1:
+            restarted.deliver_frame(FIRST)
+        assert served_step < restarted.start_serving().step < served_step + 30
+
+
+def test_start_of_a_new_member_does_not_move_an_old_region(driver):
+    driver.advance_time(400 * 86400)
+    driver.run_steps()
+    assert start_driver(SavedState(), 400 * 86400).start_serving().step <= driver.step + 2
+
+
+def test_wall_clock_step_makes_a_running_site_skip_no_step(driver):
+    step, driver.now = driver.step, Instant(driver.now.monotonic, driver.now.wall + 1e8)
+    start = driver.now.monotonic
+    driver.run_steps(100)
+    assert driver.step == step + 100
+    assert driver.now.monotonic - start == pytest.approx(50, abs=0.11)
+
+
+@pytest.mark.parametrize("is_serving", [True, False])
+def test_any_answer_overrides_a_wall_clock_that_is_ahead(is_serving):
+    driver = start_driver(SavedState(), 30 * 86400)
+    driver.deliver_frame(FIRST, wall=driver.now.wall - 30 * 86400, serving=is_serving)
+    assert driver.start_serving().step < 220
+
+
+def test_repeated_starts_with_a_wrong_wall_clock_do_not_isolate_a_site(driver):
+    saved_state = SavedState()
+    for day_count in (92, 184, 276, 368, 460, 80_000):
+        wrong = start_driver(saved_state, day_count * 86400).start_serving()
+        saved_state = SavedState(Provenance.SAVED, wrong.engine.checkpoint)
+    assert driver.deliver_frame(FIRST, region_time=wrong.get_region_time())
+
+
+@pytest.mark.xfail(strict=True, reason="SV16: a wrong wall clock looks like a long downtime")
+def test_unanswered_start_with_a_wrong_wall_clock_does_not_move_the_step(driver):
+    saved_state = SavedState(Provenance.SAVED, driver.engine.checkpoint)
+    assert start_driver(saved_state, 30 * 86400).start_serving().step < driver.step + 100
+
+
+@pytest.mark.xfail(strict=True, reason="SV17: no disk, neighbor or clock has the served step")
+def test_lost_site_without_neighbors_and_with_a_wrong_clock_resumes_above_its_step(driver):
+    lost = start_driver(SavedState(Provenance.LOST), -60, site_count=1)
+    assert lost.start_serving().step > driver.step

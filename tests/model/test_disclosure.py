@@ -5,7 +5,14 @@ from numpy.testing import assert_allclose, assert_array_equal
 from splitcast.model.config import ModelConfig
 from splitcast.model.network import CHANNEL_COUNT
 from splitcast.model.split_network import arrange_slots
-from splitcast.protocol.messages import BATCH_SIZE, LIVE_ROW_COUNT
+from splitcast.protocol.messages import (
+    BATCH_SIZE,
+    LIVE_ROW_COUNT,
+    Message,
+    decode_frames,
+    encode_frame,
+)
+from splitcast.protocol.quantization import dequantize_payloads, quantize_payloads
 from tests.model.support import (
     NOON,
     LockstepRegion,
@@ -14,6 +21,7 @@ from tests.model.support import (
     generate_flows,
     generate_speeds,
 )
+from tests.support.frames import LIVE, TRAINING, create_frame
 
 
 def train_region(means):
@@ -56,6 +64,8 @@ def compute_returned_gradient(region, batch):
         ([99] * 5 + [np.nan] * 4, True, False),
         ([3] * 11, False, False),
         ([3] * 12, True, False),
+        ([600] * 5 + [1], True, False),
+        ([600, 1, 1], False, False),
     ],
 )
 def test_too_few_or_low_count_detectors_send_zeros(means, sends_embedding, returns_gradient):
@@ -63,6 +73,30 @@ def test_too_few_or_low_count_detectors_send_zeros(means, sends_embedding, retur
     batch = region.encode_batch("a", find_full_batch(region))
     assert batch.embeddings[..., :-LIVE_ROW_COUNT].any() == sends_embedding
     assert compute_returned_gradient(region, batch).any() == returns_gradient
+
+
+@pytest.mark.parametrize("means", [[600] * 3 + [1] * 3, [99] * 4 + [1, 1, np.nan, 1] + [99] * 3])
+def test_quiet_group_of_a_busy_site_is_zero_on_the_wire(means):
+    region = train_region(means)
+    batch = region.encode_batch("a", find_full_batch(region))
+    live = region.models["a"].create_forecaster().encode_live(region.histories["a"], NOON)
+    messages = [
+        Message(kind, 1, NOON, 1, quantize_payloads(embeddings)[0])
+        for kind, embeddings in ((LIVE, live.embeddings), (TRAINING, batch.embeddings))
+    ]
+    [frame], _ = decode_frames(encode_frame(create_frame(messages=messages)))
+    assert len(frame.messages) == 2
+    for message in frame.messages:
+        slots = arrange_slots(dequantize_payloads([message.payload], BATCH_SIZE), np.True_, 0)
+        assert slots[0].any(axis=-1).sum() == sum(mean > 5 for mean in means) // 3
+
+
+@pytest.mark.parametrize(("low_count", "sends_speeds"), [(5, False), (0, True)])
+def test_detectors_without_flows_count_as_low_count_ones(low_count, sends_speeds):
+    region = LockstepRegion({"a": 6, "b": 6}, ModelConfig(low_count=low_count), history_days=4)
+    add_speeds(region.clear_history("a"), NOON, generate_speeds(6))
+    encoding = region.models["a"].create_forecaster().encode_live(region.histories["a"], NOON)
+    assert encoding.embeddings[:, 1, :-LIVE_ROW_COUNT].any() == sends_speeds
 
 
 def test_low_count_groups_all_carry_the_same_mean():

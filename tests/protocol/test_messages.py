@@ -49,9 +49,9 @@ def test_frames_round_trip_in_any_chunk_size(frames, chunk_size):
 @pytest.mark.parametrize(
     ("kinds", "size"),
     [
-        ((), 58),
-        ((LIVE,), 58 + 24 + EMBEDDING_SIZE + 2),
-        ((LIVE, GRADIENT, TRAINING), 58 + 3 * 24 + (1 + 2 * BATCH_SIZE) * (EMBEDDING_SIZE + 2)),
+        ((), 66),
+        ((LIVE,), 66 + 24 + EMBEDDING_SIZE + 2),
+        ((LIVE, GRADIENT, TRAINING), 66 + 3 * 24 + (1 + 2 * BATCH_SIZE) * (EMBEDDING_SIZE + 2)),
     ],
 )
 def test_frame_size_depends_only_on_the_kinds(kinds, size):
@@ -78,7 +78,7 @@ def test_hello_round_trips_and_carries_the_version():
     data = encode_hello(hello)
     assert decode_hello(data) == hello
     assert decode_hello(data[:-1]) is None
-    with pytest.raises(VersionError, match="version 1 and this site version 3"):
+    with pytest.raises(VersionError, match="version 1 and this site version 4"):
         decode_hello(b"\x01" + bytes(9))  # the shorter record of release 0.3.0
 
 

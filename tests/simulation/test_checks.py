@@ -6,7 +6,7 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from splitcast.engine import engine, publisher, recovery, stash, trainer
+from splitcast.engine import engine, publisher, receiver, recovery, stash, trainer
 from splitcast.engine.engine import Engine
 from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.publisher import ForecastPublisher
@@ -35,6 +35,11 @@ def patch_function(owner, name):
     """Turn `function(original, *arguments)` into a patch of `owner.name`."""
     original = getattr(owner, name)
     return lambda function: patch_constant(owner, name, lambda *items: function(original, *items))
+
+
+def permit_four_steps(monkeypatch):
+    for module in (publisher, receiver):
+        monkeypatch.setattr(module, "MAX_STALENESS", 4)
 
 
 @patch_function(DigestModel, "load_state")
@@ -149,7 +154,7 @@ CASES = [
     (
         "P4",
         "at 4 steps",
-        patch_constant(publisher, "MAX_STALENESS", 4),
+        permit_four_steps,
         create_schedule(FaultKind.PARTITION),
     ),
     ("P4", "used s00", never_expire_forecasts, create_schedule(FaultKind.SLOW_DISK, 60)),

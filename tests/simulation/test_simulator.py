@@ -85,6 +85,26 @@ def test_restart_does_not_move_the_region_clock(kind):
     assert read_served_steps(simulator, 14) == pytest.approx(expected_steps, abs=1)
 
 
+@pytest.mark.parametrize("region_age_days", [100, 400, 1826])
+@pytest.mark.parametrize("kind", RESTART_KINDS)
+def test_isolated_restart_does_not_move_the_clock_of_an_old_region(kind, region_age_days):
+    faults = Fault(kind, (0,), 5, 6), Fault(FaultKind.PARTITION, (0,), 5, 10)
+    simulator = create_simulator(3, *faults, region_age_days=region_age_days)
+    expected_steps = [step + 32 for step in read_served_steps(simulator, 4)]
+    assert min(expected_steps) > region_age_days * 86400 * 2
+    assert read_served_steps(simulator, 20) == pytest.approx(expected_steps, abs=1)
+    simulator.run_to_completion()
+
+
+def test_restart_with_a_wrong_wall_clock_behind_a_slow_link_uses_no_stale_input():
+    faults = (
+        Fault(FaultKind.WALL_JUMP, (0,), 3, 60, -45.0),
+        Fault(FaultKind.EMPTY_DISK, (0,), 5, 6),
+        Fault(FaultKind.DELAY, (0,), 5, 60, 0.7),
+    )
+    assert run_schedule(Schedule(0, 2, faults, digest_model=True)).violation is None
+
+
 @pytest.mark.parametrize("rate", [1.05, 2.0, 10.0])
 def test_fast_clock_does_not_drive_the_region(rate):
     simulator = create_simulator(3, Fault(FaultKind.CLOCK_RATE, (0,), 5, 60, rate))

@@ -88,6 +88,7 @@ class EngineDriver:
             "region_time": self.get_region_time(),
             "monotonic": self.now.monotonic,
             "wall": self.now.wall,
+            "receiver_monotonic": self.now.monotonic,
         }
         return create_frame(
             messages=messages, **times | {"receiver_incarnation": INCARNATION} | fields

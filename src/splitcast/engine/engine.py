@@ -66,6 +66,7 @@ class EngineOptions:
     model_type: type[SiteModel] = SiteModel
     epoch: int = 0  # in which the site's replicas elected this process; 0 without replicas
     sheds_updates: bool = True  # False in a backtest, whose clock says nothing about the CPUs
+    follows_wall_clock: bool = True  # False in a backtest, whose wall clock is the data's time
 
 
 class Engine:
@@ -107,10 +108,17 @@ class Engine:
             )
             for name in manifest.sites[site_id].neighbors
         }
-        self.layout_digests = compute_layout_digests(manifest, site_id)
+        self.layout_digests = compute_layout_digests(manifest, site_id, options.model.group_size)
         # A site without neighbors has only its wall clock to catch up with.
         provenance = saved_state.provenance if self.neighbors else Provenance.SAVED
-        self.recovery = Recovery(self.clock, self.checkpoint, provenance, now)
+        self.recovery = Recovery(
+            self.clock,
+            parameters.created_at,
+            self.neighbors.values(),
+            self.checkpoint,
+            provenance,
+            now,
+        )
         self.publisher = ForecastPublisher(
             manifest, site_id, history, self.clock, options.strict_fallback
         )
@@ -206,14 +214,15 @@ class Engine:
         return min(slot_time, self.recovery.get_pending_deadline(), renewal_time)
 
     def has_wall_clock_skew(self, neighbor: Neighbor) -> bool:
-        skew_s = abs(neighbor.wall_clock_skew_s)
-        return skew_s > self.parameters.interval_s and not self.parameters.replay
+        return self._receiver.has_wall_clock_skew(neighbor)
 
     def run_step(self, now: Instant, window: SendWindow | None = None) -> PendingStep | None:
         """Run the newest due step and return what to commit. `window` defaults to no limit."""
         assert self._pending is None, "the previous step was neither confirmed nor aborted"
         if not self.recovery.is_complete and self.recovery.try_complete(now, len(self.neighbors)):
             self._last_slot = self.checkpoint.step  # a slot with only heartbeats can still be run
+        if self.options.follows_wall_clock and self.recovery.is_complete:
+            self.clock.slew_toward(self.recovery.get_nominal_time(now), now.monotonic)
         step = self.clock.get_step(now.monotonic, self._phase)
         if step <= self._last_slot:
             self._renew_inputs(now)
@@ -302,13 +311,13 @@ class Engine:
         if self.shedder.is_forecast_late:
             return [None] * len(self.neighbors)
         publisher, slot = self.publisher, self._last_slot
-        clock_step, origin = publisher.get_renewal_step(now), publisher.get_origin(now.wall)
+        deadline, origin = publisher.get_renewal_deadline(now), publisher.get_origin(now.wall)
         is_late, messages = self.shedder.is_shedding(), []
         for neighbor in self.neighbors.values():
             message = neighbor.live_message
             is_fresh = (
                 message is not None
-                and publisher.is_usable(message, step, clock_step, origin)
+                and publisher.is_usable(message, step, deadline, origin)
                 and not self.has_wall_clock_skew(neighbor)
             )
             is_admitted = neighbor.admission.record_freshness(slot, is_fresh, is_late)
@@ -413,5 +422,6 @@ class Engine:
             receiver_step=int(previous_time / self.clock.step_period_s),
             messages=messages,
             has_duplicate=neighbor.has_duplicate,
+            receiver_monotonic=neighbor.estimate_monotonic(now.monotonic),
         )
         return encode_frame(frame)

@@ -3,10 +3,11 @@
 import math
 
 from splitcast.engine.admission import Admission
-from splitcast.protocol.clock import ClockMonitor, Instant
+from splitcast.protocol.clock import MAX_RATE_ERROR, ClockMonitor, Instant
 from splitcast.protocol.messages import Frame, Message, PeerRecord
 
 MAX_INCARNATION_COUNT = 64
+MAX_MONOTONIC_S = 2.0**42  # in microseconds, it fits a frame's int64
 
 
 class Neighbor:
@@ -47,6 +48,13 @@ class Neighbor:
         self.arrival = arrival.monotonic
         self.wall_clock_skew_s = frame.wall - arrival.wall
         return self.clock_monitor
+
+    def estimate_monotonic(self, monotonic: float) -> float:
+        """Return a lower bound on the neighbor's monotonic clock at the local time `monotonic`."""
+        if self.frame is None:
+            return 0.0
+        estimate = self.frame.monotonic + (1 - MAX_RATE_ERROR) * max(monotonic - self.arrival, 0.0)
+        return min(max(estimate, -MAX_MONOTONIC_S), MAX_MONOTONIC_S)
 
     def discard_messages(self) -> None:
         self.live_message = None

@@ -105,10 +105,10 @@ class ForecastPublisher:
         if self._replay_origin < origin <= wall + interval_s and origin % interval_s == 0:
             self._replay_origin = origin
 
-    def is_usable(self, message: Message, step: int, clock_step: int, origin: int) -> bool:
+    def is_usable(self, message: Message, step: int, monotonic: float, origin: int) -> bool:
         return (
             abs(step - message.step) <= MAX_STALENESS
-            and clock_step - message.step <= MAX_STALENESS
+            and self._clock.get_time(monotonic) < self._get_expiry_region_time(message)
             and abs(origin - message.origin) <= self._parameters.interval_s
         )
 
@@ -128,14 +128,14 @@ class ForecastPublisher:
         return self._publication.expiry_region_time - self._clock.offset
 
     def get_renewal_time(self) -> float:
-        """Return the monotonic time from which `get_renewal_step` rejects a current input."""
+        """Return the monotonic time from which `get_renewal_deadline` rejects an input."""
         if self._publication is None:
             return math.inf
         return self.get_expiry_time() - RENEWAL_LEAD * self._clock.step_period_s + ROUNDING_S
 
-    def get_renewal_step(self, now: Instant) -> int:
-        """Return the clock step for `is_usable` that also rejects inputs about to expire."""
-        return self._clock.get_step(now.monotonic, -EXPIRY_MARGIN - RENEWAL_LEAD)
+    def get_renewal_deadline(self, now: Instant) -> float:
+        """Return the time for `is_usable` that also rejects inputs about to expire."""
+        return now.monotonic + RENEWAL_LEAD * self._clock.step_period_s
 
     def get_fallback_forecast(self, publication: Publication | None = None) -> Forecast:
         """Return the forecast of `publication`, by default the current one, without neighbors."""
@@ -152,6 +152,12 @@ class ForecastPublisher:
             cached = self._fallback = publication, fallback
         return cached[1]
 
+    def _get_expiry_region_time(self, message: Message) -> float:
+        """An input expires by the local region clock or by its sender's, whichever is first."""
+        expiry_step = message.step + MAX_STALENESS + 1 - EXPIRY_MARGIN
+        clock = self._clock
+        return min(expiry_step * clock.step_period_s, clock.get_time(message.expiry_time))
+
     def _build_publication(self, snapshot: Snapshot, now: Instant) -> Publication:
         # Read before the readings: a concurrent write then invalidates this result.
         history_version = self._history.version
@@ -160,14 +166,14 @@ class ForecastPublisher:
         encoding, typical = self._encode_readings(snapshot, origin, history_version)
 
         neighbor_ids = self._site.neighbors
-        clock_step = self._clock.get_step(now.monotonic, -EXPIRY_MARGIN)
-        neighbor_steps = {
-            neighbor_id: message.step
+        messages = {
+            neighbor_id: message
             for neighbor_id, message in zip(neighbor_ids, snapshot.live_messages, strict=True)
-            if message is not None and self.is_usable(message, snapshot.step, clock_step, origin)
+            if message is not None and self.is_usable(message, snapshot.step, now.monotonic, origin)
         }
-        if self.is_strict and len(neighbor_steps) < len(neighbor_ids):
-            neighbor_steps = {}
+        if self.is_strict and len(messages) < len(neighbor_ids):
+            messages = {}
+        neighbor_steps = {neighbor_id: message.step for neighbor_id, message in messages.items()}
         payloads = [
             message.payload if message and name in neighbor_steps else None
             for name, message in zip(neighbor_ids, snapshot.live_messages, strict=True)
@@ -177,10 +183,8 @@ class ForecastPublisher:
         forecast = self._create_forecast(
             snapshot.step, neighbor_steps, origin, latest_reading, typical, prediction
         )
-        expiry_step = (
-            min(neighbor_steps.values(), default=math.inf) + MAX_STALENESS + 1 - EXPIRY_MARGIN
-        )
-        expiry_region_time = expiry_step * self._clock.step_period_s
+        expiry_times = map(self._get_expiry_region_time, messages.values())
+        expiry_region_time = min(expiry_times, default=math.inf)
         return Publication(
             snapshot, inputs, prediction, forecast, history_version, expiry_region_time
         )

@@ -1,6 +1,9 @@
 """Validates incoming frames, follows trusted neighbor clocks and buffers the messages."""
 
+import math
 from collections import Counter
+
+from msgspec.structs import replace
 
 from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.publisher import ForecastPublisher
@@ -9,6 +12,7 @@ from splitcast.engine.stash import Stash
 from splitcast.protocol.clock import (
     MAX_JUMP_S,
     MAX_UNCONFIRMED_JUMP_S,
+    MAX_UNCONFIRMED_RECORD_S,
     RATE_WINDOW_S,
     ClockMonitor,
     Instant,
@@ -26,6 +30,7 @@ from splitcast.protocol.quantization import has_valid_scales
 from splitcast.region.manifest import RegionParameters
 
 MAX_ORIGIN = 2**40  # keeps timestamp arithmetic within int64
+RESPONSE_MARGIN = 0.1  # of a step, between the check of an input's age and the response
 
 
 class FrameReceiver:
@@ -67,7 +72,10 @@ class FrameReceiver:
             return False
 
         sender_step = int(frame.region_time / self._clock.step_period_s)
-        neighbor.clock_offset = max(neighbor.clock_offset, frame.region_time - arrival.monotonic)
+        lead_s = frame.region_time - max(own_time, region_age_s)
+        if monitor.is_confirmed or lead_s <= MAX_UNCONFIRMED_RECORD_S:
+            clock_offset = frame.region_time - arrival.monotonic
+            neighbor.clock_offset = max(neighbor.clock_offset, clock_offset)
         is_small_jump = frame.region_time <= own_time + MAX_UNCONFIRMED_JUMP_S
         if is_small_jump or monitor.is_confirmed or self._is_corroborated(neighbor):
             neighbor.is_clock_ignored = not self._is_trusted(monitor, arrival.monotonic)
@@ -77,20 +85,37 @@ class FrameReceiver:
                     self._recovery.record_answer(neighbor_id, frame.serving)
 
         clock_step = self._clock.get_step(arrival.monotonic)
-        newest_step = min(sender_step + 1, clock_step + MAX_STALENESS)
+        max_lead = 1 if neighbor.is_clock_ignored else MAX_STALENESS
+        newest_step = min(sender_step + 1, clock_step + max_lead)
+        is_compatible = not (neighbor.has_other_layout or self.has_wall_clock_skew(neighbor))
         for message in frame.messages:
             if message.origin > MAX_ORIGIN or not has_valid_scales(message.payload):
                 self._drop_counts["invalid_values"] += 1
             elif message.step > newest_step:
                 self._drop_counts["future_step"] += 1
             else:
-                if not neighbor.has_other_layout:
-                    self._buffer_message(neighbor_id, message, clock_step, arrival.wall)
+                if is_compatible:
+                    self._buffer_message(neighbor_id, frame, message, clock_step, arrival)
                 if message.step > neighbor.record.saved_step:
                     neighbor.record = PeerRecord(
                         neighbor.record.epoch, frame.incarnation, message.step, int(frame.wall)
                     )
         return True
+
+    def has_wall_clock_skew(self, neighbor: Neighbor) -> bool:
+        skew_s = abs(neighbor.wall_clock_skew_s)
+        return skew_s > self._parameters.interval_s and not self._parameters.replay
+
+    def _compute_expiry_time(self, frame: Frame, step: int, arrival: float) -> float:
+        """Return the monotonic time before which `step` cannot be stale by the sender's clock (P4).
+
+        The echo of this site's own clock bounds the send time, whatever the frame's delay was.
+        """
+        if frame.receiver_incarnation != self._stash.incarnation:
+            return -math.inf
+        expiry_step = step + MAX_STALENESS + 1 - RESPONSE_MARGIN
+        lifetime_s = expiry_step * self._clock.step_period_s - frame.region_time
+        return min(frame.receiver_monotonic, arrival) + lifetime_s
 
     def _is_corroborated(self, sender: Neighbor) -> bool:
         """Return whether another neighbor's newest frame states the region time of `sender`."""
@@ -107,13 +132,13 @@ class FrameReceiver:
             return False
         if not monitor.is_fast:
             return True
-        # If every neighbor appears fast, the local clock is the slow one.
+        # If all of several neighbors appear fast, the local clock is the slow one.
         fast_flags = [
             neighbor.clock_monitor.is_fast
             for neighbor in self._neighbors.values()
             if neighbor.clock_monitor and monotonic - neighbor.arrival < RATE_WINDOW_S
         ]
-        return all(fast_flags) and len(fast_flags) >= min(2, len(self._neighbors))
+        return all(fast_flags) and len(fast_flags) >= 2
 
     def _adopt_previous_step(self, frame: Frame, monotonic: float, time_limit: float) -> bool:
         """During recovery, advance to the step that the sender remembers of earlier incarnations.
@@ -128,14 +153,15 @@ class FrameReceiver:
         return frame.receiver_incarnation == self._stash.incarnation
 
     def _buffer_message(
-        self, neighbor_id: str, message: Message, clock_step: int, wall: float
+        self, neighbor_id: str, frame: Frame, message: Message, clock_step: int, arrival: Instant
     ) -> None:
         neighbor = self._neighbors[neighbor_id]
         if message.kind is MessageKind.GRADIENT:
             self._stash.accept_gradient(neighbor_id, message)
         elif message.kind is MessageKind.LIVE_EMBEDDING:
-            neighbor.live_message = message
-            self._publisher.observe_origin(message.origin, wall)
+            expiry_time = self._compute_expiry_time(frame, message.step, arrival.monotonic)
+            neighbor.live_message = replace(message, expiry_time=expiry_time)
+            self._publisher.observe_origin(message.origin, arrival.wall)
         elif message.step + PIPELINE_DEPTH < clock_step - 1:
             self._drop_counts["training_embedding_late"] += 1
         else:

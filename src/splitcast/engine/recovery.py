@@ -7,19 +7,18 @@ serving     `has_saved_step`: frames say so, and may end a neighbor's wait.
 """
 
 import math
+from collections.abc import Collection
 from typing import NamedTuple
 
 from splitcast.engine.checkpoint import Checkpoint, Provenance
-from splitcast.protocol.clock import MAX_JUMP_S, Instant, RegionClock
+from splitcast.engine.neighbor import Neighbor
+from splitcast.protocol.clock import Instant, RegionClock, extrapolate_region_time
 from splitcast.protocol.messages import PeerRecord
 
 LISTEN_DURATION_S = 2.0
 POLL_INTERVAL_S = 0.1  # at which a listening site reads its neighbors' answers
 RESUMED_LISTEN_DURATION_S = 0.45  # for the handshakes that a pause has held up
-DRIFT_MARGIN = 0.001
-MAX_ANSWER_DELAY_S = 10.0  # an estimate further ahead of a serving neighbor is a wall clock error
-# A wrong wall clock must not move the site beyond the range that neighbors accept.
-MAX_ESTIMATED_DOWNTIME_S = MAX_JUMP_S / 4
+MAX_ANSWER_DELAY_S = 10.0  # a wall clock that is further ahead of all frames is wrong
 
 
 class LostSpan(NamedTuple):
@@ -32,9 +31,17 @@ class LostSpan(NamedTuple):
 
 class Recovery:
     def __init__(
-        self, clock: RegionClock, checkpoint: Checkpoint, provenance: Provenance, now: Instant
+        self,
+        clock: RegionClock,
+        created_at: int,
+        neighbors: Collection[Neighbor],
+        checkpoint: Checkpoint,
+        provenance: Provenance,
+        now: Instant,
     ) -> None:
         self._clock = clock
+        self._created_at = created_at
+        self._neighbors = neighbors
         self._saved_step = checkpoint.step
         self._saved_region_time = checkpoint.region_time
         self._saved_wall_time = checkpoint.wall_time
@@ -99,19 +106,29 @@ class Recovery:
             return False
         if not self._has_serving_answer and self._needs_neighbor():
             return False
-        downtime_s = min(max(now.wall - self._saved_wall_time, 0.0), MAX_ESTIMATED_DOWNTIME_S)
-        estimate = self._saved_region_time + downtime_s
-        if not self._has_serving_answer:
-            self._clock.advance_to(estimate + DRIFT_MARGIN * downtime_s, now.monotonic)
-        elif estimate <= self._clock.get_time(now.monotonic) + MAX_ANSWER_DELAY_S:
-            self._clock.advance_to(estimate, now.monotonic)  # answers lag by their delay (P4)
+        self._clock.advance_to(self.get_nominal_time(now), now.monotonic)
+        is_remembered = self._has_serving_answer and self.remembered_step > 0
+        if not is_remembered and self._saved_wall_time >= self._created_at:
+            # A wrong clock may have left the region ahead of the nominal time.
+            downtime_s = self._select_wall_time(now) - self._saved_wall_time
+            estimate = extrapolate_region_time(self._saved_region_time, downtime_s)
+            self._clock.advance_to(estimate, now.monotonic)
         self.is_complete = True
         return True
+
+    def get_nominal_time(self, now: Instant) -> float:
+        return extrapolate_region_time(0.0, self._select_wall_time(now) - self._created_at)
 
     def describe_wait(self) -> str:
         if self._needs_neighbor() and not self._has_serving_answer:
             return f"recovering: state was {self._provenance}; waiting for a serving neighbor"
         return "recovering: listening for neighbor clocks"
+
+    def _select_wall_time(self, now: Instant) -> float:
+        """Return the local wall time, unless it is far ahead of that of every known neighbor."""
+        skews = (neighbor.wall_clock_skew_s for neighbor in self._neighbors if neighbor.frame)
+        skew_s = max(skews, default=0.0)
+        return now.wall + skew_s if skew_s < -MAX_ANSWER_DELAY_S else now.wall
 
     def _needs_neighbor(self) -> bool:
         return self._provenance in (Provenance.LOST, Provenance.RESTORED)

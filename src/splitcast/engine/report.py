@@ -18,7 +18,7 @@ def build_status(engine: Engine, now: Instant) -> SiteStatus:
     for neighbor_id, neighbor in engine.neighbors.items():
         message = neighbor.live_message
         neighbors[neighbor_id] = NeighborStatus(
-            state=_classify_neighbor(engine, neighbor, clock_step, origin),
+            state=_classify_neighbor(engine, neighbor, now.monotonic, origin),
             step=message.step if message else None,
             staleness=clock_step - message.step if message else None,
             wall_clock_skew_s=round(neighbor.wall_clock_skew_s, 1) if neighbor.frame else None,
@@ -48,7 +48,7 @@ def build_status(engine: Engine, now: Instant) -> SiteStatus:
 
 
 def _classify_neighbor(
-    engine: Engine, neighbor: Neighbor, clock_step: int, origin: int
+    engine: Engine, neighbor: Neighbor, monotonic: float, origin: int
 ) -> NeighborState:
     message = neighbor.live_message
     if engine.has_wall_clock_skew(neighbor):
@@ -57,7 +57,7 @@ def _classify_neighbor(
         return "duplicate_identity"
     if neighbor.has_other_layout:
         return "layout_mismatch"
-    if message and engine.publisher.is_usable(message, engine.checkpoint.step, clock_step, origin):
+    if message and engine.publisher.is_usable(message, engine.checkpoint.step, monotonic, origin):
         return "flapping" if neighbor.admission.is_flapping else "fresh"
     if neighbor.is_clock_ignored:
         return "clock_ignored"

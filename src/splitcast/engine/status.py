@@ -17,7 +17,7 @@ NeighborState = Literal[
     "flapping",  # its embedding is usable, but has repeatedly been too old
     "clock_ignored",  # its region clock is fast, erratic or out of range
     "duplicate_identity",  # a second process of either site is being refused; the edge works
-    "layout_mismatch",  # the two manifests list different detectors or links for the two sites
+    "layout_mismatch",  # the sites differ in their detectors and links, or in group_size
     "wall_clock_skew",  # the two wall clocks differ by more than one interval
 ]
 ConnectionState = Literal[

@@ -65,7 +65,7 @@ class BacktestSite:
             manifest,
             site_id,
             history,
-            EngineOptions(model=options.model, sheds_updates=False),
+            EngineOptions(model=options.model, sheds_updates=False, follows_wall_clock=False),
             SavedState(),
             xxhash.xxh3_64_intdigest(site_id.encode()) | 1,
             self._now,

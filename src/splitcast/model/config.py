@@ -13,7 +13,7 @@ class ModelConfig:
     group_size: int = 3  # fewest active detectors that an embedding value pools
     gradient_group_size: int = 6  # fewest labeled detectors that a returned gradient sums
     low_count: float = 5.0  # mean vehicles per interval below which a detector returns no gradient
-    low_count_group_size: int = 12  # replaces group_size for groups with a mean below low_count
+    low_count_group_size: int = 12  # replaces group_size if fewer detectors reach low_count
     # The learned channels are rounded to this many levels of each sign. That hides the small
     # variations of the readings, and costs no accuracy (journal/model-congestion.md).
     level_count: int = 8

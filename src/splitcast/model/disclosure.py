@@ -9,11 +9,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Floats
+from splitcast.history.arrays import Booleans, Floats
 from splitcast.model.config import ModelConfig
 from splitcast.model.features import Inputs
-
-UNKNOWN_COUNT = 1e9  # the mean count of a detector at a site without flows
 
 
 class Pooling(NamedTuple):
@@ -25,23 +23,28 @@ class DisclosureRules:
     def __init__(self, membership: Floats, config: ModelConfig) -> None:
         """membership [D, G] is 1 where a detector belongs to a group."""
         self._membership = membership
-        self._averaging = membership / membership.sum(axis=0)
         self._config = config
 
     def compute_pooling(self, inputs: Inputs, mean_counts: Floats) -> Pooling:
-        """All low-count groups are merged, and each of them carries the mean of the union."""
+        """All low-count groups are merged, and each of them carries the mean of the union.
+
+        Such a group has a low-count member, and too few busy ones to hide it. A detector whose
+        mean count is NaN hides nothing, and makes no group a low-count one.
+        """
         config, membership = self._config, self._membership
-        is_low = mean_counts @ self._averaging < config.low_count  # [G]
+        is_busy = self._find_busy_detectors(mean_counts)
+        is_low = (mean_counts < config.low_count) @ membership > 0  # [G]
+        is_low &= is_busy @ membership < config.group_size
         if is_low.any():
             membership = np.where(is_low, membership @ is_low[:, None], membership)
-        min_counts = np.where(is_low, config.low_count_group_size, config.group_size)
         # A group sends zeros unless enough members are active, and as many have a reading in each
         # newest bin that any has. Otherwise its changes would be those of a single detector.
         has_profile = inputs.has_profile[:, None]
         activity = inputs.has_reading & inputs.has_reading[:, :1] & has_profile
         masks = np.concatenate([activity, has_profile], axis=1).astype(np.float32)
         counts = masks @ membership  # [B, 4, G]
-        is_enough = (counts == 0) | (counts >= min_counts)
+        is_enough = (counts == 0) | ((masks * is_busy) @ membership >= config.group_size)
+        is_enough |= counts >= max(config.low_count_group_size, config.group_size)
         factors = is_enough / np.maximum(counts, 1)
         live_factors = factors[:, :1] * is_enough[:, :3].all(axis=1, keepdims=True)
         return Pooling(
@@ -51,7 +54,10 @@ class DisclosureRules:
 
     def select_gradient_sources(self, inputs: Inputs, mean_counts: Floats) -> Floats:
         """Return [B, D]: 1 where an error may enter the returned gradients."""
-        is_busy = mean_counts >= self._config.low_count
+        is_busy = self._find_busy_detectors(mean_counts)
         sources: Floats = (inputs.has_label.all(axis=1) & is_busy).astype(np.float32)
         sources *= sources.sum(axis=1, keepdims=True) >= self._config.gradient_group_size
         return sources
+
+    def _find_busy_detectors(self, mean_counts: Floats) -> Booleans:
+        return np.fmax(mean_counts, 0) >= self._config.low_count

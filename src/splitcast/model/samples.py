@@ -6,7 +6,6 @@ from splitcast.history.arrays import Floats, Integers, average_present
 from splitcast.history.congestion import compute_free_flow_speeds
 from splitcast.history.history import History
 from splitcast.history.time_grid import HOUR_S
-from splitcast.model.disclosure import UNKNOWN_COUNT
 from splitcast.model.features import Inputs, build_inputs
 from splitcast.model.site_layout import SiteLayout
 from splitcast.model.window import COVARIATE_LAGS, TRAINING_LAGS, Levels, read_window
@@ -25,6 +24,7 @@ class SampleReader:
         self._all_lags = np.arange(1, day_count)
         self._training_lags = TRAINING_LAGS[day_count > TRAINING_LAGS]
         self._levels: dict[Quantity, Levels] = {}
+        self._mean_counts: Floats = np.zeros(len(layout.detector_indices), np.float32)
 
     def is_current(self, history: History) -> bool:
         return self.history is history and self.version == history.version
@@ -38,10 +38,10 @@ class SampleReader:
         return self._levels[quantity]
 
     def get_mean_counts(self) -> Floats:
-        """Return each column's mean flow, or UNKNOWN_COUNT if the site has no flows."""
+        """Return each column's mean flow: NaN if it has none, and 0 if the site has no flows."""
         if self.has_quantity("flow"):
-            return self.get_levels("flow").means
-        return np.full(len(self._layout.detector_indices), UNKNOWN_COUNT, np.float32)
+            self.get_levels("flow")
+        return self._mean_counts
 
     def read_means(self, end_times: Integers, quantity: Quantity | None = None) -> Floats:
         return self._order_columns(self.history.read_means(end_times, quantity))
@@ -77,6 +77,8 @@ class SampleReader:
         samples = self._order_columns(self.history.sample_window(quantity))
         is_known = samples >= 0
         totals, counts = samples.sum(axis=0, where=is_known), is_known.sum(axis=0, dtype=np.float32)
+        if quantity == "flow":  # the levels have a floor, and a substitute for an unknown mean
+            self._mean_counts = totals / np.where(counts, counts, np.nan)
         site_mean = max(float(totals.sum()) / max(float(counts.sum()), 1), 1e-3)
         means = np.maximum((totals + 0.01 * site_mean) / (counts + 0.01), 0.02 * site_mean)
         return Levels(means, np.fmax(compute_free_flow_speeds(samples), means))

@@ -2,6 +2,10 @@
 
 Region time advances with the local monotonic clock and jumps forward to any trusted neighbor that
 is ahead. It never moves backward.
+
+It also follows the nominal time, a function of the wall clock alone that runs DRIFT_MARGIN faster
+than any correct monotonic clock. So while the clocks are right, no site is ahead of the nominal
+time, and a site that starts at it is above every step that it has served, whatever it has lost.
 """
 
 import math
@@ -12,8 +16,10 @@ from msgspec import Struct
 
 from splitcast.protocol.messages import Frame
 
-MAX_JUMP_S = 365 * 86400.0
+DRIFT_MARGIN = 0.001
+MAX_JUMP_S = 100 * 365 * 86400.0  # also the highest region time that a wall clock can set
 MAX_UNCONFIRMED_JUMP_S = 60.0
+MAX_UNCONFIRMED_RECORD_S = 365 * 86400.0  # the lead that is remembered of a single frame
 MAX_RATE_ERROR = 0.01
 RATE_WINDOW_S = 15.0
 # The running maximum of the skew decays at this rate, so that slow drift does not accumulate in it.
@@ -30,6 +36,7 @@ class RegionClock:
     def __init__(self, step_period_s: float, region_time: float, monotonic: float) -> None:
         self.step_period_s = step_period_s
         self.offset = region_time - monotonic
+        self._slew_time = monotonic
 
     def get_time(self, monotonic: float) -> float:
         return monotonic + self.offset
@@ -44,6 +51,17 @@ class RegionClock:
 
     def advance_to(self, region_time: float, monotonic: float) -> None:
         self.offset = max(self.offset, region_time - monotonic)
+
+    def slew_toward(self, region_time: float, monotonic: float) -> None:
+        """Advance at a bounded rate, so that a step of the wall clock causes no jump."""
+        max_gain_s = 2 * DRIFT_MARGIN * (monotonic - self._slew_time)
+        self._slew_time = monotonic
+        self.advance_to(min(region_time, self.get_time(monotonic) + max_gain_s), monotonic)
+
+
+def extrapolate_region_time(region_time: float, elapsed_s: float) -> float:
+    """Return an upper bound on the region time, `elapsed_s` of wall time after `region_time`."""
+    return min(region_time + (1 + DRIFT_MARGIN) * max(elapsed_s, 0.0), MAX_JUMP_S)
 
 
 def compute_phase(site_id: str) -> float:

@@ -8,8 +8,8 @@ import xxhash
 from splitcast.region.manifest import Link, Manifest
 
 
-def compute_layout_digests(manifest: Manifest, site_id: str) -> dict[str, int]:
-    """Hash, for each neighbor, the detectors of both sites and the links among them."""
+def compute_layout_digests(manifest: Manifest, site_id: str, group_size: int) -> dict[str, int]:
+    """Hash, for each neighbor, the detectors of both sites, their links and `group_size`."""
     owners = {key: owner for owner, site in manifest.sites.items() for key in site.detectors}
     links: defaultdict[tuple[str, str], list[Link]] = defaultdict(list)
     for link in manifest.links:
@@ -18,6 +18,7 @@ def compute_layout_digests(manifest: Manifest, site_id: str) -> dict[str, int]:
     for neighbor_id in manifest.sites[site_id].neighbors:
         ends = sorted((site_id, neighbor_id))
         layout = (
+            group_size,
             [manifest.sites[end].detectors for end in ends],
             sorted(
                 (link.from_detector, link.to_detector, float(link.distance_m))

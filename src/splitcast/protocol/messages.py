@@ -5,6 +5,7 @@ at most one message of each kind in `MessageKind` order. The header's flags name
 so the first two bytes determine the frame size and no length field can be abused.
 """
 
+import math
 import struct
 from enum import IntEnum
 
@@ -14,7 +15,7 @@ from msgspec.structs import astuple, replace
 
 from splitcast.region.manifest import RegionParameters
 
-WIRE_VERSION = 3
+WIRE_VERSION = 4
 BATCH_SIZE = 2
 LIVE_ROW_COUNT = 2  # the target, then speed; a sender without speeds omits the second
 EMBEDDING_SIZE = 96 + LIVE_ROW_COUNT  # the last values flag which of those quantities a row holds
@@ -45,6 +46,8 @@ class Message(Struct, frozen=True, gc=False):
     origin: int  # Unix seconds; 0 in a gradient
     incarnation: int  # of the process that produced the embedding; a gradient returns it
     payload: bytes
+    # Not sent. The receiver's monotonic time until which a live embedding is proven to be fresh.
+    expiry_time: float = math.inf
 
 
 class Frame(Struct, frozen=True, gc=False):
@@ -58,6 +61,8 @@ class Frame(Struct, frozen=True, gc=False):
     receiver_step: int  # the clock step that earlier incarnations of the receiver would have now
     messages: tuple[Message, ...] = ()
     has_duplicate: bool = False  # the sender has seen two processes with the receiver's identity
+    # A time that the monotonic clock of `receiver_incarnation` had passed when this frame was sent.
+    receiver_monotonic: float = 0.0
 
 
 class PeerRecord(Struct, frozen=True, array_like=True):
@@ -82,7 +87,7 @@ class Hello(Struct, frozen=True):
 
 
 _HELLO = struct.Struct("<BQBQQQQIIQQQq")
-_HEADER = struct.Struct("<BBQQqqqQQ")
+_HEADER = struct.Struct("<BBQQqqqQQq")
 _MESSAGE_HEADER = struct.Struct("<QQQ")
 _SERVING_FLAG = 1 << len(MessageKind)
 _DUPLICATE_FLAG = 2 * _SERVING_FLAG
@@ -164,6 +169,7 @@ def encode_frame(frame: Frame) -> bytes:
         int(frame.wall * 1e6),
         frame.receiver_incarnation,
         frame.receiver_step,
+        int(frame.receiver_monotonic * 1e6),
     ) + b"".join(parts)
 
 
@@ -200,6 +206,7 @@ def decode_frames(data: bytes) -> tuple[list[Frame], bytes]:
                 echoed[1],
                 tuple(messages),
                 flags & _DUPLICATE_FLAG != 0,
+                echoed[2] / 1e6,
             )
         )
     return frames, data[offset:]

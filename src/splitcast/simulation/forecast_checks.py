@@ -7,7 +7,7 @@ from splitcast.protocol.messages import MessageKind
 from splitcast.simulation.observed_model import ObservedModel, PredictionRecord
 from splitcast.simulation.region import PARAMETERS
 from splitcast.simulation.rollback_checks import RollbackChecker
-from splitcast.simulation.schedule import CLOCK_KINDS, Schedule
+from splitcast.simulation.schedule import CLOCK_KINDS, FaultKind, Schedule
 from splitcast.simulation.step_checks import MAX_AGE_STEPS, StepChecker
 
 CLOCK_TOLERANCE_S = 0.25
@@ -18,9 +18,12 @@ class ForecastChecker:
         self._steps = steps
         self._require = steps.require
         self._is_strict = schedule.strict_fallback
-        self._has_clock_faults = bool(schedule.select_faults(*CLOCK_KINDS))
+        has_clock_faults = bool(schedule.select_faults(*CLOCK_KINDS))
+        self._has_monotonic_faults = bool(
+            schedule.select_faults(FaultKind.CLOCK_RATE, FaultKind.MONOTONIC_JUMP)
+        )
         self._step_period_s = schedule.step_period_s
-        self.rollbacks = RollbackChecker(steps, self._has_clock_faults, schedule.step_period_s)
+        self.rollbacks = RollbackChecker(steps, has_clock_faults, schedule.step_period_s)
         self._max_value = 1.5 * max_reading
         self._checked_forecast: Forecast | None = None
 
@@ -70,7 +73,7 @@ class ForecastChecker:
         for neighbor_id, tag in forecast.neighbor_steps.items():
             age = max(abs(forecast.step - tag), min_clock_step - tag)
             self._require(age <= MAX_AGE_STEPS, "P4", f"used {neighbor_id} at {age} steps")
-            if neighbor_id in self._steps.neighbors and not self._has_clock_faults:
+            if neighbor_id in self._steps.neighbors and not self._has_monotonic_faults:
                 age_s = time - self._steps.neighbors[neighbor_id].saved_steps[tag].time
                 is_fresh = age_s <= (MAX_AGE_STEPS + 1) * period_s + CLOCK_TOLERANCE_S
                 self._require(is_fresh, "P4", f"used {neighbor_id} after {age_s:.2f} s")

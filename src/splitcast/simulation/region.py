@@ -36,7 +36,10 @@ def build_region(schedule: Schedule) -> dict[str, tuple[Manifest, ReadingBlock]]
         hub_id, *leaf_ids = neighbors
         neighbors = {hub_id: leaf_ids} | {leaf_id: [hub_id] for leaf_id in leaf_ids}
     topology = replace(topology, site_neighbors={key: tuple(ids) for key, ids in neighbors.items()})
-    parameters = structs.replace(PARAMETERS, step_period_s=schedule.step_period_s)
+    created_at = PARAMETERS.created_at - 86400 * schedule.region_age_days
+    parameters = structs.replace(
+        PARAMETERS, step_period_s=schedule.step_period_s, created_at=created_at
+    )
     manifests = extract_site_manifests(build_manifest(topology, parameters))
     return {site_id: (manifest, readings[site_id]) for site_id, manifest in manifests.items()}
 

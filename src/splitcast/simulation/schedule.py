@@ -118,6 +118,7 @@ class Schedule:
     is_star: bool = False  # the first site is the only neighbor of all others
     removed_edge_fraction: float = 0.0
     step_period_s: float = 0.5
+    region_age_days: int = 0
     budget_bytes_per_s: int = DEFAULT_PEER_BUDGET
     latency_s: float = 0.01  # maximum one-way delay without faults
     strict_fallback: bool = False

@@ -52,8 +52,9 @@ CAUSES = {
     ),
     "layout_mismatch": Cause(
         "warning",
-        "is not used, because its manifest lists other detectors or links for the two sites",
-        "both sites must join the same manifest",
+        "is not used, because it has other detectors or links for the two sites, "
+        "or another `[model] group_size`",
+        "both sites must join the same manifest, and set the same `group_size`",
     ),
     "wall_clock_skew": Cause(
         "warning",
@@ -75,7 +76,7 @@ CAUSES = {
     "stale": Cause(
         "info",
         "sends no fresh embedding",
-        "ask its operator: it is paused, overloaded or unable to save steps",
+        "ask its operator: it is paused, overloaded or unable to save steps, or the link is slow",
     ),
 }
 

@@ -1,0 +1,15 @@
+# SV16: one site's wrong clock moves the region's step
+
+State: partly fixed
+
+Recorded in earlier journal entries, and shown by the independent tester `known`, a model, in three cases.
+
+| Case | Cause | Now | Test |
+|---|---|---|---|
+| A fast clock drove its only neighbor | One fast neighbor counted as "all are fast" | Two are needed. A leaf with a slow clock reports `neighbor_clock_ignored`. | `test_fast_clock_of_the_only_neighbor_is_ignored` |
+| Five wrong starts isolated the site | The jumps added up beyond the accepted range | The sum is capped inside that range | `test_repeated_starts_with_a_wrong_wall_clock_do_not_isolate_a_site` |
+| An unanswered start, 30 days ahead, moves all step numbers | The wall clock is the only source | Open. Any neighbor's frame now prevents it, not only a serving one's. | `test_unanswered_start_with_a_wrong_wall_clock_does_not_move_the_step`, expected to fail |
+
+The last case cannot be told from a disk image that is 30 days old, where P5 demands the jump and P8 forbids waiting. Once the step
+is served, neighbors must follow it or lose the edge for 30 days. Comparing boot ids was rejected on paper: wall clocks go wrong at
+reboots, and a machine snapshot restores the id.
