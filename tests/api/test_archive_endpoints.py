@@ -9,6 +9,7 @@ from splitcast.api import archive_csv, archive_endpoints
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
 from tests.support.api import DETECTOR_IDS, OPERATOR_TOKEN, READ_TOKEN, encode_request
 from tests.support.archive import ArchivingSite
+from tests.support.dashboard import set_parameters
 
 ORIGIN = 1_704_699_060  # 07:31 UTC, the backend's current origin
 
@@ -184,3 +185,24 @@ def test_detectors_have_the_operators_details(api):
     first, second, _ = get_json(api, "/v1/detectors")["detectors"]
     assert (first["name"], first["latitude"]) == (None, None)
     assert [second[key] for key in ("name", "lanes", "capacity")] == ["Ring north", 2, 3600]
+
+
+@pytest.mark.parametrize(
+    ("interval_s", "minutes"), [(120, [14, 30, 60]), (600, [20, 30, 60]), (3600, [60, 60, 60])]
+)
+def test_series_dates_a_forecast_at_the_end_of_its_mean(api, interval_s, minutes):
+    set_parameters(api.backend, interval_s=interval_s)
+    site, origin = ArchivingSite(api.backend.configuration), ORIGIN // 86_400 * 86_400
+    site.record_forecast(origin, 7)
+    site.recorder.close_store()
+    series = get_json(api, f"/v1/series?detector=a&start={origin}&end={origin + 1}", OPERATOR_TOKEN)
+    assert list(series["forecasts"].values()) == [[[origin + 60 * x, 7]] for x in minutes]
+    assert get_json(api, "/v1/detectors")["horizon_ends_s"] == [60 * x for x in minutes]
+
+
+@pytest.mark.parametrize("query", ["end=9999-12-31", "start=0001-01-01", "end=9999-12-31T23:59"])
+@pytest.mark.parametrize("target", ["/v1/archive?", "/v1/series?detector=a&"])
+def test_extreme_date_is_no_server_error(api, target, query):
+    set_parameters(api.backend)
+    response = api.send_request(encode_request(target + query, token=OPERATOR_TOKEN))
+    assert response.status in (200, 400)

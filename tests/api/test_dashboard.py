@@ -80,10 +80,11 @@ def test_failures_are_shown_in_the_operators_terms_on_a_phone(api):
         status.latest_reading = ORIGIN - 240
         status.neighbors["s3"].connection = "unreachable"
         status.neighbors["s3"].connection_error = "[Errno 104] Connection reset by peer"
-        expect(page.locator("#feed")).to_have_text("No readings since 08:28")
+        expect(page.locator("#feed")).to_have_text("Readings up to 08:28")  # late, but no problem
         status.problem_details = [
-            Problem("x", "warning", "no readings since 2024-01-08T07:28:00Z", "")
+            Problem("feed_stopped", "warning", "no readings since 2024-01-08T07:28:00Z", "")
         ]
+        expect(page.locator("#feed")).to_have_text("No readings since 08:28")
         api.backend.forecast = build_forecast(detector_flags={"stale": list(DETECTOR_IDS)})
         expect(page.locator("#problems")).to_have_text("No readings since Mon 8 Jan, 08:28")
         expect(page.locator("#headline")).to_have_text(

@@ -13,13 +13,21 @@ from playwright.sync_api import expect
 from splitcast.api import archive_endpoints
 from splitcast.errors import WorkerUnavailableError
 from splitcast.problems import Problem
-from splitcast.region.annotations import read_annotations
 from splitcast.site.feed_monitor import list_detector_problems
 from tests.support.api import OPERATOR_TOKEN, READ_TOKEN, build_forecast
 from tests.support.archive import ArchivingSite
 from tests.support.browser import open_page
 from tests.support.cluster import wait_until
-from tests.support.dashboard import MARKUP, ORIGIN, hover_chart, prepare_site, set_parameters
+from tests.support.dashboard import (
+    MARKUP,
+    ORIGIN,
+    apply_annotations,
+    click_button,
+    hover_chart,
+    list_periods,
+    prepare_site,
+    set_parameters,
+)
 
 
 @pytest.fixture
@@ -28,20 +36,11 @@ def page():
         yield page
 
 
-def click_button(parent, name):
-    parent.get_by_role("button", name=name, exact=True).click()
-
-
 def download_rows(page):
     with page.expect_download() as download:
         click_button(page, "Download CSV")
     with download.value.path().open(encoding="utf-8-sig", newline="") as file:
         return list(csv.DictReader(file))
-
-
-def list_periods(api):
-    annotations = read_annotations(api.backend.configuration.directory)
-    return [(item.kind, item.detectors, item.start, item.end) for item in annotations]
 
 
 def test_operator_declares_ends_and_cancels_a_closure(api, page):
@@ -62,6 +61,8 @@ def test_operator_declares_ends_and_cancels_a_closure(api, page):
         expect(locator).to_contain_text(text)
     start, end = (datetime(2024, 1, 8, hour, 10, tzinfo=UTC) for hour in (7, 8))
     assert list_periods(api) == [("closure", ("b",), start, end)]
+    open_forecast = api.backend.forecast
+    apply_annotations(api.backend, open_forecast)
     expect(row.locator(".value")).to_have_text("Closed")
     expect(page.locator("#headline")).to_have_text("At 08:46: 1 closed")
     expect(page.locator("#horizons td:nth-child(2)")).to_have_text(["Closed", "Closed", "960"])
@@ -75,6 +76,8 @@ def test_operator_declares_ends_and_cancels_a_closure(api, page):
     assert [*map(exported.get, names)] == ["Ring north", "1080", "2400", "veh/h", f"'={MARKUP}"]
 
     click_button(page, "Cancel")
+    expect(page.locator("#annotations li")).to_have_count(0)
+    apply_annotations(api.backend, open_forecast)
     expect(row.locator(".value")).to_have_text("960")
     assert list_periods(api) == []
     click_button(page, "Undo")
@@ -229,7 +232,7 @@ def test_typed_daylight_saving_day_is_shown_and_downloaded_whole(
     assert float(rows[0]["forecast_60"]) == float(rows[-1]["forecast_15"]) == 39_600 / interval_s
 
     dialog = page.get_by_role("dialog")
-    click_button(page, "Declare…")
+    click_button(page, "Close this road…")
     dialog.get_by_label("Start").fill(f"{date}T02:15")
     dialog.get_by_label("End").fill(f"{date}T02:45")
     click_button(dialog, "Save")

@@ -119,6 +119,28 @@ def test_forecasts_of_another_target_are_not_returned(site, tmp_path):
     assert ArchivingSite(build_configuration(tmp_path, target="speed")).list_origins() == []
 
 
+@pytest.mark.parametrize(("target", "unit"), [("speed", "mph"), ("occupancy", "percent")])
+def test_naming_an_unspecified_unit_keeps_forecasts_and_gain(tmp_path, target, unit):
+    site = ArchivingSite(build_configuration(tmp_path, target=target, unit="unspecified"))
+    site.add_readings(START, 40 + np.arange(70) % 7)
+    for origin in (START, START + 300):
+        site.record_forecast(origin)
+    named = ArchivingSite(build_configuration(tmp_path, target=target, unit=unit))
+    assert named.list_origins() == [START, START + 300]
+    assert named.build_gain_report().periods["day"].label_count == 12
+    assert ArchivingSite(build_configuration(tmp_path)).list_origins() == []
+
+
+def test_gain_keeps_the_labels_of_expired_forecasts(tmp_path):
+    site = ArchivingSite(build_configuration(tmp_path, interval_s=900, history_days=3))
+    site.update_settings(archive_days=1)
+    origins = range(START, START + 2 * DAY_S, 900)
+    site.add_readings(START, np.random.default_rng(0).poisson(100, (len(origins) + 4, 2)))
+    for origin in origins:
+        site.record_forecast(origin)
+    assert site.build_gain_report().periods["week"].label_count == 2 * 3 * len(origins)
+
+
 def test_retention_follows_the_readings_and_not_a_wrong_clock(site):
     site.update_settings(archive_days=2)
     origins = [START + day * DAY_S for day in range(5)]

@@ -5,7 +5,9 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
+from splitcast.history.adjustments import Estimates, adjust_forecasts
 from splitcast.history.history import History
+from splitcast.region.annotations import read_annotations
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
 from splitcast.region.manifest import Link
 from tests.support.api import DETECTOR_IDS, build_forecast
@@ -61,3 +63,21 @@ def hover_chart(page, minutes_from_origin):
     box = page.locator(".u-over").bounding_box()
     x = box["x"] + box["width"] * (180 + minutes_from_origin) / 243
     page.mouse.move(x, box["y"] + box["height"] / 2)
+
+
+def click_button(parent, name):
+    parent.get_by_role("button", name=name, exact=True).click()
+
+
+def list_periods(api):
+    annotations = read_annotations(api.backend.configuration.directory)
+    return [(item.kind, item.detectors, item.start, item.end) for item in annotations]
+
+
+def apply_annotations(backend, forecast):
+    """Serve what a site would serve for the model's `forecast` under the stored annotations."""
+    backend.history.set_annotations(read_annotations(backend.configuration.directory))
+    model = Estimates(forecast.values, forecast.lower, forecast.upper, forecast.speed)
+    adjusted = adjust_forecasts(backend.history, ORIGIN, model, is_shared=False)
+    changes = adjusted.estimates._asdict() | {"detector_flags": adjusted.detector_flags}
+    backend.forecast = replace(forecast, **changes)

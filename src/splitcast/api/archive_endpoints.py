@@ -89,7 +89,7 @@ class Series(Struct):
         describe("[start, end, cause] of the readings that screening masked"),
     ]
     forecasts: Annotated[
-        dict[str, Points], describe("[predicted time in Unix seconds, value] by horizon in minutes")
+        dict[str, Points], describe("By horizon in minutes: [the end of the predicted mean, value]")
     ]
 
 
@@ -145,7 +145,7 @@ def get_series(call: Call) -> Series | bytes:
             query.detector, actuals, spans, _read_points(call, query.detector, start, end)
         )
     # A row's forecasts are those made for its time, so their origins can precede the range.
-    forecasts = _read_points(call, query.detector, start - 60 * max(HORIZONS_MIN), end)
+    forecasts = _read_points(call, query.detector, start - history.grid.label_ends_s.item(-1), end)
     last_time = _parse_time(call, "end", query.end) if query.end else np.inf
     columns = {"actual": dict(actuals)} | {
         f"forecast_{horizon}": {key: value for key, value in points if start <= key < last_time}
@@ -188,7 +188,7 @@ def _parse_time(call: Call, name: str, text: str) -> int:
     moment = f"{text}T00:00" if DATE_PATTERN.fullmatch(text) else text
     try:
         return parse_timestamp(moment, time_zone, None)
-    except ValueError as error:
+    except (ValueError, OverflowError) as error:
         raise InputError(f"invalid {name} {text!r:.100}: {error}") from error
 
 
@@ -205,12 +205,13 @@ def _parse_detector_ids(call: Call, store: ArchiveStore, text: str) -> set[str] 
 def _read_points(call: Call, detector_id: str, start: int, end: int) -> dict[str, Points]:
     """Return the forecasts of the origins in [start, end), by horizon."""
     points: dict[str, Points] = {str(horizon): [] for horizon in HORIZONS_MIN}
+    offsets_s = call.backend.get_history().grid.label_ends_s.tolist()
     with _open_archive(call) as store:
         for entry in read_forecasts(store, start, end, {detector_id}):
             origin, values = int(entry.origin.timestamp()), entry.forecasts.get(detector_id, ())
-            for horizon, value in zip(HORIZONS_MIN, values, strict=False):
+            for horizon, offset_s, value in zip(HORIZONS_MIN, offsets_s, values, strict=False):
                 if value is not None and np.isfinite(value):
-                    points[str(horizon)].append((origin + 60 * horizon, value))
+                    points[str(horizon)].append((origin + offset_s, value))
     return points
 
 

@@ -30,6 +30,9 @@ class DetectorList(Struct, kw_only=True):
     unit: Annotated[str, describe("The unit of the target")]
     display_unit: Annotated[DisplayUnit, describe("The unit that the dashboard shows")]
     interval_s: Annotated[int, describe("The reading interval")]
+    horizon_ends_s: Annotated[
+        list[int], describe("By horizon: the seconds from the origin to the end of its mean")
+    ]
     time_zone: Annotated[str, describe("The region's IANA time zone")]
     detectors: Annotated[list[Detector], describe("In the order of the manifest")]
     links: Annotated[
@@ -46,6 +49,9 @@ class Actuals(Struct):
         dict[str, float | None],
         describe("By detector id: the newest usable 5-minute mean of the last three, or null"),
     ]
+    ages_s: Annotated[
+        dict[str, int], describe("For the means that end before the origin: by how many seconds")
+    ]
 
 
 def list_detectors(call: Call) -> DetectorList:
@@ -60,13 +66,15 @@ def list_detectors(call: Call) -> DetectorList:
             longitude=longitude,
             **asdict(details.get(detector_id, DetectorDetails())),
         )
-    starts = call.backend.get_history().find_flag_starts(call.backend.get_origin())
+    history = call.backend.get_history()
+    starts = history.find_flag_starts(call.backend.get_origin())
     return DetectorList(
         site_id=configuration.site_id,
         target=manifest.parameters.target,
         unit=manifest.parameters.unit,
         display_unit=get_display_unit(manifest.parameters),
         interval_s=manifest.parameters.interval_s,
+        horizon_ends_s=history.grid.label_ends_s.tolist(),
         time_zone=manifest.parameters.time_zone,
         detectors=list(detectors.values()),
         links=[
@@ -84,10 +92,15 @@ def list_detectors(call: Call) -> DetectorList:
 def get_actuals(call: Call) -> Actuals:
     history, origin = call.backend.get_history(), call.backend.get_origin()
     means = history.read_actuals(origin - history.grid.bin_s * np.arange(ACTUAL_BIN_COUNT))
-    newest = means[np.isfinite(means).argmax(axis=0), np.arange(means.shape[1])]
+    bin_indexes = np.isfinite(means).argmax(axis=0)
+    newest = means[bin_indexes, np.arange(means.shape[1])]
     values = newest.astype(np.float64).round(DECIMAL_COUNTS[history.parameters.target]).tolist()
     actuals = dict(zip(history.detector_ids, values, strict=True))  # NaN is encoded as null
-    return Actuals(datetime.fromtimestamp(origin, UTC), actuals)
+    ages_s = {
+        history.detector_ids[column]: history.grid.bin_s * bin_indexes.item(column)
+        for column in np.flatnonzero(bin_indexes).tolist()
+    }
+    return Actuals(datetime.fromtimestamp(origin, UTC), actuals, ages_s)
 
 
 ENDPOINTS = [

@@ -221,4 +221,5 @@ def _delete_expired(store: ArchiveStore, configuration: SiteConfiguration, now: 
         end = oldest + HOUR_S if is_too_large else min(oldest + HOUR_S, expiry)
         with store.begin_write():
             store.delete_records(FORECASTS, end)
-            store.delete_records(SAMPLED_COMPARISONS, end)
+            # Scoring a partly deleted hour again would replace its totals by smaller ones.
+            store.delete_records(SAMPLED_COMPARISONS, end // HOUR_S * HOUR_S)

@@ -17,6 +17,7 @@ from msgspec import msgpack
 
 from splitcast.archive.records import ComparisonRecord, ForecastRecord, Layout
 from splitcast.errors import CorruptStoreError, StorageError
+from splitcast.region.manifest import UNITS, UNSPECIFIED_UNIT
 from splitcast.storage.checksums import CHECKSUM_SIZE, add_checksum, verify_checksum
 
 FORMAT_VERSION = 1  # it has no checksum, so any two versions must differ in 3 bits: the next is 6
@@ -71,7 +72,8 @@ class ArchiveStore:
     """One connection, for one thread. Only the recorder passes `is_writer`.
 
     A reader of an archive that does not exist yet sees empty tables. Rows in another unit than
-    `unit`, from before a change of the region's target, are not returned.
+    `unit`, from before a change of the region's target, are not returned. Naming an unspecified
+    unit changes no value, so the rows from before and after that are.
     """
 
     def __init__(self, state_directory: Path, unit: str, is_writer: bool = False) -> None:
@@ -217,7 +219,7 @@ class ArchiveStore:
             query = "SELECT record FROM layouts WHERE id = ?"
             (blob,) = self._connection.execute(query, (layout_id,)).fetchone() or [b""]
             layout = msgpack.decode(verify_checksum(blob, self._directory), type=Layout)
-            self._layouts[layout_id] = layout if layout.unit == self.unit else None
+            self._layouts[layout_id] = layout if _is_same_scale(layout.unit, self.unit) else None
         return self._layouts[layout_id]
 
     @contextmanager
@@ -228,3 +230,8 @@ class ArchiveStore:
             if getattr(error, "sqlite_errorcode", 0) & 0xFF in CORRUPTION_CODES:
                 raise CorruptStoreError(f"store {self._directory} is corrupt: {error}") from error
             raise StorageError(f"store {self._directory} failed: {error}") from error
+
+
+def _is_same_scale(first_unit: str, second_unit: str) -> bool:
+    units = {first_unit, second_unit}
+    return len(units - {UNSPECIFIED_UNIT}) <= 1 and any(map(units.issubset, UNITS.values()))

@@ -35,6 +35,9 @@ class AnnotationRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields
         None
     )
     note: Annotated[str, Meta(max_length=500, description="Free text")] = ""
+    replaces: Annotated[
+        str, Meta(description="The id of an annotation to remove in the same change; it must exist")
+    ] = ""
 
 
 def plan_annotation(
@@ -74,6 +77,7 @@ def plan_annotation(
         if end <= start:
             raise InputError(f"end {end.isoformat()} is not after start {start.isoformat()}")
     key = repr((request.kind, sorted(detectors), start.timestamp(), end and end.timestamp()))
+    key += request.note
     annotation = Annotation(
         id=xxhash.xxh32_hexdigest(key.encode()),
         kind=request.kind,
@@ -84,7 +88,9 @@ def plan_annotation(
     )
     newest = min(now, datetime.fromtimestamp(data_end, UTC))
     expiry = newest - timedelta(days=parameters.history_days + 2)
-    return annotation, partial(insert_annotation, annotation=annotation, expiry=expiry)
+    return annotation, partial(
+        insert_annotation, annotation=annotation, expiry=expiry, replaced_id=request.replaces
+    )
 
 
 def _parse_time(name: str, text: str | None, time_zone: str) -> datetime | None:

@@ -156,7 +156,11 @@ class ScreenedReadings:
         rows = np.add.outer(-np.arange(self.grid.rows_per_bin), last_rows)
         values = self.targets.read_rows(rows, column)
         values[rows <= self.targets.latest_row - self.window_rows] = np.nan
-        values[self.screener.causes.read_rows(rows, column) >= FIRST_SUSPECT] = np.nan
+        if rows.size:
+            distinct = np.unique(rows)
+            groups = np.split(distinct, np.flatnonzero(np.diff(distinct) > self._rows_per_day) + 1)
+            causes = [self.read_causes(x.item(0), x.item(-1) + 1, column)[x - x[0]] for x in groups]
+            values[np.concatenate(causes)[distinct.searchsorted(rows)] >= FIRST_SUSPECT] = np.nan
         return average_present(values)
 
     def get_shifts(self) -> dict[Quantity, Shift]:

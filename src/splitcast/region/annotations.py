@@ -40,8 +40,16 @@ def read_annotations(directory: Path) -> tuple[Annotation, ...]:
     return read_toml(path, AnnotationList, ANNOTATIONS_VERSION).annotations
 
 
-def insert_annotation(content: bytes, annotation: Annotation, expiry: datetime) -> bytes:
-    """Return the file's content with annotation, and without those that ended before expiry."""
+def insert_annotation(
+    content: bytes, annotation: Annotation, expiry: datetime, replaced_id: str = ""
+) -> bytes:
+    """Return the file's content with annotation, and without those that ended before expiry.
+
+    It must contain `replaced_id`, or else `annotation`, as it does when a request is repeated.
+    """
+    ids = {item.id for item in decode_annotations(content)}
+    if replaced_id and (replaced_id in ids or annotation.id not in ids):
+        content = remove_annotation(content, replaced_id)
     kept = [
         item
         for item in decode_annotations(content)

@@ -36,7 +36,8 @@ class RecordPublisher:
         """Return the encoded Publication."""
         engine, network, now = self._runtime.engine, self._runtime.network, read_monotonic()
         publisher, expiry_time = engine.serving_publisher, math.inf
-        if network and (forecast := publisher.get_forecast(now, time.time())):
+        forecast = publisher.get_forecast(now, time.time()) if network else None
+        if network and forecast:
             contents = self._encoder.encode_contents(publisher.get_fallback_forecast(), forecast)
             expiry_time = publisher.get_expiry_time()
             edges = [(edge.state, edge.error) for edge in network.edges.values()]
@@ -56,6 +57,8 @@ class RecordPublisher:
         self.refresh_time = now + MAX_PUBLICATION_PERIOD_S
         data = msgpack.encode(publication)
         self._record.write_record(data)
+        if forecast:  # a step can be longer than an interval, so each publication is a candidate
+            self._runtime.record_forecast(lambda: forecast, publisher.get_fallback_forecast)
         return data
 
     def _encode_status(self, key: object, now: float) -> bytes:

@@ -22,6 +22,9 @@ from splitcast.storage.readings import ReadingStore
 from splitcast.transport.network import PeerNetwork, open_listener
 from splitcast.transport.system_clock import read_instant, read_monotonic
 
+# At the end of each interval. It must contain a publication, of which there is one per second.
+MIN_RECORDING_WINDOW_S = 3.0
+
 logger = logging.getLogger(__name__)
 
 
@@ -150,10 +153,6 @@ class SiteRuntime:
             self._serving_loader = self.loader
             if not was_serving:
                 logger.info("serving forecasts", extra={"step": engine.checkpoint.step})
-        self.record_forecast(
-            lambda: engine.publisher.get_forecast(read_monotonic(), time.time()),
-            engine.publisher.get_fallback_forecast,
-        )
 
     def record_forecast(
         self,
@@ -161,7 +160,9 @@ class SiteRuntime:
         get_fallback: Callable[[], Forecast],
     ) -> None:
         parameters = self.engine.parameters
-        is_due = parameters.replay or time.time() / parameters.interval_s % 1 >= self._scoring_phase
+        interval_s = parameters.interval_s
+        delay_s = min(self._scoring_phase * interval_s, interval_s - MIN_RECORDING_WINDOW_S)
+        is_due = parameters.replay or time.time() % interval_s >= delay_s
         if (is_due or not self.recorder.has_recorded) and (forecast := get_forecast()):
             self.recorder.record_forecast(forecast, self.loader.history, get_fallback)
 

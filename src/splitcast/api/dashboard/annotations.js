@@ -3,11 +3,12 @@
 import { createBadge, createElement, getElement, setText, updateChildren } from "./dom.js";
 import { formatIsoTime, parseTime } from "./format.js";
 import { createActionButton, describeDetectors } from "./problems.js";
-import { requestJson } from "./session.js";
+import { RefusalError, requestJson } from "./session.js";
 import { ANNOTATION_KINDS } from "./terms.js";
 
 const PATH = "v1/annotations";
 const DEFAULT_DURATION_S = 4 * 3600;
+const LOCK_DURATION_MS = 1000; // after the rows have moved, a click may be meant for another one
 
 // Returns them with their times in Unix seconds. A confirmed level has no end.
 export async function fetchAnnotations() {
@@ -26,21 +27,29 @@ export function describeAnnotation({ kind, start, end, note }, formatter) {
   return `${ANNOTATION_KINDS[kind].label} ${period}${note ? `: ${note}` : ""}`;
 }
 
-const postAnnotation = ({ kind, detectors, start, end, note }) =>
+const postAnnotation = ({ kind, detectors, start, end, note }, replaces = undefined) =>
   requestJson(PATH, "POST", {
     kind,
     detectors,
     start: start && formatIsoTime(start),
     end: end && formatIsoTime(end),
     note,
+    replaces,
   });
 
 const deleteAnnotation = ({ id }) => requestJson(`${PATH}?id=${encodeURIComponent(id)}`, "DELETE");
 
+const describeFailure = (error) =>
+  error instanceof RefusalError
+    ? `Nothing was changed. ${error.message}`
+    : `${error.message} The change may still take effect: check the list when the site answers.`;
+
 export class AnnotationEditor {
   #dialog = getElement("declaration");
   #form = this.#dialog.querySelector("form");
-  #cancelled = null; // the annotation that Undo declares again
+  #undo = null; // [the annotation that Undo declares again, the id that it replaces]
+  #lockCount = 0;
+  #listedIds = "";
   #view;
   #refresh;
 
@@ -87,7 +96,10 @@ export class AnnotationEditor {
 
   cancelAnnotation(id) {
     const annotation = this.#view.annotations.find((item) => item.id === id);
-    this.#runChange("Cancelled", annotation, () => deleteAnnotation(annotation), annotation);
+    this.#runChange("Cancelled", annotation, async () => {
+      await deleteAnnotation(annotation);
+      return [annotation];
+    });
   }
 
   // Unlike cancelling, this keeps the readings so far out of the typical values.
@@ -95,14 +107,16 @@ export class AnnotationEditor {
     const annotation = this.#view.annotations.find((item) => item.id === id);
     const ended = { ...annotation, end: this.#view.origin };
     this.#runChange("Ended", ended, async () => {
-      await postAnnotation(ended);
-      await deleteAnnotation(annotation);
+      const saved = await this.#repostAnnotation(ended, id);
+      return [annotation, saved.id];
     });
   }
 
   undoCancellation() {
-    const annotation = this.#cancelled;
-    this.#runChange("Restored", annotation, () => postAnnotation(annotation));
+    const [annotation, replacedId] = this.#undo;
+    this.#runChange("Restored", annotation, async () => {
+      await this.#repostAnnotation(annotation, replacedId);
+    });
   }
 
   render() {
@@ -136,6 +150,23 @@ export class AnnotationEditor {
       });
     updateChildren(getElement("annotations"), ...items);
     getElement("no-annotations").hidden = items.length > 0;
+    const listedIds = items.map((item) => item.lastChild.dataset.id).join();
+    if (listedIds !== this.#listedIds) this.#lockControls();
+    this.#listedIds = listedIds;
+  }
+
+  // Disables the list's buttons until shortly after `pendingChange` has settled.
+  async #lockControls(pendingChange) {
+    const controls = getElement("annotation-controls");
+    controls.disabled = ++this.#lockCount > 0;
+    await Promise.allSettled([pendingChange]);
+    setTimeout(() => (controls.disabled = --this.#lockCount > 0), LOCK_DURATION_MS);
+  }
+
+  // The site would refuse a detector that has been retired since the declaration.
+  #repostAnnotation(annotation, replacedId) {
+    const detectors = annotation.detectors.filter((id) => this.#view.detectors.has(id));
+    return postAnnotation({ ...annotation, detectors }, replacedId);
   }
 
   #showKind() {
@@ -156,7 +187,7 @@ export class AnnotationEditor {
   #filterChoices() {
     const search = this.#form.elements.search.value.trim().toLowerCase();
     for (const label of getElement("choices").children)
-      label.hidden = !label.textContent.toLowerCase().includes(search);
+      label.hidden = !label.control.checked && !label.textContent.toLowerCase().includes(search);
   }
 
   #listChoices() {
@@ -172,7 +203,7 @@ export class AnnotationEditor {
     if (!input.value) return null;
     const times = this.#view.formatter.parseLocalTime(input.value);
     if (times.length) return times.at(index);
-    throw new Error(`${input.value.replace("T", " ")} does not exist: the clocks skip that hour.`);
+    throw new RefusalError(`${input.value.replace("T", " ")} does not exist: the clocks skip that hour.`);
   }
 
   async #submitForm() {
@@ -186,35 +217,38 @@ export class AnnotationEditor {
         end: end.required ? this.#readTime(end, -1) : null,
         note: note.value.trim(),
       };
-      if (!annotation.detectors.length) throw new Error("Select at least one detector.");
+      if (!annotation.detectors.length) throw new RefusalError("Select at least one detector.");
       if (annotation.end && annotation.end <= annotation.start)
-        throw new Error("The end must be after the start.");
+        throw new RefusalError("The end must be after the start.");
       const saved = await postAnnotation(annotation);
       this.#dialog.close();
-      this.#showResult("Saved", { ...annotation, start: parseTime(saved.start) }, null);
+      this.#showResult("Saved", { ...annotation, start: parseTime(saved.start) });
     } catch (error) {
-      setText("declaration-error", error.message);
+      setText("declaration-error", describeFailure(error));
+      // The operator may close the form, also before this reply.
+      if (!(error instanceof RefusalError && this.#dialog.open))
+        setText("annotation-result", describeFailure(error));
     }
     save.disabled = false;
-    this.#refresh();
+    this.#lockControls(this.#refresh());
   }
 
-  async #runChange(verb, annotation, sendChange, cancelled = null) {
-    try {
-      await sendChange();
-      this.#showResult(verb, annotation, cancelled);
-    } catch (error) {
-      setText("annotation-result", `The change was not confirmed. ${error.message}`);
-    }
-    this.#refresh();
+  // `sendChange` resolves to the new value of #undo.
+  #runChange(verb, annotation, sendChange) {
+    const change = sendChange().then(
+      (undo) => this.#showResult(verb, annotation, undo),
+      (error) => setText("annotation-result", describeFailure(error)),
+    );
+    this.#lockControls(change.then(this.#refresh));
   }
 
-  #showResult(verb, annotation, cancelled) {
-    this.#cancelled = cancelled;
+  #showResult(verb, annotation, undo) {
+    this.#undo = undo;
+    const detectors = describeDetectors(annotation.detectors, this.#view);
     updateChildren(
       getElement("annotation-result"),
-      `${verb}: ${describeAnnotation(annotation, this.#view.formatter)} `,
-      ...(cancelled ? [createActionButton("undo", "Undo")] : []),
+      `${verb} for ${detectors}: ${describeAnnotation(annotation, this.#view.formatter)} `,
+      ...(undo ? [createActionButton("undo", "Undo")] : []),
     );
   }
 }

@@ -31,15 +31,19 @@ const markGaps = (points, maxStepS) =>
     index && point[0] - points[index - 1][0] > maxStepS ? [[point[0] - 1, null], point] : [point],
   );
 
-function listFlaggedSpans(entries, intervalS) {
+// The archive keeps the flags of a closure that was cancelled later. The operator sees the current
+// declarations in their place, and a reader is told only what was forecast.
+function listFlaggedSpans(entries, intervalS, isOperator) {
   const spans = [];
   for (const [flag, color] of Object.entries(FLAG_COLORS)) {
+    const isClosure = flag === "closed";
+    const text = isClosure && !isOperator ? "Forecast as closed" : describeFlag(flag)[0];
     let span = null;
     for (const end of entries
-      .filter((entry) => entry.detector_flags[flag])
+      .filter(({ detector_flags: flags }) => flags[flag] && !(isClosure && isOperator && flags.planned))
       .map((entry) => parseTime(entry.origin))) {
       if (span?.[1] >= end - 2 * intervalS) span[1] = end;
-      else spans.push((span = [end - intervalS, end, describeFlag(flag)[0], color]));
+      else spans.push((span = [end - intervalS, end, text, color]));
     }
   }
   return spans;
@@ -217,7 +221,7 @@ export class DetectorPanel {
     const maxStepS = MAX_STEP_INTERVALS * forecast.interval_s;
     const listPast = (field, index) =>
       entries.map((entry) => [
-        parseTime(entry.origin) + 60 * forecast.horizons_min[index],
+        parseTime(entry.origin) + this.#site.horizon_ends_s[index],
         entry[field]?.[id]?.[index] ?? null,
       ]);
     // Earlier forecasts end at the origin: beyond it, only the current forecast is valid.
@@ -227,8 +231,8 @@ export class DetectorPanel {
         maxStepS,
       );
     const buildCurrentLine = (field) =>
-      forecast.horizons_min.map((horizon, index) => [
-        origin + 60 * horizon,
+      this.#site.horizon_ends_s.map((offsetS, index) => [
+        origin + offsetS,
         forecast[field]?.[id]?.[index] ?? null,
       ]);
     const pastTypical = listPast("typical", 0).filter(([time]) => time <= origin);
@@ -243,12 +247,8 @@ export class DetectorPanel {
       typical: [...markGaps(pastTypical, maxStepS), ...buildCurrentLine("typical")],
     };
     const periods = annotations.filter(({ detectors, end }) => end && detectors.includes(id));
-    const isDeclared = ([start, , , color]) =>
-      periods.some(
-        (item) => item.kind === color && start >= item.start - maxStepS && start < item.end,
-      );
     const spans = [
-      ...listFlaggedSpans(entries, forecast.interval_s).filter((span) => !isDeclared(span)),
+      ...listFlaggedSpans(entries, forecast.interval_s, this.#view.isOperator),
       ...(series?.suspect_spans ?? []).map(([start, end, cause]) => [
         start,
         end,
@@ -273,7 +273,7 @@ export class DetectorPanel {
       const getField = (field) => forecast[field]?.[id]?.[index];
       const formatField = (field) => formatter.formatValue(getField(field));
       const time = origin + 60 * horizon;
-      const isClosed = isClosedAt(time, origin, deviations.get(id));
+      const isClosed = isClosedAt(getField("forecasts"), deviations.get(id).flags);
       const hasInterval = Number.isFinite(getField("lower")) && !isClosed;
       const row = createRow(
         `${origin > 0 ? formatter.formatClock(time) : ""} (+${horizon} min)`,

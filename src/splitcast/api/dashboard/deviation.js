@@ -21,11 +21,11 @@ function groupAnnotations(annotations, origin) {
   return groups;
 }
 
-// A declared closure covers a horizon by its period. Any other lasts until traffic returns.
-export function isClosedAt(time, origin, { flags, annotations }) {
-  const closures = annotations.filter(({ kind }) => kind === "closure");
-  if (closures.some(({ start, end }) => start < time && time <= end)) return true;
-  return flags.includes("closed") && !closures.some(({ start }) => start < origin + 60);
+// `value` is the forecast of one horizon. Inside a declared closure it is 0, or null for a speed.
+// Any other closure lasts until traffic returns.
+export function isClosedAt(value, flags) {
+  if (!flags.includes("planned")) return flags.includes("closed");
+  return value === 0 || (value === null && !flags.includes("no_readings"));
 }
 
 // Returns a Map by detector id. `ratio` is relative to the typical value, or to a floor where that
@@ -40,7 +40,6 @@ export function computeDeviations(forecast, horizonIndex, allAnnotations = []) {
     isFlow ? (MIN_FLOW_PER_HOUR * forecast.interval_s) / 3600 : Number.EPSILON,
   );
   const origin = parseTime(forecast.origin);
-  const targetTime = origin + 60 * forecast.horizons_min[horizonIndex];
   const annotations = groupAnnotations(allAnnotations, origin);
   const flags = new Map(ids.map((id) => [id, []]));
   for (const [flag, flaggedIds] of Object.entries(forecast.detector_flags ?? {}))
@@ -55,7 +54,10 @@ export function computeDeviations(forecast, horizonIndex, allAnnotations = []) {
       let direction = ratio === null ? "unknown" : "normal";
       if (Math.abs(ratio) >= UNUSUAL_RATIO) direction = ratio < 0 ? "below" : "above";
       let level = congestion >= LIKELY_CONGESTION ? "congested" : direction;
-      if (isClosedAt(targetTime, origin, notes)) level = direction = "closed";
+      if (isClosedAt(value, notes.flags)) level = direction = "closed";
+      notes.isClosureDeclared = notes.annotations.some(
+        ({ kind, start }) => kind === "closure" && start < origin + forecast.interval_s,
+      );
       const isRelative = typical >= floor;
       const values = { value, typical, speed, congestion, ratio, isRelative };
       return [id, { ...values, direction, level, ...notes }];

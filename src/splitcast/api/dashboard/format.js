@@ -24,8 +24,9 @@ export const parseTime = (text) => Date.parse(text) / 1000;
 
 export const formatIsoTime = (time) => new Date(1000 * time).toISOString();
 
-// The argument is the body of /v1/detectors. Times are Unix seconds.
-export function createFormatter({ display_unit: displayUnit, time_zone: timeZone }) {
+// The first argument is the body of /v1/detectors. Times are Unix seconds. A date names its year
+// unless that is the year of `getOrigin()`.
+export function createFormatter({ display_unit: displayUnit, time_zone: timeZone }, getOrigin) {
   const { name: unit, factor, decimal_count: decimalCount } = displayUnit;
   const createTimeFormatter = (options, locale = "en-GB") => {
     const format = new Intl.DateTimeFormat(locale, { ...options, timeZone });
@@ -36,7 +37,13 @@ export function createFormatter({ display_unit: displayUnit, time_zone: timeZone
   const convertValue = (value) => (value === null || value === undefined ? null : value * factor);
   const formatIsoDate = createTimeFormatter({ dateStyle: "short" }, "sv-SE");
   const formatClock = createTimeFormatter(clock);
-  const formatDayAndClock = createTimeFormatter({ ...day, ...clock });
+  const formatYear = createTimeFormatter({ year: "numeric" });
+  const formatWithoutYear = createTimeFormatter({ ...day, ...clock });
+  const formatWithYear = createTimeFormatter({ ...day, year: "numeric", ...clock });
+  const formatDayAndClock = (time) => {
+    const isCurrentYear = formatYear(time) === formatYear(getOrigin?.() || Date.now() / 1000);
+    return (isCurrentYear ? formatWithoutYear : formatWithYear)(time);
+  };
   const formatLocalTime = (time) => `${formatIsoDate(time)}T${formatClock(time)}`;
   const getOffset = (time) => parseTime(`${formatLocalTime(time)}Z`) - time;
   return {

@@ -11,7 +11,6 @@ import {
 import { formatNumber } from "./format.js";
 import { describeNeighbor, describeNeighborUse } from "./terms.js";
 
-const MAX_FEED_DELAY_S = 180;
 const RATE_SAMPLE_COUNT = 6;
 const PREDICTOR_LABELS = {
   served: "Served forecast",
@@ -22,10 +21,10 @@ const PREDICTOR_LABELS = {
 
 let statusSamples = [];
 
-// Returns the end of the newest reading if the feed is late, 0 without any reading, or else null.
-export function findFeedStop({ origin, latest_reading: latestReading }, intervalS) {
-  const end = latestReading === null ? 0 : latestReading + intervalS;
-  return !end || origin - end >= Math.max(MAX_FEED_DELAY_S, 2 * intervalS) ? end : null;
+// Returns the end of the newest reading if the feed has stopped, 0 without any, or else null.
+export function findFeedStop({ problem_details: problems, latest_reading: latest }, intervalS) {
+  if (latest === null) return 0;
+  return problems.some(({ code }) => code === "feed_stopped") ? latest + intervalS : null;
 }
 
 function describeFeed(status, intervalS, formatter) {

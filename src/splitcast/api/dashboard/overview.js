@@ -5,7 +5,7 @@ import { compareDeviations } from "./deviation.js";
 import { createBadge, createElement, getElement, setText, updateChildren } from "./dom.js";
 import { formatNumber, formatPercent, formatProbability } from "./format.js";
 import { createActionButton } from "./problems.js";
-import { describeFlag, isWithoutReadings } from "./terms.js";
+import { describeFlag, isSuddenChange, isWithoutReadings } from "./terms.js";
 
 const PAGE_SIZE = 100;
 const FLAGGED = "flagged"; // the filter text that matches every detector with a flag
@@ -36,15 +36,18 @@ function describeCounts({ deviations, origin, targetTime, feedStop, formatter })
   const blindCount = all.filter(({ flags }) => flags.some(isWithoutReadings)).length;
   if (2 * blindCount > all.length) return `Most readings are unusable. ${estimate}`;
   if (countLevel("unknown") === all.length) return `No typical values for ${clockText} yet`;
-  return `At ${clockText}: ${findings || "nothing unusual"}`;
+  // On a quiet road even a standstill is too small a deviation to count among the findings.
+  const changedCount = all.filter(({ flags }) => flags.some(isSuddenChange)).length;
+  const remainder = changedCount ? `${changedCount} with a sudden change` : "nothing unusual";
+  return `At ${clockText}: ${findings || remainder}`;
 }
 
 // An annotation's own text says more than the flags that it causes.
-export const listOtherFlags = ({ flags, annotations, level }) =>
-  flags.filter((flag) => {
-    const isDeclared = annotations.some(({ kind }) => kind === "closure") && level === "closed";
-    return !(flag === "planned" && annotations.length) && !(flag === "closed" && isDeclared);
-  });
+export const listOtherFlags = ({ flags, annotations, isClosureDeclared }) =>
+  flags.filter(
+    (flag) =>
+      !(flag === "planned" && annotations.length) && !(flag === "closed" && isClosureDeclared),
+  );
 
 export class Overview {
   #body = getElement("detectors");
@@ -206,6 +209,8 @@ export class Overview {
       formatNumber(deviation.speed),
       this.#getLoad(id) ?? "–",
     ];
+    const ageS = this.#view.actualAgesS?.[id];
+    if (ageS > 0) texts[0] += ` (${formatNumber(ageS / 60)} min ago)`;
     if (deviation.level === "closed") texts.splice(1, Infinity, "Closed", texts[2], ..."––––");
     cells.forEach((cell, index) => updateChildren(cell, texts[index]));
   }

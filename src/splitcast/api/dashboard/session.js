@@ -6,7 +6,9 @@ const REQUEST_TIMEOUT_MS = 6000;
 const HIDDEN_TEXT = "Updates pause while this page is hidden.";
 const TOKEN_KEY = `token:${location.pathname}`; // a proxy may serve several sites from one origin
 
-class TokenError extends Error {}
+// The request was refused. After any other error, a change may still take effect.
+export class RefusalError extends Error {}
+class TokenError extends RefusalError {}
 export class PermissionError extends TokenError {}
 
 async function sendRequest(path, method = "GET", body = undefined) {
@@ -22,10 +24,11 @@ async function sendRequest(path, method = "GET", body = undefined) {
   if (response?.ok) return response;
   if (response?.status === 401) throw new TokenError("That token is wrong, expired or revoked.");
   if (response?.status === 403) throw new PermissionError("That token cannot view forecasts.");
-  if (response?.status === 429) throw new Error("This token has made too many requests.");
+  if (response?.status === 429) throw new RefusalError("This token has made too many requests.");
   if (response?.status === 503) throw new Error("The site is restarting or overloaded.");
   const cause = (await response?.json().catch(() => null))?.error; // a proxy's error page is HTML
-  throw new Error(cause ? `The site reports an error: ${cause}.` : "The site is not answering.");
+  if (!cause) throw new Error("The site is not answering.");
+  throw new (response.status < 500 ? RefusalError : Error)(`The site reports an error: ${cause}.`);
 }
 
 export async function requestJson(path, method = "GET", body = undefined) {
@@ -88,6 +91,7 @@ export function startPolling(refreshPage, periodMs) {
         sessionStorage.removeItem(TOKEN_KEY);
         setText("alert", error.message);
         document.body.classList.remove("signed-in");
+        document.querySelector("dialog[open]")?.close(); // it would block the sign-in
         loginForm.hidden = false;
         getElement("token").focus();
         return;

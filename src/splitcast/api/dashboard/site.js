@@ -60,7 +60,7 @@ function describeDetector(id) {
 }
 
 function replaceSite(site) {
-  Object.assign(view, { site, formatter: createFormatter(site) });
+  Object.assign(view, { site, formatter: createFormatter(site, () => view.status.origin) });
   view.detectors = new Map(site.detectors.map((detector) => [detector.detector_id, detector]));
   document.title = `${site.site_id} · splitcast`;
   setText("site-id", site.site_id);
@@ -75,10 +75,11 @@ function replaceSite(site) {
 }
 
 // Stands in for /v1/detectors until the worker answers: no names, the API's unit, and UTC.
-function buildProvisionalSite({ site_id, unit, interval_s, forecasts }) {
+function buildProvisionalSite({ site_id, unit, interval_s, horizons_min, forecasts }) {
   return {
     site_id,
     interval_s,
+    horizon_ends_s: horizons_min.map((horizon) => 60 * horizon),
     isProvisional: true,
     time_zone: "UTC",
     display_unit: { name: unit, factor: 1, decimal_count: 2 },
@@ -157,7 +158,7 @@ async function refreshActuals() {
   if (isActualsPending) return;
   isActualsPending = true;
   const latest = await requestAsOperator(() => requestJson("v1/actuals")).catch(() => null);
-  [view.actuals, isActualsPending] = [latest?.actuals, false];
+  [view.actuals, view.actualAgesS, isActualsPending] = [latest?.actuals, latest?.ages_s, false];
   renderForecast();
 }
 
@@ -201,7 +202,7 @@ const ACTIONS = {
   declare: ({ kind, flag }) =>
     view.site.isProvisional // the form needs the region's time zone
       ? setText("annotation-result", "Nothing can be declared until the site's worker answers.")
-      : editor.openForm(kind, flag ? listFlagged(flag) : [view.selectedId]),
+      : editor.openForm(kind, flag === undefined ? [view.selectedId] : listFlagged(flag)),
   cancel: ({ id }) => editor.cancelAnnotation(id),
   end: ({ id }) => editor.endAnnotation(id),
   undo: () => editor.undoCancellation(),
@@ -213,7 +214,8 @@ const ACTIONS = {
     ).catch(showGainError),
 };
 
-document.body.addEventListener("click", ({ target }) => {
+document.body.addEventListener("click", ({ target, detail: clickCount }) => {
+  if (clickCount > 1) return; // the first click may have moved another button under the pointer
   const data = target.closest("[data-action]")?.dataset;
   if (data && (view.forecast || data.action === "notices")) ACTIONS[data.action](data);
 });

@@ -91,7 +91,8 @@ const PROBLEM_ADVICE = {
 export const ANNOTATION_KINDS = {
   closure: {
     label: "Closed",
-    effect: "During the period, flow is forecast as 0. Typical values do not learn from it.",
+    effect:
+      "During the period, the road is forecast as closed. Typical values do not learn from it.",
   },
   event: {
     label: "Event",
@@ -137,6 +138,8 @@ export const describeFlag = (flag) => describeCode(FLAGS, flag);
 
 export const isWithoutReadings = (flag) =>
   ["stale", "no_readings", "stuck", "implausible"].includes(flag);
+
+export const isSuddenChange = (flag) => ["undecided", "disrupted"].includes(flag);
 
 export function explainFlag(flag) {
   const [, , cause = "", advice = "", actions = []] = describeFlag(flag);
