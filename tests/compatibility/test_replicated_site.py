@@ -1,53 +1,14 @@
 """A replicated site of release 0.4.0 opens whole. create_replicated_fixture.py wrote it."""
 
-import json
-import tarfile
-from contextlib import ExitStack, closing
-from pathlib import Path
-from types import SimpleNamespace
+from contextlib import ExitStack
 
-from msgspec import msgpack
-from msgspec.structs import replace
-
-from splitcast.region.replica_settings import read_replica_settings, write_replica_settings
-from splitcast.region.site_configuration import get_api_url, read_settings, write_settings
-from splitcast.storage.checksums import add_checksum, verify_checksum
-from splitcast.storage.environment import Environment
-from splitcast.storage.replica_log import MAP_SIZE
+from splitcast.region.site_configuration import read_settings
 from tests.support.cluster import get_json, reserve_ports, send_request, start_command, wait_until
 from tests.support.replicas import export_readings
 
 
-def move_replica(directory, first_port, read_token):
-    """Give the replica free ports, in its files and in its log, which stays in format version 1."""
-    ports = {f"r{number}": first_port + 3 * number for number in (1, 2, 3)}
-    port = ports[directory.name]
-    settings = replace(read_settings(directory), peer_port=port - 2, api_port=port - 1)
-    write_settings(directory, settings)
-    write_replica_settings(directory, replace(read_replica_settings(directory), port=port))
-    with (
-        closing(Environment(directory / "state" / "replication", MAP_SIZE)) as environment,
-        environment.begin_write() as transaction,
-    ):
-        for key, value in [item for item in transaction.cursor() if item[0][:1] in b"eh"]:
-            record = msgpack.decode(verify_checksum(value, directory))
-            group = record["base"]["group"] if key == b"h" else record[2]
-            for name, member in group["members"].items() if group else ():
-                member["port"] = ports[name]
-            transaction.put(key, add_checksum(msgpack.encode(record)))
-    return SimpleNamespace(
-        directory=directory,
-        url=get_api_url(settings),
-        read_token=read_token,
-        create_tls_context=lambda: None,
-    )
-
-
 def test_replicas_resume_with_their_logs_files_and_queued_changes(tmp_path):
-    with tarfile.open(Path(__file__).with_name("0.4.0-replicated.tar.xz")) as archive:
-        archive.extraction_filter = lambda member, _: member
-        archive.extractall(tmp_path)
-    expected, port = json.loads((tmp_path / "expected.json").read_text()), reserve_ports(10)
+    expected, port = extract_fixture("0.4.0-replicated", tmp_path), reserve_ports(10)
     tokens = expected["tokens"]
     replicas = [move_replica(tmp_path / name, port, tokens["read"]) for name in ("r1", "r2", "r3")]
     with ExitStack() as stack:

@@ -2,10 +2,8 @@
 
 import json
 import shutil
-import tarfile
 import tomllib
 from contextlib import closing
-from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
@@ -29,9 +27,7 @@ from tests.support.cluster import get_json, reserve_ports, run_command, start_co
 
 @pytest.fixture
 def site(tmp_path):
-    with tarfile.open(Path(__file__).with_name("0.3.0.tar.xz")) as archive:
-        archive.extraction_filter = lambda member, _: member
-        archive.extractall(tmp_path)
+    extract_fixture("0.3.0", tmp_path)
     return tmp_path / "site"
 
 
