@@ -7,6 +7,7 @@ from numpy.testing import assert_allclose
 
 from splitcast.history.baselines import predict_persistence, predict_profile, predict_typical
 from splitcast.history.history import History
+from splitcast.region.readings import ReadingBlock
 from tests.history.support import DAY_S, MONDAY, NOON, add_flows, create_parameters
 
 
@@ -91,3 +92,33 @@ def test_one_day_has_a_bounded_influence_on_the_profile():
     add_flows(history, NOON, flows)
     assert history.read_means(np.array([NOON - 7 * DAY_S + 900])) > 200
     assert_allclose(predict_profile(history, NOON), 100, atol=0.1)
+
+
+@pytest.mark.parametrize(
+    ("target", "mean", "resolution"),
+    [("speed", 95, 0.1), ("speed", 95, 1), ("occupancy", 0.12, 0.001), ("flow", 900, 12)],
+)
+def test_typical_values_of_any_target_cannot_be_inverted(target, mean, resolution):
+    history = History(create_parameters(target=target), "a")
+    units = np.rint(np.random.default_rng(0).normal(mean, mean / 20, 288) / resolution)
+    values = {target: (resolution * units[:, None]).astype(np.float32)}
+    history.add_readings(ReadingBlock(NOON + 300 * np.arange(-288, 0), ("a",), values))
+    typical = [predict_typical(history, NOON + 300 * index)[0, 0] for index in range(40)]
+    assert_allclose(np.mean(typical), mean, rtol=0.02)
+    estimates = units[:4].tolist()
+    for value in typical:
+        estimates.append(round(9 * value / resolution - np.dot(estimates[-4:], [1, 2, 3, 2])))
+    assert np.mean(estimates[4:] == units[4:44]) < 0.2
+
+
+@pytest.mark.parametrize("interval_s", [1800, 3600])
+def test_typical_flow_of_long_intervals_keeps_the_morning_rise(interval_s):
+    def compute_rates(times):
+        return np.interp(times % DAY_S / 3600, [4, 8, 10, 24], [200, 1500, 900, 200])
+
+    history = History(create_parameters(interval_s=interval_s), "a")
+    times = np.arange(NOON - 7 * DAY_S, NOON, interval_s)
+    add_flows(history, NOON, np.random.default_rng(0).poisson(compute_rates(times)))
+    origins = NOON + np.arange(15 * 3600, 22 * 3600, interval_s)
+    typical = [predict_typical(history, origin)[0, 0] for origin in origins]
+    assert_allclose(typical, compute_rates(origins), rtol=0.1)

@@ -28,7 +28,7 @@ class Site:
         self.history = History(manifest.parameters, self.ids, manifest.links)
         self.forecaster = SiteModel(manifest, site_id, ModelConfig()).create_forecaster()
         self.interval_s, self.mean, self.seed = manifest.parameters.interval_s, mean, ord(site_id)
-        self.now = start - 8 * DAY_S
+        self.now, self.annotations = start - 8 * DAY_S, []
         self.feed(8 * DAY_S)
 
     def generate_readings(self, duration_s, columns=EVERY_DETECTOR, surge=0, **factors):
@@ -52,7 +52,8 @@ class Site:
     def declare(self, kind, columns, start, end):
         start, end = (datetime.fromtimestamp(time, UTC) for time in (start, end))
         annotation = Annotation(id="", kind=kind, detectors=self.ids[columns], start=start, end=end)
-        self.history.set_annotations([annotation])
+        self.annotations.append(annotation)
+        self.history.set_annotations(self.annotations)
 
     def generate_labels(self, quantity, **change):
         """Return [D]: the readings that the 15-minute forecast would be scored against."""
@@ -368,3 +369,55 @@ def test_jam_at_most_detectors_is_followed_only_where_it_is():
     region.feed(1800, is_shared=False, columns=slice(13), speed=0.3)
     served = region.predict()
     assert_allclose(served.values[:, 0], [30] * 13 + [100] * 2, rtol=0.1)
+
+
+def test_detected_closure_with_a_few_vehicles_discloses_none_of_them():
+    region, bounds = Region(mean=60), []
+    for _ in range(6):
+        region.feed(300, is_shared=False, columns=slice(4), flow=0.015)
+        served = region.predict()
+        assert served.detector_flags == {"closed": list(region.site.ids[:4])}
+        assert_array_equal([served.values[:4], served.lower[:4]], 0)
+        bounds.append(served.upper[:4])
+    assert np.min(bounds) > 15
+    assert_array_equal(np.ptp(bounds, axis=0), 0)
+
+
+def test_followed_event_discloses_no_exact_typical_value():
+    region = Region()
+    region.site.declare("event", slice(6), NOON, NOON + 3 * HOUR_S)
+    region.feed(900, is_shared=False, columns=slice(6), surge=500)
+    assert_array_equal(np.diff(region.predict().values[:6]) % 1, 0)
+
+
+def test_detected_closure_at_a_speed_site_has_no_speed():
+    region = Region("speed")
+    region.feed(2700, is_shared=False, columns=slice(4), speed=0)
+    served = region.predict()
+    assert served.detector_flags == {"closed": list(region.site.ids[:4])}
+    for values in (served.values, served.lower, served.upper, served.speed, served.congestion):
+        assert np.isnan(values).all(axis=1).tolist() == [True] * 4 + [False] * 11
+
+
+@pytest.mark.parametrize("elapsed_s", [0, 300, HOUR_S])
+def test_closure_that_is_declared_after_its_detection_ends_as_declared(elapsed_s):
+    region, closure = Region(), {"is_shared": False, "columns": slice(4), "flow": 0}
+    region.feed(600, **closure)
+    region.site.declare("closure", slice(4), NOON + 600, NOON + elapsed_s + 1800)
+    if elapsed_s:
+        region.feed(elapsed_s, **closure)
+    assert_allclose(region.predict().values[:4], [[0, 220, 220]] * 4, rtol=0.15)
+
+
+def test_closure_inside_an_event_ends_as_declared():
+    region = Region()
+    region.site.declare("event", slice(4), NOON - HOUR_S, NOON + 6 * HOUR_S)
+    region.site.declare("closure", slice(4), NOON, NOON + HOUR_S + 1200)
+    region.feed(HOUR_S, is_shared=False, columns=slice(4), flow=0)
+    assert_allclose(region.predict().values[:4], [[0, 220, 220]] * 4, rtol=0.15)
+
+
+def test_drop_is_followed_from_its_first_reading():
+    region = Region(interval_s=60)
+    region.feed(60, flow=0.2)
+    assert region.predict().values[:, 0].mean() == pytest.approx(0.2 * 45.6, rel=0.2)

@@ -186,8 +186,9 @@ def run_evaluation(
     with show_progress("Backtest") as report_progress:
         backtest = Backtest(manifest, dataset, schedule, model)
         report = build_report(run_backtest(backtest, variants, report_progress, case=case))
-    remove_gains_without_neighbors(report, manifest)
-    first = split_case(backtest, case)[0]
+    backtests = split_case(backtest, case)
+    remove_gains_without_neighbors(report, backtests)
+    first = backtests[0]
     report["settings"] = {
         "target": manifest.parameters.target,
         "seed": manifest.parameters.seed,

@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 
+from splitcast.evaluation.cases import Backtest
 from splitcast.evaluation.congestion import compute_average_precision, compute_calibration_error
 from splitcast.evaluation.metrics import (
     CONFIDENCE_LEVEL,
@@ -24,7 +25,7 @@ from splitcast.evaluation.scores import (
     SPEED_KEYS,
     Scores,
 )
-from splitcast.region.manifest import HORIZONS_MIN, Manifest
+from splitcast.region.manifest import HORIZONS_MIN
 
 REPORT_VERSION = 1
 COMPARISONS = (  # (variant, control)
@@ -138,11 +139,16 @@ def _describe_site(scores: Scores, site_id: str) -> dict[str, Any]:
     return entry
 
 
-def remove_gains_without_neighbors(report: dict[str, Any], manifest: Manifest) -> None:
+def remove_gains_without_neighbors(report: dict[str, Any], backtests: list[Backtest]) -> None:
     """Without a neighbor, `joint` and its controls differ only by the noise of training."""
+    neighbors = {
+        site_id: backtest.manifest.sites[site_id].neighbors
+        for backtest in backtests
+        for site_id in backtest.list_scored_sites()
+    }
     for site_id, entry in report["sites"].items():
-        if "joint_vs_local" in entry and not manifest.sites[site_id].neighbors:
+        if "joint_vs_local" in entry and not neighbors[site_id]:
             entry["joint_vs_local"] = Gain(math.nan, [math.nan] * 2, [math.nan] * len(HORIZONS_MIN))
-    if not any(site.neighbors for site in manifest.sites.values()):
+    if not any(neighbors.values()):
         for control in ("local", "best_local", "no_gradient"):
             report["gains"].pop(f"joint_vs_{control}", None)

@@ -8,8 +8,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, replace_nan
-from splitcast.history.baselines import MAX_SERVED_BIN_SHARE, compute_typical, predict_typical
+from splitcast.history.arrays import Booleans, Floats, replace_nan, round_geometrically
+from splitcast.history.baselines import MAX_SERVED_BIN_SHARE, compute_typical, round_served_values
 from splitcast.history.feed_health import Disruption, FeedHealth
 from splitcast.history.history import History
 from splitcast.region.manifest import Quantity
@@ -21,6 +21,8 @@ SPEED_ROOT_STEP = 0.1  # resolution of the root of a followed speed beside flow
 RECOVERY_WIDENING = 0.15  # of the interval, in the hour after a disruption
 MIN_CHANGE_COUNT = 10  # between consecutive bins, to measure a disruption's noise
 MIN_NOISE_SHARE = 0.15  # of the usual noise
+# The resolutions of bounds, as factors. Exact ones would reveal readings to a read token.
+NOISE_RESOLUTION, TYPICAL_RESOLUTION = 1.1, 1.06
 INTERVAL_SHARE, INTERVAL_DEVIATIONS = 0.8, 1.28  # of a normal distribution
 # Half of the interval, in square roots of the unit, combines the noise and a drift of the level.
 NOISE_FACTOR = 1.15
@@ -64,19 +66,19 @@ def adjust_forecasts(history: History, origin: int, model: Estimates, is_shared:
             followed, noise, DRIFTS * (SPEED_DRIFT if target == "speed" else 1)
         )
         is_open = disruption.may_have_ended | (disruption.may_be_wrong & (not is_shared))
-        typical = predict_typical(history, origin) if is_open.any() else np.float32(np.nan)
+        typical = np.full_like(values, np.nan)
+        if is_open.any():
+            typical = compute_typical(history, origin + history.grid.label_ends_s).T
+            typical = round_geometrically(typical, TYPICAL_RESOLUTION)
         values = np.where(is_followed, followed, values)
         lower = np.where(is_followed, np.fmin(bounds[0], np.where(is_open, typical, np.nan)), lower)
         upper = np.where(is_followed, np.fmax(bounds[1], np.where(is_open, typical, np.nan)), upper)
-    if health.limits is not None:
-        limited = np.minimum(values, health.limits[:, None])
-        if health.open_shares is not None:
-            is_open = health.open_shares > 0
-            limited *= np.where(is_open, 1, np.nan) if target == "speed" else health.open_shares
-        lower, upper = np.maximum(lower + (limited - values), 0), upper + (limited - values)
-        values, lower = limited, lower * ~health.may_be_closed[:, None]
-        if speed is not None:
-            speed = np.where(health.has_traffic, speed, np.float32(np.nan))
+    if (shares := health.open_shares) is not None:
+        speed_factors = np.where(shares > 0, np.float32(1), np.float32(np.nan))
+        shares = speed_factors if target == "speed" else shares
+        values, upper = values * shares, np.maximum(upper * shares, health.closed_limits[:, None])
+        lower = lower * shares * ~health.may_be_closed[:, None]
+        speed = None if speed is None else speed * speed_factors
     estimates = Estimates(values, lower, upper, values if target == "speed" else speed)
     overridden = [name for name, item in health.disruptions.items() if item.is_site_wide]
     return Adjusted(estimates, history.get_detector_flags(origin, is_shared), overridden)
@@ -89,6 +91,10 @@ def _follow_readings(
     grid = history.grid
     end_times = health.readings_end - grid.bin_s * np.arange(len(BIN_WEIGHTS))
     means = history.read_means(end_times, quantity)
+    stop_row = health.readings_end // grid.interval_s
+    row_counts = (stop_row - disruption.first_rows).clip(1, grid.rows_per_bin)
+    if (row_counts < grid.rows_per_bin).any():
+        means[0] = history.read_partial_bin(int(end_times[0]), disruption.first_rows, quantity)
     is_used = (end_times[:, None] - grid.bin_s) // grid.interval_s >= disruption.first_rows
     is_used[0] = True
     weights = BIN_WEIGHTS[:, None] * (is_used & (means >= 0))
@@ -109,13 +115,14 @@ def _follow_readings(
             site_factor = recent.sum(where=is_pooled) / usual.sum(where=is_pooled)
             pooled = np.where(has_typical, site_factor * usual, recent)
             if quantity == "flow":
-                counts = pooled * total_weights * grid.rows_per_bin
+                counts = pooled * total_weights * row_counts
                 shares = np.where(is_followed, 1, counts / (counts + POOLING_COUNT))
                 recent = pooled + shares * (recent - pooled)
             is_followed = replace_nan(recent, pooled) >= 0
         residuals = np.sqrt(np.where(weights > 0, means, np.nan)) - np.sqrt(past * recent / usual)
         share = _measure_noise(residuals[:, is_followed], health.noise[is_followed])
-        noise = (share or 1 / grid.rows_per_bin**0.5) * health.noise
+        noise = (share or 1 / np.sqrt(row_counts, dtype=np.float32)) * health.noise
+        noise = round_geometrically(noise, NOISE_RESOLUTION)
         # A read token gets the forecast, from which an exact level would reveal the readings.
         step = noise / 2**0.5 if quantity == history.parameters.target else SPEED_ROOT_STEP
         recent = np.square(np.rint(np.sqrt(recent) / step) * step)
@@ -123,8 +130,11 @@ def _follow_readings(
         factors = np.where(disruption.is_declared | (usual == 0), 1, np.inf)
         factors = np.minimum(replace_nan(recent / usual, 1), factors)
         surpluses = np.fmax(recent - factors * usual, 0)
-    followed: Floats = (future * factors[:, None] + surpluses[:, None]).astype(np.float32)
-    return followed, is_followed[:, None], noise[:, None]
+    # The differences between the horizons are those of the typical values, times the factor.
+    step_factors = np.ceil(np.sqrt(np.fmax(factors, 1)))[:, None]
+    followed = future * factors[:, None] + surpluses[:, None]
+    followed = round_served_values(followed, quantity, grid, step_factors)
+    return followed.astype(np.float32), is_followed[:, None], noise[:, None]
 
 
 def _measure_noise(residuals: Floats, usual_noise: Floats) -> float | None:

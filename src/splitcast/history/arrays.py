@@ -1,5 +1,6 @@
 """Array types and helpers. In shape comments, D is the number of the site's own detectors."""
 
+import math
 from typing import Any
 
 import numpy as np
@@ -20,6 +21,13 @@ def zero_missing(values: Floats) -> Floats:
     """Return np.fmax(values, 0), which NumPy vectorizes only with an array of zeros."""
     zeros = np.zeros(values.shape, values.dtype)
     return np.fmax(values, zeros, out=zeros)
+
+
+def round_geometrically(values: Floats, base: float) -> Floats:
+    """Return the powers of base that are nearest to values >= 0. 0 and NaN stay."""
+    with np.errstate(divide="ignore"):
+        rounded: Floats = base ** np.rint(np.log(values) / math.log(base))
+    return rounded
 
 
 def compute_quantiles(values: Floats, fractions: tuple[float, ...]) -> list[Floats]:

@@ -10,10 +10,11 @@ from splitcast.history.arrays import (
     zero_missing,
 )
 from splitcast.history.history import History
-from splitcast.history.time_grid import DAY_S, SATURDAY
+from splitcast.history.time_grid import DAY_S, SATURDAY, TimeGrid
 from splitcast.region.manifest import HORIZONS_MIN, Quantity
 
-SMOOTHING_KERNEL = np.array([1, 2, 3, 2, 1], np.float32)
+# Smoothing reaches this far to either side. Further, it would flatten the morning's rise.
+MAX_SMOOTHING_BINS, MAX_SMOOTHING_S = 2, 1200
 SAME_WEEKDAY_WEIGHT = 2.0
 OTHER_WEEKEND_DAY_WEIGHT = 0.3
 OTHER_DAY_TYPE_WEIGHT = 0.005
@@ -23,6 +24,9 @@ MAX_DEVIATIONS = (
 )
 PERSISTENCE_BINS = 12
 MAX_SERVED_BIN_SHARE = 0.501  # two equal bins pass, despite rounding
+# The resolution of a served value's square root: about 2 of 100 vehicles, or 1 of 100 km/h.
+SERVED_ROOT_STEPS: dict[Quantity, float] = {"flow": 0.1, "speed": 0.05, "occupancy": 0.01}
+UNSMOOTHED_STEP_FACTOR = 3  # the values of consecutive days then differ by a single reading
 
 
 def compute_typical(
@@ -46,10 +50,12 @@ def compute_typical(
     local_times = grid.convert_to_local(end_times) - DAY_S * (first_ages + ages)  # [day, T]
     times = end_times - DAY_S * (first_ages + ages)
     times += local_times - grid.convert_to_local(times.ravel()).reshape(times.shape)
-    offsets = grid.bin_s * (np.arange(len(SMOOTHING_KERNEL)) - len(SMOOTHING_KERNEL) // 2)
+    radius = min(MAX_SMOOTHING_BINS, MAX_SMOOTHING_S // grid.bin_s)
+    distances = np.arange(-radius, radius + 1)
+    offsets, kernel = grid.bin_s * distances, (radius + 1 - np.abs(distances)).astype(np.float32)
     means = history.read_means(np.add.outer(offsets, times), quantity)  # [bin, day, T, D]
     presence = (means >= 0).astype(np.float32)
-    coverage = _smooth_bins(presence)
+    coverage = _smooth_bins(presence, kernel)
 
     weekdays = grid.get_weekdays((local_times - 1) // DAY_S)
     weekday = grid.get_weekdays((local_times[0] - 1) // DAY_S + first_ages)
@@ -59,7 +65,7 @@ def compute_typical(
     similarity = np.maximum(similarity, OTHER_DAY_TYPE_WEIGHT) * DAILY_DECAY**ages
     weights = similarity.astype(np.float32)[:, :, None] * coverage
     with np.errstate(invalid="ignore"):
-        days = _smooth_bins(zero_missing(means)) / coverage
+        days = _smooth_bins(zero_missing(means), kernel) / coverage
         similar_days = np.where(is_same_type[:, :, None], days, np.float32(np.nan))
         low, median, high = compute_quantiles(similar_days, (0.3, 0.5, 0.7))
         (spread,) = compute_quantiles(np.abs(similar_days - median), (0.5,))
@@ -67,30 +73,43 @@ def compute_typical(
         days = np.fmin(np.fmax(days, np.fmin(low, median - limit)), np.fmax(high, median + limit))
         typical: Floats = (zero_missing(days) * weights).sum(axis=0) / weights.sum(axis=0)
     if max_bin_share < 1:
-        bin_weights = (SMOOTHING_KERNEL[:, None, None, None] * presence).max(axis=0)
+        bin_weights = (kernel[:, None, None, None] * presence).max(axis=0)
         largest = (bin_weights * similarity[:, :, None]).max(axis=0)
         typical[largest > max_bin_share * weights.sum(axis=0)] = np.nan
     return typical
 
 
-def _smooth_bins(values: Floats) -> Floats:
+def _smooth_bins(values: Floats, kernel: Floats) -> Floats:
     """[bin, day, T, D] -> [day, T, D]"""
-    totals: Floats = np.dot(SMOOTHING_KERNEL[None], values.reshape(len(values), -1))
+    totals: Floats = np.dot(kernel[None], values.reshape(len(values), -1))
     return totals.reshape(values.shape[1:])
 
 
 def predict_typical(history: History, origin: int) -> Floats:
     """Return [D, 3]: the typical values to serve, or NaN.
 
-    A read token must not get a reading. So a value that is mostly one bin is withheld, and flow
-    is rounded to whole vehicles per bin: with few days of history the exact value is a known filter
-    of integer counts, which a client could invert.
+    A read token must not get a reading, so a value that is mostly one bin is withheld.
     """
     end_times = origin + history.grid.label_ends_s
     values = compute_typical(history, end_times, MAX_SERVED_BIN_SHARE).T.copy()
-    if history.parameters.target == "flow":
-        np.divide(np.rint(values * history.grid.rows_per_bin), history.grid.rows_per_bin, values)
-    return values
+    return round_served_values(values, history.parameters.target, history.grid)
+
+
+def round_served_values(
+    values: Floats, quantity: Quantity, grid: TimeGrid, step_factors: Floats | float = 1
+) -> Floats:
+    """Return values at the resolution that a read token may get. Flow is whole vehicles per bin.
+
+    With few days of history, an exact typical value is a known filter of readings that have few
+    digits, which a client could invert.
+    """
+    steps = SERVED_ROOT_STEPS[quantity] * step_factors
+    if grid.bin_s > MAX_SMOOTHING_S:
+        steps *= UNSMOOTHED_STEP_FACTOR
+    rounded: Floats = np.square(np.rint(np.sqrt(values) / steps) * steps)
+    if quantity == "flow":
+        np.divide(np.rint(rounded * grid.rows_per_bin), grid.rows_per_bin, rounded)
+    return rounded
 
 
 def predict_profile(history: History, origin: int) -> Floats:

@@ -6,12 +6,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers, average_present
+from splitcast.history.arrays import Booleans, Floats, Integers
 from splitcast.history.periods import find_period_starts, mark_periods
 from splitcast.history.reports import ScreeningReport, build_report
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import Cause, Causes
-from splitcast.history.screening.rules import UNKNOWN_NOISE
+from splitcast.history.screening.rules import STOPPED_FRACTION, UNKNOWN_NOISE
 from splitcast.history.screening.shifts import Shift
 from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.region.manifest import Quantity
@@ -51,6 +51,9 @@ class FeedHealth:
         is_present[: max(self._stop_row - screened_stop_row, 0)] = False
         newest = _find_newest_causes(causes, is_present)
         is_closed = is_present.any(axis=0) & (screener.state.closed_rows < self._stop_row)
+        if screener.periods and is_closed.any():  # a declaration also says when the road reopens
+            origin_row = np.array(self._stop_row)
+            is_closed &= ~mark_periods(screener.periods, "closure", origin_row, len(is_closed))
         # A constant that is usual for its detector is not masked, but still deserves a look.
         is_constant = (run[0] > 0) & (run == run[0]).all(axis=0)
         observed_days = readings.get_observed_days()
@@ -73,22 +76,29 @@ class FeedHealth:
             self.is_recovering = is_unlearned.any(axis=0) & (newest == Cause.NONE)
         self.readings_end = min(self._stop_row, screened_stop_row) * interval_s
         self.disruptions: dict[Quantity, Disruption] = {}
-        self.open_shares: Floats | None = None  # [D, 3] of each label, outside declared closures
+        # [D, 1 or 3] The share of each label for which the road is open, and NaN for a detector
+        # without a usable reading. None if all are 1.
+        self.open_shares: Floats | None = None
         self._is_unexplained: Booleans | None = None  # [D] in a shift without evidence of traffic
         self._flag_lists: dict[bool, dict[str, list[str]]] = {}
         shifts = self._readings.get_shifts() if is_present.any() else {}
         if screener.periods or shifts:
             self._add_disruptions(shifts, self._stop_row + np.arange(hour_rows))
-        # The highest forecast of each detector, NaN for none; None if no detector is restricted.
-        self.limits: Floats | None = None
+        self._is_closed = is_closed
         is_restricted = is_closed | self.may_be_closed | self._flags["no_readings"]
         if is_restricted.any() or self.open_shares is not None:
-            self.limits = np.where(observed_days > 0, np.inf, np.nan).astype(np.float32)
-            levels = average_present(np.where(causes == Cause.CLOSED, values, np.nan))
-            np.minimum(self.limits, np.fmax(levels, 0), out=self.limits, where=is_closed)
-        self.has_traffic: Booleans = ~is_closed[:, None]  # [D, 1 or 3]
-        if self.open_shares is not None:
-            self.has_traffic = self.has_traffic & (self.open_shares > 0)
+            shares = np.where(observed_days > 0, ~is_closed, np.float32(np.nan))[:, None]
+            self.open_shares = shares * (1 if self.open_shares is None else self.open_shares)
+
+    @property
+    def closed_limits(self) -> Floats:
+        """[D]: the few vehicles that a road may count in a detected closure, and otherwise 0."""
+        reference = self._readings.screener.state.reference
+        if reference is None or self._readings.target != "flow":
+            return np.zeros(len(self._is_closed), np.float32)
+        low = reference.low[self.origin % DAY_S // HOUR_S]
+        limits: Floats = np.fmax(np.floor(STOPPED_FRACTION * low), 0) * self._is_closed
+        return limits
 
     @property
     def needs_neighbors(self) -> bool:

@@ -6,7 +6,7 @@ from itertools import pairwise
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers
+from splitcast.history.arrays import Booleans, Floats, Integers, average_present
 from splitcast.history.feed_health import FeedHealth
 from splitcast.history.periods import mark_periods, resolve_annotations
 from splitcast.history.reports import ScreeningReport, Span, find_flag_start, find_suspect_spans
@@ -128,6 +128,14 @@ class History:
             return np.full((*end_times.shape, len(self.detector_ids)), np.nan, np.float32)
         means = ring.read_rows(end_times // self.grid.interval_s - 1)
         return means.astype(np.float32, copy=False)
+
+    def read_partial_bin(self, end_time: int, first_rows: Integers, quantity: Quantity) -> Floats:
+        """Return [D]: like read_means, but without the rows before first_rows [D]."""
+        stop = end_time // self.grid.interval_s
+        rows = range(stop - self.grid.rows_per_bin, stop)
+        values = self._readings.read_usable_values(rows, [quantity])[:, 0]
+        values[np.array(rows)[:, None] < first_rows] = np.nan
+        return average_present(values)
 
     def read_hour_means(self, end_times: Integers) -> Floats:
         """Return [*end_times.shape, D]: the mean of the target's bins in the hour before each time.

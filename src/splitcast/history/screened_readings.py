@@ -5,7 +5,7 @@ from collections.abc import Mapping
 import numpy as np
 
 from splitcast.history.arrays import Floats, Integers, average_present, average_trailing_rows
-from splitcast.history.periods import Period, find_period_starts
+from splitcast.history.periods import Period, find_period_starts, mark_periods
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
 from splitcast.history.screening.screener import BLOCK_SIZE, Screener
@@ -81,7 +81,7 @@ class ScreenedReadings:
 
     def set_periods(self, periods: frozenset[Period]) -> None:
         for period in periods ^ self.screener.periods:
-            self._invalidate_from(period.first_row)
+            self._invalidate_from(min(period.first_row, self.targets.latest_row))
         self.screener.periods = periods
 
     def set_nearby(self, nearby: Integers) -> None:
@@ -105,6 +105,8 @@ class ScreenedReadings:
         latest_row = self.targets.latest_row
         ongoing_rows = self.screener.state.closed_rows - self._run_rows
         if periods := self.screener.periods:
+            next_rows = latest_row + 1 + np.arange(self._run_rows)
+            ongoing_rows[mark_periods(periods, "closure", next_rows, self._width).any(0)] = NO_ROW
             event_rows = find_period_starts(periods, "event", latest_row, self._width)
             np.minimum(ongoing_rows, event_rows, out=ongoing_rows)
         toggled = np.minimum(ongoing_rows, self._ongoing_rows)[ongoing_rows != self._ongoing_rows]
@@ -150,6 +152,25 @@ class ScreenedReadings:
             marks = causes[onsets, columns][runs, 0]
             causes[earlier[runs, ages][::-1], columns[runs, 0][::-1]] = marks[::-1]
         return causes[: stop - start]
+
+    def read_usable_values(self, span: range, quantities: list[Quantity]) -> Floats:
+        """Return [row, quantity, D]: the readings that the model may see, and otherwise NaN."""
+        rows, causes = np.arange(span.start, span.stop), self.read_causes(span.start, span.stop)
+        is_hidden = causes.astype(np.bool_)
+        if self._ongoing_rows.min() < span.stop:
+            is_hidden &= (causes >= Cause.SHIFTED) | (rows[:, None] < self._ongoing_rows)
+            # A declared closure says nothing about the traffic after its end.
+            is_hidden |= mark_periods(self.screener.periods, "closure", rows, self._width)
+        if self._shift_rows[0] < span.stop:
+            is_hidden &= (causes != Cause.SHIFTED) | (rows[:, None] < self._shift_rows[0])
+        values = np.stack([self._readings[x].read_rows(span) for x in quantities], 1, dtype="f4")
+        np.copyto(values, np.nan, where=is_hidden[:, None])
+        speed_causes = self.screener.speed_causes.read_rows(span)
+        if "speed" in quantities and speed_causes.any():
+            is_visible = (speed_causes == Cause.SHIFTED) & (rows[:, None] >= self._shift_rows[1])
+            is_hidden = (speed_causes != Cause.NONE) & ~is_visible
+            np.copyto(values[:, quantities.index("speed")], np.nan, where=is_hidden)
+        return values
 
     def read_actual_values(self, last_rows: Integers, column: int | None = None) -> Floats:
         """Return [*last_rows.shape, D or 1]: the bin means of the readings that are not suspect."""
@@ -200,23 +221,11 @@ class ScreenedReadings:
         )
 
     def _write_means(self, start: int, stop: int) -> None:
-        margin = self.grid.rows_per_bin - 1
-        span, rows = range(start - margin, stop), np.arange(start - margin, stop)
-        causes = self.read_causes(start - margin, stop)
-        is_hidden = causes.astype(np.bool_)
-        if self._ongoing_rows.min() < stop:
-            is_hidden &= (causes >= Cause.SHIFTED) | (rows[:, None] < self._ongoing_rows)
-        if self._shift_rows[0] < stop:
-            is_hidden &= (causes != Cause.SHIFTED) | (rows[:, None] < self._shift_rows[0])
-        quantities = list(self.means)
-        values = np.stack([self._readings[x].read_rows(span) for x in quantities], 1, dtype="f4")
-        np.copyto(values, np.nan, where=is_hidden[:, None])
-        if (speed_causes := self.screener.speed_causes.read_rows(span)[:, 0]).any():
-            is_visible = (speed_causes == Cause.SHIFTED) & (rows >= self._shift_rows[1])
-            values[(speed_causes != Cause.NONE) & ~is_visible, quantities.index("speed")] = np.nan
+        margin, quantities = self.grid.rows_per_bin - 1, list(self.means)
+        values = self.read_usable_values(range(start - margin, stop), quantities)
         means = average_trailing_rows(values, margin + 1, 1)
         for index, quantity in enumerate(quantities):
-            self.means[quantity].write_rows(span[margin:], means[:, index])
+            self.means[quantity].write_rows(range(start, stop), means[:, index])
 
     def _write_hour_means(self, start: int, stop: int) -> None:
         """Rewrite the hours that contain the means of rows start to stop."""

@@ -260,6 +260,8 @@ class Screener:
             causes[shifts.is_wrong] = Cause.WRONG_SCALE
             is_ignored |= shifts.is_wrong[:, None] & ((values > 0) | shifts.is_drop[:, None])
         trusted = np.where(is_ignored, np.float32(np.nan), values)
+        if is_planned is not None:  # a declared closure replaces a detected one
+            trusted[is_planned[RECENT_ROWS:]] = np.inf
         is_stopped, zero_evidence = rules.sum_zero_evidence(
             trusted, np.minimum(typical, filled[:-1]), hours, shares, state.zero_evidence
         )
@@ -271,6 +273,8 @@ class Screener:
             stop_times = all_stop_times[-1].copy()
             is_low = trusted < state.reference.low[hours] * shares / 2
             is_reduced = ~is_stopped & (trusted > 0) & is_low
+            if is_planned is not None:
+                is_reduced |= is_planned[RECENT_ROWS:]
             is_flowing = (filled[1:] > 0) & ~(is_stopped | is_reduced | is_stuck)
             is_blocked = np.zeros_like(is_stopped)
             if occupancies := self._readings.get("occupancy"):
