@@ -97,7 +97,8 @@ def test_invalid_option_names_the_cause(tmp_path, argument, expected):
 
 def test_small_case_reports_the_gain_of_its_small_sites(tmp_path, monkeypatch):
     monkeypatch.setattr("splitcast.evaluation.cases.SMALL_DETECTOR_COUNT", 1)
-    path = write_inputs(tmp_path, interval_s=3600, hours=35 * 24)
+    monkeypatch.setattr("splitcast.evaluation.cases.CASE_DAYS", {"small": (1, 1)})
+    path = write_inputs(tmp_path)
     (tmp_path / "links.csv").write_text("from_detector,to_detector\na0,a1\n")
     options = "--json", "--case=small", "--variants=joint,local", "--updates-per-hour=1"
     report = json.loads(invoke_command(run_evaluation, path, *options).stdout)
