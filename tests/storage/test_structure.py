@@ -41,3 +41,17 @@ def test_stores_that_lmdb_wrote_are_accepted(tmp_path):
                 readers[:] = [lmdb.Transaction(environment._handle)]
             environment.verify_structure()
         assert environment.get_commit_id() == 120
+
+
+@pytest.mark.parametrize("value_limit", [None, 1])
+def test_values_that_shrink_within_a_transaction_are_accepted(tmp_path, value_limit):
+    generator = random.Random(2)
+    with closing(Environment(tmp_path / "store", MAP_SIZE)) as environment:
+        for _ in range(60):
+            with environment.begin_write() as transaction:
+                for _ in range(40):
+                    size = generator.choice((0, 300, 2100, 9000, 30_000))
+                    transaction.put(b"%d" % generator.randrange(20), bytes(size))
+            environment.verify_structure(value_limit)
+        environment.copy_snapshot(tmp_path / "copy")
+    Environment(tmp_path / "copy", MAP_SIZE).close()

@@ -98,10 +98,14 @@ def verify_pages(descriptor: int, meta: np.void, value_limit: int | None) -> Non
         numbers = _gather_items(leaves.content, np.dtype("i8"), leaves.data_offsets[is_large])
         sizes = leaves.nodes["value"][is_large].astype(np.int64) + HEADER.itemsize
         counts = -(-sizes // pages.page_size)
+        # A value that shrinks within one transaction keeps its pages, as only its header shows.
+        is_exact = counts.sum() == meta["main"]["page_counts"][2]
+        checked = slice(-value_limit if value_limit and is_exact else 0, None)
+        pages.prefetch_pages(numbers[checked], counts[checked])
+        actual_counts = pages.read_overflow_counts(numbers[checked])
+        _require(actual_counts >= counts[checked], "has an invalid overflow page")
+        counts[checked] = actual_counts
         pages.mark_used(numbers, counts)
-        numbers, counts = numbers[-(value_limit or 0) :], counts[-(value_limit or 0) :]
-        pages.prefetch_pages(numbers, counts)
-        _require(pages.read_overflow_counts(numbers) == counts, "has an invalid overflow page")
     numbers = np.sort(np.concatenate([*pages.used_numbers, *free_numbers]))
     _require(
         len(numbers) == int(meta["last_page"]) + 1 and numbers == np.arange(len(numbers)),
@@ -142,6 +146,7 @@ class _PageReader:
         self.used_numbers.append(_concatenate_ranges(numbers, counts))
 
     def prefetch_pages(self, numbers: Array, counts: Array) -> None:
+        self._check_range(numbers, counts)
         offsets = np.sort(_concatenate_ranges(numbers, counts)) * self.page_size
         is_first = (np.diff(offsets, prepend=-1) != self.page_size) | (offsets % PREFETCH_SIZE == 0)
         sizes = np.diff(np.flatnonzero(is_first), append=len(offsets)) * self.page_size
