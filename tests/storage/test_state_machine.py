@@ -5,7 +5,7 @@ import pytest
 
 from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.storage import records
-from splitcast.storage.changes import UNDO_PERIOD_DAYS, ChangePlanner, run_operations
+from splitcast.storage.changes import UNDO_PERIOD_DAYS, ChangePlanner, plan_post, run_operations
 from splitcast.storage.operations import (
     OperationResult,
     StoreReadings,
@@ -198,3 +198,10 @@ def test_retention_keeps_what_an_undo_needs(store):
     run_operations(store.apply_operation, ChangePlanner(store, 1).plan_retention(2 * START, START))
     revert_change(store, change_id)
     assert read_cells(store) == {(0, "a"): 1}
+
+
+def test_history_that_is_posted_as_parts_never_expires(store):
+    parts = ReadingBlock(np.array([START, START + 30]), ("a",), {"flow": np.float32([[1], [2]])})
+    store.apply_operation(plan_post(create_block([]), [ReadingParts(30, parts)]))
+    run_operations(store.apply_operation, ChangePlanner(store, 1).plan_retention(2 * START, START))
+    assert read_cells(store) == {(0, "a"): 3}

@@ -47,9 +47,12 @@ def is_past_undo_period(change: Change, now: float) -> bool:
 
 
 def plan_post(block: ReadingBlock, parts: Iterable[ReadingParts] = ()) -> StoreReadings:
-    now = time.time()
-    is_history = bool((block.timestamps < now - MAX_LIVE_READING_AGE_S).any())
-    return StoreReadings(time=now, block=block, parts=tuple(parts), imported=is_history)
+    now, parts = time.time(), tuple(parts)
+    is_history = any(
+        (each.timestamps < now - MAX_LIVE_READING_AGE_S).any()
+        for each in (block, *(item.block for item in parts))
+    )
+    return StoreReadings(time=now, block=block, parts=parts, imported=is_history)
 
 
 class ChangePlanner:
