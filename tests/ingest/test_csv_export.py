@@ -27,3 +27,14 @@ def test_a_block_without_values_adds_no_line():
     stream = io.BytesIO()
     write_csv([ReadingBlock(np.array([START]), ("a",), {"flow": flow})], stream)
     assert stream.getvalue() == b"timestamp,detector_id,flow,speed,occupancy\n"
+
+
+def test_short_writes_lose_no_bytes():
+    class ShortWriter(io.BytesIO):
+        def write(self, content):
+            return super().write(content[:7])
+
+    block = ReadingBlock(START + np.array([0, 60]), ("a",), {"flow": np.float32([[1], [2]])})
+    write_csv([block], expected := io.BytesIO())
+    write_csv([block], actual := ShortWriter())
+    assert actual.getvalue() == expected.getvalue()

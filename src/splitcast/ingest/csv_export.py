@@ -21,7 +21,7 @@ def write_csv(
     blocks: Iterable[ReadingBlock], stream: IO[bytes], quantities: Sequence[Quantity] = QUANTITIES
 ) -> None:
     """Format each distinct cell once, and assemble the lines as fields padded with NUL bytes."""
-    stream.write(f"timestamp,detector_id,{','.join(quantities)}\n".encode())
+    _write_all(stream, f"timestamp,detector_id,{','.join(quantities)}\n".encode())
     for block in blocks:
         arrays = {name: block.values[name] for name in quantities if name in block.values}
         if not arrays or not block.detector_ids:
@@ -41,7 +41,14 @@ def write_csv(
                     else np.full(len(rows), b",")
                 )
             lines = np.rec.fromarrays([*fields, np.full(len(rows), b"\n")])
-            stream.write(lines.tobytes().translate(None, b"\0"))
+            _write_all(stream, lines.tobytes().translate(None, b"\0"))
+    stream.flush()
+
+
+def _write_all(stream: IO[bytes], content: bytes) -> None:
+    """An unbuffered stream, such as stdout under PYTHONUNBUFFERED, may write only a prefix."""
+    while content:
+        content = content[stream.write(content) :]
 
 
 def _encode_texts(texts: Iterable[str]) -> NDArray[np.bytes_]:
