@@ -3,6 +3,7 @@ import shutil
 import signal
 import time
 
+import psutil
 import pytest
 
 from splitcast.ingest.timestamps import format_timestamp
@@ -71,20 +72,37 @@ def test_speed_is_served_in_the_unit_of_the_readings(tmp_path, options, unit):
     assert forecast["forecasts"]["a"] == pytest.approx([65] * 3, rel=0.03)
 
 
-def test_site_restarts_after_its_state_is_deleted(tmp_path):
+def test_site_exits_and_restarts_after_its_state_is_deleted(tmp_path):
     site = create_sites(tmp_path) / "north"
     with run_cluster(tmp_path / "region") as cluster:
         cluster.wait_until_joint()
-        previous = cluster.get_status("north")
-        shutil.rmtree(site / "state")
-        wait_until(lambda: cluster.get_status("north")["model_id"] != previous["model_id"])
+        previous, pid = cluster.get_status("north"), cluster.sites["north"].pid
+        shutil.rmtree((site / "state").rename(site / "deleted"))
+        wait_until(lambda: cluster.sites["north"].pid not in (None, pid))
 
-        def has_later_step():  # the server serves its last step until the new worker has one
-            step = cluster.get_forecast("north")["step"]
-            assert step >= previous["step"]
-            return step > previous["step"] + 2
+        def has_later_step():
+            if not (forecast := cluster.get_forecast("north")):
+                return False
+            assert forecast["step"] >= previous["step"]
+            return forecast["step"] > previous["step"] + 2
 
         wait_until(has_later_step)
+        assert cluster.get_status("north")["model_id"] != previous["model_id"]
+
+
+def test_site_confirms_no_post_after_its_reading_store_is_deleted(tmp_path):
+    site = create_sites(tmp_path) / "north"
+    readings = [{"timestamp": START, "detector_id": "a", "flow": 1}]
+    with run_cluster(tmp_path / "region") as cluster:
+        cluster.wait_until_joint()
+        pid = cluster.sites["north"].pid
+        shutil.rmtree(site / "state/readings")
+        wait_until(lambda: "reading_store_failed" in json.dumps(cluster.get_status("north")))
+        step = cluster.get_forecast("north")["step"]
+        wait_until(lambda: cluster.get_forecast("north")["step"] > step + 2)
+        assert cluster.post_readings("north", readings).status == 507
+        psutil.Process(pid).children()[0].kill()  # its successor must not create an empty store
+        wait_until(lambda: cluster.sites["north"].pid != pid)
 
 
 def test_corrupt_store_is_reported_with_a_remedy(tmp_path):

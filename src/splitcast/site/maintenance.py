@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from splitcast.errors import CorruptStoreError
+from splitcast.errors import CorruptStoreError, StorageError, StoreRemovedError
 from splitcast.problems import Problem
 from splitcast.site.monitor import SiteMonitor
 from splitcast.site.reconfiguration import (
@@ -74,13 +74,18 @@ class Maintenance:
 
     @contextmanager
     def _request_repair(self) -> Iterator[None]:
-        """A replica replaces a corrupt store by the trainer's."""
+        """A replica replaces a corrupt or removed store by the trainer's."""
         try:
             yield
         except CorruptStoreError:
             if self._backend.training:
                 self._backend.training.report_corruption()
             raise
+        except StoreRemovedError as error:
+            state_directory = self._backend.configuration.state_directory
+            if self._backend.training or not (state_directory / "checkpoints").exists():
+                raise
+            raise StorageError(str(error)) from error  # the site can still train and serve
 
 
 def request_maintenance() -> None:

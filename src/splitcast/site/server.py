@@ -12,7 +12,7 @@ from splitcast.api.backend import Tags
 from splitcast.api.request_parser import Request
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
-from splitcast.errors import InputError, SplitcastError
+from splitcast.errors import InputError, SplitcastError, StoreRemovedError
 from splitcast.problems import Problem, ProblemClock
 from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import (
@@ -69,6 +69,7 @@ class SiteServer(ServerInterface):
         self._worker_configuration = configuration
         self._reader = PublicationReader(supervisor.publication_record)
         self._posts = PostMonitor()
+        self._store_ids: list[tuple[int, int]] | None = None
         self._clock = ProblemClock(configuration.manifest.parameters.replay)
         self._posted_reading: tuple[int | None, int] = None, -1  # valid up to that version
         self._failures: dict[str, Problem] = {}  # by code
@@ -161,6 +162,13 @@ class SiteServer(ServerInterface):
             self.replica.start_threads(partial(start_thread, self._stop_after_failure))
         self.replica.attach_worker(stores)
 
+    def get_store_ids(self) -> list[tuple[int, int]] | None:
+        """Return the files that a new worker must find. A replica's stores may be replaced."""
+        return None if self.replica else self._store_ids
+
+    def set_store_ids(self, store_ids: list[tuple[int, int]]) -> None:
+        self._store_ids = store_ids
+
     def report_start(self) -> None:
         self.worker_error = None
         if not self.worker_started.is_set():
@@ -177,6 +185,8 @@ class SiteServer(ServerInterface):
         self.worker_error = error
         if self.worker_started.is_set():
             logger.error("the worker failed", extra={"cause": str(error)})
+        if isinstance(error, StoreRemovedError) and not self.replica:
+            self._stop_after_failure(error)
 
     async def reload_configuration(self) -> None:
         """Apply the files if they have changed."""

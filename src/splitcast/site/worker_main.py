@@ -8,12 +8,13 @@ import socket
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 from typing import NamedTuple, NoReturn
 
 import uvloop
 from setproctitle import setproctitle
 
-from splitcast.errors import CorruptStoreError, SplitcastError
+from splitcast.errors import CorruptStoreError, SplitcastError, StoreRemovedError
 from splitcast.site.channel import Channel
 from splitcast.site.logs import configure_logging
 from splitcast.site.priority import (
@@ -27,6 +28,7 @@ from splitcast.site.shared_record import SharedRecord
 from splitcast.site.threads import start_thread
 from splitcast.site.tuning import configure_process
 from splitcast.site.worker import Worker
+from splitcast.storage.environment import DATA_FILE
 
 MAX_CONCURRENT_CALLS = 32  # above what the server's queues admit, since one call can await another
 ARCHIVE_STOP_TIMEOUT_S = 1.5
@@ -74,9 +76,19 @@ def _open_channel(descriptor: int) -> Channel:
     return channel
 
 
+def _read_store_ids(state_directory: Path) -> list[tuple[int, int]]:
+    """Return the device and inode of each store's data file, if it exists."""
+    paths = (state_directory / name / DATA_FILE for name in ("checkpoints", "readings"))
+    return [(status.st_dev, status.st_ino) for status in map(Path.stat, filter(Path.exists, paths))]
+
+
 def _run_worker(channel: Channel, arguments: WorkerArguments) -> None:
     configuration = channel.call_method(ServerInterface.get_configuration)
     records = map(SharedRecord, (arguments.publication_descriptor, arguments.lease_descriptor))
+    store_ids = channel.call_method(ServerInterface.get_store_ids)
+    if store_ids not in (None, _read_store_ids(configuration.state_directory)):
+        # New, empty stores would confirm posts that a remount of the disk then hides.
+        raise StoreRemovedError(configuration.state_directory)
     try:
         worker = Worker(configuration, channel, *records)
     except CorruptStoreError as error:
@@ -85,6 +97,8 @@ def _run_worker(channel: Channel, arguments: WorkerArguments) -> None:
         if not discard_corrupt_store(configuration.state_directory, error):
             raise
         return  # the server starts another worker
+    store_ids = store_ids or _read_store_ids(configuration.state_directory)
+    channel.call_method(ServerInterface.set_store_ids, store_ids)
     failures: list[SplitcastError] = []
 
     def stop_worker(*_: object) -> None:
