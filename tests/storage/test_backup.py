@@ -1,3 +1,5 @@
+import errno
+import os
 import shutil
 import time
 import zipfile
@@ -7,6 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from splitcast.cluster.site_directory import start_certificate_rotation
 from splitcast.engine.checkpoint import Provenance
 from splitcast.errors import CorruptStoreError, InputError, StorageError
 from splitcast.region.api_access import NamedToken
@@ -189,3 +192,29 @@ def test_backup_refuses_an_existing_file_and_a_corrupt_store(site, backup_path, 
     with pytest.raises(CorruptStoreError, match="north/state/readings"):
         create_backup(site, tmp_path / "second.zip")
     assert not (tmp_path / "second.zip").exists()
+
+
+def test_restore_stops_at_a_read_error_and_keeps_the_store(site, backup_path, monkeypatch):
+    write_flow(site, [100], 7)
+    status, pread = (site / "state/readings/data.mdb").stat(), os.pread
+
+    def fail_read(descriptor, *arguments):
+        if os.path.samestat(os.fstat(descriptor), status):
+            raise OSError(errno.EIO, "injected")
+        return pread(descriptor, *arguments)
+
+    with monkeypatch.context() as patch, pytest.raises(StorageError, match="injected"):
+        patch.setattr(os, "pread", fail_read)
+        restore_backup(backup_path, site)
+    assert read_flows(site / "state") == {0: 5, 1: 5, 100: 7}
+
+
+def test_key_of_a_finished_rotation_is_neither_restored_nor_reused(site, tmp_path):
+    certificate = start_certificate_rotation(site)
+    assert start_certificate_rotation(site) == certificate
+    backup_path = create_backup(site, tmp_path)[0]
+    (site / "identity-next.pem").replace(site / "identity.pem")
+    assert restore_backup(backup_path, site).restored_files == []
+    assert "identity-next.pem" in restore_backup(backup_path, tmp_path / "new").restored_files
+    shutil.copy(site / "identity.pem", site / "identity-next.pem")
+    assert start_certificate_rotation(site) != certificate

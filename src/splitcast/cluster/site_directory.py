@@ -81,7 +81,7 @@ def start_certificate_rotation(directory: Path) -> str:
     """Add a second certificate to the card and return it. The site still uses the first."""
     next_path = directory / NEXT_IDENTITY_FILE
     current_certificate = read_certificate(directory / IDENTITY_FILE)
-    if not next_path.exists():
+    if not _is_rotation_pending(directory):
         replace_file(next_path, generate_peer_identity().encode_pem(), PRIVATE_MODE)
     next_certificate = read_certificate(next_path)
     update_card(directory, certificates=(current_certificate, next_certificate))
@@ -91,8 +91,10 @@ def start_certificate_rotation(directory: Path) -> str:
 def finish_certificate_rotation(directory: Path) -> str:
     """Switch to the second certificate, delete the old key and return the certificate."""
     next_path = directory / NEXT_IDENTITY_FILE
-    if not next_path.exists():
-        raise InputError(f"{next_path} does not exist; run the command without --finish first")
+    if not _is_rotation_pending(directory):
+        raise InputError(
+            f"{next_path} does not exist or is outdated; run the command without --finish first"
+        )
     certificate = read_certificate(next_path)
     configuration = load_site_configuration(directory)
     if certificate not in configuration.manifest.sites[configuration.site_id].certificates:
@@ -105,3 +107,11 @@ def finish_certificate_rotation(directory: Path) -> str:
     next_path.replace(directory / IDENTITY_FILE)
     sync_directory(directory)
     return certificate
+
+
+def _is_rotation_pending(directory: Path) -> bool:
+    """A copy of the next key from a finished rotation holds the current key, or a retired one."""
+    next_path = directory / NEXT_IDENTITY_FILE
+    certificates = set(read_card(directory / CARD_FILE).certificates)
+    certificates.discard(read_certificate(directory / IDENTITY_FILE))
+    return next_path.exists() and read_certificate(next_path) in certificates

@@ -16,12 +16,13 @@ from pathlib import Path
 
 import msgspec
 
-from splitcast.errors import CorruptStoreError, InputError, StorageError
+from splitcast.errors import CorruptStoreError, InputError
 from splitcast.region.files import PRIVATE_MODE, replace_file, sync_directory
 from splitcast.region.manifest_file import MANIFEST_FILE
 from splitcast.region.replica_settings import REPLICATION_IDENTITY_FILE
 from splitcast.region.site_configuration import (
     IDENTITY_FILE,
+    NEXT_IDENTITY_FILE,
     REPLICA_FILE,
     SETTINGS_FILE,
     STATE_DIRECTORY,
@@ -281,6 +282,8 @@ def _stage_restore(
     restored = _check_same_site(staging, site_directory)
     store_files = {f"{STATE_DIRECTORY}/{name}/data.mdb" for name in STORE_NAMES}
     names = [name for name in index.members if name not in store_files]
+    if (site_directory / IDENTITY_FILE).exists() and NEXT_IDENTITY_FILE in names:
+        names.remove(NEXT_IDENTITY_FILE)  # if it is absent, its rotation has ended
     result = RestoreResult(index, [name for name in names if not (site_directory / name).exists()])
     state_directory = site_directory / STATE_DIRECTORY
     if not (state_directory / "readings").exists():
@@ -288,7 +291,7 @@ def _stage_restore(
     detector_count = len(restored.manifest.sites[restored.site_id].detectors)
     try:
         existing = ReadingStore(state_directory, restored.manifest.parameters.interval_s)
-    except (StorageError, OSError) as error:
+    except CorruptStoreError as error:
         result.merge_problem = str(error)
         return result
     with closing(existing), closing(_open_readings(restored)) as backup:
