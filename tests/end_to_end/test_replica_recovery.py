@@ -78,7 +78,8 @@ def get_token_status(replica, token):
     return send_request(replica, "/v1/forecast", token=token).status
 
 
-def test_rolled_back_changes_return_with_their_last_holder(site, tmp_path):
+@pytest.mark.xfail(strict=True, reason="RP5: a rolled-back voter counts in a majority")
+def test_site_waits_for_the_last_holder_of_rolled_back_changes(site, tmp_path):
     holder, (rolled_back, lagging) = wait_for_roles(site.replicas)
     revoked = run_command("site", "add-token", holder.directory, "revoked").stdout.strip()
     site.kill_replicas(lagging)
@@ -91,17 +92,18 @@ def test_rolled_back_changes_return_with_their_last_holder(site, tmp_path):
     site.kill_replicas(holder, rolled_back)
     faults.restore_image(tmp_path / "image", Path(rolled_back.directory))
     site.start_replicas(rolled_back, lagging)
-    wait_for_roles([rolled_back, lagging])
-    assert post_reading(lagging, TIMESTAMP + 60, 42).status == 200
-    assert get_token_status(lagging, revoked) == 200
+    wait_until(lambda: "replica_no_majority" in str(get_json(rolled_back, "/v1/status")))
+    deadline = time.monotonic() + 5
+    while time.monotonic() < deadline:
+        assert post_reading(rolled_back, TIMESTAMP + 60, 42).status == 503
+        assert get_token_status(rolled_back, revoked) != 200
+        time.sleep(0.1)
     site.start_replicas(holder)
+    wait_for_roles(site.replicas)
     for replica in site.replicas:
-        wait_until(lambda each=replica: get_token_status(each, revoked) == 401)
-        wait_until(lambda each=replica: {"41", "42"} <= set(export_readings(each).split(",")))
-        assert get_token_status(replica, granted) == 401
-    wait_for_problem(holder, "replica_change_rejected", holder)
-    assert "granted" in (Path(holder.directory) / "site.toml.rejected").read_text()
-    wait_until(lambda: "are lost" not in str(get_json(holder, "/v1/status")["problems"]))
+        assert get_token_status(replica, revoked) == 401
+        wait_until(lambda each=replica: get_token_status(each, granted) == 200)
+        assert {"41", "42"} & set(export_readings(replica).split(",")) == {"41"}
 
 
 def test_site_recovers_after_all_of_its_disks_are_rolled_back(site, tmp_path):

@@ -20,12 +20,10 @@ from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.replication import applier
 from splitcast.replication.leader import Leader
-from splitcast.replication.messages import Group, Member
 from splitcast.site.channel import Channel
 from splitcast.site.publication import Publication, PublicationEncoder
 from splitcast.site.replica import replica as replica_module
 from splitcast.site.replica.commands import build_readings_command
-from splitcast.site.replica.reading_recovery import ReadingRecovery
 from splitcast.site.replica.replica import Replica
 from splitcast.site.replica.snapshots import SnapshotTransfer
 from splitcast.site.replica.stores import StoreAccess
@@ -109,21 +107,6 @@ def post_flow(flow, timestamp=START):
 def read_flow(replica, timestamp=START):
     (block,) = replica.readings.read_blocks(timestamp, end=timestamp + 60)
     return block.values["flow"][0, block.detector_ids.index("a0")]
-
-
-def test_merge_reports_lost_changes_of_members_and_repeats_none(trainer):
-    group, configuration = trainer.replica.get_group(), trainer.configuration
-    members = {"r1": group.members["r1"], "r4": Member(host="127.0.0.1", port=1)}
-    trainer.access.run_job(applier.PreserveReadings(1, [], Group(members, removed_names=("r3",))))
-    (directory,) = configuration.state_directory.glob("diverged/*")
-    wait_until(trainer.replica.has_current_stores)
-    recovery = ReadingRecovery(configuration, trainer.channel, trainer.access, trainer.readings)
-    recovery._merge_store(directory)
-    assert (configuration.directory / "changes.txt.rejected").read_text().splitlines() == [
-        "the addition of replica r4 at 127.0.0.1:1",
-        "the removal of replica r3",
-    ]
-    assert trainer.replica.get_group().members.keys() == group.members.keys()
 
 
 def test_step_is_saved_only_once_a_majority_has_written_it(trainer, monkeypatch):

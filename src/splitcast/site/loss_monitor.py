@@ -22,7 +22,6 @@ from splitcast.storage.checkpoints import CheckpointStore, ReadingsMark
 from splitcast.storage.readings import ReadingStore
 
 LOSS_FILE = "lost-readings.json"
-MERGE_FILE = "merged-until.json"  # a merge may precede the finding of the loss that it repairs
 MAX_FEED_DELAY_S = 900
 
 logger = logging.getLogger(__name__)
@@ -62,10 +61,7 @@ class LossMonitor:
             if start < span.end or not self._complete_until:
                 self._add_loss(start, span.end)
         version = self._readings.get_version()
-        if self.loss and self.loss.end <= _read_merge_time(self._path.parent) + 1:
-            self._path.unlink(missing_ok=True)
-            self.loss = None
-        elif self.loss != self._saved_loss:
+        if self.loss != self._saved_loss:
             replace_file(self._path, msgspec.json.encode(self.loss))
         elif self.loss:
             if version != self._checked_version and self._is_repaired(self.loss):
@@ -98,19 +94,6 @@ def read_loss(state_directory: Path) -> Loss | None:
         return msgspec.json.decode((state_directory / LOSS_FILE).read_bytes(), type=Loss)
     except (FileNotFoundError, msgspec.DecodeError):
         return None
-
-
-def record_merge(state_directory: Path, step_time: int) -> None:
-    """A replica has returned with every reading that was acknowledged up to its last step."""
-    step_time = max(step_time, _read_merge_time(state_directory))
-    replace_file(state_directory / MERGE_FILE, msgspec.json.encode(step_time))
-
-
-def _read_merge_time(state_directory: Path) -> int:
-    try:
-        return msgspec.json.decode((state_directory / MERGE_FILE).read_bytes(), type=int)
-    except (FileNotFoundError, msgspec.DecodeError):
-        return 0
 
 
 def list_loss_problems(loss: Loss | None) -> Iterator[Problem]:

@@ -135,7 +135,6 @@ class Worker:
 
     def _start_replica(self) -> None:
         # A site without replicas does not pay for these modules.
-        from splitcast.site.replica.reading_recovery import ReadingRecovery
         from splitcast.site.replica.stores import StoreAccess
         from splitcast.site.replica.training import Training
 
@@ -155,5 +154,4 @@ class Worker:
             channel.call_method(ServerInterface.start_replica, access.build_mark())
             self._backend.training = training
         self._backend.switch_interval.add_jobs(1)  # any replicated command may be long
-        recovery = ReadingRecovery(self._backend.configuration, channel, access, readings)
-        start_thread(lambda _: os._exit(1), "recovery", recovery.run_recovery)
+        start_thread(lambda _: os._exit(1), "migration", training.commit_queued_commands)

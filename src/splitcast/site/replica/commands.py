@@ -31,7 +31,7 @@ class Barrier(_Command, frozen=True):
 
 
 class ConfirmMerge(_Command, frozen=True):
-    """A diverged log is merged, so no reading that was acknowledged up to its last step is lost."""
+    """Only in the entries of log format 2. It has no effect."""
 
     command_id: str
     step_time: int  # Unix seconds

@@ -23,12 +23,12 @@ from splitcast.region.site_configuration import SiteConfiguration, SiteSettings
 from splitcast.replication import leases
 from splitcast.replication.core import Ready, ReplicaCore, TrainerLease
 from splitcast.replication.log import Log, StoreMark
-from splitcast.replication.messages import Group, Standing, Step
+from splitcast.replication.messages import Standing, Step
 from splitcast.replication.status import ReplicationStatus
 from splitcast.site.channel import Channel
 from splitcast.site.publication import ForecastDecoder, Publication, decode_publication
 from splitcast.site.replica import problems
-from splitcast.site.replica.commands import Barrier, ChangeReadings, ConfirmMerge
+from splitcast.site.replica.commands import Barrier, ChangeReadings
 from splitcast.site.replica.configuration_service import ConfigurationService
 from splitcast.site.replica.control_server import answer_request
 from splitcast.site.replica.documents import join_settings
@@ -168,9 +168,6 @@ class Replica:
     def wait_for_access(self) -> asyncio.Future[None] | None:
         return self._service.access_gap.wait_for_lease()
 
-    def get_group(self) -> Group:
-        return self._service.node.log.committed_group
-
     def has_current_stores(self) -> bool:
         """A replica that only lags for a moment counts as current."""
         node, applier = self._service.node, self._service.core.applier
@@ -245,7 +242,7 @@ class Replica:
     def report_corruption(self) -> None:
         self._service.core.applier.is_corrupt = True
 
-    async def commit_command(self, command: ChangeReadings | Barrier | ConfirmMerge) -> bytes:
+    async def commit_command(self, command: ChangeReadings | Barrier) -> bytes:
         outcome = await self._service.submit_request(command.command_id, msgpack.encode(command))
         return outcome.result
 

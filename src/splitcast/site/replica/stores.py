@@ -27,12 +27,10 @@ from splitcast.replication.applier import (
 )
 from splitcast.replication.log import StoreMark
 from splitcast.replication.messages import Entry, Group, Step
-from splitcast.site.loss_monitor import record_merge
 from splitcast.site.replica.commands import (
     COMMAND_DECODER,
     Barrier,
     ChangeReadings,
-    ConfirmMerge,
     RecordAudit,
     decode_checkpoint,
 )
@@ -69,7 +67,6 @@ class StoreAccess:
         on_changed: Callable[[], object] = lambda: None,
         on_replaced: Callable[[], object] = lambda: None,
     ) -> None:
-        self.readings_preserved = threading.Event()
         self._checkpoints = checkpoints
         self._readings = readings
         self._state_directory = checkpoints.directory.parent
@@ -131,10 +128,6 @@ class StoreAccess:
                     self._on_changed()
                 case Barrier(command_id):
                     results[command_id] = b""
-                case ConfirmMerge(command_id, step_time):
-                    record_merge(self._state_directory, step_time)
-                    self._on_changed()
-                    results[command_id] = b""
         self._applied_index = first_index + len(entries) - 1
         return results
 
@@ -182,8 +175,7 @@ class StoreAccess:
                 sync_directory(path)
         finally:
             shutil.rmtree(directory, ignore_errors=True)
-        logger.warning("this replica's log has diverged; its readings are kept for a merge")
-        self.readings_preserved.set()
+        logger.error("this replica's log has diverged", extra={"path": str(parent / name)})
 
     def _install_snapshot(self, directory: Path) -> StoreMark:
         content = verify_checksum((directory / HEADER_FILE).read_bytes(), directory)

@@ -3,11 +3,13 @@
 import logging
 import time
 from collections.abc import Callable
+from contextlib import suppress
 
 from msgspec import msgpack
 
 from splitcast.engine.checkpoint import PendingStep, Provenance, SavedState
 from splitcast.engine.forecast import Forecast
+from splitcast.errors import SplitcastError
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.replication.messages import Step
 from splitcast.site.channel import Channel
@@ -24,6 +26,7 @@ from splitcast.site.replica.commands import (
     decode_result,
     encode_checkpoint,
 )
+from splitcast.site.replica.migration import take_queued_commands
 from splitcast.site.replica.replica import TRAINER_LEASE, Replica, RoleListener
 from splitcast.site.runtime import SiteRuntime, TrainingEndedError
 from splitcast.site.shared_record import SharedRecord
@@ -32,12 +35,13 @@ from splitcast.storage.operations import Operation, OperationResult
 from splitcast.transport.system_clock import read_monotonic
 
 FOLLOWER_POLL_PERIOD_S = 1.0
+RETRY_DELAY_S = 0.2
 
 logger = logging.getLogger(__name__)
 
 
 class Training(RoleListener):
-    """It is the runtime's store of steps. Other threads may call only the first three methods."""
+    """It is the runtime's store of steps. Other threads may call only the first four methods."""
 
     def __init__(
         self,
@@ -62,6 +66,15 @@ class Training(RoleListener):
     def apply_operation(self, operation: Operation) -> OperationResult:
         command = build_readings_command(operation)
         return decode_result(self._channel.call_method(Replica.commit_command, command))
+
+    def commit_queued_commands(self) -> None:
+        """Commit the changes that release 0.4.0 queued at a stopped replica."""
+        while True:
+            with suppress(SplitcastError, OSError):
+                for command in take_queued_commands(self._checkpoints.directory.parent):
+                    self._channel.call_method(Replica.commit_command, command)
+                return
+            time.sleep(RETRY_DELAY_S)
 
     def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
         self._channel.call_method(Replica.update_file, name, transform)
