@@ -22,6 +22,7 @@ from splitcast.region.site_configuration import (
 )
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.readings import ReadingStore
+from tests.compatibility.support import extract_fixture
 from tests.support.cluster import get_json, reserve_ports, run_command, start_command, wait_until
 
 
