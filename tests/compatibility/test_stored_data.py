@@ -2,10 +2,8 @@
 
 import json
 import shutil
-import tarfile
 import tomllib
 from contextlib import closing
-from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
@@ -24,14 +22,13 @@ from splitcast.region.site_configuration import (
 )
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.readings import ReadingStore
+from tests.compatibility.support import extract_fixture
 from tests.support.cluster import get_json, reserve_ports, run_command, start_command, wait_until
 
 
 @pytest.fixture
 def site(tmp_path):
-    with tarfile.open(Path(__file__).with_name("0.3.0.tar.xz")) as archive:
-        archive.extraction_filter = lambda member, _: member
-        archive.extractall(tmp_path)
+    extract_fixture("0.3.0", tmp_path)
     return tmp_path / "site"
 
 
