@@ -1,5 +1,9 @@
 import signal
 
+import pytest
+
+from tests.support.cluster import release_ports
+
 # `nohup` and a shell's `&` ignore these signals, and the commands under test would inherit that.
 for number, handler in [
     (signal.SIGHUP, signal.SIG_DFL),
@@ -7,3 +11,9 @@ for number, handler in [
 ]:
     if signal.getsignal(number) == signal.SIG_IGN:
         signal.signal(number, handler)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def port_reservations():
+    yield
+    release_ports()

@@ -48,7 +48,7 @@ def add_defect(source: ReadingSource, detector_ids: tuple[str, ...], name: str) 
 def main(region_directory: Path) -> None:
     manifest = read_manifest(region_directory / MANIFEST_FILE)
     excerpts, interval_s = extract_site_manifests(manifest), manifest.parameters.interval_s
-    feeder, threads = Feeder(FeedClock(), interval_s, threading.Event()), []
+    feeder, threads = Feeder(FeedClock(), manifest.parameters, threading.Event()), []
     for index, site in enumerate(read_inventory(region_directory)):
         traffic = SiteTraffic(excerpts[site.site_id], site.site_id)
         source = create_synthetic_source(traffic, interval_s)

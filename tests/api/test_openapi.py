@@ -76,3 +76,10 @@ def test_every_field_and_parameter_has_a_description(document):
     }
     assert len(fields) > 50
     assert [name for name, schema in fields.items() if not schema.get("description")] == []
+
+
+def test_operation_ids_are_unique_and_the_key_header_is_described(document):
+    ids = [item["operationId"] for path in document["paths"].values() for item in path.values()]
+    assert len(set(ids)) == len(ids) and all(map(str.isidentifier, ids))
+    parameters = document["paths"]["/v1/readings"]["post"]["parameters"]
+    assert [item["name"] for item in parameters if item["in"] == "header"] == ["Idempotency-Key"]

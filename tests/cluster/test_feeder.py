@@ -6,6 +6,7 @@ from contextlib import ExitStack, closing
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from splitcast.api.limits import ApiLimits
 from splitcast.cluster.feeder import FeedClock, Feeder, create_file_source, create_synthetic_source
@@ -49,7 +50,7 @@ def start_site(tmp_path_factory):
 
 @pytest.fixture
 def feeder():
-    feeder = Feeder(FeedClock(), 60, threading.Event(), END, io.BytesIO())
+    feeder = Feeder(FeedClock(), create_parameters(seed=0), threading.Event(), END, io.BytesIO())
     yield feeder
     feeder.stop_requested.set()
 
@@ -137,3 +138,10 @@ def test_clock_runs_at_its_speed_and_never_passes_wall_time(monkeypatch):
     monkeypatch.setattr(time, "time", lambda: 10_000)
     assert FeedClock(data_start=100, wall_start=9_990, speed=60).get_data_time() == 700
     assert FeedClock(data_start=100, wall_start=9_000, speed=60).get_data_time() == 10_000
+
+
+def test_refused_feed_ends_and_names_its_site(start_site, feeder):
+    _, site = start_site()
+    site = replace(site, write_token="revoked")
+    wait_until_finished(feeder.start_site(site, create_source(), START))
+    assert feeder.refusing_site_ids == ["s1"]

@@ -65,3 +65,35 @@ def test_file_with_another_interval_is_refused(cluster, tmp_path):
     path = write_readings(tmp_path / "readings.csv", timestamps)
     result = run_command("feed", cluster.directory, "--readings", path, "--speed", 600, check=False)
     assert result.returncode == 1 and "interval of 300 s; the region's is 60 s" in result.stderr
+
+
+def replay_rows(directory, rows, *options):
+    """Replay (minute, detector_id, flow, occupancy) to a new site. Return the result and export."""
+    detectors = "".join(f"{key},s\n" for key in sorted({row[1] for row in rows}))
+    (directory / "detectors.csv").write_text(f"detector_id,site_id\n{detectors}")
+    (directory / "links.csv").write_text("from_detector,to_detector\n")
+    path = directory / "readings.csv"
+    lines = [f"{1_704_699_000 + 60 * row[0]},{','.join(map(str, row[1:]))}\n" for row in rows]
+    path.write_text("timestamp,detector_id,flow,occupancy\n" + "".join(lines))
+    create_region(directory, "--topology", directory, "--replay")
+    with run_cluster(directory) as cluster:
+        site = cluster.sites["s"]
+        wait_until(lambda: cluster.get_forecast("s"))
+        arguments = "feed", directory, "--readings", path, "--speed", 1e9, *options
+        with start_command(*arguments) as process:
+            exit_code = process.wait(120)
+        export = run_command("site", "export", site.directory).stdout
+    return exit_code, list(csv.DictReader(export.splitlines()))
+
+
+def test_replay_keeps_the_stated_occupancies_of_a_jam(tmp_path):
+    rows = [(minute, "a", 3, 0.7) for minute in range(10)]
+    exit_code, stored = replay_rows(tmp_path, rows, "--occupancy-unit", "fraction")
+    assert (exit_code, [row["occupancy"] for row in stored]) == (0, ["0.7"] * 10)
+
+
+def test_replay_splits_a_backlog_that_exceeds_the_body_limit(tmp_path):
+    detector_ids = [f"{index:x>100}" for index in range(2000)]
+    rows = [(minute, key, 30, 0.1) for minute in range(30) for key in detector_ids]
+    exit_code, stored = replay_rows(tmp_path, rows)
+    assert (exit_code, len(stored)) == (0, len(rows))

@@ -7,6 +7,7 @@ with run_cluster(create_region(tmp_path / "region", site_count=3)) as cluster:
 
 import http.client
 import json
+import os
 import random
 import signal
 import socket
@@ -49,7 +50,7 @@ def wait_until(predicate, timeout_s=60.0, description=None):
 def reserve_ports(port_count):
     """Return the first of `port_count` consecutive free ports.
 
-    The port before them stays bound until this process exits, which excludes other test processes.
+    The port before them stays bound until `release_ports`, which excludes other test processes.
     """
     assert port_count < PORT_BLOCK_SIZE
     for first_port in random.SystemRandom().sample(PORT_BLOCKS, len(PORT_BLOCKS)):
@@ -64,6 +65,11 @@ def reserve_ports(port_count):
             _port_reservations.append(listeners[0].detach())
             return first_port + 1
     raise AssertionError(f"no block of {port_count} free ports in {PORT_BLOCKS}")
+
+
+def release_ports():
+    while _port_reservations:
+        os.close(_port_reservations.pop())
 
 
 def run_command(*arguments, check=True, **options):

@@ -24,6 +24,7 @@ from splitcast.errors import InputError
 from splitcast.history.history import History
 from splitcast.history.time_grid import HOUR_S
 from splitcast.ingest.timestamps import parse_timestamp
+from splitcast.region.detector_ids import split_detector_ids
 from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN
 
 MAX_ORIGIN_COUNT = 1600
@@ -196,7 +197,7 @@ def _parse_detector_ids(call: Call, store: ArchiveStore, text: str) -> set[str] 
     if not text:
         return None
     known_ids = {*call.backend.get_history().detector_ids, *store.read_detector_ids()}
-    detector_ids = {text} if text in known_ids else set(text.split(","))
+    detector_ids = set(split_detector_ids(text, known_ids))
     if unknown_ids := detector_ids - known_ids:
         raise InputError(f"unknown detector {min(unknown_ids)!r:.100} in detectors")
     return detector_ids

@@ -99,6 +99,7 @@ class Endpoint:
     thread: Thread = "loop"
     summary: str
     query: type[msgspec.Struct] | None = None
+    headers: Mapping[str, str] = field(default_factory=dict)  # optional ones, with descriptions
     body: Any = None  # None rejects a request that has a body
     other_body_types: tuple[str, ...] = ()  # media types besides JSON
     response: Any = None

@@ -118,7 +118,8 @@ def _collect_replica_metrics(status: ReplicationStatus) -> Iterator[Metric]:
 
 def _collect_http_metrics(counters: ApiCounters) -> Iterator[Metric]:
     # The event loop updates the counters concurrently; dict() copies atomically.
-    counts = dict(counters.responses_by_status)
+    # An alert sees the first 507 only as an increase from 0.
+    counts = {507: 0} | dict(counters.responses_by_status)
     counts[200] = counts.get(200, 0) + counters.cached_request_count
     responses = {(str(code),): count for code, count in counts.items()}
     yield _build_metric("http_responses_total", "HTTP responses", ["code"], responses)

@@ -36,6 +36,9 @@ def build_openapi_document(endpoints: Sequence[Endpoint]) -> JsonObject:
         if endpoint.query:
             query_schema = components[schemas[endpoint.query]["$ref"].rpartition("/")[2]]
             operation["parameters"] = _describe_parameters(query_schema)
+        for name, description in endpoint.headers.items():
+            header = {"name": name, "in": "header", "description": description}
+            operation.setdefault("parameters", []).append(header | {"schema": {"type": "string"}})
         paths.setdefault(endpoint.path, {})[endpoint.method.lower()] = operation
     security_schemes = {
         f"{name}_token": {"type": "http", "scheme": "bearer", "description": description}

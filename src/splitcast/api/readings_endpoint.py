@@ -150,6 +150,7 @@ ENDPOINTS = [
         thread="ingest",
         summary="Store readings. The accepted ones are durable, unless dry_run is set",
         query=ReadingsQuery,
+        headers={"Idempotency-Key": "A repetition with the same key overwrites no later value"},
         body=Readings,
         other_body_types=("text/csv", "application/xml", "multipart/form-data"),
         response=IngestReply,

@@ -1,5 +1,6 @@
 """Serialization of HTTP/1.1 responses."""
 
+import errno
 import json
 import logging
 from functools import lru_cache
@@ -19,6 +20,7 @@ from splitcast.errors import (
 )
 
 JSON_CONTENT_TYPE = b"application/json"
+DISK_ERROR_NUMBERS = (errno.ENOSPC, errno.EDQUOT, errno.EIO, errno.EROFS)
 RETRY_HEADER = b"Retry-After: 1\r\n"
 
 logger = logging.getLogger(__name__)
@@ -64,6 +66,9 @@ def encode_error_response(error: BaseException) -> bytes:
     message, headers = str(error), b""
     if isinstance(error, HttpError):
         status, headers = error.status, error.headers
+    elif disk_error := _find_disk_error(error):
+        status, headers = HTTPStatus.INSUFFICIENT_STORAGE, RETRY_HEADER
+        message = f"the disk failed: {disk_error.strerror}" if error is disk_error else message
     elif isinstance(error, InputError):
         status = HTTPStatus.BAD_REQUEST
     elif isinstance(error, ReplicaUnavailableError | WorkerUnavailableError):
@@ -75,6 +80,12 @@ def encode_error_response(error: BaseException) -> bytes:
         status, message = HTTPStatus.INTERNAL_SERVER_ERROR, "internal error; see the site's log"
     # Unlike orjson, json escapes the lone surrogates that a quoted input may contain.
     return encode_response(json.dumps({"error": message}).encode(), status, headers=headers)
+
+
+def _find_disk_error(error: BaseException) -> OSError | None:
+    """A file that cannot be read or written is no fault of the request, whoever reports it."""
+    cause = error.__cause__ if isinstance(error, InputError) else error
+    return cause if isinstance(cause, OSError) and cause.errno in DISK_ERROR_NUMBERS else None
 
 
 def get_status_code(response: bytes) -> int:

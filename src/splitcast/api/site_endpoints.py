@@ -26,11 +26,17 @@ def build_site_endpoints(backend: ServingBackend, counters: ApiCounters) -> list
         loop = asyncio.get_running_loop()
         return loop.run_in_executor(None, encode_metrics, backend.get_status())
 
+    def get_status(call: ServerCall) -> SiteStatus:
+        return backend.get_status()
+
+    def get_liveness(call: ServerCall) -> Probe:
+        return Probe("ok")
+
     return [
         Endpoint(
             path="/v1/status",
             permission="read",
-            handler=lambda call: backend.get_status(),
+            handler=get_status,
             summary="Training and neighbor state",
             response=SiteStatus,
         ),
@@ -45,7 +51,7 @@ def build_site_endpoints(backend: ServingBackend, counters: ApiCounters) -> list
         Endpoint(
             path="/healthz",
             permission=None,
-            handler=lambda call: Probe("ok"),
+            handler=get_liveness,
             summary="The process is responsive",
             response=Probe,
         ),

@@ -17,6 +17,7 @@ from splitcast.region.annotations import (
     read_annotations,
     remove_annotation,
 )
+from splitcast.region.detector_ids import split_detector_ids
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.region.site_files import transform_file
 from splitcast.site.history_loader import create_history_loader
@@ -75,12 +76,13 @@ def delete_annotation(directory: Path, annotation_id: str) -> None:
 
 
 def _add_annotation(directory: Path, detectors: str | None, **fields: Any) -> None:
-    fields["detectors"] = detectors.split(",") if detectors else ()
+    configuration = load_site_configuration(directory)
+    own_ids = configuration.manifest.sites[configuration.site_id].detectors
+    fields["detectors"] = split_detector_ids(detectors, own_ids) if detectors else ()
     try:
         request = msgspec.convert(fields, AnnotationRequest)
     except msgspec.ValidationError as error:
         raise InputError(str(error)) from error
-    configuration = load_site_configuration(directory)
     interval_s = configuration.manifest.parameters.interval_s
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
         loader = create_history_loader(configuration, store)

@@ -13,6 +13,7 @@ from splitcast.cli.options import directory_argument
 from splitcast.cli.progress import create_progress
 from splitcast.errors import InputError
 from splitcast.ingest.timestamps import format_timestamp
+from splitcast.region.detector_ids import split_detector_ids
 from splitcast.region.local_time import parse_local_time
 from splitcast.region.readings import ReadingBlock
 from splitcast.region.site_configuration import SiteConfiguration, load_site_configuration
@@ -155,13 +156,11 @@ def delete_readings(
         raise click.UsageError("select the readings with --start, --end or --detectors")
     configuration = load_site_configuration(directory)
     first, last = parse_time_range(start, end, configuration)
-    detector_ids = None if detectors is None else tuple(detectors.split(","))
+    detector_ids = parse_detectors(detectors, configuration)
     with open_editor(configuration) as editor:
         counts = editor.run_operations(
             editor.planner.plan_deletion(first, last, detector_ids), True
         )
-        for name in sorted(set(detector_ids or ()) - set(editor.detector_ids)):
-            click.echo(f"Note: the manifest does not list detector {name!r:.100}.", err=True)
         if dry_run or not counts.deleted:
             click.echo(f"{'Dry run' if dry_run else 'Done'}: {describe_counts(counts)}.")
             return
@@ -186,6 +185,17 @@ def _revert_changes(
                 click.echo(
                     "It was in that state already, or other changes wrote the same readings."
                 )
+
+
+def parse_detectors(text: str | None, configuration: SiteConfiguration) -> tuple[str, ...] | None:
+    """Return the ids of --detectors. A retired detector may have readings, so any id is valid."""
+    if text is None:
+        return None
+    own_ids = configuration.manifest.sites[configuration.site_id].detectors
+    detector_ids = split_detector_ids(text, own_ids)
+    for name in sorted(set(detector_ids) - set(own_ids)):
+        click.echo(f"Note: the manifest does not list detector {name!r:.100}.", err=True)
+    return detector_ids
 
 
 def parse_time_range(

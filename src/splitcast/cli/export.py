@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from splitcast.cli.changes import parse_time_range
+from splitcast.cli.changes import parse_detectors, parse_time_range
 from splitcast.cli.options import directory_argument
 from splitcast.errors import InputError
 from splitcast.ingest.csv_export import write_csv
@@ -44,12 +44,8 @@ def export_readings(
         raise InputError(
             f"--quantities has {unknown_names[0]!r:.100}; expected some of {QUANTITIES}"
         )
-    own_ids = configuration.manifest.sites[configuration.site_id].detectors
     with closing(ReadingStore(configuration.state_directory, parameters.interval_s)) as store:
         blocks = store.read_blocks(first, end=last)
-        if detectors is not None:
-            selected_ids = {detectors} if detectors in own_ids else set(split_list(detectors))
-            for name in sorted(selected_ids - set(own_ids)):  # a retired one may have readings
-                click.echo(f"Note: the manifest does not list detector {name!r:.100}.", err=True)
+        if selected_ids := set(parse_detectors(detectors, configuration) or ()):
             blocks = (select_detectors(block, selected_ids) for block in blocks)
         write_csv(blocks, sys.stdout.buffer, [name for name in QUANTITIES if name in names])

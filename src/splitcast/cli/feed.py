@@ -81,7 +81,9 @@ def feed_readings(
             key: create_synthetic_source(SiteTraffic(excerpt, key), interval_s)
             for key, excerpt in extract_site_manifests(manifest).items()
         }
-    feeder = Feeder(clock, interval_s, threading.Event(), end_time, acknowledgments)
+    feeder = Feeder(clock, parameters, threading.Event(), end_time, acknowledgments)
     threads = [feeder.start_site(site, sources[site.site_id], first_timestamp) for site in sites]
     for thread in threads:
         thread.join()
+    if site_ids := sorted(feeder.refusing_site_ids):
+        raise InputError(f"these sites refused the feed: {', '.join(site_ids)}")

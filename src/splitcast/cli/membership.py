@@ -9,6 +9,7 @@ import click
 from splitcast.cli.options import EXISTING_FILE
 from splitcast.errors import InputError
 from splitcast.region import membership
+from splitcast.region.files import lock_file
 from splitcast.region.link_suggestions import suggest_links
 from splitcast.region.manifest import Manifest, compute_manifest_digest
 from splitcast.region.manifest_file import read_manifest, write_manifest
@@ -16,7 +17,16 @@ from splitcast.region.table import escape_formula
 from splitcast.region.topology import extract_site_manifests
 from splitcast.region.topology_files import read_links
 
-manifest_argument = click.argument("manifest_path", metavar="MANIFEST", type=EXISTING_FILE)
+
+def _lock_manifest(context: click.Context, _: click.Parameter, path: Path) -> Path:
+    """Commands on one manifest run in turn, since each replaces what it has read."""
+    context.with_resource(lock_file(path))
+    return path
+
+
+manifest_argument = click.argument(
+    "manifest_path", metavar="MANIFEST", type=EXISTING_FILE, callback=_lock_manifest
+)
 
 
 @click.command()

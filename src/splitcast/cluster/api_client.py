@@ -11,6 +11,11 @@ import orjson
 from splitcast.cluster.inventory import ClusterSite
 
 REQUEST_TIMEOUT_S = 10.0
+REFUSAL_STATUSES = (400, 401, 403, 413)
+
+
+class RequestRefusedError(OSError):
+    """The site would refuse a repetition too."""
 
 
 def request_json(
@@ -49,5 +54,6 @@ def send_request(
     except http.client.HTTPException as error:
         raise OSError(repr(error)) from error
     if response.status != 200:
-        raise OSError(f"HTTP {response.status}: {content[:300].decode(errors='replace')}")
+        error_type = RequestRefusedError if response.status in REFUSAL_STATUSES else OSError
+        raise error_type(f"HTTP {response.status}: {content[:300].decode(errors='replace')}")
     return content

@@ -137,7 +137,7 @@ def run_demo_region(site_count: int, seed: int, map_port: int | None) -> Iterato
                 site.start()
             _wait_until_serving(sites)
             clock = FeedClock(feed_start, time.time(), FEED_SPEED)
-            feeder = Feeder(clock, parameters.interval_s, stop_requested)
+            feeder = Feeder(clock, parameters, stop_requested)
             for site in sites:
                 source = create_synthetic_source(traffic[site.entry.site_id], parameters.interval_s)
                 if site.entry.site_id == scenario.site_id:

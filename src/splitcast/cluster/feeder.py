@@ -5,20 +5,22 @@ import logging
 import threading
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import IO, Any
 
 import numpy as np
 import orjson
 from numpy.typing import NDArray
 
-from splitcast.cluster.api_client import request_json
+from splitcast.cluster.api_client import RequestRefusedError, request_json
 from splitcast.cluster.inventory import ClusterSite
+from splitcast.region.manifest import UNSPECIFIED_UNIT, RegionParameters
 from splitcast.region.readings import ReadingBlock
 from splitcast.simulation.traffic import MAX_LATE_S, SiteTraffic
 
 RETRY_DELAY_S = 1.0
 MAX_INTERVALS_PER_REQUEST = 30
+MAX_READINGS_PER_REQUEST = 5000  # under 1 MiB with usual ids
 
 Reading = dict[str, Any]
 # Returns the readings that a feed delivers in the data time range (start, end].
@@ -65,10 +67,15 @@ def create_file_source(block: ReadingBlock, detector_ids: tuple[str, ...]) -> Re
 @dataclass(frozen=True)
 class Feeder:
     clock: FeedClock
-    interval_s: int
+    parameters: RegionParameters
     stop_requested: threading.Event
     end: float = float("inf")
     acknowledgment_log: IO[bytes] | None = None
+    refusing_site_ids: list[str] = field(default_factory=list)  # their feeds have ended
+
+    @property
+    def interval_s(self) -> int:
+        return self.parameters.interval_s
 
     def start_site(
         self, site: ClusterSite, source: ReadingSource, start: int | None
@@ -90,8 +97,15 @@ class Feeder:
                     sent_until = min(_fetch_latest_timestamp(site) or due, due)
                 if due > sent_until:
                     end = min(due, sent_until + MAX_INTERVALS_PER_REQUEST * self.interval_s)
-                    self._post_readings(site, source(sent_until, end))
+                    readings = source(sent_until, end)
+                    for index in range(0, len(readings), MAX_READINGS_PER_REQUEST):
+                        batch = readings[index : index + MAX_READINGS_PER_REQUEST]
+                        self._post_readings(site, batch)
                     sent_until = end
+            except RequestRefusedError as error:
+                logger.error("site %s: %s", site.site_id, error)
+                self.refusing_site_ids.append(site.site_id)
+                return
             except OSError as error:
                 if not is_failing:
                     logger.warning("site %s: %s; retrying", site.site_id, error)
@@ -104,9 +118,13 @@ class Feeder:
                     self.stop_requested.wait(max(remaining_s / self.clock.speed, 0))
 
     def _post_readings(self, site: ClusterSite, readings: list[Reading]) -> None:
+        # The values are already converted, so the site must infer nothing from them.
+        path = f"/v1/readings?source_interval={self.interval_s}"
+        unit = self.parameters.unit if self.parameters.target == "occupancy" else "fraction"
+        path += "" if unit == UNSPECIFIED_UNIT else f"&occupancy_unit={unit}"
         # A reply names only some rejected rows, so repeat until every one of them is known.
         while readings:
-            reply = request_json(site, "/v1/readings", {"readings": readings})
+            reply = request_json(site, path, {"readings": readings})
             rejections = {rejection["row"]: rejection["message"] for rejection in reply["rejected"]}
             readings = [reading for row, reading in enumerate(readings) if row not in rejections]
             if rejections:

@@ -4,10 +4,12 @@ import io
 import tempfile
 import weakref
 from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import NamedTuple
 
 import numpy as np
 
+from splitcast.errors import StorageError
 from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingBlock
 
@@ -21,13 +23,24 @@ class Spool:
 
     def append_bytes(self, content: bytes | memoryview) -> int:
         """Return the offset of `content`."""
-        offset = self._file.seek(0, io.SEEK_END)
-        self._file.write(content)
+        with _translate_errors():
+            offset = self._file.seek(0, io.SEEK_END)
+            self._file.write(content)
+            self._file.flush()
         return offset
 
     def read_into(self, offset: int, buffer: memoryview) -> None:
-        self._file.seek(offset)
-        self._file.readinto(buffer)
+        with _translate_errors():
+            self._file.seek(offset)
+            self._file.readinto(buffer)
+
+
+@contextmanager
+def _translate_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise StorageError(f"cannot buffer the readings in TMPDIR: {error.strerror}") from error
 
 
 class SpooledBlock(NamedTuple):

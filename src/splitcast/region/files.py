@@ -1,14 +1,17 @@
 """Atomic file replacement and typed TOML files."""
 
+import fcntl
 import os
 import tempfile
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 import rtoml
 
-from splitcast.errors import InputError
+from splitcast.errors import InputError, StorageError
 from splitcast.region.table import decode_text
 
 PUBLIC_MODE = 0o644
@@ -32,6 +35,23 @@ def replace_file(path: Path, content: bytes, mode: int = PUBLIC_MODE) -> None:
     finally:
         Path(temporary_name).unlink(missing_ok=True)
     sync_directory(path.parent)
+
+
+@contextmanager
+def lock_file(path: Path) -> Iterator[None]:
+    """Wait for an exclusive lock. Replacing the file ends the exclusion."""
+    while True:
+        with ExitStack() as stack:
+            try:
+                lock = stack.enter_context(path.open("rb"))
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                is_current = os.path.samestat(os.fstat(lock.fileno()), path.stat())
+            except OSError as error:
+                error_type = InputError if isinstance(error, FileNotFoundError) else StorageError
+                raise error_type(f"cannot read {path}: {error.strerror}") from error
+            if is_current:
+                yield
+                return
 
 
 def sync_directory(directory: Path) -> None:

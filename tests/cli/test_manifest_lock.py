@@ -1,0 +1,17 @@
+from contextlib import ExitStack
+
+from splitcast.region.manifest_file import read_manifest
+from tests.support.cluster import create_region, start_command
+
+
+def test_concurrent_commands_lose_no_change(tmp_path):
+    path = create_region(tmp_path, "--no-history", site_count=14) / "region.toml"
+    previous = read_manifest(path)
+    kept_id, *removed_ids = previous.sites
+    with ExitStack() as stack:
+        commands = [start_command("region", "remove", path, key) for key in removed_ids]
+        processes = list(map(stack.enter_context, commands))
+        assert [process.wait(120) for process in processes] == [0] * len(removed_ids)
+    manifest = read_manifest(path)
+    assert list(manifest.sites) == [kept_id]
+    assert manifest.revision == previous.revision + len(removed_ids)
