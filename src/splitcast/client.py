@@ -246,6 +246,9 @@ class Client:
         finally:
             for attempt in attempts:
                 attempt.cancel()
+        for failure in errors.values():  # the other replicas are down
+            if isinstance(failure, ApiError) and _is_credential_error(failure):
+                raise failure
         causes = (f"{pool.url}: {errors.get(pool.url, 'timed out')}" for pool in self._pools)
         raise UnavailableError(f"no answer within {self._timeout_s} s; {'; '.join(causes)}")
 

@@ -18,17 +18,18 @@ def test_reload_rotates_the_certificate_and_keeps_connections(start_api):
     api = start_api(https=True)
     client = api.connect()
     api.backend.write_certificate()
-    api.reload_server()
+    api.server.load_certificate()
     assert api.connect().socket.getpeercert(True) != client.socket.getpeercert(True)
     assert client.send_request(encode_request()).status == 200
 
 
-def test_reload_never_disables_https(start_api, caplog):
+def test_reload_never_disables_https(start_api):
     api = start_api(https=True)
     api.backend.configuration.api_tls_files[1].write_text("invalid key")
-    api.reload_server()
-    assert "cannot load the HTTPS certificate" in caplog.records[0].cause
+    with pytest.raises(InputError, match="cannot load the HTTPS certificate"):
+        api.server.load_certificate()
     api.backend.update_settings(https="never")
+    api.server.load_certificate()
     api.reload_server()
     assert api.send_request(encode_request()).status == 200
 

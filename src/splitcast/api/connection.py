@@ -16,7 +16,7 @@ from splitcast.api.forecast_stream import STREAM_HEAD, EventStream
 from splitcast.api.head_cache import Head
 from splitcast.api.iteration_limit import MIN_CONNECTION_COUNT
 from splitcast.api.limits import ConnectionLimiter
-from splitcast.api.request_parser import MAX_FEED_BYTES, Request, RequestParser
+from splitcast.api.request_parser import Request, RequestParser
 from splitcast.api.responses import (
     HttpError,
     add_headers,
@@ -153,7 +153,8 @@ class HttpConnection(asyncio.Protocol):
     def _parse_input(self) -> None:
         if self._parser is None:
             self._parser = RequestParser(self._admit_body)
-        data, self._input = self._input[:MAX_FEED_BYTES], self._input[MAX_FEED_BYTES:]
+        byte_count = self._parser.get_feed_limit()
+        data, self._input = self._input[:byte_count], self._input[byte_count:]
         try:
             self._parser.feed_data(data)
         except HttpError as error:
@@ -166,9 +167,9 @@ class HttpConnection(asyncio.Protocol):
         self.is_authenticated = True
 
     def _answer_request(self, request: Request) -> None:
-        self.last_request_time = read_monotonic()
         response = self._router.answer_request(request)
-        self.is_authenticated |= request.grant is not None
+        if request.grant is not None:
+            self.is_authenticated, self.last_request_time = True, read_monotonic()
         if isinstance(response, bytes):
             self._write_response(response, request)
         elif isinstance(response, EventStream):

@@ -56,7 +56,7 @@ class Actuals(Struct):
 
 def list_detectors(call: Call) -> DetectorList:
     configuration = call.backend.configuration
-    manifest, details = configuration.manifest, read_detector_details(configuration.directory)
+    manifest, details = configuration.manifest, configuration.read_document(read_detector_details)
     detectors = {}
     for detector_id in manifest.sites[configuration.site_id].detectors:
         latitude, longitude = manifest.coordinates.get(detector_id, (None, None))

@@ -8,7 +8,7 @@ import io
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import IO, Any, Literal, TypeVar
-from urllib.parse import parse_qsl
+from urllib.parse import parse_qs
 
 import msgspec
 from msgspec.inspect import CollectionType, StructType, type_info
@@ -38,7 +38,9 @@ class ServerCall:
     request: Request
 
     def get_parameters(self) -> dict[str, str]:
-        return dict(parse_qsl(self.request.query.decode(errors="replace"), keep_blank_values=True))
+        """The values of a repeated parameter form one comma-separated list."""
+        values = parse_qs(self.request.query.decode(errors="replace"), keep_blank_values=True)
+        return {name: ",".join(dict.fromkeys(items)) for name, items in values.items()}
 
     def parse_query(self, query_type: type[Query]) -> Query:
         """Convert the query parameters. A list or tuple field takes comma-separated values."""

@@ -61,7 +61,10 @@ class ForecastService:
 
     def get_readiness(self, call: ServerCall) -> object:
         if self._backend.get_forecast() is None:
-            return self._answer_without_forecast()
+            if (future := self._backend.wait_for_forecast()) is not None:
+                return Retry(future)
+            message = "the site is not serving forecasts; /v1/status has the cause"
+            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
         if self._backend.is_forecast_outdated():
             message = "the forecast's origin is two intervals old, because no worker renews it"
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)

@@ -19,6 +19,7 @@ from splitcast.api.responses import encode_error_response, get_status_code
 
 POLL_INTERVAL_S = 0.1  # of one timer for all streams, which runs only while there are any
 SLICE_S = 0.0005
+NO_CONTENT = object()  # while the site serves no forecast
 HEARTBEAT_INTERVAL_S = 15.0  # below the idle timeouts of common proxies
 STREAM_HEAD = (
     b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nCache-Control: no-store\r\n"
@@ -47,7 +48,9 @@ class EventStream:
     write_time: float = -inf
 
     def write_due_event(self, sink: EventSink, content: object, now: float) -> None:
-        is_due = content is not self.content and now - self.event_time >= self.min_interval_s
+        is_due = content is not self.content and (
+            content is NO_CONTENT or now - self.event_time >= self.min_interval_s
+        )
         is_silent = now - self.write_time >= HEARTBEAT_INTERVAL_S
         if not ((is_due or is_silent) and sink.is_writable()):
             return
@@ -76,7 +79,7 @@ class StreamHub:
         self._backend = backend
         self._streams: dict[EventSink, EventStream] = {}
         self._unvisited: deque[EventSink] = deque()  # of the present pass; new streams first
-        self._content: object = False
+        self._content = NO_CONTENT
         self._pass_time = 0.0
         self._callback: asyncio.Handle | None = None
 
@@ -93,7 +96,7 @@ class StreamHub:
     def _get_content(self) -> object:
         """Return a value that changes whenever an ETag may have. Streams compare it by identity."""
         tags = self._backend.get_tags()
-        if (content := tags.content if tags else False) != self._content:
+        if (content := tags.content if tags else NO_CONTENT) != self._content:
             self._content = content
         return self._content
 

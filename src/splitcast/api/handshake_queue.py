@@ -5,11 +5,14 @@ just as its client times out and reconnects, so almost no connection is ever est
 """
 
 import socket
+import struct
 from collections import deque
 from random import random, randrange
 from typing import NamedTuple
 
 TCP_ESTABLISHED = 1
+MIN_ABANDONED_AGE_MS = 1000  # a client may also close its side right after its request
+_STATE_AND_AGE = struct.Struct("=B55xI")  # tcpi_state and tcpi_last_ack_recv
 OLDEST_FRACTION = 0.25  # of the handshakes, so that a client with a long timeout never starves
 
 
@@ -19,6 +22,12 @@ class AcceptedClient(NamedTuple):
 
     def is_established(self) -> bool:
         return self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == TCP_ESTABLISHED
+
+    def is_abandoned(self) -> bool:
+        """Return whether the client has closed the connection, which has waited since."""
+        info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _STATE_AND_AGE.size)
+        state, age_ms = _STATE_AND_AGE.unpack(info)
+        return bool(state != TCP_ESTABLISHED and age_ms >= MIN_ABANDONED_AGE_MS)
 
 
 class HandshakeQueue:

@@ -176,9 +176,13 @@ class HeadCache:
         self._heads: dict[bytes, Head] = {}  # by header block
 
     def clear(self) -> None:
+        self.discard_responses()
+        self._heads.clear()
+
+    def discard_responses(self) -> None:
+        """Send all requests to the router. A signal handler may call it."""
         for head in self._heads.values():
             head.discard_responses()
-        self._heads.clear()
 
     def add_request(self, request: Request, response_headers: bytes) -> None:
         """Remember the header block of an authorized request for /v1/forecast."""
@@ -189,7 +193,7 @@ class HeadCache:
             and request.keep_alive
             and request.raw_bytes.startswith(request_line)
             and b"if-match" not in request.headers
-            and header_block not in self._heads
+            and not (header_block in self._heads and self._heads[header_block].is_cached)
         ):
             if len(self._heads) >= MAX_CACHED_HEADS:
                 self.clear()

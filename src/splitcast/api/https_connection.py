@@ -15,6 +15,9 @@ from splitcast.api.tls import ServerContexts
 # A MemoryBIO never shrinks, so data passes through it in slices of this size.
 _SLICE_BYTES = 4096
 _MAX_RECORD_BYTES = 16384
+# OpenSSL's own memory during a handshake. It allocates the announced size of a ClientHello at once.
+_SESSION_BYTES = 48 * 1024
+_MAX_CLIENT_HELLO_BUFFER_BYTES = 176 * 1024
 
 
 class HttpsConnection(HttpConnection):
@@ -79,7 +82,9 @@ class HttpsConnection(HttpConnection):
             else:
                 self._start_session(data)
         except ssl.SSLWantReadError:
-            self._limiter.update_transfer(self, self._handshake_bytes)
+            hello_bytes = 0 if self._output.pending else _MAX_CLIENT_HELLO_BUFFER_BYTES
+            byte_count = _SESSION_BYTES + hello_bytes + self._handshake_bytes
+            self._limiter.update_transfer(self, byte_count)
             raise
         self._handshake_bytes = None
         self._limiter.finish_transfer(self)

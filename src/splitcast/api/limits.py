@@ -4,6 +4,8 @@ import asyncio
 import resource
 from collections import Counter
 from dataclasses import dataclass, field
+from heapq import nlargest
+from operator import attrgetter
 from time import monotonic
 from typing import Protocol
 
@@ -15,8 +17,9 @@ from splitcast.transport.system_clock import read_monotonic
 MAX_CONNECTIONS = 10_000
 MAX_TLS_CONNECTIONS = 4_000
 RESERVED_DESCRIPTORS = 512  # for peers, stores and connections that were just accepted
-FIRST_REQUEST_GRACE_S = 1.0
-SMALL_TRANSFER_BYTES = 4096  # a handshake or a request head; aborting it would free nothing
+FIRST_REQUEST_GRACE_S = 1.0  # for which a new connection counts as authenticated
+MAX_GRACE_FRACTION = 1 / 8  # of the connections, so that a flood of new ones evicts only its own
+SMALL_TRANSFER_BYTES = 4096  # a request head; aborting it would free nothing
 EVICTION_FRACTION = 1 / 64  # evicting in batches amortizes the sort
 
 
@@ -40,7 +43,7 @@ class ApiCounters:
 
 
 class LimitedConnection(Protocol):
-    last_request_time: float
+    last_request_time: float  # of its creation, until a request has a valid token
     is_authenticated: bool
 
     def abort(self) -> None:
@@ -122,10 +125,17 @@ class ConnectionLimiter:
     def _evict_connections(self) -> None:
         """Abort connections that never authenticated first, then the least recently used."""
         grace_start = read_monotonic() - FIRST_REQUEST_GRACE_S
+        new_connections = [
+            connection
+            for connection in self._connections
+            if not connection.is_authenticated and connection.last_request_time > grace_start
+        ]
+        grace_count = 1 + int(len(self._connections) * MAX_GRACE_FRACTION)
+        in_grace = set(nlargest(grace_count, new_connections, key=attrgetter("last_request_time")))
 
         def get_priority(connection: LimitedConnection) -> tuple[bool, float]:
-            request_time = connection.last_request_time
-            return connection.is_authenticated or request_time > grace_start, request_time
+            is_protected = connection.is_authenticated or connection in in_grace
+            return is_protected, connection.last_request_time
 
         eviction_count = 1 + int(len(self._connections) * EVICTION_FRACTION)
         for connection in sorted(self._connections, key=get_priority)[:eviction_count]:

@@ -82,7 +82,10 @@ class Listener:
                 return
             client = AcceptedClient(client_socket, address[0])
             if not self._is_tls:
-                self._start_connection(client)
+                if client.is_abandoned():
+                    client_socket.close()
+                else:
+                    self._start_connection(client)
                 continue
             if not self._handshakes.client_count:
                 self._schedule_handshakes()

@@ -1,39 +1,42 @@
-"""A request's body: in memory while it is small, and in an unnamed file in TMPDIR otherwise."""
+"""A request's body. It stays in memory, because the server must never wait for a disk."""
 
 import io
 import os
-import tempfile
 import weakref
 from http import HTTPStatus
 from typing import IO
 
 from splitcast.api.responses import HttpError
 
-MAX_MEMORY_BYTES = 1 << 20
+MAX_COPIED_BYTES = 1 << 20  # a larger body is in an anonymous file, which the worker opens
 
 
 class RequestBody:
     def __init__(self) -> None:
-        self._file = tempfile.SpooledTemporaryFile(MAX_MEMORY_BYTES)  # noqa: SIM115
+        self._file: IO[bytes] = io.BytesIO()
         self._byte_count = 0
-        weakref.finalize(self, self._file.close)
 
     def __len__(self) -> int:
         return self._byte_count
 
     def __reduce__(self) -> tuple[object, ...]:
         """The worker reads a large body from the server's file, while this object exists."""
-        if self._byte_count <= MAX_MEMORY_BYTES:
+        if self._byte_count <= MAX_COPIED_BYTES:
             return _ForwardedBody, (self.open_stream().read(), self._byte_count)
         return _ForwardedBody, (f"/proc/{os.getpid()}/fd/{self._file.fileno()}", self._byte_count)
 
     def append_bytes(self, fragment: bytes) -> None:
         try:
+            if self._byte_count <= MAX_COPIED_BYTES < self._byte_count + len(fragment):
+                content = self.open_stream().read()
+                self._file = open(os.memfd_create("request-body"), "w+b")  # noqa: SIM115
+                weakref.finalize(self, self._file.close)
+                self._file.write(content)
             self._byte_count += self._file.write(fragment)
             self._file.flush()
         except OSError as error:
-            message = f"cannot buffer the request body in TMPDIR: {error.strerror}"
-            raise HttpError(HTTPStatus.INSUFFICIENT_STORAGE, message) from error
+            message = f"cannot buffer the request body: {error.strerror}"
+            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message) from error
 
     def open_stream(self) -> IO[bytes]:
         """Return the content from its start. The stream is valid while this object exists."""

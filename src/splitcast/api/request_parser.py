@@ -38,6 +38,7 @@ class Request:
         "query",
         "raw_bytes",
         "target",
+        "was_held",
     )
 
     method: bytes
@@ -51,6 +52,7 @@ class Request:
         self.body: RequestBody | None = None  # None if the head announces no body
         self.raw_bytes = b""  # set if one feed_data call held exactly this request
         self.grant: Grant | None = None  # set once its token is verified
+        self.was_held = False  # it has waited for a reload of the tokens
 
     def get_memory_bytes(self) -> int:
         header_bytes = sum(map(len, self.headers.values()))
@@ -83,8 +85,12 @@ class RequestParser:
         self._head_bytes = 0  # fed since the last body fragment or complete request
         self._parser = httptools.HttpRequestParser(self)
 
+    def get_feed_limit(self) -> int:
+        """Return the size of the next input. Only a single byte may cross MAX_HEAD_BYTES."""
+        return max(min(MAX_FEED_BYTES, MAX_HEAD_BYTES - self._head_bytes), 1)
+
     def feed_data(self, data: bytes) -> None:
-        """Parse at most MAX_FEED_BYTES. After an HttpError the parser is unusable."""
+        """Parse at most `get_feed_limit` bytes. After an HttpError the parser is unusable."""
         was_empty = self.is_idle and not self.requests
         self._head_bytes += len(data)
         remaining = data
@@ -142,7 +148,7 @@ class RequestParser:
         request.method = parser.get_method()
         request.keep_alive = parser.should_keep_alive() and parser.get_http_version() == "1.1"
         # parse_url has 16-bit lengths, and some httptools versions silently truncate to them.
-        _check_head_size(len(request.method) + len(request.target))
+        _check_head_size(max(len(request.method) + len(request.target), self._head_bytes))
         try:
             url = httptools.parse_url(request.target)
         except httptools.HttpParserInvalidURLError:

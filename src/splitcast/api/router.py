@@ -44,6 +44,7 @@ class Router:
         self, backend: ServingBackend, counters: ApiCounters, job_timeout_s: float
     ) -> None:
         self.counters = counters
+        self.hold: asyncio.Future[None] | None = None  # done once changed tokens have been read
         self._backend = backend
         self._queues = {
             "server": JobQueue("server", job_timeout_s),
@@ -90,6 +91,10 @@ class Router:
         try:
             if request.method == b"OPTIONS":
                 return encode_options_response(self._find_methods(request))
+            hold = self.hold if self.hold and not self.hold.done() else None
+            if hold and not request.was_held and self._find_endpoint(request).permission:
+                request.was_held = True
+                return Retry(hold)
             if not self._backend.has_current_access() and self._find_endpoint(request).permission:
                 if future := self._backend.wait_for_access():
                     return Retry(future)
@@ -97,7 +102,7 @@ class Router:
             endpoint = self._authorize_request(request)
             if request.grant and not request.grant.take_request():
                 return _delay_response(encode_error_response(request.grant.build_rate_error()))
-            if request.path == b"/v1/forecast":
+            if request.path == b"/v1/forecast" and not hold:
                 self.head_cache.add_request(request, self.get_response_headers(request))
             if endpoint.thread != "loop":
                 return self._submit_job(endpoint, request)

@@ -1,6 +1,6 @@
 """The life cycle of the HTTP API."""
 
-import logging
+import asyncio
 
 from splitcast.api.backend import ServingBackend
 from splitcast.api.connection import HttpConnection
@@ -11,11 +11,9 @@ from splitcast.api.router import Router
 from splitcast.api.tls import ServerContexts
 from splitcast.errors import InputError
 
-logger = logging.getLogger(__name__)
-
 
 class ApiServer:
-    """Serves one site's API. All methods must be called on the event loop."""
+    """Serves one site's API. Call its methods on the event loop, unless they say otherwise."""
 
     def __init__(self, backend: ServingBackend, limits: ApiLimits | None = None) -> None:
         limits = limits or ApiLimits()
@@ -43,13 +41,18 @@ class ApiServer:
             ) from error
 
     def reload(self) -> None:
-        """Apply the current tokens to all connections, and the certificate to new connections."""
+        """Apply the current tokens to all connections."""
         self._router.reload_configuration()
-        try:
-            # The listen address changes only on restart, so HTTPS must stay on until then.
-            self._tls_contexts = self._load_tls_contexts() or self._tls_contexts
-        except InputError as error:
-            logger.error("the previous HTTPS settings remain in use", extra={"cause": str(error)})
+
+    def hold_requests(self, hold: asyncio.Future[None]) -> None:
+        """Let requests that need a token wait for `hold`. A signal handler may call it."""
+        self._router.hold = hold
+        self._router.head_cache.discard_responses()
+
+    def load_certificate(self) -> None:
+        """Read the certificate for new connections, on any thread, or raise InputError."""
+        # The listen address changes only on restart, so HTTPS must stay on until then.
+        self._tls_contexts = self._load_tls_contexts() or self._tls_contexts
 
     async def stop(self) -> None:
         if self._listener is not None:

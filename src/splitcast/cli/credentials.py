@@ -17,6 +17,7 @@ from splitcast.region.site_configuration import (
     compute_fingerprint,
     generate_token,
     read_settings,
+    replace_derived_token,
 )
 from splitcast.site.replica.editing import edit_settings, edit_site
 
@@ -59,8 +60,15 @@ def rotate_token(directory: Path, scope: str, keep_old: bool, finish: bool) -> N
 def rotate_certificate(directory: Path, finish: bool) -> None:
     """Replace the key that identifies the site to its neighbors."""
     if finish:
+        settings = read_settings(directory)
+        has_derived_token = replace_derived_token(directory, settings) != settings
         certificate = edit_site(directory, site_directory.finish_certificate_rotation)
         next_step = "Neighbors that join the new manifest stop trusting the old key."
+        if has_derived_token:
+            next_step += (
+                "\nThe operator token followed from the old key, so it was replaced too."
+                " `splitcast site token` prints the new one."
+            )
     else:
         certificate = edit_site(directory, site_directory.start_certificate_rotation)
         next_step = "After this site and its neighbors have joined, repeat with --finish."

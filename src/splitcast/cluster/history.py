@@ -35,6 +35,7 @@ def import_site_history(site_directory: Path, block: ReadingBlock) -> None:
     own_block = select_detectors(block, own_ids)
     interval_s = configuration.manifest.parameters.interval_s
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
+        configuration.record_parameters()
         store.write_block(own_block, imported=True)
 
 

@@ -26,6 +26,7 @@ from splitcast.region.site_configuration import (
     SiteSettings,
     generate_token,
     load_site_configuration,
+    replace_derived_token,
     write_settings,
 )
 from splitcast.storage.checkpoints import initialize_checkpoints
@@ -102,7 +103,7 @@ def finish_certificate_rotation(directory: Path) -> str:
             "the joined manifest does not list the new certificate, so neighbors would refuse it; "
             f"publish {CARD_FILE} with `region add`, then run `site join`"
         )
-    write_settings(directory, configuration.settings)  # the old key may define the operator token
+    write_settings(directory, replace_derived_token(directory, configuration.settings))
     update_card(directory, certificates=(certificate,))
     next_path.replace(directory / IDENTITY_FILE)
     sync_directory(directory)

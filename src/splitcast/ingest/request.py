@@ -9,7 +9,12 @@ import msgspec
 from splitcast.errors import InputError
 from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.report import ParsedReadings
-from splitcast.ingest.source import SourceDescription, create_description, find_description
+from splitcast.ingest.source import (
+    SourceDescription,
+    create_description,
+    read_saved_descriptions,
+    select_description,
+)
 from splitcast.region.site_configuration import SiteConfiguration
 
 SOURCE = "the request body"
@@ -39,7 +44,9 @@ def parse_readings_request(
         dry_run = msgspec.convert(fields.pop("dry_run", False), bool, strict=False)
     except msgspec.ValidationError as error:
         raise InputError("dry_run must be true or false") from error
-    saved = SourceDescription() if name is None else find_description(configuration.directory, name)
+    saved = SourceDescription()
+    if name is not None:
+        saved = select_description(configuration.read_document(read_saved_descriptions), name)
     if not saved.encoding and (charset := re.search(r'(?i);\s*charset="?([\w-]+)', content_type)):
         fields.setdefault("encoding", charset[1])
     parser = create_site_parser(

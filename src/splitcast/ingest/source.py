@@ -170,7 +170,13 @@ def read_saved_descriptions(site_directory: Path) -> dict[str, SourceDescription
 
 
 def find_description(site_directory: Path, name: str) -> SourceDescription:
-    if name not in (descriptions := read_saved_descriptions(site_directory)):
+    return select_description(read_saved_descriptions(site_directory), name)
+
+
+def select_description(
+    descriptions: Mapping[str, SourceDescription], name: str
+) -> SourceDescription:
+    if name not in descriptions:
         raise InputError(
             f"source {name!r:.80} is not among the saved {list(descriptions)}; save it with "
             "`splitcast site source`"

@@ -4,7 +4,6 @@ import math
 from collections.abc import Iterable, Mapping
 from functools import cache
 from pathlib import Path
-from zipfile import BadZipFile
 
 import numpy as np
 
@@ -49,7 +48,7 @@ def load_pretrained_weights(source: str) -> Tensors:
     try:
         weights: Tensors = {name: x.astype(np.float32) for name, x in np.load(path).items()}
         expected = get_shapes({part: len(weights[f"{part}.input"]) for part in LAYER_COUNTS})
-    except (OSError, ValueError, KeyError, AttributeError, BadZipFile) as error:
+    except Exception as error:  # NumPy, zipfile and each decompressor have their own types
         raise InputError(
             f"model: weights {source!r} must be one of {SHIPPED_WEIGHTS} or a file written by"
             f" `python -m pretraining`: {error}"
@@ -57,4 +56,6 @@ def load_pretrained_weights(source: str) -> Tensors:
     for name, shape in expected.items():
         if name not in weights or weights[name].shape != shape:
             raise InputError(f"model: weights {source!r} lack a tensor {name} of shape {shape}")
+        if not np.isfinite(weights[name]).all():
+            raise InputError(f"model: weights {source!r} have non-finite values in {name}")
     return weights

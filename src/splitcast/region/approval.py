@@ -17,6 +17,7 @@ from splitcast.region.site_configuration import (
     SiteSettings,
     compute_fingerprint,
     format_address,
+    read_recorded_parameters,
     read_settings,
     write_settings,
 )
@@ -47,7 +48,9 @@ def review_manifest(directory: Path, manifest: Manifest) -> Manifest:
         raise InputError(
             f"the manifest and this site's card differ in detector {min(differences)!r}; {remedy}"
         )
-    if (directory / MANIFEST_FILE).exists():
+    if recorded := read_recorded_parameters(directory):
+        validate_parameter_change(recorded, manifest.parameters)
+    elif (directory / MANIFEST_FILE).exists():
         joined = read_manifest(directory / MANIFEST_FILE)
         validate_parameter_change(joined.parameters, manifest.parameters)
     excerpt = extract_site_manifests(manifest)[card.site_id]

@@ -25,8 +25,15 @@ def validate_parameter_change(current: RegionParameters, changed: RegionParamete
         if name not in MUTABLE_PARAMETERS and value != current_values[name]:
             raise InputError(
                 f"the manifest changes {name} from {current_values[name]!r} to {value!r}, "
-                "which would invalidate this site's state; use a new site directory"
+                "which would invalidate this site's state; undo that, or use a new site directory"
             )
+
+
+def restore_fixed_parameters(
+    current: RegionParameters, changed: RegionParameters
+) -> RegionParameters:
+    """Return `changed` without the changes that `validate_parameter_change` rejects."""
+    return replace(current, **{name: getattr(changed, name) for name in MUTABLE_PARAMETERS})
 
 
 def create_parameters(**fields: Any) -> RegionParameters:

@@ -6,11 +6,11 @@ import ipaddress
 import os
 import secrets
 import ssl
-from collections.abc import Hashable
-from dataclasses import dataclass
+from collections.abc import Callable, Hashable, Mapping
+from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Any, Literal, TypeVar
 
 from msgspec import Meta, Struct
 from msgspec.structs import replace
@@ -19,8 +19,15 @@ from splitcast.errors import InputError
 from splitcast.region.api_access import CorsOrigin, NamedToken, TokenName
 from splitcast.region.detector_details import DETAILS_FILE
 from splitcast.region.files import PRIVATE_MODE, read_toml, write_toml
-from splitcast.region.manifest import Manifest, SiteEntry, compute_manifest_digest
+from splitcast.region.manifest import (
+    MANIFEST_VERSION,
+    Manifest,
+    RegionParameters,
+    SiteEntry,
+    compute_manifest_digest,
+)
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
+from splitcast.region.parameters import restore_fixed_parameters, validate_parameter_change
 
 SETTINGS_VERSION = 1
 SETTINGS_FILE = "site.toml"
@@ -31,6 +38,7 @@ API_KEY_FILE = "api-key.pem"
 REPLICA_FILE = "replica.toml"
 SOURCES_FILE = "sources.toml"
 STATE_DIRECTORY = "state"
+PARAMETERS_FILE = f"{STATE_DIRECTORY}/parameters.toml"  # under which the stores were written
 CONFIGURATION_FILES = (
     SETTINGS_FILE,
     MANIFEST_FILE,
@@ -44,6 +52,7 @@ CONFIGURATION_FILES = (
 MIN_PEER_BUDGET = 5_000
 DEFAULT_PEER_BUDGET = 50_000
 
+Document = TypeVar("Document")
 Port = Annotated[int, Meta(ge=0, le=65535)]
 Token = Annotated[str, Meta(min_length=16, max_length=256, pattern=r"^[!-~]+\Z")]
 HttpsMode = Literal["auto", "always", "never"]  # auto: HTTPS unless api_host is loopback
@@ -82,6 +91,9 @@ class SiteConfiguration:
     settings: SiteSettings
     manifest: Manifest
     peers: dict[str, SiteEntry]  # the only sites that may receive anything
+    parameter_error: str = ""  # why `manifest` lacks an edit of the file's parameters
+    # The last valid content of the files that requests read, by the function that reads it.
+    documents: Mapping[Callable[[Path], Any], Any] = field(default_factory=dict)
 
     @property
     def site_id(self) -> str:
@@ -105,6 +117,25 @@ class SiteConfiguration:
         if not self.settings.uses_https:
             return None
         return self.directory / API_CERTIFICATE_FILE, self.directory / API_KEY_FILE
+
+    def read_document(self, read_file: Callable[[Path], Document]) -> Document:
+        """Return the result of `read_file`, or its last valid one while the file is invalid."""
+        try:
+            return read_file(self.directory)
+        except (InputError, OSError):
+            if read_file not in self.documents:
+                raise
+            document: Document = self.documents[read_file]
+            return document
+
+    def record_parameters(self) -> None:
+        """From now on, an edit of a fixed parameter is rejected at a start too."""
+        if read_recorded_parameters(self.directory) != self.manifest.parameters:
+            write_toml(self.directory / PARAMETERS_FILE, self.manifest.parameters)
+
+    def require_valid_parameters(self) -> None:
+        if self.parameter_error:
+            raise InputError(self.parameter_error)
 
 
 def is_loopback(host: str) -> bool:
@@ -150,8 +181,10 @@ def _derive_operator_tokens(directory: Path) -> tuple[str, ...]:
     """
     try:
         identity = (directory / IDENTITY_FILE).read_bytes()
-    except OSError:
+    except FileNotFoundError:
         return ()
+    except OSError as error:
+        raise InputError(f"cannot read {directory / IDENTITY_FILE}: {error.strerror}") from error
     if b"PRIVATE KEY" not in identity:
         return ()
     return (hmac.new(identity, b"splitcast operator token", "sha256").hexdigest()[:32],)
@@ -159,6 +192,13 @@ def _derive_operator_tokens(directory: Path) -> tuple[str, ...]:
 
 def write_settings(directory: Path, settings: SiteSettings) -> None:
     write_toml(directory / SETTINGS_FILE, settings, PRIVATE_MODE)
+
+
+def replace_derived_token(directory: Path, settings: SiteSettings) -> SiteSettings:
+    """Return `settings` without an operator token that follows from the present peer key."""
+    derived_tokens = _derive_operator_tokens(directory)
+    tokens = (generate_token() if x in derived_tokens else x for x in settings.operator_tokens)
+    return replace(settings, operator_tokens=tuple(tokens))
 
 
 def generate_token() -> str:
@@ -193,7 +233,19 @@ def load_site_configuration(directory: Path) -> SiteConfiguration:
     manifest = read_manifest(manifest_path)
     if settings.site_id not in manifest.sites:
         raise InputError(f"{manifest_path} does not list site {settings.site_id!r}")
-    return SiteConfiguration(directory, settings, manifest, select_peers(manifest, settings))
+    recorded, parameter_error = read_recorded_parameters(directory) or manifest.parameters, ""
+    try:
+        validate_parameter_change(recorded, manifest.parameters)
+    except InputError as error:
+        parameters = restore_fixed_parameters(recorded, manifest.parameters)
+        manifest, parameter_error = replace(manifest, parameters=parameters), str(error)
+    peers = select_peers(manifest, settings)
+    return SiteConfiguration(directory, settings, manifest, peers, parameter_error)
+
+
+def read_recorded_parameters(directory: Path) -> RegionParameters | None:
+    path = directory / PARAMETERS_FILE
+    return read_toml(path, RegionParameters, MANIFEST_VERSION) if path.exists() else None
 
 
 def get_configuration_version(directory: Path) -> Hashable:

@@ -33,24 +33,24 @@ class BackgroundHandler(logging.Handler):
 
     def __init__(self) -> None:
         super().__init__()
-        self._lines: queue.Queue[bytes] = queue.Queue(MAX_QUEUED_LINES)
+        self._lines: queue.Queue[logging.LogRecord | None] = queue.Queue(MAX_QUEUED_LINES)
         self._writer = threading.Thread(target=self._write_lines, name="log", daemon=True)
         self._writer.start()
 
     def emit(self, record: logging.LogRecord) -> None:
         with suppress(queue.Full):
-            self._lines.put_nowait(f"{self.format(record)}\n".encode())
+            self._lines.put_nowait(record)
 
     def close(self) -> None:
         with suppress(queue.Full):
-            self._lines.put_nowait(b"")
+            self._lines.put_nowait(None)
             self._writer.join(CLOSE_TIMEOUT_S)
         super().close()
 
     def _write_lines(self) -> None:
-        while line := self._lines.get():
-            with suppress(OSError):
-                os.write(sys.stderr.fileno(), line)
+        while record := self._lines.get():
+            with suppress(OSError, TypeError, ValueError):  # a traceback reads the source files
+                os.write(sys.stderr.fileno(), f"{self.format(record)}\n".encode())
 
 
 def configure_logging() -> None:

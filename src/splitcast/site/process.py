@@ -5,7 +5,6 @@ import gc
 import logging
 import signal
 from collections.abc import Hashable
-from contextlib import suppress
 from pathlib import Path
 
 import uvloop
@@ -17,9 +16,10 @@ from splitcast.region.site_configuration import (
     get_configuration_version,
     load_site_configuration,
 )
+from splitcast.site.configuration_loader import load_documents
+from splitcast.site.configuration_watcher import ConfigurationWatcher
 from splitcast.site.logs import configure_logging
 from splitcast.site.priority import prioritize_serving_thread, select_worker_priority
-from splitcast.site.reconfiguration import watch_directory
 from splitcast.site.server import SiteServer
 from splitcast.site.tuning import configure_process
 from splitcast.site.worker_supervisor import WorkerSupervisor
@@ -28,6 +28,7 @@ from splitcast.transport.system_clock import read_monotonic
 
 LOCK_TIMEOUT_S = 2.0  # the worker of a killed server needs a CPU to end
 CONFIGURATION_POLL_PERIOD_S = 10.0  # for changes that the kernel does not report
+RETRY_PERIOD_S = 1.0  # after a failed reload
 
 logger = logging.getLogger(__name__)
 
@@ -37,7 +38,7 @@ def run_site_process(directory: Path, colocated_count: int | None = None) -> Non
     configure_process()
     with lock_site_directory(directory, LOCK_TIMEOUT_S) as lock_descriptor:
         start_time, version = read_monotonic(), get_configuration_version(directory)
-        configuration = load_site_configuration(directory)
+        configuration = load_documents(load_site_configuration(directory), errors=[])
         gc.freeze()  # a full collection would pause serving, and copy the shared pages
         priority = select_worker_priority(colocated_count)
         supervisor = WorkerSupervisor(directory, priority, lock_descriptor)
@@ -56,6 +57,7 @@ async def _serve_site(
         site.channel.loop.add_signal_handler(signal_number, site.stop_requested.set)
     api = ApiServer(site)
     site.on_reconfigured = api.reload
+    site.loader.load_certificate = api.load_certificate
     prioritize_serving_thread()
     supervisor.check_progress(site.channel)
     tasks = [
@@ -90,16 +92,14 @@ async def _keep_worker_running(site: SiteServer, supervisor: WorkerSupervisor) -
 
 async def _run_api(site: SiteServer, api: ApiServer) -> None:
     """Listen once the worker has loaded the stores, and then follow the configuration."""
-    files_changed = asyncio.Event()
-    site.channel.loop.add_signal_handler(signal.SIGIO, files_changed.set)
-    with watch_directory(site.configuration.directory):
+    watcher = ConfigurationWatcher(api.hold_requests)
+    with watcher.watch_files(site.configuration.directory):
         await site.worker_started.wait()
         await site.reload_configuration()
         await api.start()
         logger.info("site started", extra={"site_id": site.configuration.site_id})
         while True:
-            with suppress(TimeoutError):
-                async with asyncio.timeout(CONFIGURATION_POLL_PERIOD_S):
-                    await files_changed.wait()
-            files_changed.clear()
+            timeout_s = CONFIGURATION_POLL_PERIOD_S if site.loader.is_complete else RETRY_PERIOD_S
+            release_requests = await watcher.wait_for_change(timeout_s)
             await site.reload_configuration()
+            release_requests()

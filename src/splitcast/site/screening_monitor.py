@@ -31,9 +31,9 @@ class ScreeningMonitor:
             status = path.stat() if path.exists() else None
             version = (id(history), status and (status.st_ino, status.st_ctime_ns, status.st_size))
             if version != self._applied_version:
-                self._applied_version, self._annotation_error = version, None
                 try:
                     history.set_annotations(read_annotations(self._directory))
+                    self._applied_version, self._annotation_error = version, None
                 except InputError as error:
                     self._annotation_error = str(error)
 

@@ -17,19 +17,16 @@ from splitcast.problems import Problem, ProblemClock
 from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import (
     SiteConfiguration,
-    get_configuration_version,
-    load_site_configuration,
-    read_settings,
 )
 from splitcast.replication.log import StoreMark
 from splitcast.site.channel import Channel
+from splitcast.site.configuration_loader import ConfigurationLoader
 from splitcast.site.post_monitor import PostMonitor
 from splitcast.site.publication import PublicationReader
 from splitcast.site.reconfiguration import (
     CONFIGURATION_REJECTED,
     apply_access_settings,
     report_failure,
-    validate_change,
 )
 from splitcast.site.server_interface import ServerInterface
 from splitcast.site.threads import start_thread
@@ -63,7 +60,7 @@ class SiteServer(ServerInterface):
         self.on_reconfigured: Callable[[], object] = lambda: None
         self.stop_requested = asyncio.Event()
         self.thread_error: SplitcastError | None = None
-        self._configuration_version = configuration_version
+        self.loader = ConfigurationLoader(configuration_version)
         self._supervisor = supervisor
         self._start_time = start_time
         self._worker_configuration = configuration
@@ -189,25 +186,20 @@ class SiteServer(ServerInterface):
             self._stop_after_failure(error)
 
     async def reload_configuration(self) -> None:
-        """Apply the files if they have changed."""
-        directory = self.configuration.directory
+        """Apply the files if they have changed, or if the last attempt failed."""
         if self.replica:
             self.replica.configuration.update_needed.set()
-        if (version := get_configuration_version(directory)) == self._configuration_version:
+        running = self.configuration
+        if (result := await asyncio.to_thread(self.loader.load_changes, running)) is None:
             return
-        self._configuration_version = version
         with report_failure(self._failures, CONFIGURATION_REJECTED):
-            # Access changes apply even if another file is invalid.
-            settings = await asyncio.to_thread(read_settings, directory)
-            try:
-                edited = await asyncio.to_thread(load_site_configuration, directory)
-                validate_change(self.configuration, edited)
-            except SplitcastError:
-                self.configuration = apply_access_settings(self.configuration, settings)
-                raise
-            self.configuration = edited
-            logger.info("configuration reloaded")
-        self._apply_access()
+            if result.errors:
+                raise InputError("; ".join(result.errors))
+        if result.has_new_files or result.configuration != running:
+            self.configuration = result.configuration
+            self._apply_access()
+            if not result.errors:
+                logger.info("configuration reloaded")
 
     def _apply_access(self) -> None:
         """A replica's tokens and neighbors are the committed ones, whatever its files say."""

@@ -29,6 +29,8 @@ from splitcast.storage.readings import ReadingStore
 from splitcast.transport.network import open_listener
 from splitcast.transport.system_clock import read_monotonic
 
+RECONFIGURATION_RETRY_PERIOD_S = 10.0
+
 
 class Worker:
     def __init__(
@@ -39,6 +41,7 @@ class Worker:
         lease_record: SharedRecord,
     ) -> None:
         self._has_new_configuration = False
+        self._retry_time = math.inf  # of a configuration that could not be applied
         self._channel = channel
         self._lease_record = lease_record
         self._checkpoints = checkpoints = CheckpointStore(configuration.state_directory)
@@ -113,9 +116,9 @@ class Worker:
         return status
 
     def _follow_configuration(self) -> None:
-        if not self._has_new_configuration:
+        if not self._has_new_configuration and read_monotonic() < self._retry_time:
             return
-        self._has_new_configuration = False
+        self._has_new_configuration, self._retry_time = False, math.inf
         configuration = self._channel.call_method(ServerInterface.get_configuration)
         self._publisher.expire_status()
         with report_failure(self._failures, CONFIGURATION_REJECTED):
@@ -124,7 +127,7 @@ class Worker:
             try:
                 self._runtime.reconfigure_peers(configuration)
                 self._runtime.reconfigure(configuration)
-            except SplitcastError:
+            except (SplitcastError, OSError):
                 configuration = apply_access_settings(
                     self._backend.configuration, configuration.settings
                 )
@@ -132,6 +135,8 @@ class Worker:
                 raise
             finally:
                 self._backend.configuration = configuration
+        if CONFIGURATION_REJECTED.code in self._failures:
+            self._retry_time = read_monotonic() + RECONFIGURATION_RETRY_PERIOD_S
 
     def _start_replica(self) -> None:
         # A site without replicas does not pay for these modules.

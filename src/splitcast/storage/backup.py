@@ -83,6 +83,7 @@ class RestoreResult:
 def create_backup(site_directory: Path, destination: Path) -> tuple[Path, BackupIndex]:
     """Write a verified backup to a new file; a `destination` directory gets a generated name."""
     configuration = load_site_configuration(site_directory)
+    configuration.require_valid_parameters()
     created_at = datetime.now(UTC).replace(microsecond=0)
     if destination.is_dir():
         destination /= f"{configuration.site_id}-{created_at:%Y%m%dT%H%M%SZ}.zip"

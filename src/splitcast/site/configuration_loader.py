@@ -1,0 +1,76 @@
+"""Reads the configuration files of a running site. It blocks, so a thread must call it."""
+
+import dataclasses
+import logging
+from collections.abc import Callable, Hashable, Iterator
+from contextlib import contextmanager, suppress
+from typing import NamedTuple
+
+from splitcast.errors import SplitcastError
+from splitcast.ingest.source import read_saved_descriptions
+from splitcast.region.detector_details import read_detector_details
+from splitcast.region.site_configuration import (
+    SiteConfiguration,
+    get_configuration_version,
+    load_site_configuration,
+    read_settings,
+)
+from splitcast.site.reconfiguration import apply_access_settings, validate_change
+
+logger = logging.getLogger(__name__)
+
+
+class LoadResult(NamedTuple):
+    configuration: SiteConfiguration  # with the previous content of each rejected file
+    errors: list[str]
+    has_new_files: bool  # False for a repetition after an error
+
+
+class ConfigurationLoader:
+    def __init__(self, version: Hashable) -> None:
+        """`version` is that of the files before the running configuration was read."""
+        self.load_certificate: Callable[[], object] = lambda: None
+        self.is_complete = False  # the last load had no error
+        self._version = version
+
+    def load_changes(self, running: SiteConfiguration) -> LoadResult | None:
+        """Return None if no file has changed since a complete load. No file can make it raise."""
+        version = get_configuration_version(running.directory)
+        if not (has_new_files := version != self._version) and self.is_complete:
+            return None
+        errors: list[str] = []
+        configuration = running
+        with _collect_error(errors):
+            # Access changes apply even if another file is invalid.
+            configuration = apply_access_settings(running, read_settings(running.directory))
+            edited = load_site_configuration(running.directory)
+            validate_change(running, edited)
+            configuration = dataclasses.replace(edited, documents=running.documents)
+            configuration.require_valid_parameters()
+            with suppress(OSError):  # the disk is full; the next load records them
+                configuration.record_parameters()
+        configuration = load_documents(configuration, errors)
+        with _collect_error(errors):
+            self.load_certificate()
+        self._version, self.is_complete = version, not errors
+        return LoadResult(configuration, errors, has_new_files)
+
+
+def load_documents(configuration: SiteConfiguration, errors: list[str]) -> SiteConfiguration:
+    """Update `configuration.documents` from the valid files, and add the others to `errors`."""
+    documents = dict(configuration.documents)
+    for read_file in (read_saved_descriptions, read_detector_details):
+        with _collect_error(errors):
+            documents[read_file] = read_file(configuration.directory)
+    return dataclasses.replace(configuration, documents=documents)
+
+
+@contextmanager
+def _collect_error(errors: list[str]) -> Iterator[None]:
+    try:
+        yield
+    except (SplitcastError, OSError) as error:
+        errors.append(str(error))
+    except Exception as error:
+        logger.exception("a configuration file cannot be loaded")
+        errors.append(repr(error))
