@@ -1,9 +1,11 @@
+import pickle
 import resource
 import selectors
 
 import pytest
 
 from splitcast.api import limits
+from splitcast.api.request_body import RequestBody
 from tests.support.api import build_large_forecast, encode_post, encode_request
 from tests.support.cluster import wait_until
 
@@ -89,3 +91,49 @@ def test_memory_limit_spares_a_small_unfinished_request(start_api):
         api.connect().socket.sendall(encode_post(b"x" * 10_000)[:-2])
     wait_until(lambda: api.server.counters.aborts_by_reason["memory_limit"] >= 20)
     assert client.send_request(request[20:]).status == 200
+
+
+def test_clients_without_a_token_do_not_evict_an_authenticated_one(start_api, monkeypatch):
+    monkeypatch.setattr(limits, "FIRST_REQUEST_GRACE_S", 60)
+    api = start_api(max_connections=8)
+    client = api.connect()
+    assert client.send_request(encode_request()).status == 200
+    for _ in range(30):
+        assert api.send_request(encode_request("/healthz", token=None)).status == 200
+    assert client.send_request(encode_request()).status == 200
+
+
+@pytest.mark.parametrize(("size", "expected"), [(65_536, 200), (65_537, 431), (69_000, 431)])
+@pytest.mark.parametrize("encode", [encode_request, encode_post])
+def test_head_limit_is_exact(api, encode, size, expected):
+    padding_size = size - encode(headers=["X: "]).index(b"\r\n\r\n") - 4
+    assert api.send_request(encode(headers=["X: " + "x" * padding_size])).status == expected
+
+
+def test_memory_limit_counts_the_buffers_of_unfinished_handshakes(start_api):
+    api = start_api(https=True)
+    for _ in range(200):
+        api.connect(use_tls=False).socket.sendall(b"\x16\x03\x01\x00\x04\x01\x02\x00\x00")
+    wait_until(lambda: api.server.counters.aborts_by_reason["memory_limit"] >= 50, 20)
+    assert api.send_request(encode_request()).status == 200
+
+
+def test_large_body_needs_no_temporary_directory(monkeypatch, tmp_path):
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "absent"))
+    body, fragments = RequestBody(), [bytes([index]) * 400_000 for index in range(5)]
+    for fragment in fragments:
+        body.append_bytes(fragment)
+    forwarded = pickle.loads(pickle.dumps(body))
+    assert forwarded.open_stream().read() == b"".join(fragments)
+
+
+def test_transfer_timeout_does_not_run_while_a_post_is_stored(start_api):
+    api = start_api(transfer_timeout_s=0.05)
+    api.backend.disk_ready.clear()
+    client = api.connect()
+    client.socket.sendall(encode_post())
+    wait_until(lambda: api.backend.store_call_count)
+    api.connect().socket.sendall(encode_request()[:-2])
+    wait_until(lambda: api.server.counters.aborts_by_reason)
+    api.backend.disk_ready.set()
+    assert client.read_response().status == 200

@@ -2,6 +2,7 @@ import errno
 import socket
 import ssl
 import struct
+import time
 from contextlib import suppress
 from unittest.mock import Mock
 
@@ -103,3 +104,14 @@ def test_reset_connections_leak_no_descriptor(start_api, https):
     assert api.send_request(encode_request()).status == 200
     wait_until(lambda: api.server.counters.open_connections == 2)
     wait_until(lambda: psutil.Process().num_fds() <= descriptor_count + 2)
+
+
+def test_requests_that_clients_abandoned_during_a_pause_are_not_answered(api):
+    with api.pause_loop():
+        for _ in range(20):
+            client = api.connect()
+            client.socket.sendall(encode_request())
+            client.close()
+        time.sleep(1.1)  # the kernel measures their age
+    assert api.send_request(encode_request()).status == 200
+    assert api.server.counters.get_response_count() == 1

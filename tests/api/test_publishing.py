@@ -210,3 +210,10 @@ def test_browser_reads_forecasts_only_from_an_allowed_origin(start_api):
             api.reload_server()
             assert [page.evaluate(script, arguments) for _ in range(2)] == [[200, True]] * 2
             assert page.evaluate(script, [arguments[0], "unknown"]) == [401, False]
+
+
+def test_stream_reports_an_outage_within_its_minimum_interval(api):
+    client = open_stream(api, "?min_interval_s=600")
+    assert read_event(client)[0] == "forecast"
+    api.backend.forecast = None
+    assert read_event(client)[0] == "unavailable"

@@ -90,10 +90,9 @@ def test_cached_header_block_does_not_change_the_response(api, request_bytes, ex
 def test_recovering_site_names_the_cause_and_accepts_readings(api):
     assert api.send_request(encode_request("/readyz", token=None)).status == 200
     api.backend.forecast = None
-    for request in (encode_request(), encode_request("/readyz", token=None)):
-        response = api.send_request(request)
-        assert (response.status, response.headers["Retry-After"]) == (503, "1")
-        assert "waiting for a serving neighbor" in response.parse_json()["error"]
+    response = api.send_request(encode_request())
+    assert (response.status, response.headers["Retry-After"]) == (503, "1")
+    assert "waiting for a serving neighbor" in response.parse_json()["error"]
     assert api.send_request(encode_request("/healthz", token=None)).status == 200
     assert api.send_request(encode_request("/v1/status")).parse_json()["update_count"] == 90
     assert api.send_request(encode_post()).parse_json()["accepted"] == 1
@@ -213,3 +212,16 @@ def test_repeated_subsets_equal_those_of_the_parser(api):
             assert (response.status, response.body) == (expected.status, expected.body)
     api.backend.forecast = None
     assert client.send_request(encode_request("/v1/forecast?detectors=a")).status == 503
+
+
+def test_repeated_query_parameter_is_a_list(api):
+    for query in ("?error_codes=12&error_codes=999", "?error_codes=999&error_codes=12"):
+        assert api.send_request(encode_post(query=query)).parse_json()["accepted"] == 0
+    assert api.send_request(encode_post(query="?dry_run=true&dry_run=false")).status == 400
+
+
+def test_readiness_reveals_no_problem_without_a_token(api):
+    api.backend.forecast = None
+    response = api.send_request(encode_request("/readyz", token=None))
+    assert (response.status, response.headers["Retry-After"]) == (503, "1")
+    assert api.backend.status.problems[0] not in response.parse_json()["error"]

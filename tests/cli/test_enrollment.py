@@ -1,5 +1,6 @@
 """The life-cycle commands on directories, without running sites."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -303,3 +304,23 @@ def test_suggested_links_can_be_added():
     Path("links.csv").write_text(suggestions)
     invoke(membership.add_sites, f"{MANIFEST} --links links.csv")
     assert read_manifest(MANIFEST).sites["a"].neighbors == ("c",)
+
+
+def test_key_rotation_replaces_an_operator_token_that_follows_from_the_key():
+    path = Path("a/site.toml")
+    path.write_text(re.sub(r"operator_tokens = \[[^]]*]", "", path.read_text()))
+    [derived_token] = read_settings(Path("a")).operator_tokens
+    invoke(credentials.rotate_certificate, "a")
+    publish_card("a")
+    join_region("a", "--yes")
+    output = invoke(credentials.rotate_certificate, "a --finish")
+    [token] = read_settings(Path("a")).operator_tokens
+    assert token != derived_token and "operator token" in output
+
+
+def test_sites_that_a_moved_detector_links_become_neighbors():
+    for site_id, rows in (("b", "b2"), ("c", "c1\nc2\nb1")):
+        Path("new.csv").write_text(f"detector_id\n{rows}\n")
+        invoke(enrollment.update_site, f"{site_id} --detectors new.csv")
+    publish_card("c", "b/card.toml")
+    assert read_manifest(MANIFEST).sites["c"].neighbors == ("a",)

@@ -125,3 +125,10 @@ def test_a_refusal_is_not_repeated(start_servers, statuses, attempt_count):
 def test_invalid_urls_are_refused(urls):
     with pytest.raises(InputError, match="url"):
         Client(urls, "token")
+
+
+def test_wrong_token_is_reported_while_the_other_replica_is_down(start_servers):
+    _, servers = start_servers(401, DISCONNECT)
+    urls = [server.url for server in servers]
+    with Client(urls, "token", timeout_s=3) as client, pytest.raises(ApiError, match="401"):
+        client.get_json("/")

@@ -34,7 +34,7 @@ class CsvEncoder:
         self._time_zone = ZoneInfo(parameters.time_zone)
         self._names = {
             detector_id: escape_formula(details.name or "")
-            for detector_id, details in read_detector_details(configuration.directory).items()
+            for detector_id, details in configuration.read_document(read_detector_details).items()
         }
 
     def encode_archive(

@@ -118,6 +118,9 @@ class HttpConnection(asyncio.Protocol):
         if not self._is_waiting:
             self._schedule_processing()  # the transport's write path is not reentrant
 
+    def is_waiting(self) -> bool:
+        return self._is_waiting
+
     def abort(self) -> None:
         self._transport.abort()
         self.connection_lost(None)

@@ -83,8 +83,8 @@ class HttpsConnection(HttpConnection):
                 self._start_session(data)
         except ssl.SSLWantReadError:
             hello_bytes = 0 if self._output.pending else _MAX_CLIENT_HELLO_BUFFER_BYTES
-            byte_count = _SESSION_BYTES + hello_bytes + self._handshake_bytes
-            self._limiter.update_transfer(self, byte_count)
+            self._limiter.update_transfer(self, self._handshake_bytes)
+            self._limiter.update_handshake(self, _SESSION_BYTES + hello_bytes)
             raise
         self._handshake_bytes = None
         self._limiter.finish_transfer(self)

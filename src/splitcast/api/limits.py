@@ -16,6 +16,8 @@ from splitcast.transport.system_clock import read_monotonic
 
 MAX_CONNECTIONS = 10_000
 MAX_TLS_CONNECTIONS = 4_000
+MAX_BUFFERED_BYTES = 32 * 1024 * 1024
+MIN_HANDSHAKE_COUNT = 16  # that may be unfinished even if other transfers fill the memory
 RESERVED_DESCRIPTORS = 512  # for peers, stores and connections that were just accepted
 FIRST_REQUEST_GRACE_S = 1.0  # for which a new connection counts as authenticated
 MAX_GRACE_FRACTION = 1 / 8  # of the connections, so that a flood of new ones evicts only its own
@@ -25,7 +27,7 @@ EVICTION_FRACTION = 1 / 64  # evicting in batches amortizes the sort
 
 class ApiLimits(Struct, frozen=True):
     max_connections: int = MAX_CONNECTIONS
-    max_buffered_bytes: int = 32 * 1024 * 1024
+    max_buffered_bytes: int = MAX_BUFFERED_BYTES
     transfer_timeout_s: float = 60.0  # to receive one request or to send one response
     job_timeout_s: float = 5.0  # to parse and store one POST body, including its queueing
 
@@ -45,6 +47,9 @@ class ApiCounters:
 class LimitedConnection(Protocol):
     last_request_time: float  # of its creation, until a request has a valid token
     is_authenticated: bool
+
+    def is_waiting(self) -> bool:
+        """Return whether it waits for the site, and not for its client."""
 
     def abort(self) -> None:
         """Close immediately, and call ConnectionLimiter.remove_connection."""
@@ -75,6 +80,8 @@ class ConnectionLimiter:
         self._transfers: dict[LimitedConnection, tuple[int, float]] = {}
         self._has_timer = False
         self._buffered_bytes = 0
+        self._handshakes: dict[LimitedConnection, int] = {}  # OpenSSL's bytes; the oldest first
+        self._handshake_bytes = 0
 
     def add_connection(self, connection: LimitedConnection, is_tls: bool) -> None:
         limit = min(self._max_connections, MAX_TLS_CONNECTIONS) if is_tls else self._max_connections
@@ -104,9 +111,21 @@ class ConnectionLimiter:
         if self._buffered_bytes > self._limits.max_buffered_bytes:
             self._evict_transfers()
 
+    def update_handshake(self, connection: LimitedConnection, byte_count: int) -> None:
+        """Record OpenSSL's memory for a transfer. Over the limit, abort the oldest handshakes."""
+        if connection in self._transfers:
+            self._handshake_bytes += byte_count - self._handshakes.get(connection, 0)
+            self._handshakes[connection] = byte_count
+        while (
+            self._handshake_bytes + self._buffered_bytes > MAX_BUFFERED_BYTES
+            and len(self._handshakes) > MIN_HANDSHAKE_COUNT
+        ):
+            self._abort_connection(next(iter(self._handshakes)), "memory_limit")
+
     def finish_transfer(self, connection: LimitedConnection) -> None:
         if connection in self._transfers:
             self._buffered_bytes -= self._transfers.pop(connection)[0]
+            self._handshake_bytes -= self._handshakes.pop(connection, 0)
 
     def abort_connections(self) -> None:
         for connection in list(self._connections):
@@ -119,7 +138,12 @@ class ConnectionLimiter:
             if (delay_s := deadline - monotonic()) > 0:
                 asyncio.get_running_loop().call_later(delay_s, self._expire_transfers)
                 break
-            self._abort_connection(connection, "timeout")
+            if connection.is_waiting():  # for a job, which has its own timeout
+                byte_count, _ = self._transfers.pop(connection)
+                deadline = monotonic() + self._limits.transfer_timeout_s
+                self._transfers[connection] = byte_count, deadline
+            else:
+                self._abort_connection(connection, "timeout")
         self._has_timer = bool(self._transfers)
 
     def _evict_connections(self) -> None:

@@ -66,6 +66,8 @@ def open_editor(
     if not is_read_only:  # before the store is opened, since a snapshot may replace it
         update_replica_stores(configuration.directory)
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
+        if not is_read_only:
+            configuration.record_parameters()
         writer = ReadingWriter(configuration.directory, store)
         yield ReadingEditor(configuration, store, writer.apply_operation)
 

@@ -62,7 +62,7 @@ def add_sites(
     if errors:
         raise InputError("\n".join(errors))
     membership.validate_identities(manifest)
-    manifest = membership.add_links(manifest, given_links)
+    manifest = membership.add_links(membership.connect_new_owners(previous, manifest), given_links)
     given_ends = {(link.from_detector, link.to_detector) for link in given_links}
     other_ends = {(link.from_detector, link.to_detector) for link in manifest.links} - given_ends
     if replace_links:

@@ -102,15 +102,31 @@ def describe_site(site_directory: Path, entry: SiteEntry, *other_directories: Pa
     )
 
 
-def build_inventory(directory: Path, host: str | None = None) -> list[ClusterSite]:
-    """Describe the sites (with a replica on `host`) from their directories. Every pid is None."""
-    if not (directory / REPLICAS_DIRECTORY).is_dir():
-        return [describe_site(path, entry) for path, entry in select_sites(directory, host).items()]
+def build_inventory(
+    directory: Path, host: str | None = None, errors: dict[str, InputError] | None = None
+) -> list[ClusterSite]:
+    """Describe the sites (with a replica on `host`) from their directories. Every pid is None.
+
+    With `errors`, a site with an invalid file is omitted and added to it by site_id.
+    """
+    if (directory / REPLICAS_DIRECTORY).is_dir():
+        entries = read_manifest(directory / MANIFEST_FILE).sites
+    else:
+        entries = {path.name: entry for path, entry in select_sites(directory, host).items()}
     sites = []
-    for site_id, entry in read_manifest(directory / MANIFEST_FILE).sites.items():
+    for site_id, entry in entries.items():
         paths = list_site_directories(directory, site_id)
-        if any(host in (None, get_replica_host(path, entry)) for path in paths):
-            sites.append(describe_site(paths[0], entry, *paths[1:]))
+        try:
+            if any(host in (None, get_replica_host(path, entry)) for path in paths):
+                sites.append(describe_site(paths[0], entry, *paths[1:]))
+            elif not paths and not (directory / REPLICAS_DIRECTORY).is_dir():
+                raise InputError(f"{directory / SITES_DIRECTORY / site_id} does not exist")
+        except InputError as error:
+            if errors is None:
+                raise
+            errors[site_id] = error
+    if errors and not sites:
+        raise next(iter(errors.values()))
     if not sites:
         raise InputError(f"{directory} has no site or replica on host {host!r}")
     return sites

@@ -67,8 +67,12 @@ class Supervisor:
         self._directory = directory
         self._host = host
         self._restart = restart
-        self._descriptions = {site.site_id: site for site in build_inventory(directory, host)}
-        self._configuration_versions: dict[str, object] = {}  # by site_id
+        errors: dict[str, InputError] = {}
+        sites = build_inventory(directory, host, errors)
+        self._descriptions = {site.site_id: site for site in sites}
+        self._site_ids = [*self._descriptions, *errors]
+        # By site_id. A site with an invalid file is reported, and starts once that has changed.
+        self._configuration_versions: dict[str, object] = dict.fromkeys(errors)
         self._written_inventory: object = None
         self._sites: list[SupervisedSite] = []
 
@@ -116,16 +120,16 @@ class Supervisor:
 
     def _update_descriptions(self, lock_file: IO[str]) -> None:
         """Follow changed tokens, and replica directories that were added or deleted."""
-        for site_id in self._descriptions:
+        for site_id in self._site_ids:
             paths = list_site_directories(self._directory, site_id)
-            version = tuple(paths), paths and get_configuration_version(paths[0])
+            version = tuple(paths), tuple(map(get_configuration_version, paths))
             if not paths or self._configuration_versions.setdefault(site_id, version) == version:
                 continue
             self._configuration_versions[site_id] = version
             try:
                 entry = load_site_configuration(paths[0]).manifest.sites[site_id]
-                previous = self._descriptions[site_id]
                 description = describe_site(paths[0], entry, *paths[1:])
+                previous = self._descriptions.get(site_id, description)
                 self._descriptions[site_id] = description
                 deleted = {Path(replica.directory) for replica in previous.replicas} - set(paths)
                 processes = [

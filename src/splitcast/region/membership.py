@@ -93,6 +93,18 @@ def add_links(manifest: Manifest, links: tuple[Link, ...]) -> Manifest:
     return change_edges(replace(manifest, links=tuple((known | given).values())), added=edges)
 
 
+def connect_new_owners(previous: Manifest, manifest: Manifest) -> Manifest:
+    """Make neighbors of the sites that a link joins because one of its detectors has moved."""
+    previous_owners, owners = get_detector_owners(previous), get_detector_owners(manifest)
+    moved_ids = {key for key, owner in owners.items() if previous_owners.get(key, owner) != owner}
+    edges = [
+        (owners[link.from_detector], owners[link.to_detector])
+        for link in manifest.links
+        if moved_ids & {link.from_detector, link.to_detector}
+    ]
+    return change_edges(manifest, added=edges)
+
+
 def remove_links(manifest: Manifest, ends: Collection[tuple[str, str]]) -> Manifest:
     """Remove road links. Two sites that lose their last link stop being neighbors."""
     owners = get_detector_owners(manifest)

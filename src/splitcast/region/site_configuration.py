@@ -7,6 +7,7 @@ import os
 import secrets
 import ssl
 from collections.abc import Callable, Hashable, Mapping
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -131,7 +132,8 @@ class SiteConfiguration:
     def record_parameters(self) -> None:
         """From now on, an edit of a fixed parameter is rejected at a start too."""
         if read_recorded_parameters(self.directory) != self.manifest.parameters:
-            write_toml(self.directory / PARAMETERS_FILE, self.manifest.parameters)
+            with suppress(OSError):  # after a full disk, the next start or reload records them
+                write_toml(self.directory / PARAMETERS_FILE, self.manifest.parameters)
 
     def require_valid_parameters(self) -> None:
         if self.parameter_error:

@@ -3,7 +3,7 @@
 import dataclasses
 import logging
 from collections.abc import Callable, Hashable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from typing import NamedTuple
 
 from splitcast.errors import SplitcastError
@@ -47,8 +47,7 @@ class ConfigurationLoader:
             validate_change(running, edited)
             configuration = dataclasses.replace(edited, documents=running.documents)
             configuration.require_valid_parameters()
-            with suppress(OSError):  # the disk is full; the next load records them
-                configuration.record_parameters()
+            configuration.record_parameters()
         configuration = load_documents(configuration, errors)
         with _collect_error(errors):
             self.load_certificate()

@@ -1,0 +1,86 @@
+"""Every `splitcast site` example of the manual leaves a running site healthy."""
+
+import os
+import re
+import shlex
+import signal
+import time
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from tests.support.cluster import (
+    create_two_site_region,
+    get_json,
+    run_cluster,
+    run_command,
+    wait_until,
+)
+from tests.support.replicas import list_replicas, post_reading
+from tests.test_documentation import PAGES
+
+EXAMPLE = re.compile(r"(?:^|\$\()splitcast site ([a-z-]+) \S+([^#)\n]*)", re.MULTILINE)
+OFFLINE_COMMANDS = ("init", "run", "restore", "force-recovery")
+# These need a state that the test's site does not have, and must say so.
+EXPECTED_ERRORS = {"confirm-level": "detector"}
+
+
+def list_examples():
+    text = "\n".join(page.read_text() for page in PAGES)
+    examples = dict.fromkeys((name, options.strip()) for name, options in EXAMPLE.findall(text))
+    return [example for example in examples if example[0] not in OFFLINE_COMMANDS]
+
+
+def run_example(name, options, site_directory, directory):
+    next_year = (datetime.now(UTC) + timedelta(days=400)).year
+    for pattern, value in (
+        (r"[][]", ""),
+        (r"(?i)\ba,b\b", "a0,a1"),
+        (r"/mnt/backups", "."),
+        (r"--expires \d{4}", f"--expires {next_year}"),
+    ):
+        options = re.sub(pattern, value, options)
+    if name == "plan":
+        options = re.sub(r"\d{4}(?=-)", str(next_year), options)
+    if name == "delete":
+        options += " --yes"
+    if "CHANGE_ID" in options:
+        changes = run_command("site", "changes", site_directory, "--json").stdout
+        options = options.replace("CHANGE_ID", re.search(r'"change_id": ?"(\w+)"', changes)[1])
+    column = "Sum_Volume" if "Sum_Volume" in options else "flow"
+    for file_name, day in (("history.csv", 8), ("counts.csv", 9)):
+        rows = "".join(f"2024-01-0{day}T07:3{minute}:00Z,a0,60\n" for minute in range(5))
+        (directory / file_name).write_text(f"timestamp,detector_id,{column}\n{rows}")
+    arguments = "site", name, site_directory, *shlex.split(options)
+    result = run_command(*arguments, check=name not in EXPECTED_ERRORS, cwd=directory)
+    assert EXPECTED_ERRORS.get(name, "") in result.stderr
+
+
+def check_health(replica):
+    step = wait_until(lambda: get_json(replica, "/v1/forecast"))["step"]
+    wait_until(lambda: get_json(replica, "/v1/forecast").get("step", 0) > step)
+    wait_until(lambda: post_reading(replica, int(time.time()) // 60 * 60 - 60, 20).status == 200)
+
+
+@pytest.mark.parametrize("arguments", [(), ("--site-replicas", "a", 3)], ids=["alone", "replicas"])
+def test_site_trains_stores_and_restarts_after_the_examples(tmp_path, arguments):
+    with run_cluster(create_two_site_region(tmp_path, *arguments)) as cluster:
+        cluster.wait_until_joint()
+        site = cluster.sites["a"]
+        (tmp_path / "detectors.csv").write_text("detector_id\na0\na1\na2\na3\na4\na5\n")
+        assert len(list_examples()) > 15
+        for name, options in list_examples():
+            if name == "revoke-token":  # the site must also start with the token
+                restart_site(cluster)
+            run_example(name, options, site.directory, tmp_path)
+        check_health(site)
+        restart_site(cluster)
+
+
+def restart_site(cluster):
+    pids = {replica.pid for replica in list_replicas(cluster, "a")}
+    for pid in pids:
+        os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: all(x.pid and x.pid not in pids for x in list_replicas(cluster, "a")))
+    for replica in list_replicas(cluster, "a"):
+        check_health(replica)

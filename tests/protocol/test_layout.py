@@ -1,0 +1,8 @@
+from splitcast.model.config import ModelConfig
+from tests.support.engine import FIRST, EngineDriver
+
+
+def test_group_size_is_part_of_the_layout():
+    engines = [EngineDriver(model=ModelConfig(group_size=size)).engine for size in (3, 3, 6)]
+    first, second, other = (engine.layout_digests[FIRST] for engine in engines)
+    assert first == second != other
