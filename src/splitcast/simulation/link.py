@@ -122,6 +122,7 @@ class SimulatedLink:
             time - self._send_time,
             time - self._segment_time,
             self._network.hosts[self._endpoint.site_id].read_clocks(self.arrival_time),
+            SEGMENT_OVERHEAD,
         )
 
     def close(self) -> None:

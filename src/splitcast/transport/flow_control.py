@@ -1,10 +1,11 @@
 """Reserves the bytes that the kernel may send within the next second without being asked (P7).
 
-The token bucket can charge such bytes only after they have left. They are of two kinds:
+The token bucket can charge such bytes only after they have left. They are of three kinds:
 
 - retransmissions of unacknowledged data, at intervals that double;
 - acknowledgments of a neighbor's frame and of its retransmissions, if the network holds them all
-  and then delivers them at once.
+  and then delivers them at once;
+- acknowledgments of every neighbor's retransmissions, if only this site's packets are lost.
 
 The window is the size of the new frames whose retransmissions fit in what is left. A dead edge
 retransmits ever more rarely, so it frees the window by itself.
@@ -14,6 +15,8 @@ import math
 from collections.abc import Iterable
 
 from splitcast.protocol.budget import RETRANSMISSION_COUNT, SEGMENT_OVERHEAD, TokenBucket
+from splitcast.protocol.messages import ROW_SIZE
+from splitcast.protocol.outbox import FULL_FRAME_COST
 from splitcast.transport.edge import Connection
 from splitcast.transport.link import LinkStatistics
 from splitcast.transport.states import Event, State
@@ -21,7 +24,8 @@ from splitcast.transport.states import Event, State
 LOOKAHEAD_S = 1.0  # the shorter window of P7
 MIN_RETRANSMISSION_TIMEOUT_S = 0.2  # Linux adds it to the round trip
 DELAYED_ACKNOWLEDGMENT_S = 0.04  # Linux
-DUPLICATE_ACKNOWLEDGMENT_BYTES = SEGMENT_OVERHEAD + 12  # with one SACK block
+SACK_BYTES = 12  # in the acknowledgment of a duplicate
+MIN_WINDOW = FULL_FRAME_COST + ROW_SIZE  # the largest frame
 
 
 def estimate_retransmitted_bytes(statistics: LinkStatistics) -> int:
@@ -34,16 +38,21 @@ def estimate_retransmitted_bytes(statistics: LinkStatistics) -> int:
         count += 1
         timeout_s *= 2
         due_s += timeout_s
-    return min(count, RETRANSMISSION_COUNT) * (statistics.unacknowledged_bytes + SEGMENT_OVERHEAD)
+    return min(count, RETRANSMISSION_COUNT) * (statistics.unacknowledged_bytes + statistics.segment_overhead)
+
+
+def is_overdue(statistics: LinkStatistics, frame_period_s: float) -> bool:
+    timeout_s = statistics.round_trip_s + MIN_RETRANSMISSION_TIMEOUT_S
+    return statistics.silence_s > frame_period_s + timeout_s
 
 
 def estimate_backlog_bytes(statistics: LinkStatistics, frame_period_s: float) -> int:
     """Return the acknowledgments for an overdue frame, which was sent at most `silence_s` ago."""
-    timeout_s = statistics.round_trip_s + MIN_RETRANSMISSION_TIMEOUT_S
-    if statistics.silence_s <= frame_period_s + timeout_s:
+    if not is_overdue(statistics, frame_period_s):
         return 0
+    timeout_s = statistics.round_trip_s + MIN_RETRANSMISSION_TIMEOUT_S
     copy_count = 2 + math.floor(math.log2((statistics.silence_s + LOOKAHEAD_S) / timeout_s))
-    return copy_count * DUPLICATE_ACKNOWLEDGMENT_BYTES
+    return copy_count * (statistics.segment_overhead + SACK_BYTES)
 
 
 def update_window(
@@ -62,7 +71,15 @@ def update_window(
             backlog_bytes += byte_count
         if is_covered == (connection.state is State.FILTERED):
             connection.apply_event(Event.COVERED if is_covered else Event.OVERDUE)
-    window = bucket.unacknowledged_limit - (reserved_bytes + backlog_bytes) / RETRANSMISSION_COUNT
+    # A neighbor's retransmission costs an acknowledgment, as this site's costs a frame.
+    duplicate_bytes = sum(
+        item.statistics.segment_overhead + SACK_BYTES
+        for item in connections
+        if not is_overdue(item.statistics, frame_period_s)  # the backlog covers those
+    )
+    limit = bucket.unacknowledged_limit - backlog_bytes / RETRANSMISSION_COUNT
+    limit = max(limit - duplicate_bytes, min(limit, MIN_WINDOW))
+    window = limit - reserved_bytes / RETRANSMISSION_COUNT
     # Unauthenticated attempts must not be able to close the window.
     attempt_bytes = sum(estimate_retransmitted_bytes(item.statistics) for item in attempts)
     return max(window - attempt_bytes / RETRANSMISSION_COUNT, window / 2, 0.0)

@@ -4,6 +4,7 @@ from typing import Protocol
 
 from msgspec import Struct
 
+from splitcast.protocol.budget import SEGMENT_OVERHEAD
 from splitcast.protocol.clock import Instant
 from splitcast.transport.states import SocketMode
 
@@ -16,6 +17,7 @@ class LinkStatistics(Struct, frozen=True, gc=False):
     send_idle_s: float = 0.0  # since data was last sent or retransmitted
     silence_s: float = 0.0  # since any segment arrived
     arrival: Instant = Instant(0.0, 0.0)  # of the newest data; never before the true arrival
+    segment_overhead: int = SEGMENT_OVERHEAD  # the header bytes of each segment
 
 
 class Link(Protocol):

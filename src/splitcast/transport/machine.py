@@ -33,7 +33,7 @@ from splitcast.protocol.messages import (
 from splitcast.protocol.outbox import FULL_FRAME_COST, SendWindow
 from splitcast.transport.edge import Connection, DuplicateIdentityError, Edge
 from splitcast.transport.errors import classify_error
-from splitcast.transport.flow_control import get_acknowledgment_delay, update_window
+from splitcast.transport.flow_control import get_acknowledgment_delay, is_overdue, update_window
 from splitcast.transport.link import Link
 from splitcast.transport.states import SOCKET_MODES, Event, State
 
@@ -53,6 +53,7 @@ DIAL_COST = 2 * SEGMENT_OVERHEAD
 TLS_HANDSHAKE_COST = 2600  # covers an ML-KEM key share; corrected when the attempt ends
 MAX_INBOUND_ATTEMPTS = 64
 MAX_FRAMES_PER_STEP = 64
+PROBE_PERIOD_S = 4.0  # between steps that send to silent edges, while that blocks the others
 
 
 class PeerMachine:
@@ -71,7 +72,7 @@ class PeerMachine:
         self._dial_neighbor = dial_neighbor
         self._generator = generator
         self._window = 0.0
-        self._step_time = self._measurement_time = now.monotonic
+        self._step_time = self._measurement_time = self._probe_time = now.monotonic
         self._engine = engine
         self.set_engine(engine, now)
 
@@ -157,6 +158,8 @@ class PeerMachine:
                 step_count = max(round((now.monotonic - edge.send_time) / step_period_s), 1)
                 is_due = step_count >= edge.frame_interval
                 (writable_ids if is_due else throttled_ids).append(neighbor_id)
+        if self._window < len(writable_ids) * FULL_FRAME_COST:
+            writable_ids = self._omit_silent_edges(writable_ids, now)
         # The window reopens with each round trip, but a frame that never fits would block the rest.
         round_count = step_period_s // get_acknowledgment_delay(self._list_open_connections())
         byte_limit = self._window * (max(round_count, 1) if self._window >= FULL_FRAME_COST else 1)
@@ -321,6 +324,20 @@ class PeerMachine:
 
     def _list_open_connections(self) -> list[Connection]:
         return [edge.connection for edge in self.edges.values() if edge.connection]
+
+    def _omit_silent_edges(self, neighbor_ids: list[str], now: Instant) -> list[str]:
+        """A frame to a dead edge holds the window. Once one does, silent edges wait (P8)."""
+        frame_period_s = self._hello.frame_interval * self._engine.parameters.step_period_s
+        silent = {
+            key: edge.connection.statistics
+            for key, edge in self.edges.items()
+            if edge.connection and is_overdue(edge.connection.statistics, frame_period_s)
+        }
+        has_dead_edge = any(statistics.unacknowledged_bytes for statistics in silent.values())
+        if has_dead_edge and now.monotonic < self._probe_time + PROBE_PERIOD_S:
+            return [key for key in neighbor_ids if key not in silent]
+        self._probe_time = now.monotonic
+        return neighbor_ids
 
     def _read_frames(self, connection: Connection, now: Instant) -> None:
         assert connection.edge

@@ -168,6 +168,7 @@ class SocketLink:
             send_idle_ms / 1e3,
             min(data_idle_ms, acknowledgment_idle_ms) / 1e3,
             Instant(read_monotonic() - age_s, time.time() - age_s),
+            self._segment_overhead,
         )
 
     def close(self) -> None:
