@@ -6,7 +6,12 @@ import pytest
 from splitcast.errors import InputError
 from splitcast.history.annotation_request import AnnotationRequest, plan_annotation
 from splitcast.history.history import History
-from splitcast.region.annotations import ANNOTATIONS_FILE, read_annotations, remove_annotation
+from splitcast.region.annotations import (
+    ANNOTATIONS_FILE,
+    decode_annotations,
+    read_annotations,
+    remove_annotation,
+)
 from tests.history.support import DAY_S, HOUR_S, Road, create_parameters
 
 EVENT = {"kind": "event", "detectors": ["a"], "start": "2030-07-01T18:00"}
@@ -62,3 +67,16 @@ def test_confirmation_of_a_shift_does_not_accept_an_earlier_fault():
     road.feed(HOUR_S, factor=0.2)
     annotation, _ = plan_request({"kind": "confirmed_level"}, road.history)
     assert (annotation.detectors, annotation.start.timestamp()) == (tuple(road.ids), start)
+
+
+def test_later_annotation_keeps_a_confirmation_that_the_reference_depends_on():
+    road = Road(300, day_count=21, history_days=3)
+    road.feed(HOUR_S, factor=4)
+    confirmation, transform = plan_annotation(
+        AnnotationRequest(kind="confirmed_level"), road.history
+    )
+    content = transform(b"")
+    road.history.set_annotations([confirmation])
+    road.feed(6 * DAY_S, factor=4)
+    request = AnnotationRequest(kind="event", detectors=("d0",), end="9000-01-01T00:00")
+    assert confirmation in decode_annotations(plan_annotation(request, road.history)[1](content))

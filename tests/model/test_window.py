@@ -39,6 +39,13 @@ def test_earlier_days_have_the_same_local_time_across_a_clock_change():
     assert_array_equal(window.days[0, 0, :2], flows[[-1 - 288, -1 - 2 * 288 + 12]])
 
 
+def test_columns_before_a_clock_change_have_the_same_local_time_on_earlier_days():
+    end = 1_711_847_100  # 2024-03-31T03:05+02:00, one bin after the change
+    flows = generate_flows(3, 5)
+    window = read_window(create_reader(flows, end), "flow", np.array([end]), TRAINING_LAGS)
+    assert_array_equal(window.days[0, :2, 0], flows[[-1 - 288 + 12, -2 - 288]])
+
+
 def test_labels_that_copy_the_previous_week_are_not_trained_on():
     flows = generate_flows(3, 9)
     flows[-20:, 0] = flows[-20 - 7 * 288 : -7 * 288, 0]

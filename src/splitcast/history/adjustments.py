@@ -111,14 +111,14 @@ def _follow_readings(
         is_followed = np.abs(np.sqrt(recent) - np.sqrt(usual)) > MIN_EVENT_DEVIATIONS * health.noise
         is_followed &= disruption.is_declared
         if disruption.is_site_wide:
-            is_pooled = has_typical & (recent >= 0)
+            is_pooled = has_typical & (recent >= 0) & disruption.is_shifted
             site_factor = recent.sum(where=is_pooled) / usual.sum(where=is_pooled)
             pooled = np.where(has_typical, site_factor * usual, recent)
             if quantity == "flow":
                 counts = pooled * total_weights * row_counts
                 shares = np.where(is_followed, 1, counts / (counts + POOLING_COUNT))
                 recent = pooled + shares * (recent - pooled)
-            is_followed = replace_nan(recent, pooled) >= 0
+            is_followed |= (replace_nan(recent, pooled) >= 0) & disruption.is_shifted
         residuals = np.sqrt(np.where(weights > 0, means, np.nan)) - np.sqrt(past * recent / usual)
         share = _measure_noise(residuals[:, is_followed], health.noise[is_followed])
         noise = (share or 1 / np.sqrt(row_counts, dtype=np.float32)) * health.noise

@@ -11,6 +11,7 @@ from msgspec import Meta, Struct
 
 from splitcast.errors import InputError
 from splitcast.history.history import History
+from splitcast.history.screening.reference import REFERENCE_DAYS
 from splitcast.history.time_grid import DAY_S
 from splitcast.region.annotations import Annotation, Kind, insert_annotation
 from splitcast.region.local_time import parse_local_time
@@ -84,7 +85,11 @@ def plan_annotation(
     )
     newest = min(now, datetime.fromtimestamp(data_end, UTC))
     expiry = newest - timedelta(days=parameters.history_days + 2)
-    return annotation, partial(insert_annotation, annotation=annotation, expiry=expiry)
+    # Until then, a confirmation keeps the days of the former level out of the reference.
+    level_expiry = expiry - timedelta(days=REFERENCE_DAYS)
+    return annotation, partial(
+        insert_annotation, annotation=annotation, expiry=expiry, level_expiry=level_expiry
+    )
 
 
 def _parse_time(name: str, text: str | None, time_zone: str) -> datetime | None:

@@ -23,6 +23,13 @@ def zero_missing(values: Floats) -> Floats:
     return np.fmax(values, zeros, out=zeros)
 
 
+def select_columns(values: NDArray[Any], sources: Integers, fill_value: float) -> NDArray[Any]:
+    """Return values[..., sources], with fill_value where a source is -1."""
+    selected = values.take(sources, axis=-1)
+    selected[..., sources < 0] = fill_value
+    return selected
+
+
 def round_geometrically(values: Floats, base: float) -> Floats:
     """Return the powers of base that are nearest to values >= 0. 0 and NaN stay."""
     with np.errstate(divide="ignore"):

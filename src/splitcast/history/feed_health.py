@@ -29,6 +29,7 @@ class Disruption(NamedTuple):
 
     first_rows: Integers  # [D]
     is_site_wide: bool
+    is_shifted: Booleans  # [D] in the shift of the site, and not confirmed
     is_declared: Booleans  # [D]
     may_be_wrong: Booleans  # [D, 1] a wrong unit would look the same, unless the neighbors share it
     may_have_ended: Booleans  # [D, 3] the horizon is after the declared end
@@ -148,21 +149,27 @@ class FeedHealth:
         is_declared = (event_rows <= latest_row) & ~flags["stale"]
         has_ended = ~mark_periods(periods, "event", label_rows[0], width).T & is_declared[:, None]
         flags["disrupted"] = np.zeros(width, np.bool_)
+        is_followed = np.zeros(width, np.bool_)
         for quantity in {readings.target, "speed"} & readings.means.keys():
-            if (shift := shifts.get(quantity)) and shift.is_wrong:
-                flags["implausible"] = flags["implausible"] | (quantity != readings.target)
-            elif shift:
+            shift = shifts.get(quantity)
+            is_shifted = shift.mark_columns(width) if shift else np.zeros(width, np.bool_)
+            if shift and not shift.is_wrong:
                 may_be_wrong = ~is_declared[:, None] & (shift.is_unit_sized > shift.is_explained)
+                first_rows = np.where(is_shifted, shift.first_row, event_rows)
                 self.disruptions[quantity] = Disruption(
-                    np.full(width, shift.first_row), True, is_declared, may_be_wrong, has_ended
+                    first_rows, True, is_shifted, is_declared, may_be_wrong, has_ended
                 )
-                flags["disrupted"] |= is_declared | shift.is_explained
-            elif is_declared.any():
+                flags["disrupted"] |= (is_declared | shift.is_explained) & is_shifted
+                is_followed |= is_shifted
+                continue
+            if quantity != readings.target:
+                flags["implausible"] = flags["implausible"] | is_shifted
+            if (is_event := is_declared & ~is_shifted).any():
                 self.disruptions[quantity] = Disruption(
-                    event_rows, False, is_declared, np.zeros_like(has_ended), has_ended
+                    event_rows, False, is_shifted, is_event, np.zeros_like(has_ended), has_ended
                 )
-        if any(item.is_site_wide for item in self.disruptions.values()):
-            self._is_unexplained = ~flags["disrupted"]
+        if is_followed.any():
+            self._is_unexplained = is_followed & ~flags["disrupted"]
 
     @cached_property
     def report(self) -> ScreeningReport:

@@ -105,13 +105,13 @@ class History:
         """Return the results of screening, if a complete day has changed since the last call."""
         with self._write_lock:
             screener = self._readings.screener
-            return (
-                encode_snapshot(screener.create_snapshot()) if screener.has_unsaved_days else None
-            )
+            if not screener.has_unsaved_days:
+                return None
+            return encode_snapshot(screener.create_snapshot(self.detector_ids))
 
     def import_snapshot(self, content: bytes) -> None:
-        """Reuse an export_snapshot of the same detectors in the first add_blocks."""
-        self._readings.snapshot = decode_snapshot(content)
+        """Use an export_snapshot in the first add_blocks, as far as it fits the readings."""
+        self._readings.snapshot = decode_snapshot(content, self.detector_ids)
 
     def has_quantity(self, quantity: Quantity) -> bool:
         """Return whether any reading of quantity was added."""
@@ -163,12 +163,14 @@ class History:
     def find_unlearned_bins(self, end_times: Integers) -> Booleans:
         """Return [*end_times.shape, D]: the bins that read_means shows, but that are no labels.
 
-        They end in a declared event, or in a shift of any quantity.
+        They end in a declared event, or in a followed shift of any quantity.
         """
         screener, rows = self._readings.screener, end_times // self.grid.interval_s - 1
         is_unlearned = mark_periods(screener.periods, "event", rows, len(self.detector_ids))
         for shift in self._readings.get_shifts().values():
-            is_unlearned[rows >= shift.first_row] = True
+            if not shift.is_wrong:  # whose readings are masked, unlike the other quantities
+                is_shifted = shift.mark_columns(len(self.detector_ids))
+                is_unlearned |= (rows >= shift.first_row)[..., None] & is_shifted
         return is_unlearned
 
     def get_observed_days(self) -> float:

@@ -47,16 +47,10 @@ class ScreenedReadings:
     def write_rows(self, rows: Integers, values: Mapping[Quantity, Floats]) -> bool:
         """Merge values [len(rows), D] of at most one day. Return false if all have expired."""
         latest_row = self.targets.latest_row
-        window_start = latest_row + 1 - self.window_rows
-        if rows[-1] < window_start:
+        if rows[-1] <= latest_row - self.targets.capacity:
             return False
-        if rows[-1] > latest_row:
-            if self.snapshot is None:
-                self.update_means()  # before rows that wait for screening expire
-        elif rows[0] < window_start + self._rows_per_day // 2 and self._first_row < window_start:
-            # The history is being replaced, so what its expired part taught may be wrong.
-            self.screener.discard_checkpoints()
-            self._changed_row = window_start
+        if rows[-1] > latest_row and self.snapshot is None:
+            self.update_means()  # before rows that wait for screening expire
         first_row, last_row = int(rows[0]), int(rows[-1])
         span = range(first_row, last_row + 1) if last_row - first_row == len(rows) - 1 else rows
         for quantity, update in values.items():
@@ -115,7 +109,11 @@ class ScreenedReadings:
             changed_row -= self._run_rows  # a run that is proven includes its first rows
         start = int(toggled.min(initial=changed_row))
         state = self.screener.state
-        shift_rows = state.level.visible_row, state.speed_level.visible_row
+        target_row, speed_row = (
+            NO_ROW if self._is_suspended(level) else level.visible_row
+            for level in (state.level, state.speed_level)
+        )
+        shift_rows = target_row, speed_row
         for row, previous_row in zip(shift_rows, self._shift_rows, strict=True):
             start = start if row == previous_row else min(start, row, previous_row)
         self._shift_rows = shift_rows
@@ -185,7 +183,11 @@ class ScreenedReadings:
         state = self.screener.state
         levels: dict[Quantity, LevelState] = {"speed": state.speed_level}
         levels[self.target] = state.level
-        return {quantity: level.shift for quantity, level in levels.items() if level.shift}
+        return {
+            quantity: level.shift
+            for quantity, level in levels.items()
+            if level.shift and not self._is_suspended(level)
+        }
 
     def get_observed_days(self) -> Floats:
         """Return [D]: the days of usable readings in the window."""
@@ -200,21 +202,27 @@ class ScreenedReadings:
         means: Floats = totals / np.where(counts > 0, counts, np.nan)
         return means.astype(np.float32)
 
+    def _is_suspended(self, level: LevelState) -> bool:
+        """Return whether level has a shift whose readings have stopped while others go on."""
+        stop_row = self.screener.stop_row
+        return level.shift is not None and stop_row - level.shift.reading_row > self._run_rows
+
     def _restore_snapshot(self, snapshot: Snapshot) -> None:
         periods, nearby = self.screener.periods, self.screener.nearby
-        if (row := self.screener.restore_snapshot(snapshot)) is not None:
-            self._changed_row = row
-            self.set_periods(periods)
-            self.set_nearby(nearby)
+        self._changed_row = self.screener.restore_snapshot(snapshot, self._first_row)
+        self.set_periods(periods)
+        self.set_nearby(nearby)
 
     def _invalidate_from(self, row: int) -> None:
         latest_row = self.targets.latest_row
-        row = max(row, latest_row + 1 - self.window_rows, self._first_row)
+        row = max(row, latest_row + 1 - self.targets.capacity, self._first_row)
         if row <= latest_row:
             self._changed_row = row if self._changed_row is None else min(row, self._changed_row)
 
     def _add_quantity(self, quantity: Quantity) -> None:
         dtype = np.float32 if quantity == self.target else np.float16
+        if quantity == "speed" != self.target:
+            self.screener.add_speed_columns()
         self._readings.setdefault(quantity, Ring(self.targets.capacity, self._width, dtype))
         self.means[quantity] = Ring(
             self.window_rows + self.grid.rows_per_bin - 1, self._width, dtype

@@ -84,9 +84,14 @@ def read_window(
     grid = source.grid
     times = origins[:, None] - DAY_S * np.append(0, lags)  # [B, 1 + K]
     local_times = grid.convert_to_local(times.ravel()).reshape(times.shape)
-    zone_offsets_s = local_times - times
-    times += zone_offsets_s[:, :1] - zone_offsets_s  # the same local time across a clock change
-    end_times = times[:, None] + get_column_offsets(grid)[:, None]  # [B, column, 1 + K]
+    zone_offsets_s, column_offsets_s = local_times - times, get_column_offsets(grid)
+    end_times = times[:, None] + column_offsets_s[:, None]  # [B, column, 1 + K]
+    last_times = origins + column_offsets_s[-1]
+    if (zone_offsets_s != (grid.convert_to_local(last_times) - last_times)[:, None]).any():
+        # Each column has the same local time on every day, also across a clock change.
+        hours, indices = np.unique((end_times - 1) // HOUR_S * HOUR_S, return_inverse=True)
+        zone_offsets_s = (grid.convert_to_local(hours) - hours)[indices].reshape(end_times.shape)
+        end_times += zone_offsets_s[:, :, :1] - zone_offsets_s
     label_times = end_times[:, LABEL_COLUMNS, 0]
     end_times[:, :, 0] *= end_times[:, :, 0] <= (origins - hidden_s)[:, None]  # 0 is never stored
     today, days = (

@@ -40,12 +40,18 @@ def read_annotations(directory: Path) -> tuple[Annotation, ...]:
     return read_toml(path, AnnotationList, ANNOTATIONS_VERSION).annotations
 
 
-def insert_annotation(content: bytes, annotation: Annotation, expiry: datetime) -> bytes:
-    """Return the file's content with annotation, and without those that ended before expiry."""
+def insert_annotation(
+    content: bytes, annotation: Annotation, expiry: datetime, level_expiry: datetime
+) -> bytes:
+    """Return the file's content with annotation.
+
+    Periods that ended before expiry, and levels that started before level_expiry, are removed.
+    """
     kept = [
         item
         for item in decode_annotations(content)
-        if item.id != annotation.id and (item.end or item.start) >= expiry
+        if item.id != annotation.id
+        and (item.end >= expiry if item.end else item.start >= level_expiry)
     ]
     if len(kept) >= MAX_ANNOTATIONS:
         raise InputError(f"the site has the maximum of {MAX_ANNOTATIONS} annotations; remove some")

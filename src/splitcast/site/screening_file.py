@@ -1,6 +1,7 @@
 """state/screening.msgpack: the history's snapshot of screening.
 
-It is derived data. If it is missing, damaged or outdated, the window is screened from its start.
+A copy of any age is valid, because the history checks it against the readings. If it is missing or
+damaged, the window is screened from its start, without what expired readings have taught.
 """
 
 import logging
@@ -9,13 +10,14 @@ from pathlib import Path
 import xxhash
 
 from splitcast.history.history import History
+from splitcast.history.screening.snapshot import migrate_snapshot
 from splitcast.history.time_grid import DAY_S
 from splitcast.protocol.clock import compute_phase
 from splitcast.region.files import PRIVATE_MODE, replace_file
 from splitcast.storage.readings import ReadingStore
 
 SCREENING_FILE = "screening.msgpack"
-SCREENING_VERSION = 5  # raise it when a rule or the snapshot's layout changes
+SCREENING_VERSION = 6  # raise it, with a migration, when a rule or the snapshot's layout changes
 CHECKSUM_SIZE = 8
 # After midnight UTC, so that late readings are in, and colocated sites do not write together.
 MIN_DELAY_S, DELAY_RANGE_S = 900, 2400
@@ -27,6 +29,7 @@ class ScreeningFile:
     def __init__(self, state_directory: Path, store: ReadingStore) -> None:
         self._path, self._store = state_directory / SCREENING_FILE, store
         self._delay_s = MIN_DELAY_S + DELAY_RANGE_S * compute_phase(str(state_directory))
+        self._has_saved = False
 
     def restore_history(self, history: History) -> None:
         """Call it before history gets a reading."""
@@ -34,21 +37,27 @@ class ScreeningFile:
             content = self._path.read_bytes()
         except OSError:
             return
-        snapshot = content[CHECKSUM_SIZE:]
-        if content[:CHECKSUM_SIZE] == self._compute_checksum(history, snapshot):
+        checksum, snapshot = content[:CHECKSUM_SIZE], content[CHECKSUM_SIZE:]
+        if checksum == self._compute_checksum(history, snapshot):
             history.import_snapshot(snapshot)
+        elif checksum == self._compute_version_5_checksum(history, snapshot):
+            history.import_snapshot(migrate_snapshot(snapshot, history.detector_ids))
 
     def save_if_changed(self, history: History) -> None:
-        is_due = (history.latest_timestamp or 0) % DAY_S >= self._delay_s or not self._path.exists()
+        is_due = (history.latest_timestamp or 0) % DAY_S >= self._delay_s or not self._has_saved
         if is_due and (snapshot := history.export_snapshot()):
             try:
                 content = self._compute_checksum(history, snapshot) + snapshot
                 replace_file(self._path, content, PRIVATE_MODE)
+                self._has_saved = True
             except OSError as error:
                 logger.warning("screening snapshot not saved", extra={"cause": str(error)})
 
     def _compute_checksum(self, history: History, snapshot: bytes) -> bytes:
-        """Removing readings changes it, because they may have taught something wrong."""
+        scope = SCREENING_VERSION, history.parameters.target, history.parameters.interval_s
+        return xxhash.xxh3_64_digest(repr(scope).encode() + snapshot)
+
+    def _compute_version_5_checksum(self, history: History, snapshot: bytes) -> bytes:
         parameters = history.parameters
         scope = (parameters.target, parameters.interval_s, history.detector_ids)
         digest = xxhash.xxh3_64(

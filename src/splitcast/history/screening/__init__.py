@@ -4,6 +4,7 @@ The cause of a row depends only on the rows up to it, so the result is the same 
 any block size in which readings arrive. All run lengths and evidence sums are integers for that.
 
 reference   what earlier days say about each hour of this day
+recurrence  masked hours that recur, and so belong into the reference
 rules       per detector: spikes, excess levels, repeats and zeros
 levels      per site: its readings relative to the reference
 shifts      per site: a step of that level, and whether it is traffic or a fault

@@ -14,30 +14,59 @@ COUNTING_PERIODS_S = (30, 60, 300, 900, 3600)  # that feeds state counts or rate
 MAX_RISE_ERROR, MAX_DROP_ERROR = math.log(2), math.log(1.4)
 MIN_MULTIPLE_SHARE = 0.85
 MIN_MULTIPLE_NATS = 12.0  # negative log probability that so many counts are multiples by chance
+MAX_PROOF_ROWS = 16
+SPEED_FACTORS = np.array([1.609, 2.237, 3.6])  # between m/s, mph and km/h
+STEADY_S, MAX_SPEED_ERROR = 7200, 0.07
 # Flow is proportional to occupancy times speed.
 FLOW_EXPONENTS: dict[Quantity, int] = {"flow": 1, "occupancy": -1, "speed": -1}
 
 
-def find_rescaling(
-    flows: Ring, row: int, prior_rows: range, offset: float, interval_s: int
-) -> bool:
-    """Return whether the counts of row are whole counts times a unit factor near the offset."""
-    counts = flows.read_rows(np.array([row]))
-    counts = counts[counts > 0]
-    for factor in (period_s / interval_s for period_s in COUNTING_PERIODS_S):
-        max_error = MAX_RISE_ERROR if factor > 1 else MAX_DROP_ERROR
-        if factor == 1 or abs(math.log(factor) - offset) > max_error or not len(counts):
-            continue
-        if _compute_whole_share(counts / factor) < MIN_MULTIPLE_SHARE:
-            continue
-        if factor > 1:
-            if len(counts) * MIN_MULTIPLE_SHARE * math.log(factor) >= MIN_MULTIPLE_NATS:
+def find_rescaling(flows: Ring, row: int, offset: float, interval_s: int) -> bool:
+    """Return whether the counts of row are whole counts times a unit factor near the offset.
+
+    If row has too few counts to prove it, the distinct counts of the preceding rows are added.
+    """
+    for factor in _list_unit_factors(offset, interval_s):
+        recent = flows.read_rows(range(row + 1 - MAX_PROOF_ROWS, row + 1))
+        counts = recent[-1][recent[-1] > 0]
+        for row_count in range(2, MAX_PROOF_ROWS + 2):
+            if not has_whole_values(counts / factor):
+                break
+            if _is_proof(counts, factor):
                 return True
-        elif _compute_whole_share(counts) < 0.7:
-            prior = flows.read_rows(np.array(prior_rows))
-            if (prior > 0).any() and _compute_whole_share(prior[prior > 0]) >= MIN_MULTIPLE_SHARE:
-                return True
+            counts = np.unique(recent[-row_count:][recent[-row_count:] > 0])
     return False
+
+
+def refutes_rescaling(counts: Floats, offset: float, interval_s: int) -> bool:
+    """Return whether most counts > 0 are no multiples of any unit factor near the offset."""
+    factors = _list_unit_factors(offset, interval_s)
+    return bool(factors) and all(_compute_whole_share(counts / x) < 0.5 for x in factors)
+
+
+def has_unit_factor(values: Floats, interval_s: int) -> bool:
+    """Return whether values are provably whole counts times any unit factor."""
+    counts = values[values > 0]
+    factors = [period_s / interval_s for period_s in COUNTING_PERIODS_S if period_s != interval_s]
+    return any(has_whole_values(counts / x) and _is_proof(counts, x) for x in factors)
+
+
+def has_whole_values(values: Floats) -> bool:
+    """Return whether some values are above 0, and nearly all of those are integers."""
+    values = values[values > 0]
+    return len(values) > 0 and _compute_whole_share(values) >= MIN_MULTIPLE_SHARE
+
+
+def is_speed_rescaled(speeds: Ring, row: int, interval_s: int) -> bool:
+    """Return whether the speeds of row are a unit factor above a level that was steady for hours.
+
+    Without a free-flow speed, only that tells a wrong unit from the end of a jam.
+    """
+    values = speeds.read_rows(range(row - STEADY_S // interval_s, row + 1)).astype(np.float32)
+    usual = average_present(values[:-1])
+    (ratios,) = compute_quantiles((values / np.where(usual > 0, usual, np.nan)).T, (0.5,))
+    is_steady = (np.abs(ratios[:-1] - 1) < MAX_SPEED_ERROR).mean() >= MIN_MULTIPLE_SHARE
+    return bool(is_steady and (np.abs(ratios[-1] / SPEED_FACTORS - 1) < MAX_SPEED_ERROR).any())
 
 
 def is_explained_by_others(
@@ -57,6 +86,22 @@ def is_explained_by_others(
             if (ratio := compute_quantiles(ratios[:, None], (0.5,))[0].item()) > 0:
                 residual += FLOW_EXPONENTS[other] * math.log(ratio)
     return abs(residual) < abs(offset) / 3
+
+
+def _list_unit_factors(offset: float, interval_s: int) -> list[float]:
+    return [
+        factor
+        for factor in (period_s / interval_s for period_s in COUNTING_PERIODS_S)
+        if factor != 1
+        and abs(math.log(factor) - offset) <= (MAX_RISE_ERROR if factor > 1 else MAX_DROP_ERROR)
+    ]
+
+
+def _is_proof(multiples: Floats, factor: float) -> bool:
+    """Return whether whole counts are unlikely to be these multiples of factor by chance."""
+    if factor > 1:
+        return len(multiples) * MIN_MULTIPLE_SHARE * math.log(factor) >= MIN_MULTIPLE_NATS
+    return _compute_whole_share(multiples) < 0.7
 
 
 def _compute_whole_share(values: Floats) -> float:

@@ -1,5 +1,6 @@
 """A site's level: the logarithm of the median ratio of its readings to their typical values."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -10,6 +11,7 @@ MIN_TYPICAL_COUNT = 2.0  # the ratio of a smaller count is mostly noise
 # Divided by the root of the expected count: 6 deviations of the step between two Poisson medians.
 NOISE_STEP = 10.0
 MIN_RATIO = 1e-3
+MIN_REFUTATION_NATS = 2.0
 DROP_QUANTILE = 0.8  # a drop must include this fraction of the detectors
 
 
@@ -22,6 +24,7 @@ class Levels(NamedTuple):
     volumes: Floats  # logarithm of the mean typical count
     noise_steps: Floats  # that chance can explain
     has_reference: Booleans  # if not, levels are relative to 1 instead of the typical values
+    is_majority: Booleans  # most of the detectors that could have a ratio have one
 
 
 def measure_levels(values: Floats, typical: Floats, is_count: bool, is_confirmed: bool) -> Levels:
@@ -29,6 +32,7 @@ def measure_levels(values: Floats, typical: Floats, is_count: bool, is_confirmed
     has_reference = np.asarray((typical >= 0).any(axis=1))
     minimum = MIN_TYPICAL_COUNT if is_count else 1e-6
     ratios = values / np.where(typical >= minimum, typical, np.float32(np.nan))
+    eligible_counts = (typical >= minimum).sum(axis=1)
     if not (is_confirmed or has_reference.all()):
         # Raw medians are comparable only between rows with nearly the same detectors.
         is_raw = ~has_reference & ((values > 0).mean(axis=1) >= DROP_QUANTILE)
@@ -37,6 +41,8 @@ def measure_levels(values: Floats, typical: Floats, is_count: bool, is_confirmed
     is_known = ratios >= 0
     counts = is_known.sum(axis=1)
     quantiles = np.array(compute_quantiles(ratios.T, (0.5, DROP_QUANTILE)), np.float64)
+    if (is_pair := counts == 2).any():  # whose median would be the higher one, which may be a spike
+        quantiles[0, is_pair] = np.fmin.reduce(ratios[is_pair], axis=1)
     volumes = noise_steps = np.zeros(len(values))
     if is_count:
         divisors = np.maximum(counts, 1)
@@ -46,4 +52,15 @@ def measure_levels(values: Floats, typical: Floats, is_count: bool, is_confirmed
             means = np.where(is_known, np.minimum(ratios, 1), 0).sum(axis=1) / divisors
             np.copyto(quantiles, means, where=quantiles == 0)
     levels, upper_levels = np.log(np.maximum(quantiles, MIN_RATIO))
-    return Levels(levels, upper_levels, counts, volumes, noise_steps, has_reference)
+    is_majority = 2 * counts > eligible_counts
+    return Levels(levels, upper_levels, counts, volumes, noise_steps, has_reference, is_majority)
+
+
+def is_refuted_by_small_counts(values: Floats, typical: Floats, level: float) -> bool:
+    """Return whether most detectors [D] count too little for a ratio, and their sum is usual."""
+    is_small = (values >= 0) & (typical > 0) & (typical < MIN_TYPICAL_COUNT)
+    if is_small.sum() <= (typical >= MIN_TYPICAL_COUNT).sum():
+        return False
+    count, expected = float(values[is_small].sum()), float(typical[is_small].sum())
+    # The log likelihood ratio of a Poisson count at the typical level and at `level`.
+    return expected * math.expm1(level) - count * level > MIN_REFUTATION_NATS

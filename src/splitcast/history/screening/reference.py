@@ -1,6 +1,6 @@
 """Hourly statistics of a day, and the reference that earlier days give for the next one.
 
-Days and hours are UTC. The limits span three hours, which absorbs a daylight saving change.
+Days and hours are UTC. The screener aligns earlier days by local time, across a clock change.
 """
 
 from dataclasses import dataclass
@@ -8,8 +8,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, compute_quantiles, replace_nan
-from splitcast.history.screening.causes import Cause, Causes
+from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles, replace_nan
+from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
+from splitcast.history.screening.evidence import has_unit_factor
+from splitcast.history.screening.recurrence import find_recurring_levels
+from splitcast.history.time_grid import HOUR_S
 from splitcast.region.manifest import Quantity
 
 HOURS = 24
@@ -17,6 +20,8 @@ REFERENCE_DAYS = 21
 MATURE_DAYS = 7  # before a detector has seen each weekday, its peak may be far from the highest
 IMMATURE_CEILING_FACTOR = 3
 MIN_CEILING_HOURS = 20
+MIN_SUPPORTING_DAYS = 2  # of the same type; one may be a holiday
+MIN_FREE_FLOW_HOURS = 12  # fewer may all lie in a jam
 MAX_EXCESS_HOURS = 2  # nothing is learned from a day with more of them above the ceiling
 MAX_SHIFT_HOURS = 18
 
@@ -49,6 +54,7 @@ class Statistics(NamedTuple):
     floor: Floats  # the day's lowest reading, if it repeats
     is_excessive: Floats  # 1 in each hour of a day with over MAX_EXCESS_HOURS, else 0
     speed: Floats  # the mean, if speed is present beside another target
+    rejected: Floats  # the median, if most readings are masked without proof of a fault
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,6 +74,7 @@ class Reference:
     floor: Floats
     was_excessive: Booleans  # [D] on one of the last three days
     free_speed: Floats  # [1, D] if speed is present beside another target
+    is_supported: Booleans  # enough days show that a far higher value is no normal traffic
 
 
 def summarize_day(values: Floats, causes: Causes, speeds: Floats, ceiling: Floats) -> Floats:
@@ -100,13 +107,28 @@ def summarize_day(values: Floats, causes: Causes, speeds: Floats, ceiling: Float
             floor=np.where(has_floor, lowest, np.nan),
             is_excessive=np.tile(is_excessive.astype(np.float32), (HOURS, 1)),
             speed=sum_hours(np.fmax(speeds, 0)) / sum_hours(speeds >= 0),
+            rejected=_summarize_rejected(values, causes * ~is_excessive),
         )
     return np.array(statistics)
+
+
+def _summarize_rejected(values: Floats, causes: Causes) -> Floats:
+    shape = (HOURS, len(values) // HOURS, -1)
+    is_masked = ((causes >= FIRST_SUSPECT) & (causes != Cause.STUCK)).reshape(shape)
+    values = values.reshape(shape)
+    is_rejected = 2 * is_masked.sum(axis=1) > (values >= 0).sum(axis=1)
+    medians = np.full(is_rejected.shape, np.nan, np.float32)
+    for hour in np.flatnonzero(is_rejected.any(axis=1)):
+        masked = np.where(is_masked[hour] & is_rejected[hour], values[hour], np.float32(np.nan))
+        if not has_unit_factor(masked, HOUR_S // shape[1]):
+            (medians[hour],) = compute_quantiles(masked, (0.5,))
+    return medians
 
 
 def build_reference(
     summaries: Floats,
     is_same_type: Booleans,
+    ages: Integers,
     previous: Reference | None,
     is_reset: Booleans,
     tolerances: Tolerances,
@@ -115,7 +137,7 @@ def build_reference(
     """Return the reference for a day.
 
     summaries [day, field, hour, D] are those of earlier days. is_same_type [day, hour] compares
-    their day type (weekend or workday) with this day's.
+    their day type (weekend or workday) with this day's, and ages [day] counts the days since each.
     Where they have no reading, previous is carried over, except for the detectors in is_reset [D].
     """
     days = Statistics(*summaries.swapaxes(0, 1))  # each [day, hour, D]
@@ -129,10 +151,23 @@ def build_reference(
 
     daily_peaks = np.sort(np.fmax(np.fmax.reduce(days.mean, axis=1), 0), axis=0)
     is_mature = (daily_peaks > 0).sum(axis=0) >= MATURE_DAYS
+    same_type_counts = (is_same_type[:, :, None] & (days.mean >= 0)).sum(axis=0)
+    is_supported = same_type_counts >= MIN_SUPPORTING_DAYS
+    is_speed = tolerances is TOLERANCES["speed"]
+    if is_speed:
+        is_supported[:] = (days.mean > 0).sum(axis=(0, 1)) >= MIN_FREE_FLOW_HOURS
     if not tolerances.is_count:
         typical = high.copy()  # a jam that is typical of an hour may be absent
+    recurring, is_empty = find_recurring_levels(
+        days.mean, days.rejected, replace_nan(typical, median), is_same_type, ages
+    )
+    zero_rate[is_empty] = 1
+    if not is_speed:
+        typical, high = replace_nan(recurring.copy(), typical), np.fmax(high, recurring)
+        rises = np.sqrt(recurring) - np.sqrt(np.roll(typical, 1, axis=0))
+        np.fmax(noise, rises / rows_per_hour, out=noise, where=noise >= 0)
     hourly = {
-        "typical": replace_nan(typical, median),
+        "typical": typical,
         "low": _combine_adjacent_hours(np.fmin, low),
         "high": _combine_adjacent_hours(np.fmax, high),
         "noise": _combine_adjacent_hours(np.fmax, noise),
@@ -141,6 +176,7 @@ def build_reference(
     }
     peak = np.where(is_mature, daily_peaks[-2:][0], np.nan)
     free_speed = compute_quantiles(days.speed.reshape(-1, 1, len(peak)), (0.75,))[0]
+    free_speed[:, (days.speed > 0).sum(axis=(0, 1)) < MIN_FREE_FLOW_HOURS] = np.nan
     if previous is not None:
         np.copyto(free_speed, previous.free_speed, where=np.isnan(free_speed) & ~is_reset)
         for name, values in hourly.items():
@@ -149,6 +185,9 @@ def build_reference(
     has_ceiling = (days.mean > 0).sum(axis=(0, 1)) >= MIN_CEILING_HOURS
     early_peak = np.maximum(IMMATURE_CEILING_FACTOR * daily_peaks[-1], daily_peaks[-1].mean())
     early_peak[~has_ceiling] = np.nan
+    # A weekend says even less about a workday.
+    has_day_type = 2 * (same_type_counts > 0).sum(axis=0) > (median >= 0).sum(axis=0)
+    early_peak[~has_day_type] *= IMMATURE_CEILING_FACTOR
     min_noise = np.fmax(0.02 * np.sqrt(daily_peaks[-1]), tolerances.min_noise)
     hourly["noise"] = np.maximum(hourly["noise"], min_noise)
     level = tolerances.level_factor * replace_nan(peak.copy(), early_peak)
@@ -166,6 +205,7 @@ def build_reference(
         floor=floor,
         was_excessive=was_excessive,
         free_speed=free_speed,
+        is_supported=is_supported | (peak >= 0),
     )
 
 

@@ -11,6 +11,7 @@ from splitcast.history.arrays import (
     Booleans,
     Floats,
     Integers,
+    average_present,
     fill_forward,
     replace_nan,
     sum_runs,
@@ -42,9 +43,12 @@ class DetectorRules:
         self._site_repeat_evidence = STUCK_EVIDENCE * interval_s // SITE_REPEAT_S
         factor, noise = tolerances.level_factor, reference.noise
         self._low_roots, self._high_roots = np.sqrt(reference.low), np.sqrt(reference.high)
-        self._jump_limits = np.where(
-            reference.high > 0, EXCESS_JUMP_FACTOR * factor * reference.high, np.nan
-        )
+        self.highest = np.fmax.reduce(reference.high)  # [D]
+        known_counts = (reference.typical >= 0).sum(axis=1)
+        self.is_site_supported = 2 * reference.is_supported.sum(axis=1) > known_counts  # [hour]
+        highest = np.maximum(self.highest, average_present(self.highest))
+        high = np.where(reference.is_supported, reference.high, highest)
+        self._jump_limits = np.where(reference.high > 0, EXCESS_JUMP_FACTOR * factor * high, np.nan)
         self._release_limits = replace_nan(
             np.square(np.sqrt(factor * reference.typical) + noise), reference.ceiling
         )

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Mapping
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import xxhash
@@ -10,19 +11,29 @@ import xxhash
 from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles, fill_forward
 from splitcast.history.periods import Period, mark_periods
 from splitcast.history.ring import NO_ROW, Ring
+from splitcast.history.screening.carryover import (
+    MEAN_FIELD,
+    SPEED_FIELD,
+    Carryover,
+    clear_columns,
+    find_masked_columns,
+    find_replaced_columns,
+    rewind_carryover,
+)
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
 from splitcast.history.screening.closures import BLOCKED_OCCUPANCY, Traffic, find_closures
 from splitcast.history.screening.reference import (
     HOURS,
     REFERENCE_DAYS,
     TOLERANCES,
+    Reference,
     Statistics,
     build_reference,
     interpolate_typical,
     summarize_day,
 )
 from splitcast.history.screening.rules import RECENT_ROWS, STOPPED_EVIDENCE, DetectorRules
-from splitcast.history.screening.shifts import LevelState, ShiftFinder, ShiftMasks
+from splitcast.history.screening.shifts import LevelState, ShiftFinder, ShiftInputs, ShiftMasks
 from splitcast.history.screening.snapshot import Day, Snapshot
 from splitcast.history.screening.state import ScreeningState, create_empty_state
 from splitcast.history.time_grid import DAY_S, HOUR_S, SATURDAY, TimeGrid
@@ -50,7 +61,7 @@ class Screener:
         self._width = width = len(nearby)
         self._rows_per_day = DAY_S // grid.interval_s
         self.causes = Ring(self._targets.capacity, width, np.uint8, Cause.NONE)
-        # Of the whole site's speeds, if they are present beside another target.
+        # Of speeds beside another target. It has one column until there are any.
         self.speed_causes = Ring(self._targets.capacity, 1, np.uint8, Cause.NONE)
         self._target = target
         self._target_shifts = ShiftFinder(target, readings, grid.interval_s)
@@ -64,13 +75,23 @@ class Screener:
         self._summaries: dict[int, Floats] = {}  # day -> Statistics
         self._rules: DetectorRules | None = None
 
+    def add_speed_columns(self) -> None:
+        """Call it before the first speeds beside another target are screened."""
+        self.speed_causes = Ring(self._targets.capacity, self._width, np.uint8, Cause.NONE)
+
     def screen_from(self, changed_row: int) -> None:
         """Screen the rows from changed_row to the latest one."""
         day_rows, stop = self._rows_per_day, self._targets.latest_row + 1
         oldest_row = stop - self._targets.capacity
-        start = max((row for row in self._checkpoints if row <= changed_row), default=None)
-        state = self._empty_state if start is None else self._checkpoints[start]
-        start = max(changed_row // day_rows * day_rows if start is None else start, oldest_row)
+        if changed_row // day_rows in self._summaries and self._clear_replaced_columns():
+            changed_row = oldest_row
+        if carryover := self._get_carryover():
+            changed_row = max(changed_row, carryover.row)
+        resumed_row = max((row for row in self._checkpoints if row <= changed_row), default=None)
+        state = self._empty_state if resumed_row is None else self._checkpoints[resumed_row]
+        if resumed_row is None:
+            resumed_row = changed_row // day_rows * day_rows
+        start = max(resumed_row, oldest_row)
         recent_row = (stop // CHECKPOINT_ROWS - 1) * CHECKPOINT_ROWS
         self._checkpoints = {
             row: checkpoint
@@ -84,7 +105,11 @@ class Screener:
         }
         self.causes.advance_to(stop - 1)
         self.speed_causes.advance_to(stop - 1)
-        confirmations = [period for period in self.periods if period.kind == "confirmed_level"]
+        confirmations = [
+            period._replace(first_row=start) if resumed_row <= period.first_row < start else period
+            for period in self.periods
+            if period.kind == "confirmed_level"
+        ]
         boundaries = {recent_row, stop, *(period.first_row for period in confirmations)}
         boundaries.update(range(start // day_rows * day_rows, stop, day_rows))
         boundaries.update(range(start, stop, max(CHECKPOINT_ROWS, BLOCK_SIZE // self._width)))
@@ -102,45 +127,86 @@ class Screener:
         self.first_state, self.state = next(iter(self._checkpoints.values())), state
         self.stop_row = stop
 
-    def discard_checkpoints(self) -> None:
-        """Forget what expired readings taught. The next screen_from must cover every row."""
-        self._checkpoints, self._summaries = {}, {}
-
-    def create_snapshot(self) -> Snapshot:
+    def create_snapshot(self, detector_ids: tuple[str, ...]) -> Snapshot:
         day_rows, days = self._rows_per_day, {}
         checkpoints = {row: item for row, item in self._checkpoints.items() if row % day_rows == 0}
         for row in list(checkpoints)[:-1]:
-            rows = np.arange(row, row + day_rows)
-            causes = self.causes.read_rows(rows).ravel()
-            indices, speed_causes = np.flatnonzero(causes), self.speed_causes.read_rows(rows)
-            checksum = self._compute_checksum(row)
-            days[row // day_rows] = Day(checksum, indices, causes[indices], speed_causes)
+            rows = range(row, row + day_rows)
+            parts = self.causes.read_rows(rows), self.speed_causes.read_rows(rows)
+            causes = np.ravel(np.broadcast_arrays(*parts))
+            indices = np.flatnonzero(causes)
+            days[row // day_rows] = Day(self._compute_checksum(row), indices, causes[indices])
         self.has_unsaved_days = False
-        return Snapshot(self.periods, self.nearby, checkpoints, self._summaries, days)
+        return Snapshot(self.periods, self.nearby, checkpoints, self._summaries, days, detector_ids)
 
-    def restore_snapshot(self, snapshot: Snapshot) -> int | None:
+    def restore_snapshot(self, snapshot: Snapshot, first_row: int) -> int:
         """Adopt snapshot up to the first day whose readings differ from it.
 
-        Return the row from which to screen, or None if the history has been replaced.
+        first_row is that of the oldest reading. Return the row from which to screen.
         """
         day_rows, latest_row = self._rows_per_day, self._targets.latest_row
-        stop = max((row for row in snapshot.checkpoints if row <= latest_row + 1), default=None)
+        first_day = (latest_row - self._targets.capacity) // day_rows + 1
+        self.periods, self.nearby = snapshot.periods, snapshot.nearby
         self.causes.advance_to(latest_row)
         self.speed_causes.advance_to(latest_row)
-        first_day = (latest_row - self._targets.capacity) // day_rows + 1
-        for index, number in enumerate(number for number in snapshot.days if number >= first_day):
-            day, row = snapshot.days[number], number * day_rows
-            if day.checksum != self._compute_checksum(row):
-                stop = row if index else None
-                break
-            causes = np.zeros((day_rows, self._width), np.uint8)
+        last_row = max(snapshot.checkpoints)
+        start, stop = min(first_day * day_rows, last_row), min(last_row, latest_row + 1)
+        self._checkpoints = {row: x for row, x in snapshot.checkpoints.items() if row >= start}
+        self._summaries = snapshot.summaries
+        for number in (number for number in snapshot.days if number >= first_day):
+            day, rows = snapshot.days[number], range(number * day_rows, (number + 1) * day_rows)
+            if rows.start < stop and day.checksum != self._compute_checksum(rows.start):
+                stop = rows.start
+            causes = np.zeros((2, day_rows, self._width), np.uint8)
             causes.flat[day.indices] = day.causes
-            self.causes.write_rows(range(row, row + day_rows), causes)
-            self.speed_causes.write_rows(range(row, row + day_rows), day.speed_causes)
-        if stop is not None:
-            self.periods, self.nearby = snapshot.periods, snapshot.nearby
-            self._checkpoints, self._summaries = snapshot.checkpoints, snapshot.summaries
+            self.causes.write_rows(rows, causes[0])
+            if self._has_speeds():
+                self.speed_causes.write_rows(rows, causes[1])
+        if (carryover := self._get_carryover()) is None:
+            return first_row if first_row < min(self._checkpoints) else stop
+        if carryover.row < first_day * day_rows:  # no reading shows that it is of this history
+            self._set_carryover(clear_columns(carryover, ~find_masked_columns(carryover.state)))
+        elif carryover.row > max(first_row, first_day * day_rows):
+            self._clear_replaced_columns()
+            if carryover := self._get_carryover():
+                self._set_carryover(rewind_carryover(carryover, first_day, day_rows))
+            stop = min(first_row, first_day * day_rows)
         return stop
+
+    def _get_carryover(self) -> Carryover | None:
+        row, state = next(iter(self._checkpoints.items()), (0, self._empty_state))
+        if state.reference is None:
+            return None
+        first_day = row // self._rows_per_day
+        return Carryover(row, state, {x: y for x, y in self._summaries.items() if x < first_day})
+
+    def _set_carryover(self, carryover: Carryover | None) -> None:
+        """Discard all other results. The next screen_from must cover every row."""
+        self._checkpoints = {carryover.row: carryover.state} if carryover else {}
+        self._summaries = carryover.summaries if carryover else {}
+
+    def _clear_replaced_columns(self) -> bool:
+        """Clear the carryover of the detectors whose history is replaced. Return whether any is."""
+        if not self._summaries or (carryover := self._get_carryover()) is None:
+            return False
+        day_rows = self._rows_per_day
+        window_start = self._targets.latest_row + 1 - self._targets.capacity + day_rows
+        sources = [(self._targets, self.causes, MEAN_FIELD)]
+        if self._has_speeds():
+            sources.append((self._readings["speed"], self.speed_causes, SPEED_FIELD))
+        is_replaced = np.zeros((2, self._width), np.bool_)
+        for index, (readings, causes, field) in enumerate(sources):
+            means = {day: summary[field] for day, summary in self._summaries.items()}
+            is_replaced[index] = find_replaced_columns(
+                readings, causes, means, max(window_start, carryover.row), day_rows // HOURS
+            )
+        is_replaced &= ~find_masked_columns(carryover.state)
+        if is_replaced.any():
+            self._set_carryover(clear_columns(carryover, is_replaced))
+        return bool(is_replaced.any())
+
+    def _has_speeds(self) -> bool:
+        return self._target != "speed" and "speed" in self._readings
 
     def _compute_checksum(self, first_row: int) -> int:
         rows, digest = range(first_row, first_row + self._rows_per_day), xxhash.xxh3_64()
@@ -148,16 +214,12 @@ class Screener:
             digest.update(self._readings[quantity].read_rows(rows).data)
         return digest.intdigest()
 
-    def _read_speeds(self, rows: Integers | range) -> Floats | None:
-        """Return the speeds, if they are present beside another target."""
-        ring = None if self._target == "speed" else self._readings.get("speed")
-        return None if ring is None else ring.read_rows(rows).astype(np.float32)
-
     def _summarize_rows(self, rows: Integers, ceiling: Floats) -> Floats:
         values, causes = self._targets.read_rows(rows), self.causes.read_rows(rows)
-        if (speeds := self._read_speeds(rows)) is None:
-            speeds = np.full_like(values, np.nan)
-        speeds[self.speed_causes.read_rows(rows)[:, 0] != Cause.NONE] = np.nan
+        speeds = np.full_like(values, np.nan)
+        if self._has_speeds():
+            is_learned = self.speed_causes.read_rows(rows) == Cause.NONE
+            np.copyto(speeds, self._readings["speed"].read_rows(rows), where=is_learned)
         return summarize_day(values, causes, speeds, ceiling)
 
     def _begin_rows(
@@ -168,10 +230,17 @@ class Screener:
         for period in confirmations:
             is_reset[list(period.columns)] |= period.first_row == row
         if is_reset.any():
+            # A shift may begin with this row, which the other detectors alone may not show.
+            unconfirmed = self._screen_rows(row, row + 1, self._begin_rows(row, state, []))
+            is_settled = is_reset | np.isnan(unconfirmed.last_values)
+            level = speed_level = LevelState()
+            if not is_settled.all():
+                level = _confirm_columns(state.level, unconfirmed.level, is_reset)
+                speed_level = _confirm_columns(state.speed_level, unconfirmed.speed_level, is_reset)
             state = replace(
                 state,
-                level=LevelState(),
-                speed_level=LevelState(),
+                level=level,
+                speed_level=speed_level,
                 is_excess=state.is_excess & ~is_reset,
                 zero_evidence=state.zero_evidence * ~is_reset,
             )
@@ -187,11 +256,18 @@ class Screener:
             if period.first_row <= row:
                 day_indices, hours = np.nonzero(times < period.first_row * self._grid.interval_s)
                 summaries[day_indices[:, None], :, hours[:, None], list(period.columns)] = np.nan
-        offset_s = self._grid.convert_to_local(times[-1, :1]) - times[-1, 0]
-        is_weekend = self._grid.get_weekdays((times + offset_s) // DAY_S) >= SATURDAY
+        # Each earlier day's hours move to the hours of today that have the same local time.
+        local_times = self._grid.convert_to_local(times.ravel()).reshape(times.shape)
+        offsets_s = local_times - times
+        if (changes := (offsets_s[-1] - offsets_s) // HOUR_S).any():
+            sources = (np.arange(HOURS) + changes) % HOURS
+            summaries = np.take_along_axis(summaries, sources[:, None, :, None], axis=2)
+            local_times = np.take_along_axis(local_times, sources, axis=1)
+        is_weekend = self._grid.get_weekdays(local_times // DAY_S) >= SATURDAY
         reference = build_reference(
             summaries,
             is_weekend == is_weekend[-1],
+            today - np.array([*days, today]),
             state.reference,
             is_reset,
             self._tolerances,
@@ -224,7 +300,7 @@ class Screener:
             extended[is_planned] = np.nan
             is_event = mark_periods(self.periods, "event", rows[RECENT_ROWS:], self._width)
         values, rows = extended[RECENT_ROWS:], rows[RECENT_ROWS:]
-        fractional_hours = (rows % self._rows_per_day + 0.5) * (HOURS / self._rows_per_day)
+        fractional_hours = self._convert_to_hours(rows)
         hours, is_present = fractional_hours.astype(np.int64), values >= 0
         typical = interpolate_typical(state.reference, fractional_hours)
         shifts, level, speed_level = self._find_shifts(
@@ -232,12 +308,11 @@ class Screener:
         )
 
         # Each detector is judged against the traffic that the site has now.
-        factors = shifts.factors[:, None]
-        typical *= factors
-        shares = np.minimum(factors, np.ones_like(values))
+        typical *= shifts.factors
+        shares = np.minimum(shifts.factors, np.ones_like(values))
         is_spike, is_code, jumps = rules.find_spikes(extended, hours, typical)
         if shifts.is_shifted.any():
-            is_spike &= is_code | ~(shifts.is_shifted[:, None] & (values < 2 * typical))
+            is_spike &= is_code | ~(shifts.is_shifted & (values < 2 * typical))
         judged = values
         if is_event is not None:
             shares[is_event] = EVENT_SHARE
@@ -257,8 +332,8 @@ class Screener:
         # A suspect reading does not end a run of zeros, and a zero is a zero in any larger unit.
         is_ignored = (causes != Cause.NONE) & (values > 0)
         if shifts.is_wrong.any():
-            causes[shifts.is_wrong] = Cause.WRONG_SCALE
-            is_ignored |= shifts.is_wrong[:, None] & ((values > 0) | shifts.is_drop[:, None])
+            causes[shifts.is_wrong & is_present] = Cause.WRONG_SCALE
+            is_ignored |= shifts.is_wrong & ((values > 0) | shifts.is_drop)
         trusted = np.where(is_ignored, np.float32(np.nan), values)
         if is_planned is not None:  # a declared closure replaces a detected one
             trusted[is_planned[RECENT_ROWS:]] = np.inf
@@ -294,7 +369,7 @@ class Screener:
         if is_event is not None:
             causes[is_event & ((causes < FIRST_SUSPECT) | (causes == Cause.DEAD))] = Cause.PLANNED
         if shifts.is_shifted.any():
-            causes[shifts.is_shifted[:, None] & (causes == Cause.NONE)] = Cause.SHIFTED
+            causes[shifts.is_shifted & (causes == Cause.NONE)] = Cause.SHIFTED
         causes *= is_present
         if is_planned is not None:
             causes[is_planned[RECENT_ROWS:]] = Cause.PLANNED
@@ -331,15 +406,54 @@ class Screener:
             period.kind == "confirmed_level" and period.first_row <= start
             for period in self.periods
         )
-        speed_level = state.speed_level
-        if (speeds := self._read_speeds(rows)) is not None:
-            free_speeds = state.reference.free_speed.repeat(len(rows), axis=0)
-            shifts, speed_level = self._speed_shifts.find_shifts(
-                speeds, free_speeds, start, is_declared, speed_level, is_confirmed
-            )
-            causes = shifts.is_shifted * Cause.SHIFTED + shifts.is_wrong * Cause.WRONG_SCALE
-            self.speed_causes.write_rows(rows, causes[:, None])
-        shifts, level = self._target_shifts.find_shifts(
-            values, typical, start, is_declared, state.level, is_confirmed
+        reference, speed_level = state.reference, state.speed_level
+        assert self._rules is not None
+        hours = np.arange(start, rows.stop) % self._rows_per_day * HOURS // self._rows_per_day
+        inputs = ShiftInputs(
+            rows,
+            values,
+            typical,
+            partial(self._read_targets, reference),
+            state.last_values,
+            self._rules.highest,
+            self._rules.is_site_supported[hours],
+            is_declared,
+            is_confirmed,
         )
+        if self._has_speeds():
+            speeds, free_speeds = self._read_free_speeds(reference, rows)
+            speed_inputs = inputs._replace(
+                values=speeds,
+                typical=free_speeds,
+                read_rows=partial(self._read_free_speeds, reference),
+                highest=reference.free_speed[0],
+                is_supported=np.ones(len(rows), np.bool_),
+            )
+            shifts, speed_level = self._speed_shifts.find_shifts(speed_inputs, speed_level)
+            causes = shifts.is_shifted * Cause.SHIFTED + shifts.is_wrong * Cause.WRONG_SCALE
+            self.speed_causes.write_rows(rows, causes)
+        shifts, level = self._target_shifts.find_shifts(inputs, state.level)
         return shifts, level, speed_level
+
+    def _read_targets(self, reference: Reference, span: range) -> tuple[Floats, Floats]:
+        """Return the readings outside declared closures, and the typical values."""
+        rows, values = np.arange(span.start, span.stop), self._targets.read_rows(span)
+        values[mark_periods(self.periods, "closure", rows, self._width)] = np.nan
+        return values, interpolate_typical(reference, self._convert_to_hours(rows))
+
+    def _read_free_speeds(self, reference: Reference, rows: range) -> tuple[Floats, Floats]:
+        """Return the speeds beside another target, and the free-flow speeds."""
+        speeds = self._readings["speed"].read_rows(rows).astype(np.float32)
+        return speeds, reference.free_speed.repeat(len(rows), axis=0)
+
+    def _convert_to_hours(self, rows: Integers) -> Floats:
+        """Return the fractional hour of the day at the middle of each row."""
+        return (rows % self._rows_per_day + 0.5) * (HOURS / self._rows_per_day)
+
+
+def _confirm_columns(before: LevelState, after: LevelState, is_confirmed: Booleans) -> LevelState:
+    """Take the detectors of is_confirmed [D] out of a shift that is in force after their row."""
+    if after.shift is None:
+        return before
+    columns = tuple(sorted({*after.shift.confirmed_columns, *is_confirmed.nonzero()[0].tolist()}))
+    return after._replace(shift=after.shift._replace(confirmed_columns=columns))

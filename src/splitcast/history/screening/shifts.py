@@ -5,19 +5,28 @@ A step of the site's level starts a shift. It is traffic unless there is evidenc
 - the counts have become multiples of a unit factor;
 - nearly every detector reads next to nothing;
 - it is a rise as large as a unit factor, and no other quantity or declared event explains it.
+
+A minority of the detectors starts a shift only with the first kind. The last kind needs a reference
+that supports it, because masked readings are not learned, and so could never correct the reference.
 """
 
 import math
 from bisect import bisect_left
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats
+from splitcast.history.arrays import Booleans, Floats, compute_quantiles, fill_forward
 from splitcast.history.ring import NO_ROW, Ring
-from splitcast.history.screening.evidence import find_rescaling, is_explained_by_others
-from splitcast.history.screening.levels import measure_levels
+from splitcast.history.screening.evidence import (
+    find_rescaling,
+    has_whole_values,
+    is_explained_by_others,
+    is_speed_rescaled,
+    refutes_rescaling,
+)
+from splitcast.history.screening.levels import Levels, is_refuted_by_small_counts, measure_levels
 from splitcast.history.screening.reference import TOLERANCES
 from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.region.manifest import Quantity
@@ -32,6 +41,9 @@ MAX_GAP_S = HOUR_S
 EXAMINED_ROWS = 8  # at the start of a shift, for evidence
 BRIEF_S = 12 * HOUR_S
 ACCEPTANCE_S = DAY_S  # after which a shift smaller than a unit factor is the new level
+MAX_READING_AGE_S = 900  # for which a detector's newest reading stands in for a missing one
+MAX_UNMEASURED_S = 3 * DAY_S  # a shift ends after readings that have no level for so long
+UNSUPPORTED_RISE = math.log(8)  # above the highest known level, at which any reference suffices
 
 
 class Shift(NamedTuple):
@@ -44,10 +56,21 @@ class Shift(NamedTuple):
     is_rescaled: bool = False
     explanation_votes: int = 0  # examined rows that the other quantities explain, minus the rest
     is_wrong: bool = False
+    is_supported: bool = True  # the reference suffices to call a rise impossible
+    had_whole_counts: bool = True  # before it
+    reading_row: int = 0  # the last row with a reading
+    quorum_row: int = 0  # the last row with the readings of most detectors
+    confirmed_columns: tuple[int, ...] = ()  # which have left the shift by a confirmed_level
 
     @property
     def is_explained(self) -> bool:
         return self.explanation_votes > 0
+
+    def mark_columns(self, width: int) -> Booleans:
+        """Return [width]: the detectors that it applies to."""
+        is_shifted = np.ones(width, np.bool_)
+        is_shifted[list(self.confirmed_columns)] = False
+        return is_shifted
 
     def get_offset(self) -> float:
         """Return the mean level above the baseline."""
@@ -64,8 +87,22 @@ class LevelState(NamedTuple):
     visible_row: int = NO_ROW  # the first row of an ongoing or accepted shift
 
 
+class ShiftInputs(NamedTuple):
+    """Consecutive rows of one quantity, and what is known about them."""
+
+    rows: range
+    values: Floats  # [row, D]
+    typical: Floats  # [row, D]
+    read_rows: Callable[[range], tuple[Floats, Floats]]  # returns those two for earlier rows
+    last_values: Floats  # [D] before rows, however old
+    highest: Floats  # [D] the highest usual value of any hour
+    is_supported: Booleans  # [row] by enough earlier days, at most detectors
+    is_declared: list[bool]  # [row]
+    is_confirmed: bool  # an operator has vouched for the site, so rows without a reference pass
+
+
 class ShiftMasks(NamedTuple):
-    """Each is [row]."""
+    """Each is [row, 1], or [row, D] if some detectors are confirmed."""
 
     is_shifted: Booleans  # and followed
     is_wrong: Booleans
@@ -76,14 +113,30 @@ class ShiftMasks(NamedTuple):
 class _Sample(NamedTuple):
     """One row of Levels."""
 
+    inputs: ShiftInputs
     row: int
-    is_declared: bool
     level: float
     upper_level: float
     detector_count: int
     volume: float
     noise_step: float
     has_reference: bool
+    is_majority: bool
+
+    @property
+    def row_index(self) -> int:
+        return self.row - self.inputs.rows.start
+
+    @property
+    def has_quorum(self) -> bool:
+        return self.is_majority and self.detector_count >= MIN_DETECTORS
+
+    def measure_excess(self) -> float:
+        """Return the level relative to the highest usual values, or NaN if there are none."""
+        highest = self.inputs.highest
+        ratios = self.inputs.values[self.row_index] / np.where(highest > 0, highest, np.nan)
+        ratio = compute_quantiles(ratios[:, None], (0.5,))[0].item()
+        return -math.inf if ratio == 0 else math.log(ratio)
 
 
 class ShiftFinder:
@@ -96,47 +149,81 @@ class ShiftFinder:
         self._steps = math.log(tolerances.shift_down), math.log(tolerances.shift_up)
         self._unit_steps = math.log(tolerances.unit_down), math.log(tolerances.unit_up)
 
-    def find_shifts(
-        self,
-        values: Floats,
-        typical: Floats,
-        first_row: int,
-        is_declared: list[bool],
-        state: LevelState,
-        is_confirmed: bool,
-    ) -> tuple[ShiftMasks, LevelState]:
-        """Return the classification of values [row, D], and the state after the last row.
+    def find_shifts(self, inputs: ShiftInputs, state: LevelState) -> tuple[ShiftMasks, LevelState]:
+        """Return the classification of the rows, and the state after the last one."""
+        columns = list(state.shift.confirmed_columns) if state.shift else []
+        shape = inputs.values.shape if columns else (len(inputs.rows), 1)
+        masks, index = np.zeros((3, *shape), np.bool_), 0
+        shifts = ShiftMasks(masks[0], masks[1], masks[2], np.ones(shape, np.float32))
+        if columns:
+            index, state = self._classify_rows(_omit_columns(inputs, columns), 0, state, shifts)
+            masks[:, :, columns], shifts.factors[:, columns] = False, 1
+        if index < len(inputs.rows):
+            _, state = self._classify_rows(inputs, index, state, shifts)
+        return shifts, state
 
-        If is_confirmed, an operator has vouched for the site, so rows without a reference pass.
+    def _classify_rows(
+        self, inputs: ShiftInputs, index: int, state: LevelState, shifts: ShiftMasks
+    ) -> tuple[int, LevelState]:
+        """Write shifts from index on, until a shift with confirmed columns ends.
+
+        Return the next index and the state before it.
         """
-        samples = measure_levels(values, typical, self._is_count, is_confirmed)
-        levels, upper_levels, counts, volumes, _, has_reference = samples
-        is_sample = counts >= MIN_DETECTORS
-        is_lower = is_sample & has_reference & (upper_levels > DEAD_LEVEL)
-        factors = np.exp(np.minimum(upper_levels, 0), where=is_lower, out=np.ones(len(values)))
-        masks = np.zeros((3, len(values)), np.bool_)
-        shifts = ShiftMasks(masks[0], masks[1], masks[2], factors.astype(np.float32))
+        samples, row_count = self._measure_levels(inputs), len(inputs.rows)
+        levels, upper_levels, counts, volumes, _, has_reference, is_majority = samples
+        reading_counts = (inputs.values >= 0).sum(axis=1)
+        is_sample = counts >= reading_counts.clip(1, MIN_DETECTORS)
+        is_lower = is_majority & (counts >= MIN_DETECTORS) & has_reference
+        is_lower &= upper_levels > DEAD_LEVEL
+        factors = np.exp(np.minimum(upper_levels, 0), where=is_lower, out=np.ones(row_count))
+        shifts.factors[index:] = factors[index:, None]
         # No shift can start at a normal level, which nearly every row has.
         is_normal = is_sample & has_reference & (levels > -self._steps[0])
         is_normal &= levels < MIN_RISE * self._steps[1]
-        unusual_indices, index = [*(~is_normal).nonzero()[0].tolist(), len(values)], 0
-        while index < len(values):
-            row, stop = first_row + index, unusual_indices[bisect_left(unusual_indices, index)]
+        unusual_indices = [*(~is_normal).nonzero()[0].tolist(), row_count]
+        is_partial = bool(state.shift and state.shift.confirmed_columns)
+        while index < row_count:
+            row, stop = inputs.rows[index], unusual_indices[bisect_left(unusual_indices, index)]
             if index < stop and state.row == row - 1 and state.has_reference and not state.shift:
                 state = self._skip_rows(state, levels[index:stop], volumes[index:stop])
                 index = stop
                 continue
             if is_sample[index]:
                 fields: list[Any] = [column.item(index) for column in samples]
-                state = self._observe_sample(state, _Sample(row, is_declared[index], *fields))
+                state = self._observe_sample(state, _Sample(inputs, row, *fields))
+            elif self._has_ended_without_level(state, row, inputs.values[index]):
+                state = LevelState()
             if shift := state.shift:
+                if reading_counts[index]:
+                    state = state._replace(shift=shift._replace(reading_row=row))
                 shifts.is_shifted[index] = not shift.is_wrong
                 shifts.is_wrong[index] = shift.is_wrong
                 shifts.is_drop[index] = shift.get_offset() < 0
                 has_factor = state.has_reference and not shift.is_wrong
                 shifts.factors[index] = math.exp(state.recent_level) if has_factor else 1
             index += 1
-        return shifts, state
+            if is_partial and not (shift and shift.confirmed_columns):
+                break
+        return index, state
+
+    def _measure_levels(self, inputs: ShiftInputs) -> Levels:
+        """Complete a row that lacks most detectors with their newest readings."""
+        rows, values, typical = inputs.rows, inputs.values, inputs.typical
+        samples = measure_levels(values, typical, self._is_count, inputs.is_confirmed)
+        is_partial = ~samples.is_majority & (samples.detector_counts > 0)
+        if not is_partial.any():
+            return samples
+        for index in (is_partial & (np.abs(samples.levels) > self._steps[1])).nonzero()[0].tolist():
+            is_partial[index] = not self._is_rescaled(rows[index], samples.levels.item(index))
+        age_limit = -(-MAX_READING_AGE_S // self._interval_s)
+        earlier_values, earlier_typical = inputs.read_rows(range(rows.start - age_limit, rows.stop))
+        values, typical = values.copy(), typical.copy()
+        for start in reversed(range(age_limit)):
+            span = slice(start, start + len(rows))
+            is_filled = is_partial[:, None] & np.isnan(values) & (earlier_values[span] >= 0)
+            np.copyto(values, earlier_values[span], where=is_filled)
+            np.copyto(typical, earlier_typical[span], where=is_filled)
+        return measure_levels(values, typical, self._is_count, inputs.is_confirmed)
 
     def _skip_rows(self, state: LevelState, levels: Floats, volumes: Floats) -> LevelState:
         """Return what _observe_sample would after consecutive rows at a normal level."""
@@ -154,6 +241,20 @@ class ShiftFinder:
         shift, visible_row = state.shift, state.visible_row
         elapsed_s = (sample.row - state.row) * self._interval_s
         is_comparable = elapsed_s <= MAX_GAP_S and sample.has_reference == state.has_reference
+        if shift and not (shift.is_wrong or sample.has_quorum):
+            # The others may only be late.
+            if (sample.row - shift.quorum_row) * self._interval_s <= MAX_GAP_S:
+                return state
+        elif (
+            shift
+            and shift.is_rescaled
+            and sample.has_reference != state.has_reference
+            and self._is_rescaled(sample.row, offset := shift.get_offset())
+        ):
+            # The proof needs no reference, but the level is now measured from another one.
+            total = sample.level * shift.row_count
+            shift = shift._replace(baseline=sample.level - offset, level_total=total)
+            state = state._replace(level=sample.level, has_reference=sample.has_reference)
         if shift is not None:
             age_s = (sample.row - shift.first_row) * self._interval_s
             is_further_step = sample.level > state.recent_level + self._unit_steps[1]
@@ -165,9 +266,11 @@ class ShiftFinder:
             elif age_s >= ACCEPTANCE_S and not (shift.is_unit_sized or shift.is_wrong):
                 shift = None
         if shift is None:
-            shift = self._start_shift(state if is_comparable else None, sample)
+            shift = self._find_new_shift(state, is_comparable, sample)
+        else:
+            shift = self._extend_shift(shift, sample)
         if shift is not None:
-            shift, visible_row = self._extend_shift(shift, sample), shift.first_row
+            visible_row = shift.first_row
         recent_level, recent_volume = sample.level, sample.volume
         is_same_shift = (shift and shift.first_row) == (state.shift and state.shift.first_row)
         if is_comparable and is_same_shift and sample.has_reference:
@@ -184,6 +287,35 @@ class ShiftFinder:
             visible_row,
         )
 
+    def _find_new_shift(
+        self, state: LevelState, is_comparable: bool, sample: _Sample
+    ) -> Shift | None:
+        """Return the classified shift that starts with sample, if enough detectors show it."""
+        if (shift := self._start_shift(state if is_comparable else None, sample)) is None:
+            return None
+        inputs, index = sample.inputs, sample.row_index
+        is_supported = sample.has_reference and inputs.is_supported.item(index)
+        if self._quantity == "speed" and sample.level > shift.baseline:
+            # A rise up to the free-flow speed is the end of a jam.
+            if is_supported:
+                is_supported = sample.measure_excess() >= MIN_RISE * self._steps[1]
+            else:
+                speeds = self._readings["speed"]
+                is_supported = is_speed_rescaled(speeds, sample.row, self._interval_s)
+            if not is_supported:
+                return None
+        had_whole_counts = self._is_count and self._had_whole_counts(sample)
+        shift = shift._replace(is_supported=is_supported, had_whole_counts=had_whole_counts)
+        shift = self._extend_shift(shift, sample)
+        if shift.is_rescaled:
+            return shift
+        if not sample.is_majority or sample.detector_count < MIN_DETECTORS - shift.is_wrong:
+            return None
+        is_refuted = self._is_count and is_refuted_by_small_counts(
+            inputs.values[index], inputs.typical[index], sample.level
+        )
+        return None if is_refuted else shift
+
     def _start_shift(self, state: LevelState | None, sample: _Sample) -> Shift | None:
         """state is None after a gap."""
         level, (down, up), unit_up = sample.level, self._steps, self._unit_steps[1]
@@ -192,7 +324,7 @@ class ShiftFinder:
                 return None
             (down, up), before, baseline = self._unit_steps, state.level, state.level
         elif state is None:  # the day may be a holiday
-            down, up, before, baseline = 2 * self._unit_steps[0], unit_up, 0.0, 0.0
+            down, up, before, baseline = self._unit_steps[0], unit_up, 0.0, 0.0
         else:
             # Readings that only fail to follow the typical values have not stepped.
             before, trend = state.recent_level, sample.volume - state.recent_volume
@@ -213,13 +345,15 @@ class ShiftFinder:
             return Shift(sample.row, baseline, is_rise * max(before - baseline, 0))
         # Noise hides the step of a few vehicles, but not their common factor.
         is_high &= sample.has_reference and level > baseline + self._steps[1]
-        if is_high and self._is_rescaled(sample.row, sample.row, level - baseline):
+        is_low = sample.has_reference and level < baseline - self._steps[0]
+        is_rescaled = (is_high or is_low) and self._is_rescaled(sample.row, level - baseline)
+        if is_rescaled and (is_high or self._had_whole_counts(sample)):
             return Shift(sample.row, baseline, is_rescaled=True)
         return None
 
     def _extend_shift(self, shift: Shift, sample: _Sample) -> Shift:
         """Return shift with sample added, and classified again."""
-        first_row, baseline, head_start, row_count, level_total, _, is_rescaled, votes, _ = shift
+        first_row, baseline, head_start, row_count, level_total, _, is_rescaled, votes, *_ = shift
         if sample.has_reference and row_count * self._interval_s >= BRIEF_S:
             baseline = 0.0  # a long shift is measured from the typical level
         row_count, level_total = row_count + 1, level_total + sample.level
@@ -232,18 +366,26 @@ class ShiftFinder:
         elif row_count <= 3 and abs(shift.get_offset()) > 0.8 * unit_step:  # it fell short by noise
             is_unit_sized |= abs(mean_offset) - head_start >= unit_step
         if row_count <= EXAMINED_ROWS and not is_rescaled:
-            is_rescaled = self._is_rescaled(sample.row, first_row, offset)
+            is_rescaled = self._is_rescaled(sample.row, offset)
+            is_rescaled &= offset > 0 or shift.had_whole_counts
             is_explained = is_explained_by_others(
                 self._readings, self._quantity, sample.row, self._find_prior_rows(first_row), offset
             )
             votes += 1 if is_explained else -1
+        is_supported = shift.is_supported
         if offset > 0:
-            is_impossible = is_unit_sized and votes <= 0
+            if not is_supported:
+                excess = sample.measure_excess()
+                is_supported = (offset if math.isnan(excess) else excess) >= UNSUPPORTED_RISE
+            is_impossible = is_unit_sized and votes <= 0 and is_supported
         else:
             is_impossible = sample.upper_level - baseline < DEAD_LEVEL
             is_impossible &= mean_offset < 0.85 * DEAD_LEVEL
             is_impossible &= sample.detector_count >= MIN_NETWORK_DETECTORS
-        is_wrong = is_rescaled or (is_impossible and not sample.is_declared)
+        if shift.is_wrong and not sample.has_quorum:
+            is_impossible = True
+        is_declared = sample.inputs.is_declared[sample.row_index]
+        is_wrong = is_rescaled or (is_impossible and not is_declared)
         return Shift(
             first_row,
             baseline,
@@ -254,6 +396,11 @@ class ShiftFinder:
             is_rescaled,
             votes,
             is_wrong,
+            is_supported,
+            shift.had_whole_counts,
+            sample.row,
+            sample.row if sample.has_quorum else shift.quorum_row,
+            shift.confirmed_columns,
         )
 
     def _has_ended(self, state: LevelState, shift: Shift, sample: _Sample) -> bool:
@@ -273,19 +420,52 @@ class ShiftFinder:
             recent_offset = sign * (state.recent_level - shift.baseline)
             highest_offset = min(offset + sample.noise_step / 4, max(offset, recent_offset))
             return is_back or highest_offset < step / 2 or size < 0.85 * step
+        if is_rise and sample.detector_count < MIN_DETECTORS and offset < DEAD_LEVEL:
+            return False  # a zero is a zero in any unit
         step = self._unit_steps[is_rise]
         if shift.row_count * self._interval_s < BRIEF_S:
             has_ended = (step_back > step / 2 and offset < 0.75 * step) or offset < step / 3
         else:
             has_ended = step_back > min(0.6 * size, step) and offset < 0.75 * step
-        is_proven = has_ended and shift.is_rescaled and is_rise
-        return has_ended and not (is_proven and self._is_rescaled(sample.row, sample.row, size))
+        # Totals that are divided evenly have the fractions of a smaller unit, at a normal level.
+        is_proven = has_ended and shift.is_rescaled and (is_rise or offset > size / 2)
+        return has_ended and not (is_proven and self._is_rescaled(sample.row, sign * size))
 
-    def _is_rescaled(self, row: int, first_row: int, offset: float) -> bool:
-        flows, prior_rows = self._readings[self._quantity], self._find_prior_rows(first_row)
-        return self._is_count and find_rescaling(flows, row, prior_rows, offset, self._interval_s)
+    def _has_ended_without_level(self, state: LevelState, row: int, values: Floats) -> bool:
+        """values [D] are too few or too small to have a level."""
+        if (shift := state.shift) is None or not len(values := values[values > 0]):
+            return False
+        offset = shift.get_offset()
+        if shift.is_rescaled and refutes_rescaling(values, offset, self._interval_s):
+            return True
+        is_expired = (row - state.row) * self._interval_s > MAX_UNMEASURED_S
+        return is_expired and not (shift.is_rescaled and self._is_rescaled(row, offset))
+
+    def _is_rescaled(self, row: int, offset: float) -> bool:
+        flows = self._readings[self._quantity]
+        return self._is_count and find_rescaling(flows, row, offset, self._interval_s)
+
+    def _had_whole_counts(self, sample: _Sample) -> bool:
+        """Return whether the counts before a step at sample, or before a gap, were integers."""
+        counts = self._readings[self._quantity].read_rows(self._find_prior_rows(sample.row))
+        if not (counts > 0).any():
+            values = sample.inputs.values[: sample.row_index]
+            counts = fill_forward(values, values >= 0, sample.inputs.last_values)[-1]
+        return has_whole_values(counts)
 
     def _find_prior_rows(self, first_row: int) -> range:
         """Return rows that precede a step, which may have taken STEP_S."""
         count = -(-STEP_S // self._interval_s)
         return range(first_row - 2 * count, first_row - count + 1)
+
+
+def _omit_columns(inputs: ShiftInputs, columns: list[int]) -> ShiftInputs:
+    factors = np.ones(inputs.values.shape[1], np.float32)
+    factors[columns] = np.nan
+
+    def read_rows(rows: range) -> tuple[Floats, Floats]:
+        values, typical = inputs.read_rows(rows)
+        return values * factors, typical * factors
+
+    values, typical = inputs.values * factors, inputs.typical * factors
+    return inputs._replace(values=values, typical=typical, read_rows=read_rows)

@@ -1,7 +1,7 @@
 """The results of screening complete days, from which a restarted site resumes.
 
-They save screening the window again, and keep what expired readings have taught: without that, a
-site whose whole window is in a wrong unit would take it for its own history.
+They save screening the window again. The oldest checkpoint and the summaries before it are the
+carryover, which cannot be computed from the window.
 """
 
 from typing import Any
@@ -9,17 +9,16 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from splitcast.history.arrays import Floats, Integers
+from splitcast.history.arrays import Floats, Integers, select_columns
 from splitcast.history.periods import Period
 from splitcast.history.screening.causes import Causes
-from splitcast.history.screening.state import ScreeningState
+from splitcast.history.screening.state import ScreeningState, select_state_columns
 
 
 class Day(msgspec.Struct):
-    checksum: int  # of the readings that screening has used
-    indices: Integers  # flat, into [row, D]
+    checksum: int  # of the readings that screening has used; 0 if they must be screened again
+    indices: Integers  # flat, into [2, row, D]: the causes of the target, and of speed beside it
     causes: Causes  # at indices
-    speed_causes: Causes  # [row, 1]
 
 
 class Snapshot(msgspec.Struct):
@@ -28,6 +27,7 @@ class Snapshot(msgspec.Struct):
     checkpoints: dict[int, ScreeningState]  # by row
     summaries: dict[int, Floats]  # by day
     days: dict[int, Day]
+    detector_ids: tuple[str, ...]
 
 
 def encode_snapshot(snapshot: Snapshot) -> bytes:
@@ -37,9 +37,53 @@ def encode_snapshot(snapshot: Snapshot) -> bytes:
     return msgspec.msgpack.encode(snapshot, enc_hook=encode_array)
 
 
-def decode_snapshot(content: bytes) -> Snapshot:
+def decode_snapshot(content: bytes, detector_ids: tuple[str, ...]) -> Snapshot:
+    """Return the snapshot with the columns of detector_ids, which may differ from its own."""
+
     def decode_array(_: type, fields: Any) -> object:
         dtype, shape, data = fields
         return np.frombuffer(data, dtype).reshape(shape)
 
-    return msgspec.msgpack.decode(content, type=Snapshot, dec_hook=decode_array)
+    snapshot = msgspec.msgpack.decode(content, type=Snapshot, dec_hook=decode_array)
+    if snapshot.detector_ids == detector_ids:
+        return snapshot
+    return _select_detectors(snapshot, detector_ids)
+
+
+def migrate_snapshot(content: bytes, detector_ids: tuple[str, ...]) -> bytes:
+    """Convert a snapshot of version 5, which had other rules, so that its carryover is used."""
+    snapshot = msgspec.msgpack.decode(content) | {"detector_ids": detector_ids}
+    for day in snapshot["days"].values():
+        day["checksum"] = 0
+    for state in snapshot["checkpoints"].values():
+        if reference := state["reference"]:
+            shape = reference["typical"][1]
+            reference["is_supported"] = "|b1", shape, np.ones(shape, np.bool_).tobytes()
+    for number, (dtype, (field_count, *shape), data) in snapshot["summaries"].items():
+        rejected = np.full(shape, np.nan, dtype).tobytes()
+        snapshot["summaries"][number] = dtype, (field_count + 1, *shape), data + rejected
+    return msgspec.msgpack.encode(snapshot)
+
+
+def _select_detectors(snapshot: Snapshot, detector_ids: tuple[str, ...]) -> Snapshot:
+    columns = {name: column for column, name in enumerate(snapshot.detector_ids)}
+    # `site update --qualify-ids` renames ID to SITE/ID.
+    sources = np.array([columns.get(x, columns.get(x.partition("/")[2], -1)) for x in detector_ids])
+    destinations = np.full(len(columns), -1)
+    destinations[sources[sources >= 0]] = np.flatnonzero(sources >= 0)
+    days = {}
+    for number, day in snapshot.days.items():
+        rows, old_columns = np.divmod(day.indices, len(columns))
+        indices, is_kept = (
+            rows * len(sources) + destinations[old_columns],
+            destinations[old_columns] >= 0,
+        )
+        days[number] = Day(0, indices[is_kept], day.causes[is_kept])
+    return Snapshot(
+        frozenset(),
+        np.zeros((len(sources), 0), np.int64),
+        {row: select_state_columns(x, sources, sources) for row, x in snapshot.checkpoints.items()},
+        {day: select_columns(x, sources, np.nan) for day, x in snapshot.summaries.items()},
+        days,
+        detector_ids,
+    )

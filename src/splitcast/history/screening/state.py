@@ -1,10 +1,11 @@
 """What the screening rules carry from one row to the next."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, fields, replace
+from typing import Any
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers
+from splitcast.history.arrays import Booleans, Floats, Integers, select_columns
 from splitcast.history.ring import NO_ROW
 from splitcast.history.screening.reference import Reference
 from splitcast.history.screening.shifts import LevelState
@@ -41,3 +42,28 @@ def create_empty_state(width: int) -> ScreeningState:
         usable_counts=np.zeros(width, np.int64),
         usable_totals=np.zeros(width),
     )
+
+
+def select_state_columns(
+    state: ScreeningState, sources: Integers, speed_sources: Integers
+) -> ScreeningState:
+    """Return the state of the detectors in the columns `sources`. -1 is one without a past."""
+    empty, changes = create_empty_state(1), dict[str, Any]()
+    for name in (field.name for field in fields(state)):
+        value = getattr(state, name)
+        if isinstance(value, np.ndarray):
+            changes[name] = select_columns(value, sources, getattr(empty, name).item())
+        elif isinstance(value, LevelState) and value.shift:
+            columns = np.flatnonzero(np.isin(sources, value.shift.confirmed_columns)).tolist()
+            shift = value.shift._replace(confirmed_columns=tuple(columns))
+            changes[name] = value._replace(shift=shift)
+        elif isinstance(value, Reference):
+            arrays = {field.name: getattr(value, field.name) for field in fields(value)}
+            for key, array in arrays.items():
+                arrays[key] = select_columns(
+                    array,
+                    speed_sources if key == "free_speed" else sources,
+                    False if array.dtype == np.bool_ else np.nan,
+                )
+            changes[name] = Reference(**arrays)
+    return replace(state, **changes)

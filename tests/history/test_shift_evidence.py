@@ -1,0 +1,210 @@
+"""Which detectors, and which reference, suffice to start, mask and end a shift."""
+
+from datetime import UTC, datetime
+
+import numpy as np
+import pytest
+from numpy.testing import assert_allclose, assert_array_equal
+
+from splitcast.history.adjustments import Estimates, adjust_forecasts
+from splitcast.history.history import History
+from splitcast.region.annotations import Annotation
+from splitcast.region.readings import ReadingBlock
+from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON, create_parameters
+
+
+class Feed:
+    """Poisson counts and speeds near 100 from start to end, which a test edits and then loads."""
+
+    def __init__(self, start, end, detector_count=16, compute_rates=None, **fields):
+        self.parameters, self.end = create_parameters(history_days=28, **fields), end
+        self.times = np.arange(start, end, self.parameters.interval_s)
+        self.ids = [f"d{index}" for index in range(detector_count)]
+        rates = 200 - 150 * np.cos(2 * np.pi * self.times / DAY_S)
+        rates = compute_rates(self.times) if compute_rates else rates
+        self.generator, shape = np.random.default_rng(0), (len(rates), detector_count)
+        self.flow = self.generator.poisson(rates[:, None], shape).astype(np.float32)
+        self.speed = self.generator.normal(100, 2, shape).astype(np.float32)
+
+    def select_rows(self, start, end=np.inf):
+        return (self.times >= start) & (self.times < end)
+
+    def load_history(self, confirmed_ids=(), confirmed_time=NOON):
+        history, start = (
+            History(self.parameters, self.ids),
+            datetime.fromtimestamp(confirmed_time, UTC),
+        )
+        history.set_annotations(
+            [Annotation(id="", kind="confirmed_level", detectors=tuple(confirmed_ids), start=start)]
+        )
+        values = {"flow": self.flow, "speed": self.speed}
+        history.add_readings(ReadingBlock(self.times, tuple(self.ids), values))
+        return history
+
+    def compute_flags(self, *confirmation):
+        return self.load_history(*confirmation).get_detector_flags(self.end)
+
+    def compute_masked_share(self, start, quantity="flow"):
+        end_times = self.times[self.select_rows(start)] + self.parameters.interval_s
+        return np.isnan(self.load_history().read_means(end_times, quantity)).mean()
+
+
+def compute_commuter_rates(times, first_workday=MONDAY):
+    hours = times % DAY_S / HOUR_S
+    workday = np.interp(hours, [4, 5, 6, 7, 10, 17, 23], [30, 90, 500, 900, 500, 800, 60])
+    weekend = np.interp(hours, [7, 14, 23], [40, 400, 60])
+    return np.where(
+        ((times - MONDAY) // DAY_S % 7 < 5) & (times >= first_workday), workday, weekend
+    )
+
+
+@pytest.mark.parametrize("delay_s", [600, 1800, 3 * HOUR_S])
+def test_drop_at_the_detectors_that_report_first_is_no_shift(delay_s):
+    feed = Feed(MONDAY, NOON + HOUR_S)
+    feed.flow[feed.select_rows(NOON), :3] //= 3
+    feed.flow[feed.select_rows(feed.end - delay_s), 3:] = np.nan
+    assert feed.compute_flags().keys() <= {"stale"}
+
+
+def test_recovery_of_the_detectors_that_report_first_ends_no_shift():
+    feed = Feed(MONDAY, NOON + HOUR_S)
+    feed.flow[feed.select_rows(NOON), 3:] //= 3
+    feed.flow[feed.select_rows(NOON + 1800), 3:] = np.nan
+    assert feed.compute_flags()["undecided"] == feed.ids
+
+
+def test_drop_at_the_only_busy_detectors_is_no_shift():
+    feed = Feed(MONDAY, NOON + HOUR_S, 40)
+    feed.flow[:, 3:] = feed.generator.poisson(1.2, feed.flow[:, 3:].shape)
+    feed.flow[feed.select_rows(NOON), :3] //= 3
+    assert feed.compute_flags() == {}
+
+
+def test_drop_is_a_shift_although_no_row_has_most_detectors():
+    feed = Feed(NOON - 3 * DAY_S, NOON + 600, interval_s=60)
+    feed.flow[feed.select_rows(NOON)] //= 3
+    feed.flow[np.add.outer(np.arange(len(feed.times)), np.arange(16)) % 5 > 0] = np.nan
+    assert feed.compute_flags()["undecided"] == feed.ids
+
+
+@pytest.mark.parametrize("duration_s", [HOUR_S, 3 * DAY_S])
+@pytest.mark.parametrize("confirmed_count", [1, 15])
+@pytest.mark.parametrize(
+    ("quantity", "factor", "flag"),
+    [("flow", 0.2, "implausible"), ("flow", 0.13, "undecided"), ("speed", 1.6, "implausible")],
+)
+def test_confirmation_applies_only_to_its_detectors(
+    quantity, factor, flag, confirmed_count, duration_s
+):
+    feed = Feed(MONDAY, NOON + duration_s)
+    getattr(feed, quantity)[feed.select_rows(NOON)] *= factor
+    history = feed.load_history(feed.ids[:confirmed_count])
+    assert history.get_detector_flags(feed.end) == {flag: feed.ids[confirmed_count:]}
+    end_times = np.arange(NOON + 900, feed.end, 300)
+    assert not np.isnan(history.read_means(end_times, quantity)[:, :confirmed_count]).any()
+    assert not history.find_unlearned_bins(end_times)[:, :confirmed_count].any()
+    model = Estimates(*np.full((4, 16, 3), 7, np.float32))
+    served = adjust_forecasts(history, feed.end, model, is_shared=False).estimates
+    assert_array_equal(served.values[:confirmed_count], 7)
+
+
+def test_rush_hour_is_not_masked_against_a_sunday():
+    feed = Feed(MONDAY - DAY_S, MONDAY + 5 * DAY_S, 16, compute_commuter_rates, interval_s=3600)
+    assert feed.compute_masked_share(MONDAY + DAY_S) == 0
+    assert not np.isnan(feed.load_history().read_actuals(feed.times + HOUR_S)).all(axis=1).any()
+
+
+def test_rush_hour_that_recurs_after_weeks_of_holidays_is_learned():
+    start = MONDAY - 21 * DAY_S
+    feed = Feed(start, MONDAY + 19 * DAY_S, 16, compute_commuter_rates, interval_s=3600)
+    assert feed.compute_masked_share(MONDAY + 4 * DAY_S) < 0.002
+
+
+def test_proven_wrong_unit_that_recurs_stays_masked():
+    feed = Feed(MONDAY, NOON + 16 * DAY_S)
+    is_wrong = feed.select_rows(NOON) & (feed.times % DAY_S // HOUR_S == 1)
+    feed.flow[is_wrong] *= 3
+    assert np.isnan(feed.load_history().read_actuals(feed.times[is_wrong] + 300)).all()
+
+
+@pytest.mark.parametrize("target", ["flow", "speed"])
+@pytest.mark.parametrize("first_hour", [7, 23])
+def test_speeds_are_not_masked_against_a_first_jam(target, first_hour):
+    feed = Feed(MONDAY + first_hour * HOUR_S, MONDAY + 4 * DAY_S, 6, target=target)
+    feed.speed[:18] *= 0.3
+    assert feed.compute_masked_share(MONDAY + 2 * DAY_S, "speed") == 0
+
+
+@pytest.mark.parametrize(("quantity", "factor"), [("flow", 12), ("speed", 1.609)])
+def test_wrong_unit_from_the_first_day_stays_masked(quantity, factor):
+    feed = Feed(NOON - 4 * HOUR_S, NOON + 3 * DAY_S)
+    getattr(feed, quantity)[feed.select_rows(NOON)] *= factor
+    assert feed.compute_masked_share(NOON, quantity) == 1
+
+
+@pytest.mark.parametrize(("first_week", "learned_week"), [(0, 1), (3, 5)])
+def test_closure_on_each_weekend_is_learned(first_week, learned_week):
+    feed = Feed(MONDAY, MONDAY + (learned_week + 3) * 7 * DAY_S, 8)
+    weeks, weekdays = np.divmod((feed.times - MONDAY) // DAY_S, 7)
+    feed.flow[(weeks >= first_week) & (weekdays >= 5), 3] = 0
+    assert feed.compute_masked_share(MONDAY + learned_week * 7 * DAY_S) < 0.001
+
+
+@pytest.mark.parametrize("factor", [12, 7.3, 0.2])
+@pytest.mark.parametrize("remaining_count", [1, 2])
+def test_wrong_unit_ends_with_fewer_detectors(remaining_count, factor):
+    feed = Feed(MONDAY, NOON + 2 * HOUR_S, 3)
+    feed.flow[feed.select_rows(NOON, NOON + HOUR_S)] *= factor
+    feed.flow[feed.select_rows(NOON + HOUR_S), remaining_count:] = np.nan
+    means = feed.load_history().read_means(feed.times[-24:] + 300)
+    assert np.isnan(means[:12]).all()
+    first_row = 12 if remaining_count == 2 else 15  # a majority may be 15 minutes late
+    assert_array_equal(means[first_row:], feed.flow[first_row - 24 :])
+
+
+def test_wrong_speeds_are_flagged_only_while_they_arrive():
+    feed = Feed(MONDAY, NOON + 3 * HOUR_S)
+    feed.speed[feed.select_rows(NOON)] *= 1.609
+    feed.speed[feed.select_rows(NOON + HOUR_S, feed.end - 300)] = np.nan
+    assert feed.compute_flags() == {"implausible": feed.ids}
+    feed.speed[-1] = np.nan
+    assert feed.compute_flags() == {}
+    assert not feed.load_history().find_unlearned_bins(np.array([feed.end])).any()
+
+
+@pytest.mark.parametrize(("detector_count", "masked_count"), [(2, 20), (1, 5)])
+def test_vehicles_per_hour_are_masked_at_the_smallest_sites(detector_count, masked_count):
+    feed = Feed(MONDAY, NOON + 15 * HOUR_S, detector_count, interval_s=900)
+    feed.flow[-20:] *= 4
+    assert feed.compute_flags() == {"implausible": feed.ids}
+    assert feed.compute_masked_share(feed.times[-masked_count]) == 1
+
+
+@pytest.mark.parametrize("gap_s", [2 * HOUR_S, 40 * DAY_S])
+@pytest.mark.parametrize(
+    ("quantity", "factor", "flag"),
+    [("flow", 0.2, "implausible"), ("flow", 1 / 12, "undecided"), ("speed", 0.62, "undecided")],
+)
+def test_smaller_unit_after_an_outage_is_flagged(quantity, factor, flag, gap_s):
+    feed = Feed(MONDAY, NOON + gap_s + HOUR_S)
+    getattr(feed, quantity)[feed.select_rows(NOON)] *= factor
+    feed.flow[feed.select_rows(NOON, NOON + gap_s)] = np.nan
+    feed.speed[feed.select_rows(NOON, NOON + gap_s)] = np.nan
+    assert feed.compute_flags()[flag] == feed.ids
+
+
+@pytest.mark.parametrize(
+    ("zone", "date"), [("Europe/Amsterdam", (3, 31)), ("America/Chicago", (3, 10))]
+)
+def test_clock_change_is_no_shift(zone, date):
+    change_time = int(datetime(2024, *date, tzinfo=UTC).timestamp())
+    grid = History(create_parameters(time_zone=zone), "a").grid
+    feed = Feed(
+        change_time - 21 * DAY_S,
+        change_time + 6 * DAY_S,
+        compute_rates=lambda times: compute_commuter_rates(grid.convert_to_local(times)),
+        interval_s=3600,
+        time_zone=zone,
+    )
+    rows = feed.select_rows(change_time)
+    assert_allclose(feed.load_history().read_means(feed.times[rows] + HOUR_S), feed.flow[rows])

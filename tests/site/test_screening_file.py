@@ -1,0 +1,59 @@
+import gzip
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from splitcast.history.history import History
+from splitcast.site.screening_file import SCREENING_FILE, ScreeningFile
+from splitcast.storage.readings import ReadingStore
+from tests.history.support import NOON, add_flows, create_parameters
+
+PARAMETERS = create_parameters(history_days=2)
+# What save_screening_file wrote in release 0.5.0.
+VERSION_5_PATH = Path(__file__).with_name("screening-version-5.msgpack.gz")
+
+
+def generate_flows():
+    """Return 9 days of 4 detectors, of which the last 6 are in vehicles per hour."""
+    flows = np.random.default_rng(0).poisson(200, (9 * 288, 4))
+    flows[3 * 288 :] *= 12
+    return flows
+
+
+def save_screening_file(directory):
+    history = History(PARAMETERS, "abcd")
+    add_flows(history, NOON, generate_flows())
+    with closing(ReadingStore(directory, PARAMETERS.interval_s)) as store:
+        ScreeningFile(directory, store).save_if_changed(history)
+
+
+def load_flags(directory, detector_ids="abcd"):
+    history = History(PARAMETERS, detector_ids)
+    with closing(ReadingStore(directory, PARAMETERS.interval_s)) as store:
+        screening_file = ScreeningFile(directory, store)
+        screening_file.restore_history(history)
+        add_flows(history, NOON, generate_flows()[-3 * 288 :, : len(detector_ids)])
+        screening_file.save_if_changed(history)
+    return history.get_detector_flags(NOON)
+
+
+@pytest.mark.parametrize("detector_ids", [["a", "b", "c"], ["s/a", "s/b", "s/c", "s/d"]])
+def test_file_outlasts_a_rewrite_and_a_change_of_detectors(tmp_path, monkeypatch, detector_ids):
+    save_screening_file(tmp_path)
+    monkeypatch.setattr(ReadingStore, "get_rewrite_version", lambda _: 7)
+    assert load_flags(tmp_path, detector_ids) == {"implausible": detector_ids}
+
+
+def test_version_5_is_migrated(tmp_path):
+    (tmp_path / SCREENING_FILE).write_bytes(gzip.decompress(VERSION_5_PATH.read_bytes()))
+    assert load_flags(tmp_path) == {"implausible": list("abcd")}
+    assert load_flags(tmp_path, "abc") == {"implausible": list("abc")}
+
+
+def test_damaged_file_is_ignored(tmp_path):
+    save_screening_file(tmp_path)
+    path = tmp_path / SCREENING_FILE
+    path.write_bytes(path.read_bytes()[:-1])
+    assert load_flags(tmp_path) == {}
