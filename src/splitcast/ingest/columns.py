@@ -54,9 +54,12 @@ ROLE_PATTERNS = {
     "speed": ["speed", f"{PREFIX}speed{UNIT}", f"{LANE}{PREFIX}speed{UNIT}"],
     "occupancy": ["occupancy", f"{PREFIX}occ(upancy)?{UNIT}", f"{LANE}{PREFIX}occ(upancy)?{UNIT}"],
     "quality": [QUALITY_COLUMN],
-    "zone": ["time_?zone|tz|utc_offset"],
-    "unit": ["units?|flow_unit"],
-    "subdivision": ["(lane|direction|dir|(vehicle_)?class)(_id|_no|_number)?"],
+    "zone": ["(time_?zone|tz|zeitzone)(_name|_id)?", "(utc|gmt|tz|time_?zone)_?offset"],
+    "unit": [f"(({'|'.join(QUANTITY_WORDS)})_)?units?"],
+    "subdivision": [
+        "(lane|direction|dir|(vehicle_)?class|vehicle_type|channel|movement|approach)"
+        "(_id|_no|_nr|_number|_name|_index)?"
+    ],
     "total": [f"({PREFIX}|sum_)(total|sum|{FLOW}){UNIT}"],
     "year": ["year|yr|yyyy"],
     "month": ["month|mo|m"],
@@ -65,8 +68,9 @@ ROLE_PATTERNS = {
     "minute": ["minute|min|mi|mm"],
     "second": ["second|sec|ss"],
 }
+START_WORD = "(start|begin|from|von)"
 END_NAME_PATTERN = re.compile(
-    r"^(?!.*(start|begin|from|von))(\w+_)?(end|ending|endtime|ende|bis|eind|fin|to|until|stop)(_|$)"
+    rf"^(?!.*{START_WORD})(\w+_)?(end|ending|endtime|ende|bis|eind|fin|to|until|stop)(_|$)"
 )
 MAX_LABEL_LENGTH = 200
 STATED_ROLES = [

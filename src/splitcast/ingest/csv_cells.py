@@ -5,11 +5,11 @@ PyArrow, if it is installed, splits the regular blocks of large files (journal/r
 
 import csv
 import io
+import re
 from collections.abc import Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from importlib.util import find_spec
-from itertools import islice
 from typing import IO
 
 import numpy as np
@@ -17,14 +17,15 @@ from numpy.typing import NDArray
 
 from splitcast.errors import InputError
 from splitcast.ingest.cells import CellBatch, Column, encode_column
+from splitcast.ingest.header_row import is_other_header
 from splitcast.ingest.sample_set import ReadContext
-from splitcast.region.table import Table
+from splitcast.region.table import Table, clean_labels
 
 BLOCK_LENGTH = 1 << 16  # characters; short, since splitting holds the GIL
 ARROW_BLOCK_LENGTH = 1 << 21
 MAX_BLOCK_CELL_COUNT = 1 << 21  # short rows under a wide header are padded
 MAX_LINE_LENGTH = 1 << 18
-MAX_CELL_LINE_COUNT = 10_000
+TIME_CELL_PATTERN = re.compile(r"^\d|\d,? \d\d?:\d\d|, \d{4}$")
 
 
 def iterate_batches(
@@ -48,9 +49,10 @@ def _split_blocks(
 ) -> Iterator[CellBatch]:
     max_cell_count, line_number = context.max_cell_count, table.header_line_number
     block_length = ARROW_BLOCK_LENGTH if uses_arrow else BLOCK_LENGTH
+    column_order = {index: index for index in indexes}  # first header's index -> current index
     while block := text.read(block_length) + _read_line(text, table.source):
-        if '"' in block and block.count('"') % 2:
-            block = _close_quote(block, text, table)
+        if '"' in block:
+            block += _read_rest_of_cell(block, text, table)
         if not line_number:
             block = block.removeprefix("\ufeff")
         line_count = _count_lines(block)
@@ -60,15 +62,16 @@ def _split_blocks(
                 "split it or use `splitcast site import`"
             )
         table = replace(table, header_line_number=line_number, body=block)
-        columns = None
+        columns, positions = None, list(column_order.values())
         if uses_arrow and len(block) > BLOCK_LENGTH:
-            columns = _split_with_arrow(table, indexes)
-        columns = columns or _split_regular_rows(table, indexes)
-        rows = _number_rows(table, line_count, columns[indexes[0]], indexes[0]) if columns else None
+            columns = _split_with_arrow(table, positions)
+        columns = columns or _split_regular_rows(table, positions)
+        first = positions[0]
+        rows = _number_rows(table, line_count, columns[first], first) if columns else None
         if columns and rows is not None:
-            yield CellBatch(rows, columns)
+            yield CellBatch(rows, {key: columns[index] for key, index in column_order.items()})
         else:
-            yield from _split_any_rows(table, indexes, bool(context.description.no_header))
+            table = yield from _split_any_rows(table, column_order, context)
         line_number += line_count
 
 
@@ -79,8 +82,15 @@ def _number_rows(
     numbers = np.arange(1, line_count + 1, dtype=np.int32) + np.int32(table.header_line_number)
     if len(column.codes) < line_count:
         numbers = numbers[[line[0] not in "\r\n" for line in io.StringIO(table.body, newline="")]]
-    is_regular = {"", table.header[index]}.isdisjoint(column.texts)
+    is_regular = table.header[index] not in column.texts and not any(
+        _is_label(text) for text in column.texts if not text[:1].isdigit()
+    )
     return numbers if is_regular and len(numbers) == len(column.codes) > 0 else None
+
+
+def _is_label(text: str) -> bool:
+    """Return whether a cell of the time column may be that of a header."""
+    return not TIME_CELL_PATTERN.search(text)
 
 
 def _read_line(text: IO[str], source: str) -> str:
@@ -94,18 +104,16 @@ def _count_lines(block: str) -> int:
     return count + block.count("\r") - block.count("\r\n") if "\r" in block else count
 
 
-def _close_quote(block: str, text: IO[str], table: Table) -> str:
-    """Add the rest of a quoted cell. A quote that is never closed becomes a part of its cell."""
-    lines = io.StringIO(block, newline="").readlines()
-    for _ in range(MAX_CELL_LINE_COUNT):
-        lines.append(_read_line(text, table.source))
-        if lines[-1].count('"') % 2:
-            return "".join(lines)
-    index = max(index for index, line in enumerate(lines) if line.count('"') % 2)
-    prefix, _, cell = lines[index].rstrip().rpartition('"')
-    if prefix.rstrip(" ")[-1:] in ("", table.delimiter):
-        lines[index] = f'{prefix}"""{cell}"\n'
-    return "".join(lines)
+def _read_rest_of_cell(block: str, text: IO[str], table: Table) -> str:
+    """Return the lines that a quoted cell may have after the end of `block`."""
+    line, rest, is_open = block, io.StringIO(newline=""), False
+    while line and rest.tell() < MAX_LINE_LENGTH:
+        prefix, quote, _ = line[-MAX_LINE_LENGTH:].replace('""', "").rpartition('"')
+        if quote:
+            is_open = prefix.rstrip(" ")[-1:] in f"{table.delimiter}\r\n"
+        line = _read_line(text, table.source) if is_open else ""
+        rest.write(line)
+    return rest.getvalue()
 
 
 def _split_with_arrow(table: Table, indexes: list[int]) -> dict[int, Column] | None:
@@ -158,17 +166,61 @@ def _split_regular_rows(table: Table, indexes: list[int]) -> dict[int, Column] |
 
 
 def _split_any_rows(
-    table: Table, indexes: list[int], allows_long_rows: bool
-) -> Iterator[CellBatch]:
-    column_count, numbered_rows = len(table.header), table.iterate_rows()
-    while rows := dict(islice(numbered_rows, MAX_BLOCK_CELL_COUNT // column_count + 1)):
-        yield CellBatch(
+    table: Table, column_order: dict[int, int], context: ReadContext
+) -> Generator[CellBatch, None, Table]:
+    """Return the table with its latest header, for which `column_order` is updated."""
+    column_count, no_header = len(table.header), context.description.no_header
+    rows: dict[int, list[str]] = {}
+
+    def pop_batch() -> CellBatch:
+        batch = CellBatch(
             np.array(list(rows), np.int32),
-            {index: encode_column([row[index] for row in rows.values()]) for index in indexes},
-            [
-                number
-                for number, row in rows.items()
-                if any(row[column_count:]) and not allows_long_rows
-            ],
+            {
+                key: encode_column([row[index] for row in rows.values()])
+                for key, index in column_order.items()
+            },
+            [number for number, row in rows.items() if any(row[column_count:]) and not no_header],
             f"the row has more cells than the {column_count} of the header",
         )
+        rows.clear()
+        return batch
+
+    for number, row in replace(table, header=("",) * column_count).iterate_rows():
+        time_index = next(iter(column_order.values()))
+        header = None if no_header else _parse_header(row, time_index, table, context)
+        if rows and (header or len(rows) * column_count > MAX_BLOCK_CELL_COUNT):
+            yield pop_batch()
+        if header:
+            _reorder_columns(column_order, table, header, number)
+            table = replace(table, header=header[:column_count])
+        else:
+            rows[number] = row
+    if rows:
+        yield pop_batch()
+    return table
+
+
+def _parse_header(
+    row: list[str], time_index: int, table: Table, context: ReadContext
+) -> tuple[str, ...] | None:
+    """Return the labels if `row` is a header, as in a concatenation of files."""
+    if row[time_index] != table.header[time_index] and not _is_label(row[time_index]):
+        return None
+    labels = clean_labels([row[0].removeprefix("\ufeff").strip('"'), *row[1:]])
+    if labels == table.header:
+        return labels
+    return labels if is_other_header(labels, table.header, context) else None
+
+
+def _reorder_columns(
+    column_order: dict[int, int], table: Table, header: tuple[str, ...], line_number: int
+) -> None:
+    old, new = ([label.lower() for label in labels] for labels in (table.header, header))
+    if old == new:
+        return
+    if sorted(old) != sorted(new) or len(set(new)) < len(new):
+        raise InputError(
+            f"{table.source}, line {line_number}: this header has other columns than the first; "
+            "split the input into one per header"
+        )
+    column_order.update({key: new.index(old[index]) for key, index in column_order.items()})

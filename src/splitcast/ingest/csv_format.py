@@ -11,15 +11,16 @@ from splitcast.errors import InputError
 from splitcast.ingest.cells import CellBatch
 from splitcast.ingest.columns import Header
 from splitcast.ingest.csv_cells import iterate_batches
-from splitcast.ingest.layout import MAX_HEADER_SCORE, find_layout, score_header
+from splitcast.ingest.header_row import find_header, merge_label_row
+from splitcast.ingest.layout import find_layout
 from splitcast.ingest.sample_set import ReadContext, SampleSet
 from splitcast.ingest.source import format_option
 from splitcast.ingest.table_reader import read_table
-from splitcast.region.table import DELIMITERS, Table, iterate_header_candidates
 
 MAX_HEAD_LINE_COUNT = 200
 MAX_HEAD_LENGTH = 1 << 18  # characters; also the limit of the header line
 MAX_TITLE_LINE_LENGTH = 300
+MAX_LABEL_ROW_COUNT = 2  # under the header, such as one of quantities and one of units
 TIME_PATTERN = re.compile(r"\d:\d\d|\d{10}")
 
 
@@ -35,15 +36,19 @@ def read_csv(stream: IO[bytes], context: ReadContext) -> SampleSet:
         ) from error
 
 
-def read_text(text: IO[str], context: ReadContext) -> SampleSet:
+def read_text(text: IO[str], context: ReadContext, is_worksheet: bool = False) -> SampleSet:
     head = _read_head(text, context.source, bool(context.description.no_header))
-    table = _find_header(head, context)
-    title_lines = head[: len(head) - len(table.body)].splitlines()[:-1]
-    title = "\n".join(line[:MAX_TITLE_LINE_LENGTH] for line in title_lines)
+    table = find_header(head, context)
+    title = "\n".join(line[:MAX_TITLE_LINE_LENGTH] for line in table.title.splitlines())
     rows = list(islice(table.iterate_rows(), MAX_HEAD_LINE_COUNT))
-    layout = find_layout(Header(table.header, context, [cells for _, cells in rows], title))
-    skipped_line_count = rows[0][0] if layout.has_unit_row else table.header_line_number
-
+    header = Header(table.header, context, [cells for _, cells in rows], title)
+    skipped_line_count = table.header_line_number
+    for line_number, _ in rows[:MAX_LABEL_ROW_COUNT]:
+        if not (merged := merge_label_row(header)):
+            break
+        header, skipped_line_count = merged, line_number
+    layout = find_layout(header)
+    layout.facts.has_hidden_formats = is_worksheet
     table = replace(table, header_line_number=skipped_line_count)
 
     def open_batches() -> Generator[CellBatch, None, None]:
@@ -52,19 +57,20 @@ def read_text(text: IO[str], context: ReadContext) -> SampleSet:
             text.readline()
         return iterate_batches(text, table, layout.list_columns(), context)
 
-    return read_table(open_batches, layout, context, is_point_default=table.delimiter == ",")
+    return read_table(open_batches, layout, context, table.delimiter == "," and not is_worksheet)
 
 
 def _read_head(text: IO[str], source: str, no_header: bool) -> str:
     lines: list[str] = []
-    length = 0
+    length = quote_count = row_count = 0
     while (
-        len(lines) < MAX_HEAD_LINE_COUNT
+        row_count < MAX_HEAD_LINE_COUNT
         and length < MAX_HEAD_LENGTH
         and (line := text.readline(MAX_HEAD_LENGTH))
     ):
         lines.append(line)
-        length += len(line)
+        length, quote_count = length + len(line), quote_count + line.count('"')
+        row_count += 1 - quote_count % 2
     has_values = len(lines) == 1 and not no_header and TIME_PATTERN.search(lines[0])
     if has_values or (len(lines) == 1 and length == MAX_HEAD_LENGTH):
         raise InputError(
@@ -72,29 +78,3 @@ def _read_head(text: IO[str], source: str, no_header: bool) -> str:
             "`curl -d` removes line breaks, and `curl --data-binary` keeps them"
         )
     return "".join(lines).removeprefix("\ufeff")
-
-
-def _find_header(head: str, context: ReadContext) -> Table:
-    source = context.source
-    if context.description.no_header:
-        delimiter = max(DELIMITERS, key=head.count)
-        column_count = max((line.count(delimiter) for line in head.splitlines()), default=0) + 1
-        names = tuple(map(str, range(1, column_count + 1)))
-        return Table(source, names, delimiter, 0, head)
-    best_rank, best_table = (0, 0), None
-    for table in iterate_header_candidates(head, source):
-        if len(table.header) > 1:
-            score = score_header(Header(table.header, context))
-            if score == MAX_HEADER_SCORE:
-                return table
-            if score and (rank := (score, sum(map(bool, table.header)))) > best_rank:
-                best_rank, best_table = rank, table
-    if best_table is None:
-        raise InputError(
-            f"{source} has no header row with timestamp, detector_id and flow, or timestamp and a "
-            f"column per detector; it starts with {head[:80]!r}. For other names, set "
-            f"{format_option('timestamp_column')}, --detector-column and --flow-column; without "
-            f"a header, also set {format_option('no_header')} and give the columns by number, "
-            "with --quality-column and --invalid-quality for one that marks invalid rows"
-        )
-    return best_table

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from itertools import pairwise
+from itertools import combinations, pairwise
 from typing import IO, NamedTuple
 from xml.etree.ElementTree import Element
 
@@ -11,7 +11,9 @@ from splitcast.ingest.sample_set import ReadContext
 from splitcast.ingest.xml_elements import iterate_records, join_text, parse_float
 
 ALL_LANES = "allLanesCompleteCarriageway"
+PERIOD_AVERAGE = "arithmeticAverageOfSamplesInATimePeriod"
 ANY_LENGTH = (0.0, math.inf)
+MAX_LANE_COUNT = 200
 MAX_CLASS_GAP_M = 0.11  # classes such as "up to 5.6" and "from 5.7" are adjacent
 
 
@@ -24,12 +26,14 @@ class MeasurementSite(NamedTuple):
 
 
 SiteTable = dict[str, MeasurementSite]
+_Lanes = frozenset[str]  # those that an index covers; empty if the table does not name them
 
 
 class _Entry(NamedTuple):
     position: str  # the `index` attribute
     lengths: tuple[float, float] | None  # None for a class that is not defined by length alone
     period: str | None
+    method: str  # the computationMethod
 
 
 def read_site_table(stream: IO[bytes], context: ReadContext) -> tuple[SiteTable, bool]:
@@ -48,17 +52,27 @@ def read_site_table(stream: IO[bytes], context: ReadContext) -> tuple[SiteTable,
 
 
 def _parse_site(record: Element) -> MeasurementSite:
-    entries: dict[tuple[str, str], list[_Entry]] = defaultdict(list)  # by value type and lane
+    entries: dict[tuple[str, _Lanes], list[_Entry]] = defaultdict(list)  # by value type and lanes
+    all_lanes = frozenset([ALL_LANES])
     for element in record.findall("measurementSpecificCharacteristics"):
-        lane = join_text(element.find(".//specificLane")) or ALL_LANES
+        lane = frozenset(filter(None, map(join_text, element.iterfind(".//specificLane"))))
+        lane = all_lanes if any(ALL_LANES in name for name in lane) else lane
         entry = _Entry(
-            element.get("index", ""), _parse_lengths(element), element.findtext(".//period")
+            element.get("index", ""),
+            _parse_lengths(element),
+            element.findtext(".//period"),
+            join_text(element.find(".//computationMethod")) or PERIOD_AVERAGE,
         )
         entries[join_text(element.find(".//specificMeasurementValueType")), lane].append(entry)
     lanes = [lane for value_type, lane in entries if value_type == "trafficFlow"]
+    if len(lanes) > MAX_LANE_COUNT:
+        raise ValueError(f"a measurement site has more than {MAX_LANE_COUNT} lanes")
     flows = {lane: _select_all_vehicles(entries["trafficFlow", lane]) for lane in lanes}
     # Lanes are subsets of the carriageway: adding them would double the count.
-    counted = [flows[ALL_LANES]] if flows.get(ALL_LANES) else list(flows.values())
+    widest = [lane for lane in lanes if not any(lane < other for other in lanes if flows[other])]
+    is_disjoint = all(left.isdisjoint(right) for left, right in combinations(widest, 2))
+    total = flows.get(all_lanes) or flows.get(frozenset())
+    counted = [total] if total else [flows[lane] for lane in widest if is_disjoint]
     periods = {entry.position: entry.period for lane in counted for entry in lane}
     lane_speeds = []
     for lane in lanes:
@@ -78,8 +92,11 @@ def _parse_site(record: Element) -> MeasurementSite:
 def _select_all_vehicles(entries: list[_Entry]) -> list[_Entry]:
     """Return the entries for any vehicle, or else length classes that are disjoint and complete.
 
-    A table that omits specificLane has several entries for any vehicle, one per lane.
+    A table that omits specificLane has several entries for any vehicle, one per lane. Entries
+    with another method or period count the same vehicles again.
     """
+    best_rank = min(map(_rank_entry, entries), default=None)
+    entries = [entry for entry in entries if _rank_entry(entry) == best_rank]
     if totals := [entry for entry in entries if entry.lengths == ANY_LENGTH]:
         return totals
     classes = sorted((entry.lengths, entry) for entry in entries if entry.lengths)
@@ -88,6 +105,11 @@ def _select_all_vehicles(entries: list[_Entry]) -> list[_Entry]:
         low[1] <= high[0] <= low[1] + MAX_CLASS_GAP_M for low, high in pairwise(lengths)
     )
     return [entry for _, entry in classes] if is_partition else []
+
+
+def _rank_entry(entry: _Entry) -> tuple[bool, bool, str, float]:
+    period_s = parse_float(entry.period, "period") if entry.period else math.inf
+    return entry.lengths != ANY_LENGTH, entry.method != PERIOD_AVERAGE, entry.method, period_s
 
 
 def _parse_lengths(entry: Element) -> tuple[float, float] | None:

@@ -1,18 +1,21 @@
 """Finds detector ids, also of several parts such as "K7/D1", by comparing cells with the site's."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from itertools import permutations
 
 from splitcast.errors import InputError
-from splitcast.ingest.columns import Header
-from splitcast.ingest.labels import remove_brackets
+from splitcast.ingest.cells import quote_text
+from splitcast.ingest.columns import QUANTITY_WORDS, Header, match_roles
+from splitcast.ingest.labels import parse_unit, remove_brackets
 from splitcast.ingest.samples import QUANTITIES
 from splitcast.ingest.source import format_option
-from splitcast.region.table import unescape_formula
+from splitcast.region.manifest import Quantity
+from splitcast.region.table import normalize_column_name, unescape_formula
 
 SEPARATORS = ("/", "_", "-", ":", ".", " ", "|")
 MAX_CANDIDATE_COUNT = 12
+MIN_COUNTER_TIME_COUNT = 4
 
 
 def match_detector_columns(header: Header) -> dict[int, str]:
@@ -27,6 +30,66 @@ def match_detector_columns(header: Header) -> dict[int, str]:
         ("timestamp", "detector", *QUANTITIES) if columns and header.has_role("detector") else ()
     )
     return {} if any(columns.keys() & header.match_role(role) for role in roles) else columns
+
+
+def find_redundant_columns(header: Header, columns: dict[int, str], target: Quantity) -> set[int]:
+    """Return those of the detectors' `columns` that do not hold the detector's `target`.
+
+    Examples are "a (speed)", and "a (ramp)" beside "a".
+    """
+    redundant: set[int] = set()
+    groups: dict[str, dict[int, int]] = defaultdict(dict)  # detector id -> column -> rank
+    for index, detector_id in columns.items():
+        remark = unescape_formula(header.labels[index])[len(detector_id) :]
+        words = normalize_column_name(remark).split("_")
+        quantities = {QUANTITY_WORDS[word] for word in words if word in QUANTITY_WORDS}
+        if quantities and target not in quantities:
+            redundant.add(index)
+            continue
+        is_whole = any(role == "total" for role, _ in match_roles("_".join(words)))
+        is_whole |= words == [target] or bool(
+            parse_unit(remark, target).unit and "lane" not in words
+        )
+        groups[detector_id][index] = 2 if not remark else is_whole
+    for detector_id, ranks in groups.items():
+        best_rank = max(ranks.values())
+        best = [index for index, rank in ranks.items() if rank == best_rank]
+        if len(names := sorted({header.labels[index] for index in best})) > 1:
+            raise InputError(
+                f"{header.source} has several columns for detector {quote_text(detector_id)}, such "
+                f"as {quote_text(names[0])} and {quote_text(names[1])}; sum them, or list the "
+                f"others in {format_option('ignore_columns')}"
+            )
+        redundant.update(ranks.keys() - best)
+    return redundant
+
+
+def check_row_numbers(header: Header, index: int, times: list[int], used: list[int]) -> None:
+    """Raise InputError if a column that is only called `id` may number the rows."""
+    cells = [row[index] for row in header.rows if row[index]]
+    if header.cells[index].lower().strip("_") != "id" or len(set(cells)) < len(cells):
+        return
+    if not cells or not all(cell.isdecimal() and len(cell) < 20 for cell in cells):
+        return
+    row_times = [tuple(row[key] for key in times) for row in header.rows]
+    numbers = sorted(map(int, cells))
+    is_counter = len(set(row_times)) >= MIN_COUNTER_TIME_COUNT and numbers[-1] - numbers[0] < len(
+        cells
+    )
+    rivals = [
+        key
+        for key in header.list_available().difference(used)
+        if not match_roles(header.labels[key])
+        and 2 * sum(row[key] in header.known_ids for row in header.rows) > len(cells)
+        and len({*zip(row_times, (row[key] for row in header.rows), strict=True)}) >= len(cells)
+        and (len(cells) > 2 or not all(cell in header.known_ids for cell in cells))
+        and [row[key] for row in header.rows if row[index]] != cells
+    ]
+    if is_counter or rivals:
+        raise InputError(
+            f"{header.source}: column {quote_text(header.cells[index])} may be a row number; name "
+            f"the column of the detector id with {format_option('detector_column')}"
+        )
 
 
 def has_id_suffixes(header: Header) -> bool:

@@ -8,9 +8,10 @@ from typing import IO, Any
 import numpy as np
 
 from splitcast.errors import InputError
-from splitcast.ingest.cells import CellBatch, encode_column
+from splitcast.ingest.cells import CellBatch, Column, encode_column
 from splitcast.ingest.columns import Header
 from splitcast.ingest.layout import find_layout
+from splitcast.ingest.numbers import format_number
 from splitcast.ingest.sample_set import ReadContext, SampleSet
 from splitcast.ingest.size_limit import check_memory
 from splitcast.ingest.table_reader import read_table
@@ -25,10 +26,10 @@ HEAD_ROW_COUNT = 10
 def read_json(stream: IO[bytes], context: ReadContext) -> SampleSet:
     document, description = _load_document(stream, context), context.description
     rows = [row if type(row) is dict else {} for row in document.pop("readings")]
-    # A period or a unit next to "readings" applies to every row.
+    # A period, a unit or a zone next to "readings" applies to every row.
     outer = Header(list(document)[:MAX_KEY_COUNT], context)
     default_keys = [
-        outer.cells[key] for key in outer.match_role("period") + outer.match_role("unit")
+        outer.cells[key] for role in ("period", "unit", "zone") for key in outer.match_role(role)
     ]
     keys = list(dict.fromkeys(chain(chain.from_iterable(rows), default_keys)))
     if len(keys) > MAX_KEY_COUNT:
@@ -47,16 +48,24 @@ def read_json(stream: IO[bytes], context: ReadContext) -> SampleSet:
 
     head = list(zip(*(list_cells(rows[:HEAD_ROW_COUNT], key) for key in keys), strict=True))
     layout = find_layout(Header(keys, context, head))
-    layout.facts.is_spacing_meaningful = False
     layout.facts.ignored_columns += [key for key in outer.cells if key not in default_keys]
     required = [keys[index] for index in layout.time.times + layout.id_columns]
+
+    def encode_cells(batch: list[dict[str, Any]], index: int) -> Column:
+        cells = list_cells(batch, key := keys[index])
+        if index in layout.value_columns.get("flow", ()) and "." in "".join(cells):
+            pairs = zip((row.get(key) for row in batch), cells, strict=True)
+            cells = [
+                format_number(value) if type(value) is float else cell for value, cell in pairs
+            ]
+        return encode_column(cells)
 
     def iterate_batches() -> Generator[CellBatch, None, None]:
         for start in range(0, len(rows), BATCH_ROW_COUNT):
             batch = rows[start : start + BATCH_ROW_COUNT]
             yield CellBatch(
                 np.arange(start, start + len(batch), dtype=np.int32),
-                {key: encode_column(list_cells(batch, keys[key])) for key in layout.list_columns()},
+                {index: encode_cells(batch, index) for index in layout.list_columns()},
                 [
                     n
                     for key in required

@@ -1,10 +1,8 @@
-"""The units, periods and time zones that column labels and title rows state."""
+"""The units and periods that column labels state."""
 
 import re
-from datetime import timedelta, timezone, tzinfo
 from functools import lru_cache
 from typing import NamedTuple
-from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
 from splitcast.region.manifest import Quantity
 from splitcast.region.table import normalize_column_name
@@ -45,15 +43,6 @@ UNIT_HINT = r"per|percent|percentage|pct|fraction|ratio|vp[hm]|mp[hs]|kmh|km?ph|
 UNIT_WORDS_PATTERN = re.compile(
     rf"(_([a-z]+(?=_per_)|{UNITLESS_WORD}|{UNIT_HINT}|\d*({TIME_UNIT})|mi|in|interval|period)(?=_))*+_+"
 )
-# A figure before a unit makes it a remark, as in "speed limit 50 km/h".
-TITLE_FIGURE_PATTERN = re.compile(r"(?<![\w/])(?<!/ )(?<!per )\d[\d.,:]*\s?[\w/]*")
-TITLE_FLOW_PATTERN = re.compile(
-    r"\b(vph|(veh\w*|kfz|pcu)\s?(/|per )\s?\d*\s?\w+(/\w+)?|(?!km|mi)[a-z]{2,8}/(h|hr|hour|std)\b)",
-    re.IGNORECASE,
-)
-UTC_PATTERN = re.compile(
-    r"(?<![a-z])(?:utc|gmt)(?![a-z])\s?(?:([+-])(\d\d?)(?::?([0-5]\d))?)?", re.IGNORECASE
-)
 
 
 class StatedUnit(NamedTuple):
@@ -80,15 +69,20 @@ def parse_unit(label: str, quantity: Quantity, may_be_name: bool = False) -> Sta
     is_name = may_be_name and not re.search(f"_({UNIT_HINT}|vehs?|vehicles)_", name)
     if not UNIT_WORDS_PATTERN.fullmatch(remarks):
         return StatedUnit(is_understood=is_name)
+    others = (item for other, item in UNIT_PATTERNS.items() if other not in (quantity, "flow"))
+    is_foreign = any(re.search(f"_({'|'.join(item.values())})_", name) for item in others)
+    if is_foreign or (quantity != "flow" and re.search("_(vph|(vehs?|vehicles)_per)_", name)):
+        return StatedUnit(is_understood=False)
     patterns = UNIT_PATTERNS[quantity].items()
     unit = next((unit for unit, pattern in patterns if re.search(f"_({pattern})_", name)), None)
     durations, period_s = DURATION_PATTERN.findall(name) if quantity == "flow" else [], None
     for prefix, count, time_unit in durations:
         seconds = int(count or 1) * get_unit_seconds(time_unit)
-        if count or (prefix and seconds == 60):
+        if count:  # without one, as in veh/min, it is the unit of a rate
             period_s = seconds
         if prefix or time_unit in ("hourly", "daily"):
             unit = unit or f"veh/{seconds} s"
+    unit = f"veh/{FLOW_RATE_UNITS[unit]} s" if unit in FLOW_RATE_UNITS else unit
     is_plain = "_per_" not in name and not durations and UNITLESS_PATTERN.fullmatch(remarks)
     return StatedUnit(unit, period_s, bool(unit or period_s or is_plain or is_name))
 
@@ -96,18 +90,6 @@ def parse_unit(label: str, quantity: Quantity, may_be_name: bool = False) -> Sta
 def is_unit(cell: str, quantity: Quantity) -> bool:
     is_ratio = re.fullmatch(r"[a-z]{2,}/\w[\w /]*", cell, re.IGNORECASE)
     return bool(is_ratio or any(parse_unit(cell, quantity)[:2]))
-
-
-def parse_title_unit(title: str, quantity: Quantity) -> StatedUnit:
-    """A title is prose, so only an explicit unit counts."""
-    title = TITLE_FIGURE_PATTERN.sub("", title)
-    if quantity == "flow":
-        match = TITLE_FLOW_PATTERN.search(title)
-        return parse_unit(match[0], quantity) if match else StatedUnit()
-    if quantity == "occupancy":
-        match = re.search(r"occ\w*\W*(in )?(%|percent|fraction)", title, re.IGNORECASE)
-        title = match[0] if match else ""
-    return StatedUnit(parse_unit(title, quantity).unit)
 
 
 def get_flow_denominator(unit: str) -> int | None:
@@ -119,35 +101,6 @@ def get_flow_denominator(unit: str) -> int | None:
 def get_unit_seconds(name: str) -> int:
     """Return the seconds of a time unit such as "min", and 0 for any other name."""
     return next((value for pattern, value in TIME_UNITS.items() if re.fullmatch(pattern, name)), 0)
-
-
-@lru_cache(8)
-def parse_time_zone(label: str) -> tzinfo | None:
-    """Return the zone that the label of a time column states. ValueError if it is not unique."""
-    if match := UTC_PATTERN.search(label):
-        if re.search(r"/\s?BST", label):
-            raise ValueError("GMT/BST")
-        offset = timedelta(hours=int(match[2] or 0), minutes=int(match[3] or 0))
-        return timezone(-offset if match[1] == "-" else offset)
-    if match := re.search(r"[A-Z][a-z]{3,}/[A-Z][\w/-]+", label):
-        try:
-            return ZoneInfo(match[0])
-        except (ZoneInfoNotFoundError, ValueError, OSError):
-            return None  # such as "Date/Time"
-    # Files use an abbreviation such as CET both with and without daylight saving.
-    if match := re.search(
-        r"(?<![A-Za-z])(([ABCEIJMP]|A[CEW]|[CE]E|NZ)[SD]T|[CEW]ET|MES?Z)(?![A-Za-z])", label
-    ):
-        raise ValueError(match[0])
-    return None
-
-
-def parse_title_time_zone(title: str) -> tzinfo | None:
-    """A zone after a time of day, as in "exported 10:00 UTC", is only that time's."""
-    statements = re.findall(
-        r"(?im)\b(?:times?|timestamps?|time ?zone)\b[^\d\r\n]{0,20}[\w/+:-]*", title
-    )
-    return parse_time_zone(" ".join(statements))
 
 
 def _normalize_label(label: str) -> str:

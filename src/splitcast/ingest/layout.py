@@ -11,18 +11,16 @@ from datetime import tzinfo
 from itertools import chain
 
 from splitcast.errors import InputError
-from splitcast.ingest import id_columns, labels, time_columns
+from splitcast.ingest import id_columns, labels, time_columns, titles
 from splitcast.ingest.cells import quote_text
-from splitcast.ingest.columns import QUANTITY_WORDS, Header, normalize_label
+from splitcast.ingest.columns import QUANTITY_WORDS, Header, match_roles, normalize_label
 from splitcast.ingest.quality import QualityColumn, find_quality_columns
 from splitcast.ingest.samples import QUANTITIES, InputFacts
 from splitcast.ingest.source import format_option
 from splitcast.ingest.time_of_day_columns import find_time_of_day_columns
 from splitcast.region.manifest import Quantity
 
-DATA_CELL_PATTERN = re.compile(r"\d{1,4}[-/.]\d\d?[-/.]\d{1,4}([ T].*)?|\d{10}|\d{5}\.\d+")
 NO_CANDIDATE_PATTERN = re.compile(r"^lane_?\d|(^|_)(id|no|limit|date|time|type|class|unit)$")
-MAX_HEADER_SCORE = 4
 
 
 @dataclass(kw_only=True)
@@ -38,8 +36,8 @@ class Layout:
     id_separator: str = ""
     quality_columns: dict[int, QualityColumn] = field(default_factory=dict)
     subdivision_columns: dict[int, str] = field(default_factory=dict)  # with their labels
-    unit_columns: dict[int, str] = field(default_factory=dict)  # with the unit of every row
-    has_unit_row: bool = False
+    # Each with the quantities whose unit it may hold.
+    unit_columns: dict[int, tuple[Quantity, ...]] = field(default_factory=dict)
     zone: tzinfo | None = None
     facts: InputFacts = field(default_factory=InputFacts)
 
@@ -47,25 +45,11 @@ class Layout:
         """Return the columns that are read. The first one is never empty in a valid row."""
         roles = {"time": self.time.list_columns(), "detector": self.id_columns}
         roles.update(self.value_columns.items())
+        roles["zone"] = [] if self.time.zone is None else [self.time.zone]
         return roles | {"quality": list(self.quality_columns), "unit": list(self.unit_columns)}
 
     def list_columns(self) -> list[int]:
         return list(dict.fromkeys(chain(*self.get_roles().values(), self.subdivision_columns)))
-
-
-def score_header(header: Header) -> int:
-    """Return how much a line looks like the header, from 0 to MAX_HEADER_SCORE."""
-    has_time = header.has_role("timestamp", "date", "end", "year")
-    has_values = header.has_role(*QUANTITIES)
-    has_ids = header.has_role("detector") or bool(header.description.detector and has_values)
-    is_complete = has_time and has_values and has_ids
-    if not is_complete and not any(map(DATA_CELL_PATTERN.fullmatch, header.cells)):
-        has_time |= not header.cells[0]
-        if find_time_of_day_columns(header, header.description.quantity or "flow"):
-            return MAX_HEADER_SCORE
-        if id_columns.match_detector_columns(header) or id_columns.has_id_suffixes(header):
-            has_values = has_ids = True
-    return 2 * has_time + has_values + has_ids
 
 
 def find_layout(header: Header) -> Layout:
@@ -94,6 +78,8 @@ def find_layout(header: Header) -> Layout:
         if not daily:
             _find_long_columns(layout, header)
         _find_id_columns(layout, header)
+        if not daily:
+            _find_quality_subjects(layout, header)
     if daily and daily.series_names:
         _add_series_names(layout, header, daily.series_names)
     facts = layout.facts
@@ -102,7 +88,11 @@ def find_layout(header: Header) -> Layout:
     for quantity in facts.quantities:
         _find_unit(layout, header, quantity)
     layout.zone = time_columns.find_time_zone(header, layout.time)
-    roles = layout.get_roles() | {"zone": header.match_role("zone") if layout.zone else []}
+    for index in header.match_role("unit"):
+        subject = QUANTITY_WORDS.get(normalize_label(header.labels[index]).partition("_")[0])
+        if subjects := tuple(name for name in facts.quantities if subject in (None, name)):
+            layout.unit_columns[index] = subjects
+    roles = layout.get_roles()
     facts.read_columns = {
         role: [cells[key] for key in keys] for role, keys in roles.items() if keys
     }
@@ -116,7 +106,8 @@ def find_layout(header: Header) -> Layout:
 
 def _find_wide_columns(layout: Layout, header: Header, own_columns: dict[int, str]) -> None:
     detector = header.description.detector
-    skipped = {*layout.list_columns(), *header.ignored_indexes, *header.match_role("total")}
+    skipped = {*layout.list_columns(), *header.ignored_indexes}
+    skipped.update(*map(header.match_role, ("total", "unit", "zone")))
     indexes = [index for index, name in enumerate(header.cells) if name and index not in skipped]
     layout.quality_columns = find_quality_columns(header, indexes)
     row_labels = [item.label for item in layout.quality_columns.values() if item.subject is None]
@@ -126,13 +117,24 @@ def _find_wide_columns(layout: Layout, header: Header, own_columns: dict[int, st
             f"rename it, or set {format_option('quality_column')}"
         )
     indexes = [index for index in indexes if index not in layout.quality_columns]
+    if len(row_labels) > 1:
+        items = layout.quality_columns.items()
+        layout.quality_columns = {
+            key: item for key, item in items if item.is_stated or item.subject is not None
+        }
+    candidates = {key: own_columns[key] for key in indexes if key in own_columns}
+    unread = id_columns.find_redundant_columns(header, candidates, layout.target)
+    indexes = [index for index in indexes if index not in unread]
     if header.is_stated("detector"):
         layout.id_columns = header.find_columns("detector")
     elif header.known_ids and not own_columns and not detector:
         layout.id_columns = id_columns.find_prefix_column(header, indexes)
     indexes = [index for index in indexes if index not in layout.id_columns]
     if not indexes:
-        raise InputError(f"{header.source} has no column with {layout.target}")
+        raise InputError(
+            f"{header.source} has no column with {layout.target}; for another quantity, set "
+            f"{format_option('quantity')}"
+        )
     names = {index: own_columns.get(index, header.cells[index]) for index in indexes}
     separator = id_columns.find_separator(header, layout.id_columns, names.values())
     prefix = detector + separator if detector else ""
@@ -154,6 +156,25 @@ def _find_long_columns(layout: Layout, header: Header) -> None:
             f"name it with {format_option(f'{target}_column')}, or select another quantity "
             f"with {format_option('quantity')} or with --target"
         )
+
+
+def _find_quality_subjects(layout: Layout, header: Header) -> None:
+    """In a long table, "n2 status" is about the quantity in column n2, if any is read from it."""
+    if not layout.quality_columns:
+        return
+    quantities = {indexes[0]: name for name, indexes in layout.value_columns.items()}
+    # "device status" beside "device" is about the row, so a subject must resemble a value column.
+    unread = set(range(len(header.cells))).difference(layout.list_columns())
+    others = [key for key in unread if not match_roles(header.labels[key])]
+    columns = find_quality_columns(header, [*others, *quantities])
+    has_own = any(item.subject in quantities for item in columns.values())
+    for index, item in columns.items():
+        if item.subject in quantities:
+            layout.quality_columns[index] = item._replace(subject=quantities[item.subject])
+        elif isinstance(item.subject, int) and not item.is_stated:
+            stems = {re.sub(r"\d", "", header.cells[key]) for key in quantities}
+            if has_own or re.sub(r"\d", "", header.cells[item.subject]) in stems:
+                layout.quality_columns.pop(index, None)
 
 
 def _list_candidates(layout: Layout, header: Header, quantity: Quantity) -> Iterator[int]:
@@ -196,26 +217,20 @@ def _find_id_columns(layout: Layout, header: Header) -> None:
         )
     if len(layout.id_columns) > 1:
         layout.id_separator = id_columns.find_separator(header, layout.id_columns)
+    elif not header.is_stated("detector"):
+        times = layout.time.times + layout.time.dates
+        id_columns.check_row_numbers(header, layout.id_columns[0], times, layout.list_columns())
 
 
 def _find_unit(layout: Layout, header: Header, quantity: Quantity) -> None:
     """The description takes precedence over labels, and labels over a title."""
     facts, indexes = layout.facts, layout.value_columns[quantity]
-    first_row = [cell[:100] for cell in header.rows[0]] if header.rows else [""] * len(header.cells)
     names = [header.labels[index] for index in indexes]
     if facts.is_matrix:  # only a remark that is no part of the id can be a unit
         pairs = zip(names, layout.column_ids or names, strict=True)
         names = [
             name[len(labels.remove_brackets(name)) :] * (name not in key) for name, key in pairs
         ]
-    has_time = any(re.search(r"\d", first_row[index]) for index in layout.time.list_columns())
-    if not has_time and labels.is_unit(first_row[indexes[0]], quantity):
-        layout.has_unit_row = True
-        names = [f"{name} ({first_row[key]})" for name, key in zip(names, indexes, strict=True)]
-    for index in header.match_role("unit") if quantity == facts.quantities[0] else ():
-        if labels.is_unit(first_row[index], quantity):
-            layout.unit_columns[index] = first_row[index]
-            names = [f"{name} ({first_row[index]})" for name in names]
     statements = {labels.parse_unit(name, quantity, facts.is_matrix): name for name in set(names)}
     stated, name = min(statements.items(), key=lambda item: (item[0].is_understood, item[1]))
     if len(statements) > 1:
@@ -224,7 +239,9 @@ def _find_unit(layout: Layout, header: Header, quantity: Quantity) -> None:
     if getattr(header.description, f"{quantity}_unit"):
         return
     if stated.is_understood and not stated.unit and header.title:
-        stated, name = labels.parse_title_unit(header.title, quantity), header.title.strip()
+        stated, name = titles.parse_title_unit(header.title, quantity), header.title.strip()
+        if facts.is_matrix and not stated.unit:
+            _check_title_quantity(header, quantity)
         facts.period_s = facts.period_s or stated.period_s
     if not stated.is_understood:
         raise InputError(
@@ -234,3 +251,14 @@ def _find_unit(layout: Layout, header: Header, quantity: Quantity) -> None:
         )
     if stated.unit:
         facts.units[quantity] = stated.unit
+
+
+def _check_title_quantity(header: Header, quantity: Quantity) -> None:
+    """Only the title says what the cells of a wide or daily table hold."""
+    named = titles.find_title_quantities(header.title)
+    for other in sorted(named) if quantity not in named else ():
+        if titles.parse_title_unit(header.title, other).unit:
+            raise InputError(
+                f"{header.source}: the title states {other}, not {quantity}; set "
+                f"{format_option('quantity', other)}, or else {format_option(f'{quantity}_unit')}"
+            )

@@ -10,10 +10,11 @@ from numpy.lib.npyio import NpzFile
 from numpy.typing import NDArray
 
 from splitcast.errors import InputError
-from splitcast.ingest.cells import tile_column
+from splitcast.ingest.cells import encode_column, tile_column
 from splitcast.ingest.sample_set import ReadContext, SampleSet
 from splitcast.ingest.samples import InputFacts, create_samples
 from splitcast.ingest.size_limit import check_memory
+from splitcast.ingest.source import format_option
 from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingBlock
 
@@ -23,7 +24,12 @@ BATCH_SAMPLE_COUNT = 1 << 16
 
 
 def read_npz(stream: IO[bytes], context: ReadContext) -> SampleSet:
-    block = _load_block(stream, context.source)
+    block, is_naive = _load_block(stream, context.source)
+    if is_naive and not context.description.time_zone and context.default_time_zone != "UTC":
+        raise InputError(
+            f"{context.source}: timestamps of type datetime64 may be in UTC or in local time; set "
+            f"{format_option('time_zone')} to UTC or {context.default_time_zone}"
+        )
     sample_set = SampleSet(context, InputFacts(quantities=tuple(block.values), is_matrix=True))
     detector_count = len(block.detector_ids)
     row_limit = BATCH_SAMPLE_COUNT // max(detector_count, 1) + 1
@@ -33,12 +39,16 @@ def read_npz(stream: IO[bytes], context: ReadContext) -> SampleSet:
         samples["timestamp"] = timestamps.repeat(detector_count)
         for quantity, values in block.values.items():
             samples[quantity] = values[start : start + row_limit].ravel()
-        sample_set.add_samples(samples, tile_column(block.detector_ids, len(timestamps)), None)
+        times = None
+        if is_naive:
+            texts = timestamps.astype("datetime64[s]").astype(str).tolist()
+            times = encode_column(texts).repeat_cells(detector_count)
+        sample_set.add_samples(samples, tile_column(block.detector_ids, len(timestamps)), times)
     return sample_set
 
 
-def _load_block(stream: IO[bytes], source: str) -> ReadingBlock:
-    """Return the archive's arrays in time order, with the values not yet validated."""
+def _load_block(stream: IO[bytes], source: str) -> tuple[ReadingBlock, bool]:
+    """Return the unvalidated arrays in time order, and whether the timestamps lack a zone."""
     try:
         with NpzFile(stream, allow_pickle=False) as archive:
             _check_names(archive.files, source)
@@ -51,9 +61,8 @@ def _load_block(stream: IO[bytes], source: str) -> ReadingBlock:
                     for quantity in get_args(Quantity)
                     if quantity in archive
                 }
-            times = (times.astype("datetime64[s]") if times.dtype.kind == "M" else times).astype(
-                np.float64
-            )
+            is_naive = times.dtype.kind == "M"
+            times = (times.astype("datetime64[s]") if is_naive else times).astype(np.float64)
     except (ValueError, TypeError, EOFError, MemoryError, zipfile.BadZipFile, zlib.error) as error:
         raise InputError(f"{source} is not a readable .npz file: {error}") from error
     for quantity, array in values.items():
@@ -68,7 +77,7 @@ def _load_block(stream: IO[bytes], source: str) -> ReadingBlock:
     if len(timestamps) < len(times) or len(set(detector_ids)) < len(detector_ids):
         raise InputError(f"{source}: timestamps and detector_ids must not contain duplicates")
     values = {quantity: array[order] for quantity, array in values.items()}
-    return ReadingBlock(timestamps, tuple(detector_ids.tolist()), values)
+    return ReadingBlock(timestamps, tuple(detector_ids.tolist()), values), is_naive
 
 
 def _read_array(archive: NpzFile, name: str) -> NDArray[Any]:

@@ -11,28 +11,40 @@ from splitcast.ingest.cells import MAX_QUOTED_LENGTH, quote_text
 from splitcast.ingest.evidence import Evidence
 from splitcast.ingest.source import format_option
 from splitcast.region.manifest import Quantity
-from splitcast.region.table import MISSING_TEXTS, parse_number
+from splitcast.region.table import (
+    AMBIGUOUS_NUMBER_PATTERN,
+    MISSING_TEXTS,
+    find_decimal_marks,
+    parse_number,
+)
 
-AMBIGUOUS_NUMBER_PATTERN = re.compile(r"[1-9]\d{0,2}([.,])\d{3}")
-# A mark that cannot group thousands, as in "12,5" or "0.125".
-DECIMAL_MARK_PATTERN = re.compile(r"(?:(?<=^0)(?=.\d+$)|(?=.(?:\d\d?|\d{4,})$))[.,]", re.MULTILINE)
+# No format writes both 970 and 1.240 with a decimal point.
+INTEGER_PATTERN = re.compile(r"^[1-9]\d{1,2}$", re.MULTILINE)
+PADDED_NUMBER_PATTERN = re.compile(r"^[1-9]\d{0,2}\.\d\d0$", re.MULTILINE)
+
+
+def format_number(value: float) -> str:
+    """Return a typed number as text that no decimal mark can turn into thousands."""
+    text = str(value).removesuffix(".0")
+    return f"{text}e0" if text[-4:-3] == "." and AMBIGUOUS_NUMBER_PATTERN.fullmatch(text) else text
 
 
 class NumberParser:
     """`is_point_default`: commas separate the cells, so a point is no thousands separator."""
 
-    def __init__(self, evidence: Evidence, is_point_default: bool) -> None:
+    def __init__(self, evidence: Evidence, is_point_default: bool, marks: frozenset[str]) -> None:
+        self._marks = marks
         self._evidence, self._is_point_default = evidence, is_point_default
 
     def parse_texts(self, texts: list[str], quantity: Quantity) -> NDArray[np.float32]:
         """Return NaN for a missing value, and infinity for a text that is not a number."""
         joined_texts = "\n".join(texts)
-        has_marks = "." in joined_texts or "," in joined_texts
-        if has_marks and not self._evidence.get_value("decimal_mark"):
-            marks = set(DECIMAL_MARK_PATTERN.findall(joined_texts))
-            if len(marks) == 1:
-                self._evidence.add_proof("decimal_mark", marks.pop(), "")
-        if "." not in joined_texts or self._is_point_decimal():
+        if "." in joined_texts or "," in joined_texts:
+            for mark in sorted(find_decimal_marks(texts) & self._marks):
+                self._evidence.add_proof("decimal_mark", mark, "")
+            if quantity == "flow" and PADDED_NUMBER_PATTERN.search(joined_texts):
+                self._is_point_default &= not INTEGER_PATTERN.search(joined_texts)
+        if "." not in joined_texts or quantity != "flow" or self._get_decimal_mark(".") == ".":
             try:
                 return np.asarray(array("f", [float(text or "nan") for text in texts]))
             except ValueError:
@@ -52,22 +64,25 @@ class NumberParser:
             return str(error)
         return f"{quote_text(text)} is not a finite number"
 
-    def _is_point_decimal(self) -> bool:
-        mark = self._evidence.get_value("decimal_mark")
-        return mark == "." or (mark is None and self._is_point_default)
+    def _get_decimal_mark(self, written_mark: str) -> str | None:
+        """Return the input's decimal mark, if it is known for a number with `written_mark`."""
+        mark = self._evidence.require_value("decimal_mark")
+        if self._evidence.is_contradicted("decimal_mark"):
+            return None
+        return mark or ("." if written_mark == "." and self._is_point_default else None)
 
     def _parse_cell(self, text: str, quantity: Quantity) -> float:
         if text.lower() in MISSING_TEXTS:
             return math.nan
         if len(text) > MAX_QUOTED_LENGTH:
             raise ValueError(f"{quote_text(text)} is not a number")
-        match = AMBIGUOUS_NUMBER_PATTERN.fullmatch(text)
-        if not match or (match[1] == "." and self._is_point_decimal()):
+        if not (match := AMBIGUOUS_NUMBER_PATTERN.fullmatch(text)):
             return parse_number(text)
-        mark = self._evidence.require_value("decimal_mark")
-        if mark is None and quantity == "flow":  # no other quantity reaches 1000
+        # No other quantity reaches 1000.
+        mark = self._get_decimal_mark(match[1]) if quantity == "flow" else match[1]
+        if mark is None:
             raise ValueError(
                 f"{text!r} is ambiguous: {match[1]!r} may be a decimal mark or a thousands "
                 f"separator; set {format_option('decimal_mark')}"
             )
-        return float(text.replace(match[1], "." if mark in (None, match[1]) else ""))
+        return parse_number(text, mark)

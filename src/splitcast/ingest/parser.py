@@ -18,10 +18,10 @@ from splitcast.ingest import aggregation, validation
 from splitcast.ingest.csv_format import read_csv
 from splitcast.ingest.detector_index import DetectorIndex
 from splitcast.ingest.json_format import read_json
-from splitcast.ingest.periods import Spacing
+from splitcast.ingest.periods import Periods, check_labeled_period, infer_interval, infer_periods
 from splitcast.ingest.report import ParsedReadings
 from splitcast.ingest.sample_set import ReadContext, SampleSet
-from splitcast.ingest.samples import Samples
+from splitcast.ingest.samples import REJECTED, Samples
 from splitcast.ingest.source import SourceDescription, format_option
 from splitcast.ingest.spool import Spool
 from splitcast.region.readings import ReadingParts, sum_parts
@@ -100,7 +100,8 @@ class ReadingsParser:
         last_result = incomplete[-1][0]
         samples = np.concatenate([samples for _, samples in incomplete])
         samples["row"] = np.arange(len(samples))
-        merged = aggregation.Duplicates(last_result.target).merge_samples(samples)
+        detector_count = len(self._context.detectors.detector_ids)
+        merged = aggregation.Duplicates(last_result.target, detector_count).merge_samples(samples)
         self._add_blocks(last_result, merged, False)
         is_rejected = np.zeros(len(samples), np.bool_)
         for _, remaining in self._incomplete:
@@ -116,24 +117,25 @@ class ReadingsParser:
         quantity, max_cell_count = context.description.quantity, context.max_cell_count
         target = quantity if quantity and quantity in facts.quantities else facts.quantities[0]
         stated_period_s = context.description.source_interval or facts.period_s
-        interval_s, detectors = context.interval_s or stated_period_s, context.detectors
-        periods = np.full(len(detectors.detector_ids), stated_period_s or interval_s or 0, np.int32)
-        has_spacing = facts.is_spacing_meaningful and sample_set.has_several_times
-        if not interval_s or (has_spacing and not stated_period_s):
-            spacing = Spacing(sample_set.iterate_windows(), len(periods))
-            interval_s = interval_s or spacing.infer_interval()
-            periods = spacing.infer_periods(interval_s, sample_set.is_end_time)
+        sample_set.resolve_clock_changes()
+        interval_s = context.interval_s or stated_period_s or infer_interval(sample_set)
+        detectors = context.detectors
+        periods = Periods(len(detectors.detector_ids), stated_period_s or interval_s)
+        if sample_set.has_several_times and not stated_period_s:
+            periods = infer_periods(sample_set, interval_s, target)
+        elif sample_set.has_several_times and not context.description.source_interval:
+            check_labeled_period(sample_set, stated_period_s or interval_s, interval_s)
         validation.infer_occupancy_unit(sample_set, periods)
         result = ParsedReadings(
             context.source, target, interval_s, detectors.known_ids, facts, sample_set.findings
         )
-        duplicates, interval_count = aggregation.Duplicates(target), 0
+        duplicates, interval_count = aggregation.Duplicates(target, len(periods.by_detector)), 0
         for samples in sample_set.iterate_windows():
-            stated_count = np.count_nonzero(row_periods := samples["period_s"])
+            if stated_count := np.count_nonzero(samples["period_s"]):
+                samples = samples[samples["period_s"] != REJECTED]
+                stated_count = np.count_nonzero(samples["period_s"])
             returns_parts = max_cell_count and (stated_period_s or stated_count == len(samples))
-            if stated_count:
-                row_periods = validation.round_inclusive_periods(row_periods, interval_s)
-            samples["period_s"] = np.where(row_periods, row_periods, periods[samples["detector"]])
+            samples["period_s"] = periods.get_periods(samples)
             samples = validation.align_samples(samples, sample_set, interval_s)
             samples = validation.clean_values(samples, sample_set, target)
             result.accepted_count += len(samples)

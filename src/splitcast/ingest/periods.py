@@ -1,85 +1,172 @@
-"""The seconds that each sample covers, where only the spacing of the rows tells."""
+"""The seconds that each sample covers, where only the spacing of the rows tells.
 
-from collections import Counter
-from collections.abc import Iterable
+A gap is the time between two consecutive rows of a detector, including its rejected rows. Each
+detector has a base period, which is the interval or the finest that its gaps show. Spans of rows
+with a coarser spacing have that spacing as their period (journal/bug-in6-wrong-period.md).
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitcast.history.time_grid import HOUR_S
+from splitcast.errors import InputError
+from splitcast.ingest.coarse_spans import MIN_COARSE_ROW_COUNT, find_coarse_spans
+from splitcast.ingest.gaps import GapCounts, count_gaps, encode_keys, iterate_gaps
+from splitcast.ingest.sample_set import SampleSet
 from splitcast.ingest.samples import Samples
-from splitcast.ingest.source import MAX_PERIOD_S
+from splitcast.ingest.source import MAX_PERIOD_S, format_option
+from splitcast.region.manifest import Quantity
 
 DEFAULT_INTERVAL_S = 60
-# Fewer equal gaps may be a few late or corrected readings rather than a coarser series.
-MIN_COARSE_GAP_COUNT = 5
+MIN_FINE_GAP_COUNT = 3  # one misaligned row between two whole intervals makes two short gaps
 # Readings at half the interval have half of their timestamps between interval starts.
 MIN_FINE_SAMPLE_SHARE = 0.4
-TIMESTAMP_BITS = 38
 
 
-class Spacing:
-    """A histogram of the gaps between each detector's consecutive timestamps."""
+class Periods:
+    """A period per detector, and the spans of time in which a detector has another."""
 
-    def __init__(self, windows: Iterable[Samples], detector_count: int) -> None:
-        self._gap_counts: list[Counter[int]] = [Counter() for _ in range(detector_count)]
-        self._stated_counts: Counter[int] = Counter()
-        self._offset_counts = np.zeros(HOUR_S, np.int64)
-        self._first_timestamp: int | None = None
-        last_keys = np.empty(0, np.int64)
-        for samples in windows:
-            if (is_stated := samples["period_s"] > 0).any():
-                self._stated_counts.update(_count_values(samples["period_s"][is_stated]))
-                samples = samples[~is_stated]
-            if not len(samples):
-                continue
-            timestamps = samples["timestamp"]
-            self._first_timestamp = self._first_timestamp or int(timestamps.min())
-            self._offset_counts += np.bincount(timestamps % HOUR_S, minlength=HOUR_S)
-            keys = samples["detector"].astype(np.int64) << TIMESTAMP_BITS | timestamps
-            keys = np.sort(np.concatenate([last_keys, keys]))
-            detectors, gaps = keys >> TIMESTAMP_BITS, np.minimum(np.diff(keys), MAX_PERIOD_S + 1)
-            is_last = np.append(detectors[1:] != detectors[:-1], True)
-            last_keys = keys[is_last]
-            pairs = (detectors[1:] << TIMESTAMP_BITS | gaps)[~is_last[:-1] & (gaps > 0)]
-            for pair, count in _count_values(pairs).items():
-                detector, gap = divmod(pair, 1 << TIMESTAMP_BITS)
-                self._gap_counts[detector][gap] += count
+    def __init__(self, detector_count: int, period_s: int) -> None:
+        self.by_detector = np.full(detector_count, period_s, np.int32)
+        self.spans = np.empty((3, 0), np.int64)  # ascending first key, last key and period
 
-    def infer_interval(self) -> int:
-        """Return the most frequent period or gap; the smallest on a tie."""
-        counts = self._stated_counts.copy()
-        for gap_counts in self._gap_counts:
-            counts.update(gap_counts)
-        del counts[MAX_PERIOD_S + 1]
-        return min(counts, key=lambda gap: (-counts[gap], gap), default=DEFAULT_INTERVAL_S)
-
-    def infer_periods(self, interval_s: int, is_end_time: bool) -> NDArray[np.int32]:
-        """Return the period of each detector, from its median gap."""
-        sample_count = self._offset_counts.sum()
-        misaligned_count = sample_count - self._offset_counts[::interval_s].sum()
-        periods = np.zeros(len(self._gap_counts), np.int32)
-        for detector, gap_counts in enumerate(self._gap_counts):
-            if not gap_counts:
-                continue
-            gaps = sorted(gap_counts)
-            totals = np.cumsum([gap_counts[gap] for gap in gaps])
-            gap = gaps[np.searchsorted(totals, totals[-1] // 2, "right")]
-            is_regular = gap_counts[gap] >= max(MIN_COARSE_GAP_COUNT, totals[-1] / 2)
-            if gap < interval_s and misaligned_count == 1:
-                # One such sample implies a finer period only in the two halves of an interval.
-                start = (self._first_timestamp or 0) - gap * is_end_time
-                if (sample_count, 2 * gap, start % interval_s) != (2, interval_s, 0):
-                    continue
-            if interval_s % gap == 0 or (is_regular and interval_s not in gap_counts):
-                periods[detector] = min(gap, MAX_PERIOD_S)
-        # A detector with too few samples to tell follows the rest of a finer file.
-        fine_periods = np.sort(periods[(periods > 0) & (periods < interval_s)])
-        is_fine = len(fine_periods) and misaligned_count >= MIN_FINE_SAMPLE_SHARE * sample_count
-        periods[periods == 0] = fine_periods[len(fine_periods) // 2] if is_fine else interval_s
-        return periods
+    def get_periods(self, samples: Samples) -> NDArray[np.int32]:
+        """Return the period that each sample states, or else the inferred one."""
+        periods = self.by_detector[samples["detector"]]
+        if self.spans.size:
+            keys = encode_keys(samples["detector"], samples["timestamp"])
+            first, last, values = self.spans[:, self.spans[0].searchsorted(keys, "right") - 1]
+            periods = np.where((first <= keys) & (keys <= last), values, periods).astype(np.int32)
+        return np.where(samples["period_s"] > 0, samples["period_s"], periods)
 
 
-def _count_values(values: NDArray[np.int64]) -> dict[int, int]:
-    distinct, counts = np.unique(values, return_counts=True)
-    return dict(zip(distinct.tolist(), counts.tolist(), strict=True))
+def infer_interval(sample_set: SampleSet) -> int:
+    """Return the most frequent period or gap; the smallest on a tie."""
+    counts = _count_all_gaps(sample_set)
+    for samples in sample_set.iterate_windows():
+        periods, row_counts = np.unique(samples["period_s"], return_counts=True)
+        counts.update(dict(zip(periods.tolist(), row_counts.tolist(), strict=True)))
+    counts = Counter({gap: count for gap, count in counts.items() if 0 < gap <= MAX_PERIOD_S})
+    return _find_mode(counts) if counts else DEFAULT_INTERVAL_S
+
+
+def check_labeled_period(sample_set: SampleSet, period_s: int, interval_s: int) -> None:
+    """Raise InputError if the spacing shows that a unit such as veh/5 min may be a rate."""
+    if not (counts := _count_all_gaps(sample_set)):
+        return
+    gap_s = _find_mode(counts)
+    is_regular = counts[gap_s] >= max(MIN_COARSE_ROW_COUNT - 1, counts.total() / 2)
+    is_never_complete = period_s < interval_s and period_s not in counts
+    if is_regular and (gap_s < period_s or is_never_complete):
+        raise InputError(
+            f"{sample_set.context.source} states flows per {period_s} s, but its rows are "
+            f"{gap_s} s apart; set {format_option('source_interval')} to the period of a row"
+        )
+
+
+def infer_periods(sample_set: SampleSet, interval_s: int, target: Quantity) -> Periods:
+    spacing = _Spacing(sample_set, interval_s, target)
+    periods = Periods(len(spacing.row_counts), interval_s)
+    bases, gap_counts = periods.by_detector, spacing.gap_counts
+    for detector in gap_counts if spacing.misaligned_counts.any() else ():
+        bases[detector] = spacing.infer_base_period(detector)
+    # A detector with too few rows to tell follows the rest of the input.
+    is_undecided = bases == interval_s
+    is_undecided[[key for key, counts in gap_counts.items() if interval_s in counts]] = False
+    fine_periods, unplaced_count = np.sort(bases[bases < interval_s]), sample_set.unplaced_count
+    minimum = MIN_FINE_SAMPLE_SHARE * (spacing.row_counts.sum() + unplaced_count)
+    if len(fine_periods) and spacing.misaligned_counts.sum() + unplaced_count >= minimum:
+        bases[is_undecided] = fine_periods[len(fine_periods) // 2]
+    if spacing.has_empty_rows or any(max(item) > bases[key] for key, item in gap_counts.items()):
+        # An empty part is still a part, but empty cells may also separate coarser readings.
+        windows = (
+            samples[(bases[samples["detector"]] < interval_s) | ~np.isnan(samples[target])]
+            for samples in _iterate_unstated(sample_set)
+        )
+        periods.spans = find_coarse_spans(windows, bases, interval_s, sample_set.is_end_time)
+    return periods
+
+
+class _Spacing:
+    """What the rows of each detector show about a period that is finer than the interval."""
+
+    def __init__(self, sample_set: SampleSet, interval_s: int, target: Quantity) -> None:
+        self._sample_set, self._interval_s, self._target = sample_set, interval_s, target
+        detector_count = len(sample_set.context.detectors.detector_ids)
+        self.row_counts, self.misaligned_counts = np.zeros((2, detector_count), np.int64)
+        self.has_empty_rows = False
+        self.gap_counts: GapCounts = defaultdict(Counter)
+        self._series_counts: GapCounts = defaultdict(Counter)  # of consecutive short gaps
+        self._grids = np.full(detector_count, interval_s, np.int64)  # divides every timestamp
+        self._first_start = 0
+        for gaps in iterate_gaps(self._count_rows()):
+            count_gaps(self.gap_counts, gaps)
+            if (is_short := gaps["seconds"] < interval_s).any():
+                self._first_start = self._first_start or int(gaps["start"][0])
+                is_boundary = ~is_short | (np.diff(gaps["detector"], prepend=-1) != 0)
+                series = is_boundary.cumsum()
+                is_long_series = np.bincount(series, is_short)[series] >= MIN_FINE_GAP_COUNT
+                count_gaps(self._series_counts, gaps[is_short & is_long_series])
+
+    def _count_rows(self) -> Iterator[Samples]:
+        interval_s, size = self._interval_s, len(self.row_counts)
+        for samples in _iterate_unstated(self._sample_set):
+            detectors, remainders = samples["detector"], -samples["timestamp"] % interval_s
+            if self._sample_set.is_end_time:  # the last second or minute stands for the end
+                remainders[(remainders == 1) | ((remainders == 60) & (interval_s > 120))] = 0
+            self.row_counts += np.bincount(detectors, minlength=size)
+            self.has_empty_rows |= bool(np.isnan(samples[self._target]).any())
+            if len(indexes := np.flatnonzero(remainders)):
+                self.misaligned_counts += np.bincount(detectors[indexes], minlength=size)
+                np.gcd.at(self._grids, detectors[indexes], remainders[indexes])
+            yield samples
+
+    def infer_base_period(self, detector: int) -> int:
+        interval_s, counts = self._interval_s, self.gap_counts[detector]
+        short_counts = Counter({gap: count for gap, count in counts.items() if gap < interval_s})
+        part_counts = Counter({gap: counts[gap] for gap in short_counts if interval_s % gap == 0})
+        series_counts, mode = self._series_counts[detector], _find_mode(counts)
+        if mode not in part_counts and series_counts[mode] >= max(
+            MIN_FINE_GAP_COUNT, 0.6 * counts.total()
+        ):
+            return mode  # which cannot be summed to the interval
+        if proved := [gap for gap in part_counts if series_counts[gap] >= MIN_FINE_GAP_COUNT]:
+            return math.gcd(*proved)
+        if self._is_one_bad_row(counts):
+            return interval_s
+        if part_counts and 2 * short_counts.total() > counts.total():
+            return _find_mode(part_counts)
+        # Sparse parts show no spacing, but few of them lie where an interval starts.
+        row_count, misaligned_count = self.row_counts[detector], self.misaligned_counts[detector]
+        is_sparse = row_count / 2 < misaligned_count < row_count and mode != interval_s
+        return int(self._grids[detector]) if is_sparse else interval_s
+
+    def _is_one_bad_row(self, counts: Counter[int]) -> bool:
+        """One misaligned row is a part only in evenly spaced minutes or an interval's halves."""
+        if self.misaligned_counts.sum() + self._sample_set.unplaced_count != 1:
+            return False
+        gap_s, interval_s = min(counts), self._interval_s
+        start = self._first_start - gap_s * self._sample_set.is_end_time
+        is_pair = (self.row_counts.sum(), 2 * gap_s, start % interval_s) == (2, interval_s, 0)
+        return not (is_pair or (len(counts) == 1 and gap_s % 60 == 0))
+
+
+def _iterate_unstated(sample_set: SampleSet) -> Iterator[Samples]:
+    for samples in sample_set.iterate_windows():
+        is_unstated = samples["period_s"] <= 0
+        yield samples if is_unstated.all() else samples[is_unstated]
+
+
+def _count_all_gaps(sample_set: SampleSet) -> Counter[int]:
+    counts: GapCounts = defaultdict(Counter)
+    for gaps in iterate_gaps(_iterate_unstated(sample_set)):
+        gaps["detector"] = 0
+        count_gaps(counts, gaps)
+    return counts[0]
+
+
+def _find_mode(counts: Counter[int]) -> int:
+    return min(counts, key=lambda gap: (-counts[gap], gap))

@@ -19,7 +19,7 @@ from splitcast.ingest.cells import Column, quote_text
 from splitcast.ingest.daylight_saving import MIN_LIVE_DELAY_S, UNDETERMINED, assign_passes
 from splitcast.ingest.detector_index import UNKNOWN_DETECTOR, DetectorIndex
 from splitcast.ingest.evidence import Evidence
-from splitcast.ingest.samples import SAMPLE_TYPE, Findings, InputFacts, Samples, get_keys
+from splitcast.ingest.samples import REJECTED, SAMPLE_TYPE, Findings, InputFacts, Samples, get_keys
 from splitcast.ingest.source import SourceDescription, format_option
 from splitcast.ingest.spool import Spool
 from splitcast.ingest.timestamps import INVALID_TIME, TimeParser, format_timestamp
@@ -42,6 +42,7 @@ class ReadContext:
     interval_s: int | None = None  # None lets each input decide its own
     max_cell_count: int | None = None  # set for a request, whose memory must stay small
     source: str = ""  # the name of the input, for messages
+    decimal_marks: frozenset[str] = frozenset(".,")  # those that the input's cells can prove
 
 
 class _Run(NamedTuple):
@@ -59,6 +60,7 @@ class SampleSet:
         facts: InputFacts,
         evidence: Evidence | None = None,
         zone: tzinfo | None = None,
+        has_end_column: bool = False,
     ) -> None:
         description = context.description
         self.facts = facts
@@ -70,15 +72,19 @@ class SampleSet:
             0 if context.max_cell_count else MAX_CACHED_TIME_COUNT,
         )
         position = evidence.require_value("time_position")
-        self.is_end_time = position == "end" if position else facts.is_end_time
+        self.is_end_time = (
+            position == "end" if position and not has_end_column else facts.is_end_time
+        )
         self.time_parser.is_end_time = self.is_end_time
         self.occupancy_counts = np.zeros(2, np.int64)  # positive values up to 1, and up to 100
         self.has_several_times, self._first_timestamp = False, 0
         self.sample_count = 0  # including the rejected ones
+        self.unplaced_count = 0  # samples with either an unreadable time or an empty id
         self.context = context
         self._unspooled: list[Samples] = []  # at most a window, so a live request needs no spool
         self._runs: list[_Run] = []
         self._repeated_hours: list[tuple[Samples, NDArray[np.int64]]] = []  # with the second pass
+        self._skipped_hour_ends: list[Samples] = []
         self._direction = 0
 
     @cached_property
@@ -89,7 +95,7 @@ class SampleSet:
         """Add a batch. Without `times`, its timestamps are already Unix seconds."""
         self.sample_count += len(samples)
         if "occupancy" in self.facts.quantities:
-            values = samples["occupancy"][samples["occupancy"] > 0]
+            values = samples["occupancy"][(samples["occupancy"] > 0) & (samples["period_s"] >= 0)]
             self.occupancy_counts += [np.count_nonzero(values <= limit) for limit in (1, 100)]
         samples["detector"] = detectors.map_texts(self.context.detectors.get_index, np.int32)
         is_valid, repeated_times = np.ones(len(samples), np.bool_), None
@@ -97,10 +103,13 @@ class SampleSet:
             first, second, periods = self.time_parser.parse_texts(times.texts)
             samples["timestamp"] = first[times.codes]
             if np.count_nonzero(periods):
-                samples["period_s"] = np.maximum(periods[times.codes], samples["period_s"])
+                self._apply_ranges(samples, periods[times.codes].astype(np.int32))
             if np.count_nonzero((first != second) | (first == INVALID_TIME)):
                 is_valid = ((first != INVALID_TIME) & (first <= second))[times.codes]
-                repeated_times = np.where(first < second, second, 0)[times.codes]
+                shifts = np.where(first < second, second - first, 0)[times.codes]
+                repeated_times = np.where(shifts, samples["timestamp"] + shifts, 0)
+                is_unplaced = (first == INVALID_TIME)[times.codes] & (samples["detector"] >= 0)
+                self.unplaced_count += int(np.count_nonzero(is_unplaced))
                 self.findings.add_rejections(
                     samples,
                     ~is_valid,
@@ -113,18 +122,37 @@ class SampleSet:
         if repeated_times is not None and (is_repeated := is_valid & (repeated_times > 0)).any():
             self._repeated_hours.append((samples[is_repeated], repeated_times[is_repeated]))
             is_valid &= ~is_repeated
+        if starts := self.time_parser.skipped_hour_starts:
+            is_at_change = is_valid & np.isin(samples["timestamp"], list(starts))
+            self._skipped_hour_ends.append(samples[is_at_change])
+            is_valid &= ~is_at_change
         if np.count_nonzero(is_valid) < len(samples):
             samples = np.compress(is_valid, samples)
         self._keep_samples(samples)
         if self.has_several_times:
             self._direction += int(np.sign(np.diff(samples["timestamp"])).sum())
 
+    def round_inclusive_periods(self, periods: NDArray[np.int32]) -> NDArray[np.int32]:
+        """A range that ends with its last second or minute, such as 08:00-08:14, includes it."""
+        is_undivided = (self.context.interval_s or HOUR_S) % np.maximum(periods, 1) != 0
+        rounded = periods + (is_undivided & (periods % 5 == 4))
+        for period_s in np.unique(periods[is_undivided & (periods % 300 == 240)]):
+            is_short = periods == period_s
+            # Among rows such as 08:00-08:15, it is a minute short.
+            if np.count_nonzero(periods == period_s + 60) <= np.count_nonzero(is_short):
+                rounded[is_short] += 60
+        return np.asarray(rounded, np.int32)
+
+    def resolve_clock_changes(self) -> None:
+        """Call this after the last batch."""
+        self._resolve_skipped_hours()
+        self._resolve_repeated_hours()
+
     def iterate_windows(self) -> Iterator[Samples]:
         """Yield all samples, in ascending spans of whole hours, which split no interval.
 
         Samples with the same timestamp keep their order.
         """
-        self._resolve_repeated_hours()
         if not self._runs:
             if batches := self._unspooled:
                 yield np.concatenate(batches) if len(batches) > 1 else batches[0].copy()
@@ -153,11 +181,20 @@ class SampleSet:
         message = f"{subject} the future; it is {format_timestamp(self.context.now)}"
         return self.findings.reject_samples(samples, is_future, "future", message)
 
+    def _apply_ranges(self, samples: Samples, periods: NDArray[np.int32]) -> None:
+        """A range states both of its ends, whatever the position of the other times."""
+        periods = self.round_inclusive_periods(periods) * (samples["period_s"] != REJECTED)
+        is_range = periods > 0
+        samples["period_s"][is_range] = np.maximum(periods, samples["period_s"])[is_range]
+        if self.is_end_time:
+            samples["timestamp"] += samples["period_s"] * is_range
+
     def _reject_unknown_detectors(
         self, samples: Samples, detectors: Column, is_unknown: NDArray[np.bool_]
     ) -> None:
         is_empty = is_unknown & detectors.map_texts("".__eq__, np.bool_)
         self.findings.add_rejections(samples, is_empty, "malformed", "detector_id is empty")
+        self.unplaced_count += int(np.count_nonzero(is_empty))
         is_unknown = is_unknown & ~is_empty
         hint = f"; for an id of several parts, set {format_option('detector_column', 'A,B')}"
         self.findings.add_rejections(
@@ -173,19 +210,46 @@ class SampleSet:
             for code in np.unique(detectors.codes[is_unknown]).tolist():
                 self.findings.unknown_detectors[detectors.texts[code]] = None
 
+    def _resolve_skipped_hours(self) -> None:
+        """The end times 02:00 and 03:00 are one instant, so one of two such rows is a filler."""
+        if not self._skipped_hour_ends:
+            return
+        samples, self._skipped_hour_ends = np.concatenate(self._skipped_hour_ends), []
+        _, groups = np.unique(get_keys(samples), return_inverse=True)
+        values = np.where(samples["period_s"] >= 0, samples[self.facts.quantities[0]], np.nan)
+        largest, smallest = np.full((2, len(samples)), np.nan, np.float32)
+        np.fmax.at(largest, groups, values)
+        np.fmin.at(smallest, groups, np.where(values > 0, values, np.nan))
+        mask = (values < largest[groups]) | (smallest < largest)[groups]
+        message = f"two periods end at {{time}}: {self.time_parser.describe_transition(False)}"
+        self._keep_samples(
+            self.findings.reject_samples(samples, mask, "invalid_timestamp", message)
+        )
+
     def _resolve_repeated_hours(self) -> None:
         if not self._repeated_hours:
             return
         samples, second_times = map(np.concatenate, zip(*self._repeated_hours, strict=True))
         self._repeated_hours = []
         context = self.context
-        period_s = context.description.source_interval or self.facts.period_s or context.interval_s
-        periods = np.where(samples["period_s"], samples["period_s"], period_s or 0)
+        # Without a stated period, a detector's rows cover at most the grid that they lie on.
+        grids = np.full(len(context.detectors.detector_ids), context.interval_s or 1, np.int64)
+        np.gcd.at(grids, samples["detector"], samples["timestamp"])
+        period_s = context.description.source_interval or self.facts.period_s
+        periods = np.where(
+            samples["period_s"] > 0, samples["period_s"], period_s or grids[samples["detector"]]
+        )
         ends = np.array([samples["timestamp"], second_times]) + periods * (not self.is_end_time)
         passes = assign_passes(
             samples, context.now - ends, self._direction, cache(self._has_duplicates)
         )
         passes[context.now - second_times < MIN_LIVE_DELAY_S] = 0  # the second has not begun
+        for start in self.time_parser.repeated_hour_starts:
+            # The only end time 02:00 after earlier rows ends the period before the repeated hour.
+            is_start = (samples["timestamp"] == start) & (passes == UNDETERMINED)
+            if is_start.any() and self._has_times_between(start - HOUR_S, start):
+                counts = np.bincount(samples["detector"], is_start)
+                passes[is_start & (counts[samples["detector"]] == 1)] = 0
         samples["timestamp"] = np.where(passes == 1, second_times, samples["timestamp"])
         transition = self.time_parser.describe_transition(is_repeated=True)
         message = f"the rows do not hold both passes in order, and {transition}"
@@ -193,6 +257,10 @@ class SampleSet:
         self._keep_samples(
             self.findings.reject_samples(samples, mask, "invalid_timestamp", message)
         )
+
+    def _has_times_between(self, start: int, end: int) -> bool:
+        windows = (samples["timestamp"] for samples in self.iterate_windows())
+        return any(((times >= start) & (times < end)).any() for times in windows)
 
     def _has_duplicates(self) -> bool:
         keys = map(get_keys, self.iterate_windows())
@@ -203,7 +271,10 @@ class SampleSet:
         samples = self.findings.reject_samples(samples, mask, "invalid_timestamp", message)
         # An end time is compared with the clock again, once its period is known.
         starts = samples["timestamp"] - HOUR_S * self.is_end_time
-        samples = self.reject_future(samples, starts, "{time} is in")
+        if len(self.reject_future(samples, starts, "{time} is in")) < len(samples):
+            samples["period_s"][(starts > self.context.now) & (samples["period_s"] == 0)] = REJECTED
+            limits = self.context.now + HOUR_S * (samples["period_s"] == REJECTED)
+            samples = samples[starts <= limits]
         if not len(samples):
             return
         self._first_timestamp = self._first_timestamp or int(samples["timestamp"][0])

@@ -12,16 +12,20 @@ from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.manifest import Quantity
 
 MAX_EXAMPLES_PER_CAUSE = 100
+REJECTED = -1  # period_s of a rejected sample that is kept because it shows the spacing of the rows
 QUANTITIES: tuple[Quantity, ...] = get_args(Quantity)
 SAMPLE_TYPE = np.dtype(
     [
         ("timestamp", np.int64),
         ("row", np.int32),  # position in the input, for messages
         ("detector", np.int32),  # an index into DetectorIndex.detector_ids
-        ("period_s", np.int32),  # 0 if the row does not state it
+        ("period_s", np.int32),  # 0 if the row does not state it, or REJECTED
         *((quantity, np.float32) for quantity in QUANTITIES),  # NaN: missing; infinite: no number
     ]
 )
+ERROR_CODES = (9999.0, 32767.0, 65535.0, 99999.0)
+# How an export spells a reading that equals an error code, as a sum of parts may.
+LITERAL_TEXTS = {f"{code:.0f}e0": code for code in ERROR_CODES}
 
 Samples = NDArray[Any]  # of SAMPLE_TYPE
 Message = str | Callable[[int], str]  # with {time} and {period}, or from the index of a sample
@@ -41,7 +45,9 @@ class InputFacts:
     units: dict[Quantity, str] = field(default_factory=dict)
     ambiguous_quantity: Quantity | None = None  # whose values may be in either of two units
     period_s: int | None = None
-    is_spacing_meaningful: bool = True  # a JSON request has the latest rows, not a series
+    has_combined_lanes: bool = False  # by the format, which has also removed the error codes
+    has_hidden_formats: bool = False  # a worksheet's cell that shows 12% is the number 0.12
+    literal_values: set[float] = field(default_factory=set)  # spelled so as to be no error code
     is_end_time: bool = False
     is_matrix: bool = False  # a missing value is then an empty cell, not a rejected row
     read_columns: dict[str, list[str]] = field(default_factory=dict)  # labels by role
@@ -73,6 +79,7 @@ class Findings:
     def add_rejections(
         self, samples: Samples, mask: NDArray[np.bool_], cause: str, message: Message
     ) -> None:
+        mask = mask & (samples["period_s"] != REJECTED)
         indexes = (mask & has_value(samples) if self.is_matrix else mask).nonzero()[0]
         for index in indexes[: max(0, MAX_EXAMPLES_PER_CAUSE - self.rejection_counts[cause])]:
             sample = samples[index]

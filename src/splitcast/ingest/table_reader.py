@@ -1,6 +1,5 @@
 """Reads the cells of a table with a known layout into samples. CSV, JSON and workbooks use it."""
 
-import re
 from collections import Counter
 from collections.abc import Callable, Generator
 from contextlib import closing
@@ -17,16 +16,18 @@ from splitcast.ingest.layout import Layout
 from splitcast.ingest.numbers import NumberParser
 from splitcast.ingest.quality import Quality, QualityColumn, classify_quality
 from splitcast.ingest.sample_set import ReadContext, SampleSet
-from splitcast.ingest.samples import Message, create_samples
+from splitcast.ingest.samples import LITERAL_TEXTS, REJECTED, Message, create_samples
 from splitcast.ingest.source import MAX_PERIOD_S, format_option
-from splitcast.ingest.time_columns import NUMBER_PATTERN
+from splitcast.ingest.time_columns import CLOCK_PATTERN, NUMBER_PATTERN
 from splitcast.ingest.time_of_day_columns import MIDNIGHT_PATTERN
-from splitcast.ingest.timestamps import join_date_and_time, parse_period
+from splitcast.ingest.timestamps import ZONE_SEPARATOR, join_date_and_time, parse_period
+from splitcast.ingest.unit_columns import UnitColumns
 from splitcast.region.manifest import Quantity
 
 MAX_NUMBER_ERRORS = 10_000
 INVALID_PERIOD = -1
-DAY_END_PATTERN = re.compile(r" 24:00(:00)?$")
+SPREADSHEET_DAY_END = "1900-01-01 00:00:00"  # the number 1, which a cell shows as 24:00
+MAX_STATEMENT_LENGTH = 100
 MIDNIGHT_MESSAGE = f"00:00 may be the start or the end of its date; set {format_option('midnight')}"
 QUALITY_OPTIONS = f"{format_option('valid_quality')}, {format_option('invalid_quality')}"
 
@@ -39,8 +40,9 @@ def read_table(
 ) -> SampleSet:
     """Start again whenever a later cell proves what an earlier one needed, such as a date order."""
     evidence = Evidence(context.description)
+    units = UnitColumns(context, layout.facts, evidence)
     while True:
-        reader = _TableReader(layout, context, evidence, is_point_default)
+        reader = _TableReader(layout, context, evidence, units, is_point_default)
         with closing(open_batches()) as batches:
             for batch in batches:
                 reader.add_batch(batch)
@@ -48,6 +50,7 @@ def read_table(
                     break
             else:
                 _check_date_order(evidence, reader.sample_set, context.source)
+                reader.check_time_position()
                 return reader.sample_set
 
 
@@ -71,12 +74,18 @@ def _check_date_order(evidence: Evidence, sample_set: SampleSet, source: str) ->
 
 class _TableReader:
     def __init__(
-        self, layout: Layout, context: ReadContext, evidence: Evidence, is_point_default: bool
+        self,
+        layout: Layout,
+        context: ReadContext,
+        evidence: Evidence,
+        units: UnitColumns,
+        is_point_default: bool,
     ) -> None:
-        self.sample_set = SampleSet(context, layout.facts, evidence, layout.zone)
+        self._units, has_end_column = units, layout.time.end is not None
+        self.sample_set = SampleSet(context, layout.facts, evidence, layout.zone, has_end_column)
         self._layout, self._context, self._evidence = layout, context, evidence
         self._findings = self.sample_set.findings
-        self._numbers = NumberParser(evidence, is_point_default)
+        self._numbers = NumberParser(evidence, is_point_default, context.decimal_marks)
         self._width = len(layout.value_columns[layout.target])  # samples per row
         self._subdivisions: dict[tuple[int, str], str] = {}  # by column and detector
 
@@ -90,9 +99,10 @@ class _TableReader:
             self._reject_rows(np.isin(batch.rows, batch.malformed_rows), batch.malformed_message)
         detectors = self._get_detectors(batch)
         times = self._get_times(batch, detectors)
-        for index, unit in layout.unit_columns.items():
-            is_other = batch.columns[index].map_texts(unit.__ne__, np.bool_)
-            self._reject_rows(is_other, "the unit is not that of the first row")
+        if layout.time.zone is not None:
+            times = self._append_zones(times, batch.columns[layout.time.zone])
+        for index, quantities in layout.unit_columns.items():
+            self._apply_units(index, batch.columns[index].repeat_cells(width), quantities)
         for index, quality_column in layout.quality_columns.items():
             self._apply_quality(batch.columns[index], quality_column)
         for index, label in layout.subdivision_columns.items():
@@ -101,12 +111,70 @@ class _TableReader:
                 if self._subdivisions.setdefault((index, pair.partition("\0")[0]), pair) != pair:
                     self._findings.subdivision_column = label
         if np.count_nonzero(self._is_rejected):
-            samples = samples[is_kept := ~self._is_rejected.ravel()]
+            is_rejected = self._is_rejected.ravel()
+            is_kept = ~is_rejected | (samples["period_s"] == 0)
+            samples["period_s"][is_rejected] = REJECTED
+            samples = samples[is_kept]
             times, detectors = (
                 Column(texts, codes[is_kept]) for texts, codes in (times, detectors)
             )
         del self._samples  # or two batches would be in memory
         self.sample_set.add_samples(samples, detectors, times)
+        if DAY_S in (clocks := self._get_clocks()) and len(clocks) > 1:
+            self._evidence.add_proof("time_position", "end", "24:00")
+
+    def check_time_position(self) -> None:
+        """Raise InputError if the times of day fit both start times and end times."""
+        clocks, parser = self._get_clocks(), self.sample_set.time_parser
+        step_s = min(clocks, default=0)
+        if {0, DAY_S} <= clocks:
+            problem = "both 0:00 and 24:00"
+        elif (
+            0 < step_s <= HOUR_S
+            and not (parser.has_offsets or self._layout.time.is_start_time)
+            and len(clocks) == DAY_S / step_s - 1
+            and clocks == set(range(step_s, DAY_S, step_s))
+        ):
+            problem = "every time of a day but 0:00 or 24:00, so its times may be starts or ends"
+        else:
+            return
+        option = format_option("time_position")
+        raise InputError(f"{self._context.source} has {problem}; set {option}")
+
+    def _get_clocks(self) -> set[int]:
+        """Return the seconds of the times of day, unless something else states their position."""
+        layout, parser = self._layout, self.sample_set.time_parser
+        is_stated = self._context.description.time_position or layout.time.is_end_time
+        has_both_ends = parser.has_ranges or layout.time.end is not None
+        return set() if is_stated or has_both_ends or layout.column_times else parser.clock_seconds
+
+    def _append_zones(self, times: Column, zones: Column) -> Column:
+        """An empty cell has the zone of the other rows, if they all have the same."""
+        evidence, default = self._evidence, ""
+        texts = [text[:MAX_STATEMENT_LENGTH] for text in zones.texts]
+        for text in texts:
+            if text and not evidence.is_contradicted("time_zone"):
+                evidence.add_proof("time_zone", text, text)
+        if "" in texts:
+            default = evidence.require_value("time_zone") or ""
+            default = "an empty cell" if evidence.is_contradicted("time_zone") else default
+        zones = Column([ZONE_SEPARATOR + (text or default) for text in texts], zones.codes)
+        return combine_columns(times, zones.repeat_cells(self._width), str.__add__)
+
+    def _apply_units(self, index: int, column: Column, quantities: tuple[Quantity, ...]) -> None:
+        for quantity, texts in self._units.find_mismatches(index, column.texts, quantities).items():
+            mask = column.map_texts(texts.__contains__, np.bool_)
+            if quantity == self._layout.target:
+                mask &= ~np.isnan(self._samples[quantity])
+                message = f"the unit of {quantity} is not that of the other rows"
+                self._reject_rows(mask.reshape(-1, self._width), message)
+            else:
+                self._ignore_values(mask, quantity)
+
+    def _ignore_values(self, mask: Mask, quantity: Quantity) -> None:
+        mask = mask & ~np.isnan(self._samples[quantity])
+        self._findings.ignored_counts += Counter({quantity: int(mask.sum())})
+        self._samples[quantity][mask] = np.nan
 
     def _reject_rows(self, mask: Mask, message: Message, cause: str = "malformed") -> None:
         """`mask` is [row] or [row, value column]."""
@@ -115,16 +183,15 @@ class _TableReader:
         self._findings.add_rejections(self._samples, mask.ravel(), cause, message)
 
     def _apply_quality(self, column: Column, quality_column: QualityColumn) -> None:
-        (label, name, subject), layout = quality_column, self._layout
+        label, subject, layout = quality_column.label, quality_column.subject, self._layout
         column = column.repeat_cells(self._width)
-        classify = partial(classify_quality, name, self._context.description)
+        is_only = len(layout.quality_columns) == 1
+        classify = partial(classify_quality, quality_column, is_only, self._context.description)
         qualities = column.map_texts(classify, np.int8).reshape(-1, self._width)
         if isinstance(subject, int):
             qualities[:, np.array(layout.value_columns[layout.target]) != subject] = Quality.VALID
         elif subject and subject != layout.target:
-            mask = (qualities.ravel() != Quality.VALID) & ~np.isnan(self._samples[subject])
-            self._findings.ignored_counts += Counter({subject: int(mask.sum())})
-            self._samples[subject][mask] = np.nan
+            self._ignore_values(qualities.ravel() != Quality.VALID, subject)
             return
 
         def describe_cell(problem: str, index: int) -> str:
@@ -147,6 +214,10 @@ class _TableReader:
             texts = [text for column in columns for text in column.texts]
             offsets = np.cumsum([0, *(len(column.texts) for column in columns[:-1])])
             codes = (np.array([column.codes for column in columns]).T + offsets).ravel()
+        literal_texts = LITERAL_TEXTS.keys() & texts
+        self._layout.facts.literal_values.update(map(LITERAL_TEXTS.__getitem__, literal_texts))
+        if quantity == "occupancy":
+            texts = self._units.remove_percent_signs(texts)
         numbers, errors = self._numbers.parse_texts(texts, quantity), self._findings.number_errors
         if np.count_nonzero(is_invalid := np.isinf(numbers)):
             for index in np.flatnonzero(is_invalid[codes])[: MAX_NUMBER_ERRORS - len(errors)]:
@@ -165,14 +236,14 @@ class _TableReader:
             return combine_columns(dates.repeat_cells(self._width), clocks, join)
         times = clocks = _join_columns(batch, time.times, "{}:{:0>2}".format)
         if dates:
+            if SPREADSHEET_DAY_END in clocks.texts and any(map(CLOCK_PATTERN.match, clocks.texts)):
+                texts = ["24:00" if text == SPREADSHEET_DAY_END else text for text in clocks.texts]
+                clocks = Column(texts, clocks.codes)
             times = combine_columns(dates, clocks, join)
-            if len(clocks.texts) > 1 and any(map(DAY_END_PATTERN.search, times.texts)):
-                self._evidence.add_proof("time_position", "end", "24:00")
             if self.sample_set.is_end_time and self._ends_date(times, clocks, detectors):
-                texts = ["24:00" if MIDNIGHT_PATTERN.fullmatch(x) else x for x in clocks.texts]
-                times = combine_columns(dates, Column(texts, clocks.codes), join)
+                times = combine_columns(dates, _replace_midnight(clocks), join)
         if time.end is not None:
-            ends = combine_columns(times, batch.columns[time.end], join)
+            ends = combine_columns(times, _replace_midnight(batch.columns[time.end]), join)
             self._set_periods(self._subtract_times(times, ends))
         elif time.period is not None:
             self._set_periods(batch.columns[time.period].map_texts(self._parse_period, np.int32))
@@ -188,9 +259,6 @@ class _TableReader:
         evidence, context = self._evidence, self._context
         if not (is_midnight := clocks.map_texts(MIDNIGHT_PATTERN.fullmatch, np.bool_)).any():
             return False
-        if evidence.get_proofs("time_position") and not self._layout.facts.is_end_time:
-            option = format_option("time_position")
-            raise InputError(f"{context.source} has both 0:00 and 24:00; set {option}")
         seconds = self.sample_set.time_parser.parse_texts(times.texts)[0, times.codes]
         order = np.argsort(ids := detectors.codes[:: self._width], kind="stable")
         signs = np.diff(is_midnight[order].astype(int)) * (np.diff(ids[order]) == 0)
@@ -213,12 +281,14 @@ class _TableReader:
         periods[periods > MAX_PERIOD_S] = INVALID_PERIOD
         # An invalid start has its own message, and an empty end states nothing.
         periods[(start_times[0] < 0) | ends.map_texts(lambda text: text[-1:] == " ", np.bool_)] = 0
-        return np.asarray(periods, np.int32)
+        return self.sample_set.round_inclusive_periods(periods.astype(np.int32))
 
     def _parse_period(self, text: str) -> int:
         period_s = parse_period(text)
         if NUMBER_PATTERN.fullmatch(text):
             period_s = round(float(text.replace(",", ".")) * self._layout.time.period_unit_s)
+            if self._layout.time.is_period_unit_assumed and period_s == self._context.interval_s:
+                return 0  # the spacing of the rows must confirm it
         return period_s if 0 < period_s <= MAX_PERIOD_S or not text else INVALID_PERIOD
 
     def _get_detectors(self, batch: CellBatch) -> Column:
@@ -232,6 +302,15 @@ class _TableReader:
         detectors = _join_columns(batch, layout.id_columns, join_parts).repeat_cells(self._width)
         suffixes = tile_column(layout.column_ids, len(batch.rows)) if layout.column_ids else None
         return combine_columns(detectors, suffixes, join_parts) if suffixes else detectors
+
+
+def _replace_midnight(ends: Column) -> Column:
+    """Return end times in which midnight is the end of its date."""
+    texts = [
+        "24:00" if text == SPREADSHEET_DAY_END or MIDNIGHT_PATTERN.fullmatch(text) else text
+        for text in ends.texts
+    ]
+    return Column(texts, ends.codes)
 
 
 def _join_columns(batch: CellBatch, indexes: list[int], join: Callable[[str, str], str]) -> Column:

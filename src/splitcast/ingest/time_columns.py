@@ -7,10 +7,11 @@ from datetime import tzinfo
 from itertools import pairwise
 
 from splitcast.errors import InputError
-from splitcast.ingest import labels
+from splitcast.ingest import labels, titles
 from splitcast.ingest.cells import quote_text
-from splitcast.ingest.columns import END_NAME_PATTERN, Header
+from splitcast.ingest.columns import END_NAME_PATTERN, START_WORD, Header
 from splitcast.ingest.source import format_option
+from splitcast.ingest.time_zones import describe_zone_error, mentions_time_zone, parse_time_zone
 from splitcast.ingest.timestamps import UNIT_SECONDS, parse_period
 from splitcast.region.table import normalize_column_name
 
@@ -20,6 +21,7 @@ DATE_CELL_PATTERN = re.compile(rf"{NUMERIC_DATE}(?: 00:00:00)?")
 TIMESTAMP_CELL_PATTERN = re.compile(rf"{NUMERIC_DATE}[ T]+\d\d?:\d\d.*")
 CLOCK_CELL_PATTERN = re.compile(r"\d\d?:\d\d.*")
 MIDNIGHT_PATTERN = re.compile(r"[ T](0?0:00(:00)?\b(?!:)|12:00(:00)? ?AM).*", re.IGNORECASE)
+ZONE_CELL_PATTERN = re.compile(r"\(?[A-Za-z]{2}|[+-]\d\d:?\d\d$")
 NUMBER_PATTERN = re.compile(r"\d{1,5}([.,]\d+)?")
 
 
@@ -33,6 +35,9 @@ class TimeColumns:
     end: int | None = None
     period: int | None = None
     period_unit_s: int = 0
+    is_period_unit_assumed: bool = False  # because the period then equals the region's interval
+    zone: int | None = None
+    is_start_time: bool = False  # as the label states
 
     def list_columns(self) -> list[int]:
         optional = [index for index in (self.end, self.period) if index is not None]
@@ -55,7 +60,7 @@ def find_date_columns(header: Header) -> TimeColumns:
     if len(dates) in (1, 3):
         return TimeColumns(dates=dates)
     for text in (" ".join(header.cells), header.title):
-        if len(stated_dates := set(DATE_CELL_PATTERN.findall(text))) == 1:
+        if len(stated_dates := titles.find_title_dates(text)) == 1:
             return TimeColumns(stated_date=stated_dates.pop())
     raise InputError(
         f"{header.source} has a column per time of day but no date; name its column with "
@@ -104,8 +109,9 @@ def find_time_columns(header: Header) -> TimeColumns:
             if index not in columns.times
         ]
         _check_serial_numbers(header, columns)
-    name = normalize_column_name(header.cells[columns.times[0]])
+    name = normalize_column_name(header.labels[columns.times[0]])
     columns.is_end_time |= bool(END_NAME_PATTERN.search(name))
+    columns.is_start_time = bool(re.search(START_WORD, name))
     if columns.end in columns.times:
         columns.end = None
     if columns.end is None and not columns.is_end_time:
@@ -116,23 +122,26 @@ def find_time_columns(header: Header) -> TimeColumns:
 
 
 def find_time_zone(header: Header, columns: TimeColumns) -> tzinfo | None:
-    """Return the zone that the table states, unless the description has one."""
+    """Return the zone that the table states, and set `columns.zone` if each row states its own."""
     if header.description.time_zone:
         return None
-    label = " ".join(header.labels[index] for index in columns.times + columns.dates)
     try:
-        zone = labels.parse_time_zone(label)
-        names = {row[index] for index in header.match_role("zone") for row in header.rows} - {""}
-        if names and not zone:
-            zone = labels.parse_time_zone(min(names)[:100]) if len(names) == 1 else None
-            if not zone:
-                raise ValueError(quote_text(min(names)))
-        return zone or labels.parse_title_time_zone(header.title)
+        for index in columns.times + columns.dates:
+            if zone := parse_time_zone(header.labels[index]):
+                return zone
+        indexes = header.match_role("zone") or [
+            index
+            for index in sorted(header.list_available())
+            if header.cells[index].lower() in ("zone", "offset")
+            and any(
+                ZONE_CELL_PATTERN.match(row[index]) and mentions_time_zone(row[index][:100])
+                for row in header.rows
+            )
+        ]
+        columns.zone = next(iter(indexes), None)
+        return titles.parse_title_time_zone(header.title)
     except ValueError as error:
-        raise InputError(
-            f"{header.source} states the time zone {error}, which is not a unique zone; set "
-            f"{format_option('time_zone')} to an IANA name, such as Europe/Berlin or Etc/GMT-1"
-        ) from error
+        raise InputError(f"{header.source}: {describe_zone_error(str(error))}") from error
 
 
 def _find_dates(header: Header) -> list[int]:
@@ -183,7 +192,7 @@ def _find_period_column(columns: TimeColumns, header: Header) -> None:
     if (index := header.find_column("period")) is None:
         return
     cells = Counter(row[index] for row in header.rows if row[index])
-    cell, name = cells.most_common(1)[0][0] if cells else "", header.cells[index]
+    cell, name = cells.most_common(1)[0][0] if cells else "", header.labels[index]
     is_number = NUMBER_PATTERN.fullmatch(cell)
     # Such a column may also hold "AM peak" or a time of day.
     is_period = is_number or (parse_period(cell) and (":" not in cell or len(cells) == 1))
@@ -191,7 +200,7 @@ def _find_period_column(columns: TimeColumns, header: Header) -> None:
         return
     columns.period = index
     name_unit_s = labels.get_unit_seconds(normalize_column_name(name).rpartition("_")[2])
-    columns.period_unit_s = name_unit_s or UNIT_SECONDS.get(header.description.period_unit or "", 0)
+    columns.period_unit_s = UNIT_SECONDS.get(header.description.period_unit or "", name_unit_s)
     if columns.period_unit_s or not is_number:
         return
     number = float(cell.replace(",", "."))
@@ -199,6 +208,10 @@ def _find_period_column(columns: TimeColumns, header: Header) -> None:
     for period_s in (gap_s, header.description.source_interval, header.context.interval_s):
         if period_s in (number, 60 * number):
             columns.period_unit_s = round(period_s / number)
+            columns.is_period_unit_assumed = period_s not in (
+                gap_s,
+                header.description.source_interval,
+            )
             return
     raise InputError(
         f"{header.source}: column {quote_text(name)} states a period of {cell} without a unit; set "

@@ -14,6 +14,7 @@ from splitcast.history.time_grid import DAY_S
 from splitcast.ingest.cells import MAX_QUOTED_LENGTH, TextIndex, quote_text
 from splitcast.ingest.evidence import Evidence
 from splitcast.ingest.source import DateOrder, SourceDescription, format_option
+from splitcast.ingest.time_zones import describe_zone_error, parse_zone_name
 
 MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 EPOCH = datetime(1970, 1, 1)
@@ -21,6 +22,11 @@ SPREADSHEET_EPOCH_DAY = -25_569  # 1899-12-30
 UNIT_SECONDS = {"seconds": 1, "minutes": 60, "hours": 3600, "days": DAY_S}
 INVALID_TIME = -(1 << 40)
 MAX_CACHED_PARTS = 10_000
+ZONE_SEPARATOR = "\0"  # between a time and the zone that its row states
+# The dates that databases and spreadsheets give to a time of day.
+PLACEHOLDER_DATE_PATTERN = re.compile(
+    r"(1970|190[04]|0001)\W0?1\W0?[01]|0?[01]\W0?[01]\W(1970|190[04]|0001)|1899\W.*|.*\W1899"
+)
 
 DATE = (
     r"(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]*,?\s)?"
@@ -67,7 +73,11 @@ class TimeParser:
 
     def __init__(self, zone: tzinfo, evidence: Evidence, max_cached_count: int = 0) -> None:
         self._zone, self._evidence, self._max_cached_count = zone, evidence, max_cached_count
-        self.is_end_time = False
+        self.is_end_time = self.has_ranges = self.has_offsets = False
+        self.clock_seconds: set[int] = set()  # the times of day that have occurred
+        # The instants at which a skipped hour and the first pass of a repeated hour begin.
+        self.skipped_hour_starts: set[int] = set()
+        self.repeated_hour_starts: set[int] = set()
         self._indexes, self._times = TextIndex(), array("q")
         self._get_day = lru_cache(MAX_CACHED_PARTS)(self._parse_day)
         self._get_clock = lru_cache(MAX_CACHED_PARTS)(self._parse_clock)
@@ -88,11 +98,12 @@ class TimeParser:
 
     def describe_error(self, text: str) -> str:
         """Explain why `text` is not one instant."""
+        name = f"timestamp {quote_text(text.partition(ZONE_SEPARATOR)[0])}"
         try:
             time = self.parse_text(text)
         except (ValueError, OverflowError) as error:
-            return f"timestamp {quote_text(text)}: {error}"
-        return f"timestamp {quote_text(text)}: {self.describe_transition(time.first < time.second)}"
+            return f"{name}: {error}"
+        return f"{name}: {self.describe_transition(time.first < time.second)}"
 
     def describe_transition(self, is_repeated: bool) -> str:
         problem = "is ambiguous: it occurs twice" if is_repeated else "does not exist"
@@ -103,25 +114,30 @@ class TimeParser:
 
     def parse_text(self, text: str) -> Time:
         """Raise ValueError or OverflowError if `text` is invalid."""
+        text, separator, zone_name = text.partition(ZONE_SEPARATOR)
+        suffix = separator + zone_name
         if len(text) > MAX_QUOTED_LENGTH:
             raise ValueError("the text is too long")
         if match := DATE_TIME_PATTERN.fullmatch(text):
             date_text, time_text = match.group("date", "time")
             if clock := self._get_clock(time_text):
-                return self._combine_parts(date_text, clock)
+                return self._combine_parts(date_text, clock, zone_name)
         if match := NUMBER_PATTERN.fullmatch(text):
             number, digit_count = float(text.replace(",", ".")), len(match[1])
             if digit_count in (9, 10, 13):
                 seconds = round(number / 1000 if digit_count == 13 else number)
                 return Time(seconds, seconds)
             if digit_count in (12, 14):
-                return self.parse_text(f"{text[:8]}T{text[8:]}")
+                return self.parse_text(f"{text[:8]}T{text[8:]}{suffix}")
             if digit_count == 5:
-                return self._combine_parts(match[1], _Clock(number % 1 * DAY_S))
+                return self._combine_parts(match[1], _Clock(number % 1 * DAY_S), zone_name)
         if match := RANGE_PATTERN.fullmatch(text):
-            start = self.parse_text(match[1])
-            period_s = parse_period(match[2]) or self.parse_text(match[2]).first - start.first
+            start = self.parse_text(match[1] + suffix)
+            period_s = parse_period(match[2]) or _compute_period(
+                start, self.parse_text(match[2] + suffix)
+            )
             if 0 < period_s <= DAY_S:
+                self.has_ranges = True
                 return start._replace(period_s=period_s)
         raise ValueError(
             "expected a date and time such as 2027-01-08T07:30:00Z, or Unix seconds; if they are "
@@ -129,22 +145,45 @@ class TimeParser:
             f"{format_option('timestamp_column')}"
         )
 
-    def _combine_parts(self, date_text: str, clock: _Clock) -> Time:
-        midnight, day_offset_s = self._get_day(date_text)
+    def _combine_parts(self, date_text: str, clock: _Clock, zone_name: str) -> Time:
+        zone = self._zone
+        if zone_name and clock.utc_offset_s is None:
+            try:
+                zone = parse_zone_name(zone_name) or zone
+            except ValueError:
+                raise ValueError(describe_zone_error(zone_name)) from None
+        midnight, day_offset_s = self._get_day(date_text, zone)
         local_s = midnight + round(clock.seconds)
         offset_s = day_offset_s if clock.utc_offset_s is None else clock.utc_offset_s
         if offset_s is not None:
             return Time(local_s - offset_s, local_s - offset_s, clock.period_s)
-        first, second = (local_s - self.get_utc_offset(local_s, fold) for fold in (0, 1))
-        if first > second and self.is_end_time:  # an interval may end where a skipped hour begins
-            second = local_s - self.get_utc_offset(local_s - 1, 1)
-        return Time(first, second, clock.period_s)
+        time = self._localize_time(local_s, zone)
+        if clock.period_s:  # 01:45-03:00 and 02:45-02:00 may both be 15 minutes
+            ends = (local_s + clock.period_s - shift_s for shift_s in (0, DAY_S))
+            periods = (_compute_period(time, self._localize_time(end, zone)) for end in ends)
+            return time._replace(period_s=min(filter(None, periods), default=clock.period_s))
+        if not self.is_end_time:
+            return time
+        # A period that ends at a change is labeled by the clock before it or by the one after it.
+        before = self._localize_time(local_s - 1, zone)
+        before = Time(before.first + 1, before.second + 1)
+        valid = [item for item in (time, before) if item.first <= item.second] or [time]
+        result = Time(min(item.first for item in valid), max(item.second for item in valid))
+        if len(valid) == 1 and result.first == result.second:
+            self.skipped_hour_starts.add(result.first)
+        elif before.first == before.second < time.second:
+            self.repeated_hour_starts.add(result.first)
+        return result
 
-    def get_utc_offset(self, local_s: int, fold: int) -> int:
-        offset = self._zone.utcoffset((EPOCH + timedelta(seconds=local_s)).replace(fold=fold))
+    def _localize_time(self, local_s: int, zone: tzinfo) -> Time:
+        return Time(*(local_s - self.get_utc_offset(local_s, fold, zone) for fold in (0, 1)))
+
+    def get_utc_offset(self, local_s: int, fold: int, zone: tzinfo | None = None) -> int:
+        moment = (EPOCH + timedelta(seconds=local_s)).replace(fold=fold)
+        offset = (zone or self._zone).utcoffset(moment)
         return int(offset.total_seconds()) if offset else 0
 
-    def _parse_day(self, text: str) -> tuple[int, int | None]:
+    def _parse_day(self, text: str, zone: tzinfo) -> tuple[int, int | None]:
         """Return the local seconds of midnight, and the UTC offset unless it changes that day."""
         if len(text) == 6 and text.isdigit():
             text = f"{text[:2]}-{text[2:4]}-{text[4:]}"
@@ -154,8 +193,8 @@ class TimeParser:
             day = date.fromisoformat(text).toordinal() - EPOCH.toordinal()
         else:
             day = SPREADSHEET_EPOCH_DAY + int(text)
-        offset_s = self.get_utc_offset(day * DAY_S, 0)
-        is_constant = offset_s == self.get_utc_offset((day + 1) * DAY_S, 1)
+        offset_s = self.get_utc_offset(day * DAY_S, 0, zone)
+        is_constant = offset_s == self.get_utc_offset((day + 1) * DAY_S, 1, zone)
         return day * DAY_S, offset_s if is_constant else None
 
     def _order_date_fields(self, match: re.Match[str]) -> tuple[int, int, int]:
@@ -191,6 +230,7 @@ class TimeParser:
             start_s = _count_seconds(match[1], match[2], match[3], match[4] or match[8])
             if match[8] and not match[4] and not 0 < end_s - start_s <= DAY_S / 2:
                 start_s = (start_s + DAY_S / 2) % DAY_S  # 11:00-12:00PM starts before noon
+            self.has_ranges = True
             return _Clock(start_s, None, round(end_s - start_s) % DAY_S or DAY_S)
         if match := CLOCK_PATTERN.fullmatch(text):
             offset_s = 0 if match[5] else None
@@ -198,7 +238,10 @@ class TimeParser:
                 offset_s = (int(match[7]) * 3600 + int(match[8] or 0) * 60) * int(f"{match[6]}1")
                 if abs(offset_s) > 14 * 3600:
                     raise ValueError("the UTC offset is over 14 hours")
-            return _Clock(_count_seconds(*match.group(1, 2, 3, 4)), offset_s)
+            seconds = _count_seconds(*match.group(1, 2, 3, 4))
+            self.clock_seconds.add(int(seconds))
+            self.has_offsets |= offset_s is not None
+            return _Clock(seconds, offset_s)
         if NUMBER_PATTERN.fullmatch(text.removesuffix(" (number)")):
             raise ValueError(
                 f"the time of day is a bare number; set {format_option('time_unit')} to seconds, "
@@ -235,6 +278,12 @@ def parse_timestamp(text: str, zone: tzinfo, date_order: DateOrder | None = None
     return first
 
 
+def _compute_period(start: Time, end: Time) -> int:
+    """Return the shortest positive period, or 0. Several are possible near a clock change."""
+    periods = (later - earlier for earlier in start[:2] for later in end[:2])
+    return min((period_s for period_s in periods if period_s > 0), default=0)
+
+
 def _count_seconds(hour: str, minute: str, second: str | None, meridiem: str | None) -> float:
     hours = int(hour)
     if meridiem and hours <= 12:
@@ -254,17 +303,21 @@ def join_date_and_time(date_text: str, time_text: str, time_unit: str | None) ->
     """Complete a time of day with its date. A `time_text` that has a date is returned as it is."""
     if match := NUMBER_PATTERN.fullmatch(time_text[:MAX_QUOTED_LENGTH]):
         number = float(match[0].replace(",", "."))
+        is_next_day = date_text[:6] in (f"{number - 1:.0f}.", f"{number - 1:.0f},")
         if time_unit:
             seconds = number // 100 * 3600 + number % 100 * 60
             time_text = format_clock(
                 seconds if time_unit == "hhmm" else number * UNIT_SECONDS[time_unit]
             )
-        elif len(match[1]) >= 9 or (len(match[1]) == 5 and number % 1):
+        elif len(match[1]) >= 9 or (len(match[1]) == 5 and (number % 1 or is_next_day)):
             return time_text
         elif not re.fullmatch(r"\d\d\.[0-5][05]", time_text):
             time_text += " (number)"  # 1200 must not become 12:00
-    elif DATE_TIME_PATTERN.fullmatch(time_text) and not CLOCK_RANGE_PATTERN.fullmatch(time_text):
-        return time_text
+    elif match := DATE_TIME_PATTERN.fullmatch(time_text):
+        if PLACEHOLDER_DATE_PATTERN.fullmatch(match["date"]):
+            time_text = match["time"]
+        elif not CLOCK_RANGE_PATTERN.fullmatch(time_text):
+            return time_text
     return f"{get_date_part(date_text)} {time_text}"
 
 

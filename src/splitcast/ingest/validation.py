@@ -9,8 +9,9 @@ from numpy.typing import NDArray
 from splitcast.errors import InputError
 from splitcast.history.time_grid import HOUR_S
 from splitcast.ingest.labels import get_flow_denominator
+from splitcast.ingest.periods import Periods
 from splitcast.ingest.sample_set import SampleSet
-from splitcast.ingest.samples import Samples, has_value
+from splitcast.ingest.samples import ERROR_CODES, Samples, has_value
 from splitcast.ingest.source import format_option
 from splitcast.region.manifest import UNITS, UNSPECIFIED_UNIT, Quantity
 
@@ -19,19 +20,10 @@ MAXIMUM_VALUES: dict[Quantity, int] = {"flow": 100, "speed": 250, "occupancy": 1
 MAX_FRACTION_OUTLIER_SHARE = 0.01
 MAX_PASSAGE_S = 10.0  # a moving vehicle covers a detector for 0.15 to 3 s; 100 times that is longer
 MAX_QUEUE_SPEED, MIN_FREE_SPEED = 10, 40  # in km/h or mph
-ERROR_CODES = (9999.0, 32767.0, 65535.0, 99999.0)
+MAX_VEHICLE_LENGTH_M, MIN_HIGHWAY_SPEED = 100, 70  # no queue forms at a signal at this speed
 UNIT_FACTORS = {"mph": 1.609344, "m/s": 3.6, "percent": 0.01}  # to the default unit
 PERIOD_HINT = f"if the period is another, set {format_option('source_interval')}"
 END_HINT = f"; if it is the end or last minute, set {format_option('time_position', 'end')}"
-
-
-def round_inclusive_periods(periods: NDArray[np.int32], interval_s: int) -> NDArray[np.int32]:
-    """A range that ends with its last second or minute, such as 08:00-08:14, includes it."""
-    is_undivided = interval_s % np.maximum(periods, 1) != 0
-    periods = periods.copy()
-    periods[is_undivided & (periods % 5 == 4)] += 1
-    periods[is_undivided & (periods % 300 == 240)] += 60
-    return periods
 
 
 def align_samples(samples: Samples, sample_set: SampleSet, interval_s: int) -> Samples:
@@ -47,8 +39,8 @@ def align_samples(samples: Samples, sample_set: SampleSet, interval_s: int) -> S
         is_usable |= samples["period_s"] == declared_s
     message = (
         "readings that cover {period} s cannot be summed to the region's interval of "
-        f"{interval_s} s; {PERIOD_HINT}. That option also divides a multiple of the interval, up "
-        "to an hour, evenly"
+        f"{interval_s} s; {PERIOD_HINT}, to {interval_s} for corrections of single intervals. That "
+        "option also divides a multiple of the interval, up to an hour, evenly"
     )
     samples = reject_samples(samples, ~is_usable, "wrong_interval", message)
     periods, hint = samples["period_s"], PERIOD_HINT + END_HINT * (not is_end_time)
@@ -69,9 +61,21 @@ def align_samples(samples: Samples, sample_set: SampleSet, interval_s: int) -> S
     return sample_set.reject_future(samples, last_starts, "the {period} s from {time} reach into")
 
 
-def infer_occupancy_unit(sample_set: SampleSet, periods: NDArray[np.int32]) -> None:
-    """`periods` is by detector. A request is never refused, since it has other readings."""
+def infer_occupancy_unit(sample_set: SampleSet, periods: Periods) -> None:
+    """A request is never refused, since it has other readings."""
     context, (low_count, count) = sample_set.context, sample_set.occupancy_counts
+    facts = sample_set.facts
+    if (
+        facts.has_hidden_formats
+        and facts.units.get("occupancy") == "percent"
+        and 0 < count == low_count
+    ):
+        if not (unit := _infer_unit_from_traffic(sample_set, periods, default=None)):
+            raise InputError(
+                f"{context.source}: the occupancies are percentages under 1, or fractions in cells "
+                f"that are formatted as percent; set {format_option('occupancy_unit')}"
+            )
+        facts.units["occupancy"] = unit
     is_stated = context.description.occupancy_unit or "occupancy" in sample_set.facts.units
     if is_stated or not count or context.stored_units.get("occupancy", "fraction") != "fraction":
         return
@@ -80,7 +84,7 @@ def infer_occupancy_unit(sample_set: SampleSet, periods: NDArray[np.int32]) -> N
         unit = "percent" if share >= 0.5 else None
         cause = f"{share:.0%} of the occupancies exceed 1"
     else:
-        unit = _infer_unit_from_traffic(sample_set, periods)
+        unit = _infer_unit_from_traffic(sample_set, periods, default="fraction")
         cause = "the occupancies are percentages, or fractions in standing traffic"
     if unit is None and not context.max_cell_count:
         raise InputError(f"{context.source}: {cause}; set {format_option('occupancy_unit')}")
@@ -96,21 +100,27 @@ def infer_occupancy_unit(sample_set: SampleSet, periods: NDArray[np.int32]) -> N
         sample_set.facts.units["occupancy"] = unit
 
 
-def _infer_unit_from_traffic(sample_set: SampleSet, periods: NDArray[np.int32]) -> str | None:
+def _infer_unit_from_traffic(
+    sample_set: SampleSet, periods: Periods, default: str | None
+) -> str | None:
     """Return the unit of occupancies up to 1, or None if the flows and speeds leave it open.
 
-    Read as a fraction, a percentage means that each vehicle stood on its detector.
+    Read as a fraction, a percentage means that each vehicle stood on its detector. `default` is
+    the unit of an input without vehicles.
     """
     flow_unit = sample_set.facts.units.get("flow") or sample_set.context.description.flow_unit
     denominator_s = flow_unit and get_flow_denominator(flow_unit)
     counts = np.zeros(4, np.int64)
     for samples in sample_set.iterate_windows():
         flows, speeds, occupancies = samples["flow"], samples["speed"], samples["occupancy"]
-        periods_s = denominator_s or np.where(
-            samples["period_s"], samples["period_s"], periods[samples["detector"]]
+        periods_s = denominator_s or periods.get_periods(samples)
+        has_vehicles = (flows > 0) & (occupancies > 0) & (samples["period_s"] >= 0)
+        max_passages_s = np.where(
+            (speeds > MIN_HIGHWAY_SPEED) & (speeds <= MAXIMUM_VALUES["speed"]),
+            MAX_VEHICLE_LENGTH_M * UNIT_FACTORS["m/s"] / speeds.clip(1),
+            MAX_PASSAGE_S,
         )
-        has_vehicles = (flows > 0) & (occupancies > 0)
-        is_long = has_vehicles & (occupancies.clip(0, 1) * periods_s / MAX_PASSAGE_S > flows)
+        is_long = has_vehicles & (occupancies.clip(0, 1) * periods_s / max_passages_s > flows)
         masks = (
             has_vehicles,
             is_long,
@@ -120,7 +130,7 @@ def _infer_unit_from_traffic(sample_set: SampleSet, periods: NDArray[np.int32]) 
         counts += [np.count_nonzero(mask) for mask in masks]
     row_count, long_count, slow_count, fast_count = counts.tolist()
     if 2 * (long_count - slow_count) <= row_count:
-        return "fraction"
+        return "fraction" if row_count else default
     return "percent" if 2 * fast_count > row_count else None
 
 
@@ -130,13 +140,14 @@ def clean_values(samples: Samples, sample_set: SampleSet, target: Quantity) -> S
     An invalid value of another quantity becomes missing.
     """
     facts, findings, context = sample_set.facts, sample_set.findings, sample_set.context
+    codes = set(ERROR_CODES) - facts.literal_values | set(context.description.get_error_codes())
     for quantity in sorted(facts.quantities, key=target.__ne__):
         unit = facts.units.get(quantity) or getattr(context.description, f"{quantity}_unit")
         raw_values, periods = np.ascontiguousarray(samples[quantity]), samples["period_s"]
         stored_unit = context.stored_units.get(quantity, UNITS[quantity][0])
         values = _convert_unit(raw_values, unit, stored_unit, periods)
         is_error_code = np.zeros(len(samples), np.bool_)
-        for code in {*ERROR_CODES, *context.description.get_error_codes()}:
+        for code in () if facts.has_combined_lanes else codes:
             is_error_code |= raw_values == code
         maximum = 1 if stored_unit == "fraction" else MAXIMUM_VALUES[quantity]
         maximum *= quantity != facts.ambiguous_quantity  # only 0 is the same in each unit

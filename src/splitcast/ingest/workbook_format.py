@@ -1,22 +1,36 @@
 """Spreadsheet workbooks (.xlsx, .xls, .ods). A worksheet follows the rules of CSV."""
 
 import csv
+import re
 import tempfile
 import zipfile
+from collections import Counter
+from dataclasses import replace
 from datetime import date, datetime, time, timedelta
 from typing import IO
 
 from python_calamine import CalamineError, CalamineWorkbook
 
 from splitcast.errors import InputError
-from splitcast.ingest.csv_format import read_text
-from splitcast.ingest.numbers import AMBIGUOUS_NUMBER_PATTERN
+from splitcast.ingest.csv_format import MAX_HEAD_LINE_COUNT, read_text
+from splitcast.ingest.header_row import NUMBER_CELL_PATTERN
+from splitcast.ingest.numbers import format_number
 from splitcast.ingest.sample_set import ReadContext, SampleSet
 from splitcast.ingest.size_limit import check_memory
 from splitcast.ingest.source import format_option
+from splitcast.ingest.time_columns import DATE_CELL_PATTERN
 from splitcast.ingest.timestamps import format_clock
+from splitcast.region.table import find_decimal_marks
 
 BYTES_PER_XML_BYTE = 3
+HALF_SECOND = timedelta(seconds=0.5)
+MIN_DAILY_VALUE_COUNT = 12
+# The kinds of cells: a date, a time and a number. Any other is "s".
+CELL_PATTERNS = {
+    "d": DATE_CELL_PATTERN,
+    "t": re.compile(r"(.*\d,?[ T])?\d\d?:\d\d.*|\d{10}(\d{2,4})?|[3-6]\d{4}\.\d+"),
+    "n": NUMBER_CELL_PATTERN,
+}
 
 
 def read_workbook(stream: IO[bytes], context: ReadContext) -> SampleSet:
@@ -29,36 +43,65 @@ def read_workbook(stream: IO[bytes], context: ReadContext) -> SampleSet:
         stream.seek(0)
         with CalamineWorkbook.from_filelike(stream) as workbook:
             names, stated_name = workbook.sheet_names, context.description.sheet
-            sample_sets, errors = [], []
+            sample_sets, errors, row_shapes = {}, {}, {}
             for name in [name for name in names if stated_name in (None, name)]:
-                try:
-                    sample_sets.append(_read_sheet(workbook, name, context))
-                except InputError as error:
-                    errors.append(error)
+                with tempfile.TemporaryFile("w+", encoding="utf-8", newline="") as text:
+                    sheet_context, row_shapes[name] = _write_sheet(workbook, name, text, context)
+                    try:
+                        sample_sets[name] = read_text(text, sheet_context, is_worksheet=True)
+                    except InputError as error:
+                        errors[name] = error
     except (CalamineError, zipfile.BadZipFile) as error:
         raise InputError(f"{source} is not a readable workbook: {error}") from error
-    if len(sample_sets) == 1:
-        return sample_sets[0]
-    if errors and not sample_sets:
-        raise errors[0]
-    raise InputError(
-        f"{source} has the worksheets {names}; choose one with {format_option('sheet')}"
-    )
+    # A worksheet that cannot be read is skipped only if its rows do not look like readings.
+    known_shapes = {row_shapes[name].most_common(1)[0][0] for name in sample_sets}
+    data_names = [
+        name
+        for name, shapes in row_shapes.items()
+        if name in sample_sets or any(_may_be_reading(shape, known_shapes) for shape in shapes)
+    ]
+    if len(data_names) > 1 or not row_shapes:
+        raise InputError(
+            f"{source} has the worksheets {data_names or names}; choose one with "
+            f"{format_option('sheet')}"
+        )
+    if (name := next(iter(data_names or errors))) in errors:
+        raise errors[name]
+    return sample_sets[name]
 
 
-def _read_sheet(workbook: CalamineWorkbook, name: str, context: ReadContext) -> SampleSet:
+def _may_be_reading(shape: str, known_shapes: set[str]) -> bool:
+    is_known = shape.replace("d", "t") in {item.replace("d", "t") for item in known_shapes}
+    return shape.count("n") >= (1 if "t" in shape or is_known else MIN_DAILY_VALUE_COUNT)
+
+
+def _write_sheet(
+    workbook: CalamineWorkbook, name: str, text: IO[str], context: ReadContext
+) -> tuple[ReadContext, Counter[str]]:
+    """Write a worksheet as CSV. Return its context, and the cell kinds of its first rows."""
     sheet = workbook.get_sheet_by_name(name, load_merged_cells=False)
-    with tempfile.TemporaryFile("w+", encoding="utf-8", newline="") as text:
-        rows = sheet.iter_rows() if sheet.height else ()
-        csv.writer(text).writerows([_format_cell(cell, context) for cell in row] for row in rows)
-        text.seek(0)
-        return read_text(text, context)
+    writer, shapes = csv.writer(text), Counter({"": 0})
+    marks: set[str] = set()
+    for index, row in enumerate(sheet.iter_rows() if sheet.height else ()):
+        writer.writerow(cells := [_format_cell(cell, context) for cell in row])
+        texts = (cell for cell in row if isinstance(cell, str) and ("." in cell or "," in cell))
+        marks |= find_decimal_marks(cell for cell in texts if _classify_cell(cell) == "n")
+        if index < MAX_HEAD_LINE_COUNT and any(cells):
+            shapes["".join(map(_classify_cell, filter(None, cells)))] += 1
+    text.seek(0)
+    # Numeric cells are written with a decimal point, which says nothing about the text cells.
+    return replace(context, decimal_marks=frozenset(marks)), shapes
+
+
+def _classify_cell(cell: str) -> str:
+    kinds = (kind for kind, pattern in CELL_PATTERNS.items() if pattern.fullmatch(cell[:80]))
+    return next(kinds, "s")
 
 
 def _format_cell(value: object, context: ReadContext) -> str:
     """A workbook stores times as fractions of a day, so they are rounded to seconds."""
     if isinstance(value, datetime):
-        return str((value + timedelta(seconds=0.5)).replace(microsecond=0))
+        return str((min(value, datetime.max - HALF_SECOND) + HALF_SECOND).replace(microsecond=0))
     if isinstance(value, date):  # a timestamp at midnight has this type too
         return f"{value} 00:00:00"
     if isinstance(value, time):
@@ -66,9 +109,6 @@ def _format_cell(value: object, context: ReadContext) -> str:
     if isinstance(value, timedelta):
         return format_clock(value.total_seconds())
     if not isinstance(value, float):
-        return str(value)
+        return " ".join(str(value).splitlines())
     text = str(value).removesuffix(".0")
-    is_ambiguous = (
-        AMBIGUOUS_NUMBER_PATTERN.fullmatch(text) and text not in context.detectors.aliases
-    )
-    return f"{text}e0" if is_ambiguous else text  # no decimal mark makes 1.125e0 a thousand
+    return text if text in context.detectors.aliases else format_number(value)

@@ -12,8 +12,12 @@ from splitcast.errors import InputError
 from splitcast.region.detector_details import DetectorDetails
 from splitcast.region.manifest import Link
 from splitcast.region.table import (
+    AMBIGUOUS_NUMBER_PATTERN,
     MISSING_TEXTS,
     decode_text,
+    find_decimal_marks,
+    iterate_header_candidates,
+    normalize_column_name,
     parse_number,
     parse_table,
     unescape_formula,
@@ -22,6 +26,7 @@ from splitcast.region.table import (
 DEFAULT_DISTANCE_M = 1000.0
 MAX_DISTANCE_M = 1e7
 MAX_LISTED_ERRORS = 100
+SECOND_HEADER_MESSAGE = "this header differs from an earlier one; the file must hold one table"
 
 # Patterns of normalized column names. A column that has the name of a role takes precedence.
 DETECTOR = "(detector|sensor|station|loop)(_?id)?"
@@ -60,7 +65,8 @@ class DetectorList:
 @dataclass
 class _Row:
     cells: dict[str, str]  # by role; missing values are absent
-    is_point_decimal: bool | None  # None if the file does not prove it
+    decimal_mark: str | None  # None if the file does not prove it
+    is_point_default: bool  # commas separate the cells, and no number proves a mark
     errors: list[str] = field(default_factory=list)
 
     def get_id(self, role: str, known_ids: Container[str]) -> str:
@@ -70,14 +76,15 @@ class _Row:
 
     def get_number(self, role: str, minimum: float, maximum: float) -> float:
         text = self.cells.get(role, "")
+        mark = self.decimal_mark
+        if maximum < 1000:  # no mark can be a thousands separator
+            text, mark = text.replace(",", "."), "."
+        elif self.is_point_default and ("," not in text or METERS_PER_UNIT.get(role, 1) == 1):
+            mark = "."  # only kilometers and miles have three decimals
         try:
-            if maximum < 1000:  # no mark can be a thousands separator
-                text = text.replace(",", ".")
-            elif re.fullmatch(r"[1-9]\d{0,2}[.,]\d{3}", text):
-                if self.is_point_decimal is None:
-                    raise ValueError(f"{text!r} is ambiguous; write no thousands separator")
-                text = text.replace("," if self.is_point_decimal else ".", "").replace(",", ".")
-            number = parse_number(text)
+            if mark is None and AMBIGUOUS_NUMBER_PATTERN.fullmatch(text):
+                raise ValueError(f"{text!r} is ambiguous; write no thousands separator")
+            number = parse_number(text, mark)
             if not minimum <= number <= maximum:
                 raise ValueError(f"is {number:g}; expected {minimum:g} to {maximum:g}")
         except ValueError as error:
@@ -174,12 +181,21 @@ def _visit_rows(
         indexes = [index for index, name in enumerate(columns) if re.fullmatch(pattern, name)]
         return [index for index in indexes if columns[index] != "id"] or indexes
 
-    table = parse_table(
-        decode_text(path.read_bytes(), str(path)),
-        str(path),
-        lambda columns: all(match_columns(columns, role) for role in required_roles),
-        " and ".join(required_roles),
-    )
+    def score_header(columns: tuple[str, ...]) -> int:
+        """A title such as "Station,Main Street" names fewer roles, and less exactly."""
+        if not all(match_columns(columns, role) for role in required_roles):
+            return 0
+        names = [columns[index] for role in patterns for index in match_columns(columns, role)]
+        return sum(1 + (name in patterns or name.endswith("id")) for name in names)
+
+    text = decode_text(path.read_bytes(), str(path))
+    table = parse_table(text, str(path), score_header, " and ".join(required_roles))
+    for earlier in iterate_header_candidates(table.title, str(path)):
+        named_count = sum(bool(match_columns(earlier.columns, role)) for role in patterns)
+        if score_header(earlier.columns) > 1 and (
+            named_count > 1 or required_roles[0] in earlier.columns
+        ):
+            raise InputError(f"{path}, line {table.header_line_number}: {SECOND_HEADER_MESSAGE}")
     indexes = {}
     for role in patterns:
         if len(matches := match_columns(table.columns, role)) > 1:
@@ -188,16 +204,23 @@ def _visit_rows(
             indexes[role] = matches[0]
     rows = list(table.iterate_rows())
     number_indexes = [indexes[role] for role in indexes.keys() - {*required_roles, "name", "note"}]
-    numbers = "\n".join(cells[index] for _, cells in rows for index in number_indexes)
-    marks = set(re.findall(r"(?m)\d([.,])(?:\d\d?|\d{4,})$", numbers))
-    is_point_decimal = "," not in marks if marks or table.delimiter == "," else None
+    marks = find_decimal_marks(cells[index] for _, cells in rows for index in number_indexes)
     errors = []
     for line_number, cells in rows:
-        row = _Row({}, is_point_decimal)
+        row = _Row(
+            {}, min(marks) if len(marks) == 1 else None, table.delimiter == "," and not marks
+        )
+        names = tuple(map(normalize_column_name, cells))
+        if names == table.columns:
+            continue
+        if table.columns[indexes[required_roles[0]]] in names and score_header(names) > 1:
+            row.errors.append(SECOND_HEADER_MESSAGE)
         for role, index in indexes.items():
             is_id = role in required_roles or role == "site_id"
             if cells[index] and (is_id or cells[index].lower() not in MISSING_TEXTS):
                 row.cells[role] = unescape_formula(cells[index])
+            if is_id and cells[index].rfind('"') == 0:
+                row.errors.append(f"{role} {cells[index]!r} has a quote that is not closed")
         row.errors += [f"{role} is empty" for role in required_roles if role not in row.cells]
         if any(cells[len(table.columns) :]):
             row.errors.append(f"{len(cells)} cells for {len(table.columns)} columns")

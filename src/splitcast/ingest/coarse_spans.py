@@ -1,0 +1,131 @@
+"""Finds the rows whose spacing is too regular to come from missing rows or corrections."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitcast.history.time_grid import HOUR_S
+from splitcast.ingest.gaps import (
+    GAP_TYPE,
+    MAX_TIMESTAMP,
+    GapCounts,
+    Gaps,
+    compute_ends,
+    count_gaps,
+    encode_keys,
+    find_continuations,
+    iterate_gaps,
+    merge_equal_gaps,
+)
+from splitcast.ingest.samples import Samples
+from splitcast.ingest.source import MAX_PERIOD_S
+
+MIN_COARSE_ROW_COUNT = 6  # fewer may be a few late or corrected readings
+MIN_ALIGNED_ROW_COUNT = 3
+MIN_SPARSE_GAP_COUNT = 12  # of a coarse series with many missing rows
+MAX_CHANCE = 1e-4  # that a detector's missing rows alone produce a span
+MAX_CANDIDATE_COUNT = 8  # periods per detector
+MAX_JITTER = 1 / 8  # of the period
+
+
+def find_coarse_spans(
+    windows: Iterable[Samples], bases: NDArray[np.int32], interval_s: int, is_end_time: bool
+) -> NDArray[np.int64]:
+    """Return [first key, last key and period; span] for rows coarser than their `bases`."""
+    gap_counts: GapCounts = defaultdict(Counter)
+    batches = [np.empty(0, GAP_TYPE)]
+    first_times, last_times = np.full(len(bases), MAX_TIMESTAMP), np.zeros(len(bases), np.int64)
+    for gaps in filter(len, iterate_gaps(windows)):
+        count_gaps(gap_counts, gaps)
+        np.minimum.at(first_times, gaps["detector"], gaps["start"])
+        np.maximum.at(last_times, gaps["detector"], compute_ends(gaps))
+        is_inner = find_continuations(gaps)
+        is_inner &= np.roll(is_inner, -1)  # the others may continue in another window
+        is_long = gaps["seconds"] > bases[gaps["detector"]]
+        is_kept = ~(_find_isolated(gaps[is_long]) & is_inner[is_long])
+        batches.append(merge_equal_gaps(gaps[is_long][is_kept]))
+    gaps = np.concatenate(batches)
+    gaps = merge_equal_gaps(gaps[np.argsort(gaps["detector"], kind="stable")])
+    gaps = gaps[~_find_isolated(gaps)]
+    detectors, periods = gaps["detector"], np.zeros(len(gaps), np.int64)
+    for detector in np.unique(detectors).tolist():
+        rows = slice(*detectors.searchsorted([detector, detector + 1]))
+        periods[rows] = _infer_periods(gaps[rows], gap_counts[detector], interval_s)
+
+    # The row at which a period that fits the interval changes belongs to the finer rows.
+    firsts, lasts, is_usable = gaps["start"].copy(), compute_ends(gaps), periods <= interval_s
+    if is_end_time:
+        firsts += is_usable & (firsts > first_times[detectors])
+    else:
+        lasts -= is_usable & (lasts < last_times[detectors])
+    spans = np.array([detectors, firsts, lasts, periods])[:, periods > 0]
+    coarse_count = gaps["count"][~is_usable].sum()
+    if coarse_count and 2 * len(np.unique(detectors[~is_usable])) >= len(bases):
+        # A detector with too few rows to tell follows the rest of a coarser input.
+        period_s = int(np.median(periods[~is_usable]))
+        others = [
+            [detector, 0, MAX_TIMESTAMP, period_s]
+            for detector in set(range(len(bases))) - set(spans[0].tolist())
+            if all(gap_s % period_s == 0 for gap_s in gap_counts[detector])
+        ]
+        spans = np.hstack([spans, np.array(others, np.int64).reshape(-1, 4).T])
+    spans = np.vstack([encode_keys(spans[0], spans[1:3]), np.minimum(spans[3], MAX_PERIOD_S)])
+    return spans[:, np.argsort(spans[0])]
+
+
+def _find_isolated(gaps: Gaps) -> NDArray[np.bool_]:
+    is_continuation = find_continuations(gaps)
+    return np.asarray((gaps["count"] == 1) & ~is_continuation & ~np.roll(is_continuation, -1))
+
+
+def _infer_periods(gaps: Gaps, all_counts: Counter[int], interval_s: int) -> NDArray[np.int64]:
+    """Return the period that each of a detector's long `gaps` shows, or 0."""
+    distinct, indexes = np.unique(gaps["seconds"], return_inverse=True)
+    counts = np.bincount(indexes, gaps["count"])
+    candidates = distinct[np.argsort(-counts, kind="stable")[:MAX_CANDIDATE_COUNT]].tolist()
+    periods, mode = np.zeros(len(gaps), np.int64), candidates[0]
+    # A few extra rows and late timestamps do not hide a series that is coarse as a whole.
+    similar = gaps[np.abs(gaps["seconds"] - mode) <= min(MAX_JITTER * mode, 120)]
+    dense_count = sum(count for gap_s, count in all_counts.items() if gap_s <= interval_s)
+    minimum = max(_get_minimum_counts(similar["start"], mode).max(), all_counts.total() / 2)
+    is_coarse = mode > interval_s * (1 + MAX_JITTER) and similar["count"].sum() >= minimum
+    if is_coarse and dense_count <= max(1, all_counts.total() / 10):
+        return periods + int(mode)
+    for period_s in sorted(candidates):
+        if all_counts[period_s] > 1:
+            periods[_find_series(gaps, all_counts, period_s)] = period_s
+    return periods
+
+
+def _find_series(gaps: Gaps, all_counts: Counter[int], period_s: int) -> NDArray[np.intp]:
+    """Return the indexes of the series of multiples of `period_s` that chance does not explain."""
+    indexes = np.flatnonzero(gaps["seconds"] % period_s == 0)
+    gaps = gaps[indexes]
+    is_first, is_exact = ~find_continuations(gaps), gaps["seconds"] == period_s
+    series = is_first.cumsum() - 1
+    lengths = np.bincount(series, gaps["count"])
+    exact_counts = np.bincount(series, gaps["count"] * is_exact)
+    is_regular = exact_counts >= _get_minimum_counts(gaps["start"][is_first], period_s)
+    is_regular |= (exact_counts > 1) & (lengths >= MIN_SPARSE_GAP_COUNT)
+    # The detector's other gaps show how often missing rows begin or extend such a series.
+    other_count = all_counts.total() - lengths[is_regular].sum()
+    multiple_count = sum(count for gap_s, count in all_counts.items() if gap_s % period_s == 0)
+    multiple_count -= lengths[is_regular].sum()
+    probability = max(
+        (multiple_count + 0.5) / (other_count + 1),
+        (lengths[~is_regular] - 1).sum() / (multiple_count + 1),
+    )
+    is_regular &= other_count * probability**exact_counts < MAX_CHANCE
+    # An outage at either end of a series does not show which period the row beyond it has.
+    previous = np.maximum.accumulate(np.where(is_exact, series, -1))
+    following = np.minimum.accumulate(np.where(is_exact, series, len(gaps))[::-1])[::-1]
+    return np.asarray(indexes[is_regular[series] & (previous == following)])
+
+
+def _get_minimum_counts(starts: NDArray[np.int64], period_s: int) -> NDArray[np.int64]:
+    """Return the gaps that show `period_s`: fewer on a usual grid, such as the quarter hours."""
+    is_usual = period_s % 300 == 0 and HOUR_S % period_s == 0
+    is_aligned = is_usual & (starts % period_s == 0)
+    return np.where(is_aligned, MIN_ALIGNED_ROW_COUNT, MIN_COARSE_ROW_COUNT) - 1

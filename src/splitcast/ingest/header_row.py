@@ -1,0 +1,144 @@
+"""Tells the header of a table from its title, from a second row of labels and from its data."""
+
+import re
+from collections import Counter
+from collections.abc import Sequence
+from itertools import islice
+
+from splitcast.errors import InputError
+from splitcast.ingest import id_columns, labels
+from splitcast.ingest.columns import MAX_LABEL_LENGTH, Header, match_roles
+from splitcast.ingest.sample_set import ReadContext
+from splitcast.ingest.samples import QUANTITIES
+from splitcast.ingest.source import format_option
+from splitcast.ingest.time_of_day_columns import find_time_of_day_columns
+from splitcast.ingest.time_zones import mentions_time_zone
+from splitcast.region.table import (
+    DELIMITERS,
+    MAX_HEADER_LINE_NUMBER,
+    Table,
+    iterate_header_candidates,
+)
+
+DATA_CELL_PATTERN = re.compile(r"\d{1,4}[-/.]\d\d?[-/.]\d{1,4}([ T].*)?|\d{10}|\d{5}\.\d+")
+NUMBER_CELL_PATTERN = re.compile(r"[-+]?\d[\d.,'\s]*(e[-+]?\d+)?%?")
+TIME_ROLES = ("timestamp", "date", "end", "year")
+MAX_HEADER_SCORE = 4
+
+
+def find_header(head: str, context: ReadContext) -> Table:
+    """Return the table of the first complete header that has a reading, or else of the best."""
+    source = context.source
+    if context.description.no_header:
+        delimiter = max(DELIMITERS, key=head.count)
+        column_count = max((line.count(delimiter) for line in head.splitlines()), default=0) + 1
+        names = tuple(map(str, range(1, column_count + 1)))
+        return Table(source, names, delimiter, 0, head)
+    best_rank, best_table, data_line_number = (0, 0), None, None
+    for table in iterate_header_candidates(head, source):
+        if data_line_number and table.header_line_number >= data_line_number:
+            break
+        if len(table.header) < 2 or not (score := score_header(Header(table.header, context))):
+            continue
+        rank = (score, sum(map(bool, table.header)))
+        is_better = rank > best_rank
+        if best_table and best_rank[0] == MAX_HEADER_SCORE:
+            is_later = table.header_line_number > best_table.header_line_number
+            is_better = is_later and is_other_header(table.header, (), context)
+        if is_better:
+            best_rank, best_table = rank, table
+            if score == MAX_HEADER_SCORE:
+                data_line_number = _find_first_reading(table, context)
+    if best_table is None:
+        raise InputError(
+            f"{source} has no header row with timestamp, detector_id and flow, or timestamp and a "
+            f"column per detector; it starts with {head[:80]!r}. For other names, set "
+            f"{format_option('timestamp_column')}, --detector-column and --flow-column; without "
+            f"a header, also set {format_option('no_header')} and give the columns by number, "
+            "with --quality-column and --invalid-quality for one that marks invalid rows"
+        )
+    return best_table
+
+
+def score_header(header: Header) -> int:
+    """Return how much a line looks like the header, from 0 to MAX_HEADER_SCORE."""
+    has_time = header.has_role(*TIME_ROLES)
+    has_values = header.has_role(*QUANTITIES)
+    has_ids = header.has_role("detector") or bool(header.description.detector and has_values)
+    is_complete = has_time and has_values and has_ids
+    if not is_complete and not any(map(DATA_CELL_PATTERN.fullmatch, header.cells)):
+        has_time |= not header.cells[0]
+        if find_time_of_day_columns(header, header.description.quantity or "flow"):
+            return MAX_HEADER_SCORE
+        if id_columns.match_detector_columns(header) or id_columns.has_id_suffixes(header):
+            has_values = has_ids = True
+    return 2 * has_time + has_values + has_ids
+
+
+def is_other_header(cells: Sequence[str], previous: Sequence[str], context: ReadContext) -> bool:
+    """Return whether `cells`, which follow the header `previous`, are a header and no data."""
+    if sorted(cells) == sorted(previous):
+        return True
+    if any(map(DATA_CELL_PATTERN.fullmatch, cells)):
+        return False
+    header = Header(cells, context)
+    if header.has_role(*TIME_ROLES, "detector"):
+        return score_header(header) == MAX_HEADER_SCORE
+    # pandas leaves the first label empty.
+    ids = [cell for cell in cells if cell]
+    return not cells[0] and len(ids) > 1 and all(cell in header.known_ids for cell in ids)
+
+
+def _find_first_reading(table: Table, context: ReadContext) -> int | None:
+    """Return the line number of the first row that has a time and a value under this header."""
+    header = Header(table.header, context)
+    times = [index for role in TIME_ROLES for index in header.match_role(role)]
+    values = [index for index in range(len(table.header)) if index not in times]
+    for line_number, row in islice(table.iterate_rows(), MAX_HEADER_LINE_NUMBER):
+        has_time = not times or any(re.search(r"\d", row[index]) for index in times)
+        has_value = any(NUMBER_CELL_PATTERN.fullmatch(row[index]) for index in values)
+        if has_time and has_value and (times or not is_other_header(row, (), context)):
+            return line_number
+    return None
+
+
+def merge_label_row(header: Header) -> Header | None:
+    """Return the header with its first row, if that holds units or the labels under merged cells.
+
+    A spreadsheet saves a merged cell in its first column.
+    """
+    if not header.rows or header.description.no_header:
+        return None
+    remarks = [cell[:100] for cell in header.rows[0][: len(header.cells)]]
+    times = [index for role in TIME_ROLES for index in header.match_role(role)] or [0]
+    if any(re.search(r"^\d|\d,? \d", remarks[index]) for index in times):
+        return None
+    others = [cell for index, cell in enumerate(remarks) if index not in times]
+    merged = [
+        index
+        for index, (name, remark) in enumerate(zip(header.cells, remarks, strict=True))
+        if index > max(times) + 1 and remark and not name
+    ]
+    has_labels = any(
+        labels.is_unit(cell, quantity) or match_roles(cell)
+        for cell in others
+        for quantity in QUANTITIES
+    ) or any(mentions_time_zone(remarks[index]) for index in times)
+    has_data = any(map(DATA_CELL_PATTERN.fullmatch, remarks)) or (
+        any(map(NUMBER_CELL_PATTERN.fullmatch, others))
+        and not (merged and id_columns.match_detector_columns(header))
+    )
+    if has_data or not (has_labels or merged):
+        return None
+    names = list(header.cells)
+    for index in merged:
+        names[index] = names[index - 1]
+    joined = [
+        f"{name} ({remark.strip('()[]')})" if name and remark else name
+        for name, remark in zip(names, remarks, strict=True)
+    ]
+    repeated = {name for name, count in Counter(names).items() if count > 1}
+    cells = [label if name in repeated else name for name, label in zip(names, joined, strict=True)]
+    result = Header(cells, header.context, header.rows[1:], header.title)
+    result.labels = [label[:MAX_LABEL_LENGTH] for label in joined]
+    return result

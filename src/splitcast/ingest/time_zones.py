@@ -1,0 +1,99 @@
+"""The time zone that a label, a cell or a title states."""
+
+import re
+from datetime import datetime, timedelta, timezone, tzinfo
+from functools import cache, lru_cache
+from importlib.resources import files
+from zoneinfo import ZoneInfo
+
+from splitcast.ingest.cells import quote_text
+from splitcast.ingest.source import format_option
+
+OFFSET = r"([+-]) ?(\d\d?)(?::?([0-5]\d))?(?![.,]?\d)"
+UTC_PATTERN = re.compile(r"(?<![a-z])(utc|gmt|zulu)(?![a-z])|(^|[ (\[_])z[)\]]?$", re.IGNORECASE)
+OFFSET_PATTERN = re.compile(
+    rf"(?:^|utc ?|gmt ?|[(\[/]| (?=[+-]\d\d:?\d\d)){OFFSET}(?! ?(min|s\b))", re.IGNORECASE
+)
+IANA_PATTERN = re.compile(r"(?<![a-z])(?=([a-z]+(?:/[\w+-]+){1,2}))", re.IGNORECASE)
+# Windows shows a zone by its standard offset: "(UTC+01:00) Amsterdam, Berlin".
+WINDOWS_PATTERN = re.compile(r"\((?:UTC|GMT)[-+\d:]*\) (?!Coordinated)([A-Z][a-z].*)")
+# Files use an abbreviation such as CET both with and without daylight saving.
+ABBREVIATION_PATTERN = re.compile(
+    r"(?<![a-z])(([ABCEHIJKMNP]|A[CEKW]|[CEW]E|NZ|SA)[SD]T|[CEW]ET|MES?Z|MSK|HKT|SGT|BRT)(?![a-z])"
+    r"|(?<=[(\[])([ECMP]T|eastern|central|mountain|pacific)(?=( time)?[)\]])",
+    re.IGNORECASE,
+)
+SEASON_PATTERN = re.compile(
+    r"(?<!no )(?<!without )(\bdst\b|daylight|summer ?time|sommerzeit)|[a-z] standard time",
+    re.IGNORECASE,
+)
+WORD_BOUNDARY_PATTERN = re.compile(r"(?<=[a-z])(?=[A-Z])|(?<=UTC|GMT)(?=[A-Z][a-z])")
+MINUS_SIGNS = str.maketrans("\u2212\u2013\u00a0", "-- ")
+MAX_OFFSET = timedelta(hours=14)
+
+
+@lru_cache(32)
+def parse_time_zone(label: str) -> tzinfo | None:
+    """Return the zone that `label` states. Raises ValueError(text) if it is not unique."""
+    label = label.translate(MINUS_SIGNS)
+    for name in IANA_PATTERN.findall(label):
+        if key := _load_zone_keys().get(name.lower()):
+            return ZoneInfo(key)
+    words = WORD_BOUNDARY_PATTERN.sub(" ", label)
+    offsets = {
+        timedelta(hours=int(hours), minutes=int(minutes or 0)) * int(f"{sign}1")
+        for sign, hours, minutes, _ in OFFSET_PATTERN.findall(words)
+    }
+    if not offsets and UTC_PATTERN.search(words):
+        if re.search(r"(utc|gmt)[ _]?([-+]|plus|minus|\d\d?\b)", words, re.IGNORECASE):
+            raise ValueError(label)
+        offsets = {timedelta()}
+    if offsets and (match := WINDOWS_PATTERN.search(label)):
+        return _find_city_zone(match[1], min(offsets))
+    names = {match[0].upper() for match in ABBREVIATION_PATTERN.finditer(words)}
+    is_seasonal = SEASON_PATTERN.search(words) or (names and offsets == {timedelta()})
+    if is_seasonal or len(names) > len(offsets) or len(offsets) > 1:
+        raise ValueError(label)
+    if offsets and abs(min(offsets)) > MAX_OFFSET:
+        raise ValueError(label)
+    return timezone(offsets.pop()) if offsets else None
+
+
+def parse_zone_name(text: str) -> tzinfo | None:
+    """Like parse_time_zone, for a text that must name a zone. None means local time."""
+    zone = parse_time_zone(text)
+    if zone is None and not re.fullmatch(r"\W*(local( time)?)?\W*", text, re.IGNORECASE):
+        raise ValueError(text)
+    return zone
+
+
+def mentions_time_zone(text: str) -> bool:
+    try:
+        return parse_time_zone(text) is not None
+    except ValueError:
+        return True
+
+
+def describe_zone_error(text: str) -> str:
+    return (
+        f"{quote_text(text)} does not state a unique time zone; set {format_option('time_zone')} "
+        "to an IANA name, such as Europe/Berlin or Etc/GMT-1"
+    )
+
+
+def _find_city_zone(cities: str, standard_offset: timedelta) -> tzinfo:
+    for city in cities.split(","):
+        suffix = "/" + re.sub(r" time\b.*|\W+$", "", city.strip().lower()).replace(" ", "_")
+        for name, key in _load_zone_keys().items():
+            if name.endswith(suffix):
+                zone, year = ZoneInfo(key), datetime.now().year
+                offsets = [zone.utcoffset(datetime(year, month, 1)) for month in (1, 7)]
+                if standard_offset in offsets:
+                    return zone
+    raise ValueError(cities)
+
+
+@cache
+def _load_zone_keys() -> dict[str, str]:
+    """Return the IANA names by their lower-case spelling."""
+    return {key.lower(): key for key in files("tzdata").joinpath("zones").read_text().split()}

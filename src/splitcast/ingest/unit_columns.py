@@ -1,0 +1,67 @@
+"""Units that the cells of a table state. An input has one unit per quantity."""
+
+from splitcast.errors import InputError
+from splitcast.ingest.cells import quote_text
+from splitcast.ingest.evidence import Evidence
+from splitcast.ingest.labels import StatedUnit, is_unit, parse_unit
+from splitcast.ingest.sample_set import ReadContext
+from splitcast.ingest.samples import QUANTITIES, InputFacts
+from splitcast.ingest.source import format_option
+from splitcast.region.manifest import Quantity
+
+MAX_UNIT_LENGTH = 100
+
+
+class UnitColumns:
+    def __init__(self, context: ReadContext, facts: InputFacts, evidence: Evidence) -> None:
+        self._context, self._facts, self._evidence = context, facts, evidence
+        self._first_units: dict[tuple[int, Quantity], StatedUnit] = {}  # by column
+
+    def find_mismatches(
+        self, index: int, texts: list[str], quantities: tuple[Quantity, ...]
+    ) -> dict[Quantity, set[str]]:
+        """Adopt the first unit of each quantity, and return the `texts` that differ from it."""
+        mismatches = {}
+        for quantity in quantities:
+            key = index, quantity
+            units = {text: parse_unit(text[:MAX_UNIT_LENGTH], quantity) for text in texts}
+            for text, unit in units.items():
+                if key not in self._first_units and _find_subject(text, quantities) == quantity:
+                    self._first_units[key] = unit
+                    self._adopt_unit(quantity, unit, text)
+            if first_unit := self._first_units.get(key):
+                mismatches[quantity] = {text for text in texts if units[text] != first_unit}
+            else:
+                self._evidence.require_value(f"{quantity}_unit")
+        return mismatches
+
+    def remove_percent_signs(self, texts: list[str]) -> list[str]:
+        """Occupancies such as "12.5%" state their own unit."""
+        if "%" not in "".join(texts) or self._context.description.occupancy_unit == "fraction":
+            return texts
+        numbers = [text.removesuffix("%") if text[:1].isdigit() else text for text in texts]
+        if numbers != texts:
+            self._adopt_unit("occupancy", StatedUnit("percent"), "%")
+        return numbers
+
+    def _adopt_unit(self, quantity: Quantity, stated: StatedUnit, text: str) -> None:
+        facts, field = self._facts, f"{quantity}_unit"
+        facts.period_s = facts.period_s or stated.period_s
+        if getattr(self._context.description, field):
+            return
+        self._evidence.add_proof(field, text, text)
+        unit = facts.units.setdefault(quantity, stated.unit) if stated.unit else None
+        if not stated.is_understood or unit != stated.unit:
+            raise InputError(
+                f"{self._context.source}: the unit {quote_text(text)} of {quantity} is not "
+                f"understood, or differs from that of the header; set {format_option(field)}"
+            )
+
+
+def _find_subject(text: str, quantities: tuple[Quantity, ...]) -> Quantity | None:
+    """Return the quantity whose unit `text` is. An unknown unit is that of the first quantity."""
+    text = text[:MAX_UNIT_LENGTH]
+    for quantity in reversed(QUANTITIES):  # km/h would also pass for a flow per hour
+        if parse_unit(text, quantity).unit and quantity in quantities:
+            return quantity
+    return quantities[0] if is_unit(text, quantities[0]) else None
