@@ -59,6 +59,9 @@ class Site:
 def test_site_with_a_random_past_equals_a_new_site_with_the_same_readings(seed):
     generator, site = np.random.default_rng(seed), Site(10, 14)
     site.post_rows(7 * DAY_ROWS, 9 * DAY_ROWS)
+    site.stored[:, :DAY_ROWS] = site.source[:, :DAY_ROWS]
+    site.rebuild_history()
+    assert site.history.get_observed_days() == 3
     for _ in range(25):
         start = generator.integers(len(site.times) - 1)
         stop = min(start + generator.choice([3, 20, 250]), len(site.times) - 1)

@@ -36,6 +36,9 @@ class AnnotationRequest(Struct, frozen=True, kw_only=True, forbid_unknown_fields
         None
     )
     note: Annotated[str, Meta(max_length=500, description="Free text")] = ""
+    replaces: Annotated[
+        str, Meta(description="The id of an annotation to remove in the same change; it must exist")
+    ] = ""
 
 
 def plan_annotation(
@@ -75,6 +78,7 @@ def plan_annotation(
         if end <= start:
             raise InputError(f"end {end.isoformat()} is not after start {start.isoformat()}")
     key = repr((request.kind, sorted(detectors), start.timestamp(), end and end.timestamp()))
+    key += request.note
     annotation = Annotation(
         id=xxhash.xxh32_hexdigest(key.encode()),
         kind=request.kind,
@@ -88,7 +92,11 @@ def plan_annotation(
     # Until then, a confirmation keeps the days of the former level out of the reference.
     level_expiry = expiry - timedelta(days=REFERENCE_DAYS)
     return annotation, partial(
-        insert_annotation, annotation=annotation, expiry=expiry, level_expiry=level_expiry
+        insert_annotation,
+        annotation=annotation,
+        expiry=expiry,
+        level_expiry=level_expiry,
+        replaced_id=request.replaces,
     )
 
 

@@ -41,12 +41,20 @@ def read_annotations(directory: Path) -> tuple[Annotation, ...]:
 
 
 def insert_annotation(
-    content: bytes, annotation: Annotation, expiry: datetime, level_expiry: datetime
+    content: bytes,
+    annotation: Annotation,
+    expiry: datetime,
+    level_expiry: datetime,
+    replaced_id: str = "",
 ) -> bytes:
     """Return the file's content with annotation.
 
     Periods that ended before expiry, and levels that started before level_expiry, are removed.
+    content must have `replaced_id`, or else `annotation`, as it does when a request is repeated.
     """
+    ids = {item.id for item in decode_annotations(content)}
+    if replaced_id and (replaced_id in ids or annotation.id not in ids):
+        content = remove_annotation(content, replaced_id)
     kept = [
         item
         for item in decode_annotations(content)

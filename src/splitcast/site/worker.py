@@ -29,6 +29,8 @@ from splitcast.storage.readings import ReadingStore
 from splitcast.transport.network import open_listener
 from splitcast.transport.system_clock import read_monotonic
 
+RECONFIGURATION_RETRY_PERIOD_S = 10.0
+
 
 class Worker:
     def __init__(
@@ -39,6 +41,7 @@ class Worker:
         lease_record: SharedRecord,
     ) -> None:
         self._has_new_configuration = False
+        self._retry_time = math.inf  # of a configuration that could not be applied
         self._channel = channel
         self._lease_record = lease_record
         self._checkpoints = checkpoints = CheckpointStore(configuration.state_directory)
@@ -113,9 +116,9 @@ class Worker:
         return status
 
     def _follow_configuration(self) -> None:
-        if not self._has_new_configuration:
+        if not self._has_new_configuration and read_monotonic() < self._retry_time:
             return
-        self._has_new_configuration = False
+        self._has_new_configuration, self._retry_time = False, math.inf
         configuration = self._channel.call_method(ServerInterface.get_configuration)
         self._publisher.expire_status()
         with report_failure(self._failures, CONFIGURATION_REJECTED):
@@ -124,7 +127,7 @@ class Worker:
             try:
                 self._runtime.reconfigure_peers(configuration)
                 self._runtime.reconfigure(configuration)
-            except SplitcastError:
+            except (SplitcastError, OSError):
                 configuration = apply_access_settings(
                     self._backend.configuration, configuration.settings
                 )
@@ -132,10 +135,11 @@ class Worker:
                 raise
             finally:
                 self._backend.configuration = configuration
+        if CONFIGURATION_REJECTED.code in self._failures:
+            self._retry_time = read_monotonic() + RECONFIGURATION_RETRY_PERIOD_S
 
     def _start_replica(self) -> None:
         # A site without replicas does not pay for these modules.
-        from splitcast.site.replica.reading_recovery import ReadingRecovery
         from splitcast.site.replica.stores import StoreAccess
         from splitcast.site.replica.training import Training
 
@@ -155,5 +159,4 @@ class Worker:
             channel.call_method(ServerInterface.start_replica, access.build_mark())
             self._backend.training = training
         self._backend.switch_interval.add_jobs(1)  # any replicated command may be long
-        recovery = ReadingRecovery(self._backend.configuration, channel, access, readings)
-        start_thread(lambda _: os._exit(1), "recovery", recovery.run_recovery)
+        start_thread(lambda _: os._exit(1), "migration", training.commit_queued_commands)
