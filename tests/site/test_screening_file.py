@@ -29,31 +29,31 @@ def save_screening_file(directory):
         ScreeningFile(directory, store).save_if_changed(history)
 
 
-def load_flags(directory, detector_ids="abcd"):
+def load_masked_ids(directory, detector_ids="abcd"):
     history = History(PARAMETERS, detector_ids)
     with closing(ReadingStore(directory, PARAMETERS.interval_s)) as store:
         screening_file = ScreeningFile(directory, store)
         screening_file.restore_history(history)
         add_flows(history, NOON, generate_flows()[-3 * 288 :, : len(detector_ids)])
         screening_file.save_if_changed(history)
-    return history.get_detector_flags(NOON)
+    return history.get_detector_flags(NOON).get("implausible", [])
 
 
 @pytest.mark.parametrize("detector_ids", [["a", "b", "c"], ["s/a", "s/b", "s/c", "s/d"]])
 def test_file_outlasts_a_rewrite_and_a_change_of_detectors(tmp_path, monkeypatch, detector_ids):
     save_screening_file(tmp_path)
     monkeypatch.setattr(ReadingStore, "get_rewrite_version", lambda _: 7)
-    assert load_flags(tmp_path, detector_ids) == {"implausible": detector_ids}
+    assert load_masked_ids(tmp_path, detector_ids) == detector_ids
 
 
 def test_version_5_is_migrated(tmp_path):
     (tmp_path / SCREENING_FILE).write_bytes(gzip.decompress(VERSION_5_PATH.read_bytes()))
-    assert load_flags(tmp_path) == {"implausible": list("abcd")}
-    assert load_flags(tmp_path, "abc") == {"implausible": list("abc")}
+    assert load_masked_ids(tmp_path) == list("abcd")
+    assert load_masked_ids(tmp_path, "abc") == list("abc")
 
 
 def test_damaged_file_is_ignored(tmp_path):
     save_screening_file(tmp_path)
     path = tmp_path / SCREENING_FILE
     path.write_bytes(path.read_bytes()[:-1])
-    assert load_flags(tmp_path) == {}
+    assert load_masked_ids(tmp_path) == []

@@ -60,8 +60,6 @@ class ScreeningFile:
     def _compute_version_5_checksum(self, history: History, snapshot: bytes) -> bytes:
         parameters = history.parameters
         scope = (parameters.target, parameters.interval_s, history.detector_ids)
-        digest = xxhash.xxh3_64(
-            repr((SCREENING_VERSION, self._store.get_rewrite_version(), scope)).encode()
-        )
+        digest = xxhash.xxh3_64(repr((5, self._store.get_rewrite_version(), scope)).encode())
         digest.update(snapshot)
         return digest.digest()
