@@ -23,7 +23,9 @@ class AnnotationQuery(Struct):
 
 
 def list_annotations(call: Call) -> AnnotationList:
-    return AnnotationList(annotations=read_annotations(call.backend.configuration.directory))
+    configuration = call.backend.configuration
+    annotations = read_annotations(configuration.directory, configuration.detector_aliases)
+    return AnnotationList(annotations=annotations)
 
 
 def add_annotation(call: Call) -> Annotation:

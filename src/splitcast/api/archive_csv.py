@@ -72,7 +72,9 @@ class CsvEncoder:
         """Return a row per time. `columns` has each column's values by the time they are for."""
         annotations = [
             (item.start.timestamp(), item.end.timestamp(), item)
-            for item in read_annotations(self._configuration.directory)
+            for item in read_annotations(
+                self._configuration.directory, self._configuration.detector_aliases
+            )
             if item.end and detector_id in item.detectors
         ]
         header = ["timestamp", "local_time", "detector_id", "name", *columns, "unit"]

@@ -169,7 +169,9 @@ def get_gain_report(call: Call) -> GainReport | bytes:
 def _open_archive(call: Call) -> closing[ArchiveStore]:
     configuration = call.backend.configuration
     unit = configuration.manifest.parameters.unit
-    return closing(ArchiveStore(configuration.state_directory, unit))
+    return closing(
+        ArchiveStore(configuration.state_directory, unit, aliases=configuration.detector_aliases)
+    )
 
 
 def _parse_range(call: Call, query: RangeQuery) -> tuple[int, int]:

@@ -159,9 +159,12 @@ class ForecastRecorder:
         if self._store and self._store.is_removed():
             self.close_store()
             self._loss = time.monotonic(), "its file was deleted or replaced"
-        if self._store is None or self._store.unit != unit:
+        aliases = configuration.detector_aliases
+        if self._store is None or (self._store.unit, self._store.aliases) != (unit, aliases):
             self.close_store()
-            self._store = ArchiveStore(configuration.state_directory, unit, is_writer=True)
+            self._store = ArchiveStore(
+                configuration.state_directory, unit, is_writer=True, aliases=aliases
+            )
         store, end = self._store, newest.origin + 1
         with store.begin_write():
             for forecast, fallback, baselines, source in entries:

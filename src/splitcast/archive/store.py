@@ -76,7 +76,14 @@ class ArchiveStore:
     unit changes no value, so the rows from before and after that are.
     """
 
-    def __init__(self, state_directory: Path, unit: str, is_writer: bool = False) -> None:
+    def __init__(
+        self,
+        state_directory: Path,
+        unit: str,
+        is_writer: bool = False,
+        aliases: dict[str, str] | None = None,
+    ) -> None:
+        self.aliases = aliases or {}
         self._directory = state_directory / ARCHIVE_DIRECTORY
         self.unit = unit
         self._layouts: dict[int, Layout | None] = {}
@@ -219,6 +226,7 @@ class ArchiveStore:
             query = "SELECT record FROM layouts WHERE id = ?"
             (blob,) = self._connection.execute(query, (layout_id,)).fetchone() or [b""]
             layout = msgpack.decode(verify_checksum(blob, self._directory), type=Layout)
+            layout = Layout(layout.unit, tuple(self.aliases.get(x, x) for x in layout.detector_ids))
             self._layouts[layout_id] = layout if _is_same_scale(layout.unit, self.unit) else None
         return self._layouts[layout_id]
 

@@ -188,14 +188,15 @@ def _revert_changes(
 
 
 def parse_detectors(text: str | None, configuration: SiteConfiguration) -> tuple[str, ...] | None:
-    """Return the ids of --detectors. A retired detector may have readings, so any id is valid."""
+    """Return the ids of --detectors and their aliases. A retired detector is valid too."""
     if text is None:
         return None
     own_ids = configuration.manifest.sites[configuration.site_id].detectors
-    detector_ids = split_detector_ids(text, own_ids)
-    for name in sorted(set(detector_ids) - set(own_ids)):
+    aliases = configuration.detector_aliases
+    detector_ids = {aliases.get(x, x) for x in split_detector_ids(text, {*own_ids, *aliases})}
+    for name in sorted(detector_ids - set(own_ids)):
         click.echo(f"Note: the manifest does not list detector {name!r:.100}.", err=True)
-    return detector_ids
+    return tuple(sorted(detector_ids | {x for x in aliases if aliases[x] in detector_ids}))
 
 
 def parse_time_range(

@@ -12,7 +12,7 @@ from splitcast.errors import InputError
 from splitcast.ingest.csv_export import write_csv
 from splitcast.ingest.samples import QUANTITIES
 from splitcast.ingest.source import split_list
-from splitcast.region.readings import select_detectors
+from splitcast.region.readings import resolve_aliases, select_detectors
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site.priority import yield_to_site
 from splitcast.storage.readings import ReadingStore
@@ -45,7 +45,8 @@ def export_readings(
             f"--quantities has {unknown_names[0]!r:.100}; expected some of {QUANTITIES}"
         )
     with closing(ReadingStore(configuration.state_directory, parameters.interval_s)) as store:
-        blocks = store.read_blocks(first, end=last)
+        aliases = configuration.detector_aliases
+        blocks = (resolve_aliases(block, aliases) for block in store.read_blocks(first, end=last))
         if selected_ids := set(parse_detectors(detectors, configuration) or ()):
             blocks = (select_detectors(block, selected_ids) for block in blocks)
         write_csv(blocks, sys.stdout.buffer, [name for name in QUANTITIES if name in names])

@@ -16,7 +16,7 @@ from splitcast.history.screening.snapshot import decode_snapshot, encode_snapsho
 from splitcast.history.time_grid import DAY_S, TimeGrid
 from splitcast.region.annotations import Annotation
 from splitcast.region.manifest import Link, Quantity, RegionParameters
-from splitcast.region.readings import ReadingBlock
+from splitcast.region.readings import ReadingBlock, resolve_aliases
 
 SHIFT_FLAGS = ("implausible", "undecided", "disrupted")
 READING_FLAGS = ("stale", "stuck", "closed", *SHIFT_FLAGS)
@@ -30,7 +30,11 @@ class History:
     """
 
     def __init__(
-        self, parameters: RegionParameters, detector_ids: Sequence[str], links: Iterable[Link] = ()
+        self,
+        parameters: RegionParameters,
+        detector_ids: Sequence[str],
+        links: Iterable[Link] = (),
+        aliases: dict[str, str] | None = None,
     ) -> None:
         """links are the region's road graph, which tells a closure from a dead detector."""
         self.parameters = parameters
@@ -39,6 +43,8 @@ class History:
         self.version = 0
         self.latest_timestamp: int | None = None
         self._columns = {detector_id: index for index, detector_id in enumerate(detector_ids)}
+        self._aliases = aliases or {}
+        self._columns |= {alias: self._columns[key] for alias, key in self._aliases.items()}
         nearby = find_nearby_detectors(detector_ids, links)
         self._readings = ScreenedReadings(parameters, self.grid, nearby)
         self._health: tuple[object, FeedHealth] | None = None
@@ -224,6 +230,7 @@ class History:
 
     def _align_block(self, block: ReadingBlock) -> tuple[Integers, dict[Quantity, Floats]]:
         """Return the rows of block that have a reading, and their values in this site's columns."""
+        block = resolve_aliases(block, self._aliases)
         aligned = dict(block.values)
         if block.detector_ids != self.detector_ids:
             sources = [i for i, name in enumerate(block.detector_ids) if name in self._columns]

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from splitcast.ingest.cells import TextIndex
+from splitcast.region.detector_ids import build_aliases
 from splitcast.region.table import unescape_formula
 
 UNKNOWN_DETECTOR = -1
@@ -16,8 +17,7 @@ class DetectorIndex:
     ) -> None:
         self.known_ids = tuple(known_ids)
         self._accepts_any = accepts_any
-        # A site that publishes its detectors as SITE_ID/ID still receives ID from its feeds.
-        self.aliases = {key.removeprefix(f"{site_id}/"): key for key in known_ids}
+        self.aliases = build_aliases(known_ids, site_id)
         self.aliases |= {key: key for key in known_ids}
         self.spellings: dict[str, list[str]] = {}  # by id in lower case
         for key in self.aliases:

@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from splitcast.errors import InputError
 from splitcast.region.files import read_toml
@@ -33,11 +34,19 @@ class AnnotationList(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     annotations: Annotated[tuple[Annotation, ...], Meta(description="Ordered by start")] = ()
 
 
-def read_annotations(directory: Path) -> tuple[Annotation, ...]:
+def read_annotations(
+    directory: Path, aliases: dict[str, str] | None = None
+) -> tuple[Annotation, ...]:
     path = directory / ANNOTATIONS_FILE
     if not path.exists():
         return ()
-    return read_toml(path, AnnotationList, ANNOTATIONS_VERSION).annotations
+    annotations = read_toml(path, AnnotationList, ANNOTATIONS_VERSION).annotations
+    if not aliases:
+        return annotations
+    return tuple(
+        replace(item, detectors=tuple(aliases.get(key, key) for key in item.detectors))
+        for item in annotations
+    )
 
 
 def insert_annotation(

@@ -1,9 +1,15 @@
-"""Lists of detector ids as users write them."""
+"""Detector ids as users write them."""
 
 import csv
 from collections.abc import Collection
 
 from splitcast.errors import InputError
+
+
+def build_aliases(detector_ids: Collection[str], site_id: str) -> dict[str, str]:
+    """Map ID to SITE_ID/ID. Feeds send ID, and so does all that was stored before qualifying."""
+    aliases = {key.removeprefix(f"{site_id}/"): key for key in detector_ids}
+    return {key: aliases[key] for key in sorted(aliases.keys() - set(detector_ids))}
 
 
 def split_detector_ids(text: str, known_ids: Collection[str]) -> tuple[str, ...]:

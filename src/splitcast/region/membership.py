@@ -5,10 +5,11 @@ from collections.abc import Collection, Iterable
 from pathlib import Path
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from splitcast.errors import InputError
 from splitcast.region.certificates import validate_certificate
+from splitcast.region.detector_ids import build_aliases
 from splitcast.region.files import read_toml
 from splitcast.region.manifest import Link, Manifest, SiteEntry
 from splitcast.region.site_configuration import compute_fingerprint
@@ -73,7 +74,13 @@ def add_site(manifest: Manifest, card: SiteCard, replace_identity: bool = False)
         )
     entry = card.build_entry(previous.neighbors if previous else ())
     coordinates = {key: card.coordinates[key] for key in card.detectors if key in card.coordinates}
-    manifest = replace(manifest, coordinates=manifest.coordinates | coordinates)
+    aliases = build_aliases(card.detectors, card.site_id)
+    ids = {key: aliases.get(key, key) for key in (previous.detectors if previous else ())}
+    links = tuple(
+        Link(ids.get(source, source), ids.get(target, target), distance_m)
+        for source, target, distance_m in map(astuple, manifest.links)
+    )
+    manifest = replace(manifest, links=links, coordinates=manifest.coordinates | coordinates)
     return _replace_sites(manifest, manifest.sites | {card.site_id: entry})
 
 

@@ -53,3 +53,19 @@ def sum_parts(parts: ReadingParts, interval_s: int) -> ReadingBlock:
         is_complete = np.add.reduceat(is_covered, starts, dtype=np.int32) == part_count
         values[quantity] = np.where(is_complete, totals, np.nan).astype(np.float32)
     return ReadingBlock(timestamps, block.detector_ids, values)
+
+
+def resolve_aliases(block: ReadingBlock, aliases: dict[str, str]) -> ReadingBlock:
+    """Merge the column of each alias into that of its id, whose values are the newer ones."""
+    if not aliases or aliases.keys().isdisjoint(block.detector_ids):
+        return block
+    names = [aliases.get(key, key) for key in block.detector_ids]
+    indexes = {name: index for index, name in enumerate(dict.fromkeys(names))}
+    columns = np.array([indexes[name] for name in names])
+    is_alias = np.array([key in aliases for key in block.detector_ids])
+    values = {}
+    for quantity, array in block.values.items():
+        layers = np.full((2, len(array), len(indexes)), np.nan, np.float32)
+        layers[is_alias.astype(np.intp), :, columns] = array.T
+        values[quantity] = np.where(np.isnan(layers[0]), layers[1], layers[0])
+    return ReadingBlock(block.timestamps, tuple(indexes), values)

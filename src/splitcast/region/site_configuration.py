@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from splitcast.errors import InputError
 from splitcast.region.api_access import CorsOrigin, NamedToken, TokenName
 from splitcast.region.detector_details import DETAILS_FILE
+from splitcast.region.detector_ids import build_aliases
 from splitcast.region.files import PRIVATE_MODE, read_toml, write_toml
 from splitcast.region.manifest import Manifest, SiteEntry, compute_manifest_digest
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
@@ -94,6 +95,10 @@ class SiteConfiguration:
     @property
     def identity_path(self) -> Path:
         return self.directory / IDENTITY_FILE
+
+    @property
+    def detector_aliases(self) -> dict[str, str]:
+        return build_aliases(self.manifest.sites[self.site_id].detectors, self.site_id)
 
     @property
     def state_directory(self) -> Path:

@@ -109,7 +109,9 @@ def create_history_loader(configuration: SiteConfiguration, store: ReadingStore)
 
     def create_history() -> History:
         detector_ids = manifest.sites[configuration.site_id].detectors
-        history = History(manifest.parameters, detector_ids, manifest.links)
+        history = History(
+            manifest.parameters, detector_ids, manifest.links, configuration.detector_aliases
+        )
         ScreeningFile(configuration.state_directory, store).restore_history(history)
         with suppress(InputError):  # ScreeningMonitor reports it
             history.set_annotations(read_annotations(configuration.directory))
