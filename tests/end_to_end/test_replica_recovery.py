@@ -1,8 +1,11 @@
 """Replicated sites whose members, disks or workers change or fail, as real processes."""
 
+import json
+import resource
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from types import SimpleNamespace
@@ -78,7 +81,6 @@ def get_token_status(replica, token):
     return send_request(replica, "/v1/forecast", token=token).status
 
 
-@pytest.mark.xfail(strict=True, reason="RP5: a rolled-back voter counts in a majority")
 def test_site_waits_for_the_last_holder_of_rolled_back_changes(site, tmp_path):
     holder, (rolled_back, lagging) = wait_for_roles(site.replicas)
     revoked = run_command("site", "add-token", holder.directory, "revoked").stdout.strip()
@@ -92,7 +94,8 @@ def test_site_waits_for_the_last_holder_of_rolled_back_changes(site, tmp_path):
     site.kill_replicas(holder, rolled_back)
     faults.restore_image(tmp_path / "image", Path(rolled_back.directory))
     site.start_replicas(rolled_back, lagging)
-    wait_until(lambda: "replica_no_majority" in str(get_json(rolled_back, "/v1/status")))
+    cause = f"an election needs all of them; no answer from {get_name(holder)}"
+    wait_until(lambda: cause in str(get_json(rolled_back, "/v1/status")))
     deadline = time.monotonic() + 5
     while time.monotonic() < deadline:
         assert post_reading(rolled_back, TIMESTAMP + 60, 42).status == 503
@@ -104,6 +107,53 @@ def test_site_waits_for_the_last_holder_of_rolled_back_changes(site, tmp_path):
         assert get_token_status(replica, revoked) == 401
         wait_until(lambda each=replica: get_token_status(each, granted) == 200)
         assert {"41", "42"} & set(export_readings(replica).split(",")) == {"41"}
+
+
+def test_changes_that_a_crashed_trainer_never_committed_have_no_effect(site):
+    trainer, followers = wait_for_roles(site.replicas)
+    wait_until(lambda: post_reading(trainer, TIMESTAMP, 10).status == 200)
+    token = run_command("site", "token", trainer.directory, "write").stdout
+    change_id = json.loads(post_reading(trainer, TIMESTAMP, 77).body)["change_id"]
+    for follower in followers:  # they renew the trainer's lease, and write nothing
+        limits = 0, resource.RLIM_INFINITY
+        psutil.Process(site.get_pid(follower)).rlimit(resource.RLIMIT_FSIZE, limits)
+    with ThreadPoolExecutor() as executor:
+        post = executor.submit(post_reading, trainer, TIMESTAMP + 60, 54)
+        rotation = run_command("site", "rotate-token", trainer.directory, "write", check=False)
+    assert post.result().status == 503
+    assert "not confirmed" in rotation.stderr
+    site.kill_replicas(*site.replicas)
+    site.start_replicas(*followers)
+    wait_for_roles(followers)
+    run_command("site", "undo", followers[0].directory, change_id)
+    site.start_replicas(trainer)
+    wait_for_roles(site.replicas)
+    for replica in site.replicas:
+        assert {"10", "54", "77"} & set(export_readings(replica).split(",")) == {"10"}
+        assert run_command("site", "token", replica.directory, "write").stdout == token
+        assert not (Path(replica.directory) / "state/diverged").exists()
+
+
+def test_serving_replica_keeps_and_reports_what_all_voters_have_lost(tmp_path):
+    with run_site(tmp_path, 2) as site:
+        trainer, _ = wait_for_roles(site.replicas)
+        directory, port = tmp_path / "serving", reserve_ports(3)
+        options = "--host", "127.0.0.1", "--base-port", port, "--serving-only"
+        run_command("replica", "add", trainer.directory, directory, *options)
+        site.kill_replicas(*site.replicas)
+        for voter in site.replicas:
+            faults.save_image(Path(voter.directory), tmp_path / get_name(voter))
+        serving = replace(trainer, directory=str(directory), url=f"http://127.0.0.1:{port + 1}")
+        site.start_replicas(serving, *site.replicas)
+        wait_until(lambda: post_reading(serving, TIMESTAMP, 41).status == 200)
+        wait_until(lambda: post_reading(serving, TIMESTAMP + 60, 42).status == 200)
+        site.kill_replicas(serving, *site.replicas)
+        for voter in site.replicas:
+            faults.restore_image(tmp_path / get_name(voter), Path(voter.directory))
+        site.start_replicas(serving, *site.replicas)
+        wait_for_problem(serving, "replica_diverged", serving)
+        (kept,) = directory.glob("state/diverged/*")
+        assert {"41", "42"} <= set(run_command("site", "export", kept).stdout.split(","))
 
 
 def test_site_recovers_after_all_of_its_disks_are_rolled_back(site, tmp_path):

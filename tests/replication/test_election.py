@@ -3,22 +3,24 @@ import pytest
 from splitcast.replication.election import is_quorum
 from splitcast.replication.messages import Group, Member, Standing
 
-STANDINGS = {"a": Standing.ADMITTED, "s": Standing.SUSPECT, "e": Standing.EMPTY}
+STANDINGS = {standing.name[0].lower(): standing for standing in Standing}
 
 
 @pytest.mark.parametrize(
     ("votes", "is_founding", "expected"),
     [
-        ("aa-", False, True),
-        ("as-", False, False),
-        ("ae-", False, False),
+        ("vv-", False, True),
+        ("va-", False, False),
+        ("vs-", False, False),
+        ("ve-", False, False),
+        ("aaa", False, True),
         ("sss", False, True),
         ("sse", False, True),
         ("aee", False, False),  # the lost disks may have been a commit's majority
         ("eee", True, True),
         ("ee-", True, False),
-        ("aaa--", False, True),
-        ("aass-", False, False),
+        ("vvv--", False, True),
+        ("vvaa-", False, False),
         ("a", False, True),
         ("s", False, False),
     ],

@@ -2,23 +2,25 @@
 
 import inspect
 import textwrap
+from collections import Counter
+from functools import partial
 
 import pytest
 
-from splitcast.replication import follower, handover, leader, log
+from splitcast.replication import election, follower, handover, leader, log
 from splitcast.replication.access import AccessGrantor
-from splitcast.replication.applier import Applier, Retention
-from splitcast.replication.core import ReplicaCore
+from splitcast.replication.applier import Retention
 from splitcast.replication.follower import Follower
 from splitcast.replication.handover import Succession
 from splitcast.replication.leader import Leader
 from splitcast.replication.leases import LeaseGrantor, LeaseHolder
 from splitcast.replication.log import Log
+from splitcast.replication.messages import Proposal
 from splitcast.replication.node import Node
 from splitcast.replication.requests import Requests
 from splitcast.simulation.replicas import driver
 from splitcast.simulation.replicas.schedule import Fault, Schedule, generate_schedule
-from splitcast.simulation.replicas.simulator import run_schedule
+from splitcast.simulation.replicas.simulator import Simulator, run_schedule
 
 # name: (class or module, function, source text, replacement, first seed to try).
 # After a change of the protocol, run with -rP and enter the printed seeds, to keep this quick.
@@ -26,7 +28,7 @@ BROKEN_BUILDS = {
     "no_lease_wait_in_election": (
         Node,
         "_make_promise",
-        "now + self._timing.lease_s",
+        "now + self.timing.lease_s",
         "now + 0.3",
         10,
     ),
@@ -55,8 +57,20 @@ BROKEN_BUILDS = {
         "self._matched_index",
         124,
     ),
-    "vote_without_admission": (Node, "get_standing", "self.log.vote.standing", "Standing(2)", 186),
-    "no_restart_grace": (Node, "get_standing", "now < self._grace_end", "False", 391),
+    "vote_without_admission": (
+        election,
+        "is_verified_quorum",
+        "is Standing.VERIFIED",
+        "in (0, 1, 3)",
+        0,
+    ),
+    "vote_without_witness": (
+        election,
+        "is_verified_quorum",
+        "is Standing.VERIFIED",
+        "in (2, 3)",
+        0,
+    ),
     "no_compare_and_set": (
         log,
         "apply_change",
@@ -81,22 +95,13 @@ BROKEN_BUILDS = {
     ),
     "no_handover": (Succession, "_get_fault", "else fault", "else None", 93),
     "no_clock_comparison": (handover, "find_wrong_clocks", "if agreeing", "if False", 273),
-    "no_merge_of_configuration": (
-        ReplicaCore,
-        "_merge_orphan",
-        "current.includes_history(orphan)",
-        "True",
-        9,
+    "repeated_proposal": (
+        Leader,
+        "receive_proposal",
+        "< proposal.number",
+        "< proposal.number * 9",
+        0,
     ),
-    "no_merge_of_readings": (Applier, "_plan_snapshot", "self._has_diverged(base)", "False", 9),
-    "no_merge_of_truncated_entries": (
-        Follower,
-        "_replaces_acknowledged_entry",
-        "return any(",
-        "return False and any(",
-        419,
-    ),
-    "no_new_era": (Node, "_count_votes", "is_verified_quorum(log.group, standings)", "True", 179),
     "input_expiry_from_arrival": (
         LeaseGrantor,
         "grant_lease",
@@ -130,6 +135,55 @@ def test_follower_with_a_full_disk_bounds_its_memory_and_recovers(monkeypatch):
     fault = Fault("fill_disk", time=4, duration_s=20, targets_leader=True, event_count=None)
     assert run_schedule(Schedule(0, 3, 0, (fault,), fault_end=25)).violation is None
     assert 3000 < max(byte_counts) < 5000
+
+
+def run_with_full_followers(is_leader_restarted):
+    """Return the most bytes that the leader's log held without a commit."""
+    restart = Fault("crash", time=19, duration_s=0.1, targets_leader=True, event_count=None)
+    simulator = Simulator(Schedule(0, 2, 0, (restart,) * is_leader_restarted, fault_end=25))
+    byte_counts = []
+
+    def fill_disks():
+        trainer = simulator.driver.find_leader()
+        for replica in simulator.driver.replicas.values():
+            replica.full_end = 0 if replica is trainer else 20
+
+    def measure_log():
+        log = simulator.driver.find_leader().core.node.log
+        entries = log.list_entries(log.commit_index + 1, log.last_index)
+        byte_counts.append(sum(entry.count_retained_bytes() for entry in entries))
+
+    simulator.driver.call_at(4, fill_disks)
+    simulator.driver.call_at(18, measure_log)
+    simulator.run_events()
+    return byte_counts[0]
+
+
+def test_new_leader_commits_a_backlog_that_exceeds_the_memory_limit(monkeypatch):
+    monkeypatch.setattr(follower, "MAX_LOG_BYTES", 4000)
+    monkeypatch.setattr(leader, "MAX_BATCH_BYTES", 20)
+    monkeypatch.setattr(driver, "Retention", lambda *_: Retention(1, 3))
+    assert run_with_full_followers(is_leader_restarted=True) > 8000
+
+
+def test_leader_bounds_its_uncommitted_entries(monkeypatch):
+    monkeypatch.setattr(leader, "MAX_UNCOMMITTED_BYTES", 2000, raising=False)
+    assert 1500 < run_with_full_followers(is_leader_restarted=False) < 2500
+
+
+def test_slow_connection_carries_each_command_once(monkeypatch):
+    counts, send_message = Counter(), driver.Driver._send_message
+
+    def send_slowly(self, sender, recipient, message):
+        entries = [message] if isinstance(message, Proposal) else getattr(message, "entries", [])
+        counts.update((sender, recipient, each.command) for each in entries if each.command)
+        is_slow = 4 < self.time < 12 and (entries or getattr(message, "is_probe", False))
+        send_time = min(self.time + 3, 12 + self.time / 100) if is_slow else self.time
+        self.call_at(send_time, partial(send_message, self, sender, recipient, message))
+
+    monkeypatch.setattr(driver.Driver, "_send_message", send_slowly)
+    assert run_schedule(Schedule(0, 3, 0, (), fault_end=8, mean_delay_s=1e-12)).violation is None
+    assert set(counts.values()) == {1}
 
 
 @pytest.mark.parametrize("name", BROKEN_BUILDS)

@@ -198,7 +198,8 @@ def test_follower_that_waits_for_a_snapshot_does_not_answer_from_its_stores(
     follower = next(each for each in replicas if each is not trainer)
     core, node = trainer.replica._service.core, follower.replica._service.node
     timestamp, send_append = START + 3600, Leader._send_append
-    wait_until(follower.replica.has_current_stores)
+    has_current_stores = partial(follower.channel.call_method, Replica.wait_for_stores)
+    wait_until(has_current_stores)
 
     async def fail_transfer(transfer, follower):
         raise StorageError("no space for a second copy")
@@ -216,8 +217,8 @@ def test_follower_that_waits_for_a_snapshot_does_not_answer_from_its_stores(
         core.applier.request_flush()
         wait_until(lambda: core.node.log.base.index > node.log.last_index)
     wait_until(lambda: node.follower.needs_snapshot and follower.replica.has_current_access())
-    assert not follower.replica.has_current_stores()
+    assert not has_current_stores()
 
     monkeypatch.undo()
-    wait_until(follower.replica.has_current_stores)
+    wait_until(has_current_stores)
     assert read_flow(follower, timestamp) == 7

@@ -6,7 +6,10 @@ from splitcast.replication.configuration import Change
 from splitcast.replication.log import StoreMark, VoteRecord, build_first_base
 from splitcast.replication.messages import Entry, Group, Standing, Step
 from splitcast.storage import logged_steps
+from splitcast.storage import witness as witness_module
 from splitcast.storage.replica_log import ReplicaLogStore
+from splitcast.storage.witness import Witness
+from verification.commands.faults import restore_image, save_image
 
 ADMITTED = VoteRecord(3, "r2", Standing.ADMITTED)
 
@@ -42,6 +45,34 @@ def test_stored_log_equals_the_log_in_memory(tmp_path, monkeypatch):
             )
             assert list_entries(stored) == list_entries(log)
     assert (tmp_path / "replication" / "data.mdb").stat().st_size < 400_000  # parts are deleted
+
+
+def test_only_the_witness_of_its_last_write_verifies_a_log(tmp_path, monkeypatch):
+    monkeypatch.setattr(witness_module, "WITNESS_DIRECTORY", tmp_path)
+    state_directory, image = tmp_path / "state", tmp_path / "image"
+
+    def restart_replica():
+        """Return the standing at the start. The replica then catches up."""
+        with (
+            closing(Witness(b"r1")) as witness,
+            closing(ReplicaLogStore(state_directory, witness)) as store,
+        ):
+            standing = store.load_log().vote.standing
+            vote = VoteRecord(3, "r2", Standing.VERIFIED)
+            store.reset_log(vote, build_first_base(Group()), StoreMark(1))
+        return standing
+
+    assert [restart_replica(), restart_replica()] == [Standing.EMPTY, Standing.VERIFIED]
+    (path,) = tmp_path.glob("splitcast-*")
+    save_image(state_directory, image)
+    content = path.read_bytes()
+    restart_replica()
+    path.write_bytes(content)  # as after a crash between the write and its acknowledgment
+    assert restart_replica() is Standing.VERIFIED
+    restore_image(image, state_directory)
+    assert [restart_replica(), restart_replica()] == [Standing.ADMITTED, Standing.VERIFIED]
+    path.unlink()  # as after a reboot
+    assert restart_replica() is Standing.ADMITTED
 
 
 def test_copied_state_is_suspect_until_it_is_admitted_again(tmp_path):

@@ -175,6 +175,9 @@ class FakeBackend:
     def get_origin(self):
         return self.status.origin
 
+    def is_catching_up(self):
+        return False
+
     def is_forecast_outdated(self):
         return self.is_outdated
 

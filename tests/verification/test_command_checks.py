@@ -1,11 +1,8 @@
-from dataclasses import replace
-
 import pytest
 
 from verification.commands.check import Event, Fault, Record, check_record
 
-ROLLBACK = Fault("rollback", "r1", 0, 10, loss_time=3)
-REPORT = (12, "replica_change_rejected", "r2")
+ROLLBACK = Fault("rollback", "r1", 0, 10)
 
 
 def list_violations(record):
@@ -13,25 +10,20 @@ def list_violations(record):
 
 
 @pytest.mark.parametrize(
-    ("is_added", "has_succeeded", "answer_time", "faults", "problems", "is_violation"),
+    ("is_added", "has_succeeded", "answer_time", "faults", "is_violation"),
     [
-        (False, True, 2.1, [], [], True),
-        (False, True, 1.5, [], [], False),
-        (False, False, 9, [], [], False),
-        (False, True, 2.5, [ROLLBACK], [], True),
-        (False, True, 14, [ROLLBACK], [], False),
-        (False, True, 14, [replace(ROLLBACK, loss_time=0.5)], [], True),
-        (False, True, 16, [ROLLBACK], [REPORT], True),
-        (True, True, 16, [ROLLBACK], [], True),
-        (True, True, 16, [ROLLBACK], [REPORT], False),
+        (False, True, 2.1, [], True),
+        (False, True, 1.5, [], False),
+        (False, False, 9, [], False),
+        (False, True, 2.5, [ROLLBACK], True),
+        (False, True, 14, [ROLLBACK], True),
+        (True, True, 16, [ROLLBACK], True),
     ],
 )
-def test_answer_against_a_command(
-    is_added, has_succeeded, answer_time, faults, problems, is_violation
-):
+def test_answer_against_a_command(is_added, has_succeeded, answer_time, faults, is_violation):
     command = Event("token/t", is_added, "r1", 1, 2, has_succeeded)
     answer = Event("token/t", not is_added, "r3", answer_time, answer_time + 0.1)
-    record = Record([command], [answer], faults, problems=problems)
+    record = Record([command], [answer], faults)
     assert list_violations(record) == ["each token command holds"] * is_violation
 
 

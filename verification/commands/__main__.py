@@ -7,12 +7,12 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, nullcontext
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
 from verification.clock import get_time
-from verification.commands.check import MERGE_TIMEOUT_S, Fault, Record, check_record, measure_gap
+from verification.commands.check import DELAYS_S, Fault, Record, check_record, measure_gap
 from verification.commands.clients import Clients
 from verification.commands.faults import INJECTORS
 from verification.commands.site import Process
@@ -44,19 +44,13 @@ def wait_for_trainer(replicas: list[Process]) -> Process:
 def inject_faults(kinds: list[str], replicas: list[Process], clients: Clients) -> None:
     """Each kind hits the trainer in the first round, a follower in the second, and so on."""
     for index, kind in enumerate(kinds):
-        with clients.group_lock if kind == "rollback" else nullcontext():
-            trainer = wait_for_trainer(replicas)
-            followers = [replica for replica in replicas if replica is not trainer]
-            target = random.choice(followers) if kinds[:index].count(kind) % 2 else trainer
-            print(time.strftime("%T"), kind, target.name, file=sys.stderr)
-            start = get_time()
-            loss_time = INJECTORS[kind](target, [each for each in replicas if each is not target])
-            clients.record.faults.append(Fault(kind, target.name, start, get_time(), loss_time))
-            time.sleep(MERGE_TIMEOUT_S if kind == "rollback" else 0)
-            for replica in replicas if kind == "rollback" else ():
-                clients.observe_readings(replica)
-                for path in replica.directory.glob("*.rejected"):  # the next needs its own report
-                    path.unlink()
+        trainer = wait_for_trainer(replicas)
+        followers = [replica for replica in replicas if replica is not trainer]
+        target = random.choice(followers) if kinds[:index].count(kind) % 2 else trainer
+        print(time.strftime("%T"), kind, target.name, file=sys.stderr)
+        start = get_time()
+        INJECTORS[kind](target, [each for each in replicas if each is not target])
+        clients.record.faults.append(Fault(kind, target.name, start, get_time()))
     wait_for_trainer(replicas)
 
 
@@ -98,7 +92,7 @@ def run_commands(directory: Path, kinds: list[str], base_port: int) -> Record:
             stop_event.set()
         for future in futures:
             future.result()
-        time.sleep(MERGE_TIMEOUT_S)
+        time.sleep(max(DELAYS_S.values()))
         for replica in replicas:
             clients.observe_everything(replica)
     return clients.record

@@ -7,11 +7,9 @@ from itertools import pairwise
 
 from verification.checks.findings import Finding
 
-MERGE_TIMEOUT_S = 5.0
 MAX_GAP_S = 5.0
 # By the first part of a key. A token or an annotation holds from the moment of its success.
 DELAYS_S = {"token": 0.0, "annotation": 0.0, "member": 1.0, "reading": 1.0, "block": 3.0}
-UNMERGED_COMMANDS = {("token", True), ("block", False)}  # a merge must report them instead
 
 
 @dataclass(frozen=True)
@@ -31,8 +29,7 @@ class Fault:
     kind: str
     replica: str
     start: float
-    end: float  # for a rollback, the return of the replica that has kept the lost entries
-    loss_time: float | None = None  # at which a rollback replaces the disk
+    end: float
 
 
 @dataclass
@@ -64,33 +61,14 @@ def _check_answers(record: Record) -> list[Finding]:
         if not (count := bisect_left(earlier, answer.end, key=lambda each: each.start)):
             continue
         command = earlier[count - 1]
-        is_due = command.has_succeeded and command.end + DELAYS_S[kind] < answer.start
-        if is_due and not _is_excused(record, command, answer):
+        if command.has_succeeded and command.end + DELAYS_S[kind] < answer.start:
             is_violated = answer.is_present != command.is_present
             findings[kind].add_results(answer.replica, [(command, answer)], [is_violated])
     return list(findings.values())
 
 
-def _is_excused(record: Record, command: Event, answer: Event) -> bool:
-    """A rollback loses the commands since its image, until they are merged or reported.
-
-    A later unblocking finds no block and changes nothing, so the merge can still undo it.
-    """
-    kind = command.key.partition("/")[0]
-    for fault in record.faults:
-        if fault.loss_time is None or answer.end < fault.loss_time:
-            continue
-        last_start = fault.end if kind == "block" else fault.loss_time
-        if fault.start < command.end and command.start < last_start:
-            if answer.start < fault.end + MERGE_TIMEOUT_S + DELAYS_S[kind] * (kind == "block"):
-                return True
-            is_lost = answer.is_present != command.is_present
-            if is_lost and (kind, command.is_present) in UNMERGED_COMMANDS:
-                return _has_rejection(record, fault)
-    return False
-
-
 def _check_faults(record: Record) -> list[Finding]:
+    """A rollback involves all three replicas, so the site must wait until it ends."""
     faults = [fault for fault in record.faults if fault.kind != "rollback"]
     findings = []
     for name, times in (("posts", record.post_times), ("training", record.step_times)):
@@ -107,11 +85,4 @@ def _is_reported(record: Record, fault: Fault) -> bool:
     return any(
         fault.start < time < fault.end and subject == fault.replica
         for time, _, subject in record.problems
-    )
-
-
-def _has_rejection(record: Record, fault: Fault) -> bool:
-    return any(
-        fault.end < time < fault.end + 2 * MERGE_TIMEOUT_S and code == "replica_change_rejected"
-        for time, code, _ in record.problems
     )

@@ -3,7 +3,6 @@
 import itertools
 import random
 import shutil
-import threading
 import time
 import tomllib
 from collections.abc import Callable
@@ -20,7 +19,6 @@ RECENT_KEY_COUNT = 12
 class Clients:
     def __init__(self, replicas: list[Process], neighbor_id: str, free_port: int) -> None:
         self.record = Record()
-        self.group_lock = threading.Lock()  # held while the site has a fourth replica
         self._replicas = replicas
         self._neighbor_id = neighbor_id
         self._free_port = free_port
@@ -87,25 +85,24 @@ class Clients:
         options = ["--name", name, "--host", "127.0.0.1", "--base-port", self._free_port]
         options += random.choice([[], ["--serving-only"]])
         self._keys["member"].append(key)
-        with self.group_lock:
+        replica = random.choice(self._replicas)
+        self._run(
+            key,
+            True,
+            replica,
+            lambda: replica.run_command("replica", "add", directory, *options),
+        )
+        server = start_server(directory) if directory.exists() else None
+        time.sleep(random.uniform(1, 5))
+        while self._may_be_member(name):
             replica = random.choice(self._replicas)
             self._run(
-                key,
-                True,
-                replica,
-                lambda: replica.run_command("replica", "add", directory, *options),
+                key, False, replica, lambda r=replica: r.run_command("replica", "remove", name)
             )
-            server = start_server(directory) if directory.exists() else None
-            time.sleep(random.uniform(1, 5))
-            while self._may_be_member(name):
-                replica = random.choice(self._replicas)
-                self._run(
-                    key, False, replica, lambda r=replica: r.run_command("replica", "remove", name)
-                )
-            if server:
-                server.kill()
-                server.wait()
-            shutil.rmtree(directory, ignore_errors=True)
+        if server:
+            server.kill()
+            server.wait()
+        shutil.rmtree(directory, ignore_errors=True)
 
     def post_reading(self) -> None:
         """Like a feed, it tries the replicas in turn. The key names the row of the export."""

@@ -12,7 +12,6 @@ from pathlib import Path
 
 import psutil
 
-from verification.clock import get_time
 from verification.commands.site import Process
 from verification.harness.deployment import wait_until
 from verification.signals import signal_site
@@ -22,8 +21,7 @@ LOSS_DURATION_S = 3.0
 READINGS_FILE = "state/readings/data.mdb"
 CORRUPTED_TIME = "2020-01-01T00:00:00Z"
 
-# It gets the target and the other replicas, and returns the time at which entries were lost.
-Injector = Callable[[Process, list[Process]], float | None]
+Injector = Callable[[Process, list[Process]], None]  # gets the target and the other replicas
 
 
 def flip_bits(directory: Path, flow: float) -> int:
@@ -110,7 +108,7 @@ def corrupt_store(target: Process, others: list[Process]) -> None:
     time.sleep(DURATION_S)
 
 
-def roll_back_disk(target: Process, others: list[Process]) -> float:
+def roll_back_disk(target: Process, others: list[Process]) -> None:
     """Roll a disk image back while the only other replica with the later entries is paused."""
     lagging, holder = random.sample(others, 2)
     image = target.directory.with_name(f"{target.name}.image")
@@ -120,13 +118,10 @@ def roll_back_disk(target: Process, others: list[Process]) -> float:
     time.sleep(LOSS_DURATION_S)
     with pause_replica(holder):
         target.kill_server()
-        loss_time = get_time()
         restore_image(image, target.directory)
         for replica in (target, lagging):
             replica.start_server()
-        wait_until(lambda: lagging.send_request("/readyz")[0] == 200, 60)
-        time.sleep(2)
-    return loss_time
+        time.sleep(DURATION_S)
 
 
 INJECTORS: dict[str, Injector] = {

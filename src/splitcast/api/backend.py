@@ -49,6 +49,9 @@ class ServingBackend(Protocol):
     def wait_for_access(self) -> asyncio.Future[None] | None:
         """Like `wait_for_forecast`, for requests that arrive without current access settings."""
 
+    def is_catching_up(self) -> bool:
+        """Return whether a restart of the next replica must wait for this one."""
+
     def is_forecast_outdated(self) -> bool:
         """Return whether no worker has renewed the forecast, and its origin is 2 intervals old."""
 

@@ -65,6 +65,9 @@ class ForecastService:
         if self._backend.is_forecast_outdated():
             message = "the forecast's origin is two intervals old, because no worker renews it"
             raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
+        if self._backend.is_catching_up():
+            message = "this replica has not caught up with the trainer since its start"
+            raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
         return Probe("ready")
 
     def build_endpoints(self) -> list[Endpoint]:

@@ -1,8 +1,8 @@
 """Decides what the worker does with the site's stores, one job at a time, and compacts the log.
 
 Steps are durable in the log, so they are applied only with the next flush. A snapshot replaces the
-stores if the log cannot bring them up to date, or if they are corrupt. Before a replica discards
-entries that a client may have seen acknowledged, it preserves their effect for a merge.
+stores if the log cannot bring them up to date, or if they are corrupt. If the leader lacks
+committed entries, as after a rollback of all voters, the replica first sets their effect aside.
 """
 
 import math
@@ -10,10 +10,10 @@ from typing import NamedTuple
 
 from msgspec import Struct
 
-from splitcast.replication.election import get_era
+from splitcast.replication.configuration import Position, Values
 from splitcast.replication.follower import Follower
 from splitcast.replication.log import Base, StoreMark
-from splitcast.replication.messages import Entry, Group
+from splitcast.replication.messages import Entry
 from splitcast.replication.node import Node
 
 RETRY_DELAY_S = 1.0
@@ -34,25 +34,24 @@ class ApplyEntries(Struct, frozen=True, array_like=True, tag=True):
     is_flushed: bool  # the result then has a mark
 
 
-class PreserveReadings(Struct, frozen=True, array_like=True, tag=True):
-    """Copy the reading store, apply `entries` to the copy, and keep that until it is merged."""
+class PreserveState(Struct, frozen=True, array_like=True, tag=True):
+    """Copy the reading store, apply `entries` to the copy, and keep that for the operator."""
 
     first_index: int
     entries: list[Entry]
-    group: Group  # of the discarded log, whose changes of members are reported
+    values: Values  # the configuration of the discarded log
 
 
 class InstallSnapshot(Struct, frozen=True, array_like=True, tag=True):
     name: str
 
 
-StoreJob = ApplyEntries | PreserveReadings | InstallSnapshot
+StoreJob = ApplyEntries | PreserveState | InstallSnapshot
 
 
 class JobResult(Struct, frozen=True, array_like=True):
     results: dict[str, bytes] = {}  # by request id
     mark: StoreMark | None = None
-    readings_index: int = 0  # of the last entry that has changed the reading store
 
 
 class Snapshot(NamedTuple):
@@ -75,19 +74,18 @@ class Applier:
         self._flush_time = now + retention.flush_period_s
         self._unflushed_bytes = 0
         self._scanned_index = self._awaited_index = 0
-        # The last position of the log that is preserved, and the stores' readings_index then.
-        self._preserved: tuple[tuple[int, int], int] | None = None
+        self._preserved_position: Position | None = None  # the end of the log that is set aside
         self._job_position = 0, 0
 
     @property
     def has_lost_stores(self) -> bool:
         return self._log.mark is None or (self._has_worker and self.applied_index is None)
 
-    @property
-    def is_current(self) -> bool:
-        """Whether the stores have every committed command of a client."""
-        is_applied = self.applied_index is not None and self.applied_index >= self._awaited_index
-        return is_applied and self._scanned_index == self._log.commit_index
+    def has_applied(self, index: int) -> bool:
+        """Return whether the stores have every command of a client up to `index`."""
+        if self.applied_index is None or self._scanned_index < index:
+            return False
+        return self.applied_index >= min(index, self._awaited_index)
 
     def attach_worker(self, has_valid_stores: bool) -> None:
         """A worker has started. Its stores are valid if they hold what the log's mark says."""
@@ -122,11 +120,8 @@ class Applier:
         self._scan_entries()
         if self._job or not self._has_worker or now < self._retry_time:
             return None
-        follower = self._node.follower
         if self.snapshot:
             self._job = self._plan_snapshot(self.snapshot)
-        elif follower and follower.divergence_index:
-            self._job = self._plan_truncation(follower, follower.divergence_index)
         elif self.applied_index is not None:
             self._job = self._plan_application(self.applied_index + 1, now)
         self._job_position = self._log.get_last_position()
@@ -140,8 +135,8 @@ class Applier:
                 if result.mark:
                     self._log.set_mark(result.mark, is_urgent=False)
                     self._compact_log(result.mark.index, now)
-            case PreserveReadings():
-                self._preserved = self._job_position, result.readings_index
+            case PreserveState():
+                self._preserved_position = self._job_position
             case InstallSnapshot():
                 assert result.mark
                 self._log.set_mark(result.mark, is_urgent=True)
@@ -185,17 +180,6 @@ class Applier:
         self._node.health.apply_time = now
         return ApplyEntries(first_index, entries, is_flush_due)
 
-    def _plan_truncation(self, follower: Follower, index: int) -> PreserveReadings | None:
-        if job := self._preserve_log():
-            return job
-        assert self._preserved
-        if self._preserved[1] >= index:
-            self._log.set_mark(None, is_urgent=True)
-            self.applied_index = None
-        self._log.truncate_entries(index)
-        follower.divergence_index = self._preserved = None
-        return None
-
     def _plan_snapshot(self, snapshot: Snapshot) -> StoreJob | None:
         log, (name, base, follower) = self._log, snapshot
         if follower is not self._node.follower:
@@ -211,35 +195,21 @@ class Applier:
                 log.set_mark(log.mark, is_urgent=True)
         elif not follower.can_reset_log(base):
             self.snapshot = None
-        elif self._has_diverged(base) and (job := self._preserve_log()):
-            return job
+        elif self._has_diverged(base) and self._preserved_position != log.get_last_position():
+            entries = log.list_entries(log.base.index + 1, log.last_index)
+            values = log.find_configuration(log.last_index).get_values()
+            return PreserveState(log.base.index + 1, entries, values)
         else:
             follower.reset_log(base)
-            self.applied_index = self._preserved = None
+            self.applied_index = self._preserved_position = None
             self._scanned_index = self._awaited_index = base.index
         return None
 
     def _has_diverged(self, base: Base) -> bool:
-        """Return whether `base` lacks an entry of this log that may have been committed."""
-        log, era = self._log, get_era(self._log.vote.epoch)
-        first_index = log.base.index + 1
-        entries = enumerate(log.list_entries(first_index, log.last_index), first_index)
-        return not base.includes_entry((log.base.epoch, log.base.index)) or any(
-            (index <= log.commit_index or (entry.is_awaited and get_era(entry.epoch) != era))
-            and not base.includes_entry((entry.epoch, index))
-            for index, entry in entries
-        )
-
-    def _preserve_log(self) -> PreserveReadings | None:
-        """Return None once the readings are preserved. The configuration is then an orphan."""
-        log = self._log
-        if self._preserved is None or self._preserved[0] != log.get_last_position():
-            first_index = log.base.index + 1
-            return PreserveReadings(
-                first_index, log.list_entries(first_index, log.last_index), log.group
-            )
-        log.set_orphans((*log.orphans, log.find_configuration(log.last_index)))
-        return None
+        """Return whether `base` lacks an entry that this replica knows to be committed."""
+        position = self._log.get_position(self._log.commit_index)
+        assert position is not None
+        return not base.includes_entry(position)
 
     def _compact_log(self, applied_index: int, now: float) -> None:
         log, leader, retention = self._log, self._node.leader, self._retention

@@ -1,8 +1,8 @@
 """The site's configuration as replicated state: tokens, blocks, annotations and settings by key.
 
 A change is a compare-and-set on the whole configuration, so it takes effect only on the state on
-which it was planned. Each item keeps the log position of its last change. That tells which items of
-a replica belong to entries that a rollback has removed from the others' logs.
+which it was planned. Each item keeps the log position of its last change. That tells whether an
+item has changed since the state on which a hand edit was made.
 """
 
 from collections.abc import Iterator, Mapping
@@ -36,15 +36,12 @@ class Configuration(Struct, frozen=True):
     def includes_change(self, position: Position) -> bool:
         return position[1] <= self.history.get(position[0], 0)
 
-    def includes_history(self, other: "Configuration") -> bool:
-        return all(map(self.includes_change, other.history.items()))
-
 
 class Change(Struct, frozen=True, array_like=True):
     change_id: str
     expected_version: Position
     edits: Edits = {}
-    orphan: Configuration | None = None  # of a discarded log, to merge
+    orphan: Configuration | None = None  # only in the entries of log format 2
 
 
 def apply_change(current: Configuration, change: Change, position: Position) -> Configuration:
@@ -53,7 +50,7 @@ def apply_change(current: Configuration, change: Change, position: Position) -> 
     items = current.items | {key: Item(value, position) for key, value in change.edits.items()}
     history = current.history | {position[0]: position[1]}
     if orphan := change.orphan:
-        items |= {key: orphan.items[key] for key, kept in _merge_items(current, orphan) if kept}
+        items |= {key: orphan.items[key] for key in _list_orphan_edits(current, orphan)}
         history |= {
             epoch: max(index, history.get(epoch, 0)) for epoch, index in orphan.history.items()
         }
@@ -62,11 +59,6 @@ def apply_change(current: Configuration, change: Change, position: Position) -> 
         del items[key]
     change_ids = (*current.change_ids, change.change_id)[-MAX_CHANGE_ID_COUNT:]
     return Configuration(position, items, history, change_ids)
-
-
-def list_conflicts(current: Configuration, orphan: Configuration) -> list[str]:
-    """Return the keys whose change in `orphan` a merge does not repeat."""
-    return [key for key, is_kept in _merge_items(current, orphan) if not is_kept]
 
 
 def compute_edits(before: Mapping[str, bytes], after: Mapping[str, bytes]) -> Edits:
@@ -94,23 +86,16 @@ def rebase_edits(
     return edits, conflicts
 
 
-def _merge_items(current: Configuration, orphan: Configuration) -> Iterator[tuple[str, bool]]:
-    """Yield each key that only `orphan` has changed so, and whether that change is repeated.
-
-    A grant is never repeated: while it was missing, the operator could not revoke it.
-    """
+def _list_orphan_edits(current: Configuration, orphan: Configuration) -> Iterator[str]:
+    """Yield the keys that a stored change sets, as on the replicas that have applied it already."""
     for key, lost in orphan.items.items():
         present = current.items.get(key) or Item(None, (0, 0))
         if current.includes_change(lost.position) or lost.value == present.value:
             continue
-        if _is_revocation(key, lost.value):
-            yield key, True
-        elif key.startswith(GRANT_PREFIX):
-            if present.value is None:
-                yield key, False
-        else:
-            is_unblock = key.startswith(BLOCK_PREFIX) and lost.value is None
-            yield key, orphan.includes_change(present.position) and not is_unblock
+        gives_access = key.startswith(BLOCK_PREFIX if lost.value is None else GRANT_PREFIX)
+        is_newer = orphan.includes_change(present.position)
+        if _is_revocation(key, lost.value) or (is_newer and not gives_access):
+            yield key
 
 
 def _is_revocation(key: str, value: bytes | None) -> bool:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from splitcast.replication.access import AccessLease
 from splitcast.replication.applier import Applier, JobResult, Retention, StoreJob
-from splitcast.replication.configuration import Change, Configuration, Values, list_conflicts
+from splitcast.replication.configuration import Values
 from splitcast.replication.follower import Follower
 from splitcast.replication.leases import ReadLease
 from splitcast.replication.log import Log, Write
@@ -17,19 +17,10 @@ from splitcast.replication.node import Node
 from splitcast.replication.requests import Outcome, Requests
 from splitcast.replication.timing import Timing
 
-MERGE_TIMEOUT_S = 5.0
-
 
 class TrainerLease(NamedTuple):
     epoch: int
     expiry: float
-
-
-class Conflicts(NamedTuple):
-    """Changes of a discarded log that are not repeated."""
-
-    orphan: Configuration
-    keys: list[str]
 
 
 class Ready(NamedTuple):
@@ -43,7 +34,6 @@ class Ready(NamedTuple):
     job: StoreJob | None  # then call finish_job, or Applier.fail_job
     snapshot_source: Follower | None  # fetch one from its leader, then call Applier.end_fetch
     outcomes: list[Outcome]
-    conflicts: Conflicts | None  # to keep and to report
     deadline: float
 
 
@@ -63,9 +53,6 @@ class ReplicaCore:
         self.node = Node(name, log, timing, incarnation, started_at, initial_values)
         self.applier = Applier(self.node, retention, now)
         self.requests = Requests(self.node, now)
-        self._merge_id = f"merge-{incarnation}"
-        self._merge_count = 0
-        self._pending_merge_id: str | None = None
 
     def finish_job(self, result: JobResult, now: float) -> None:
         self.applier.finish_job(result, now)
@@ -73,13 +60,10 @@ class ReplicaCore:
 
     def take_ready(self, now: float) -> Ready:
         node = self.node
-        conflicts = self._merge_orphan(now)
         self.requests.send_proposals(now)
         node.advance_state(now)
         job = self.applier.take_job(now)
         outcomes = self.requests.take_outcomes(now)
-        if any(outcome.request_id == self._pending_merge_id for outcome in outcomes):
-            self._pending_merge_id = None
         messages, node.outbox[:] = node.outbox[:], []
         # A trainer needs the readings, and the last step if that is no longer in the log.
         trainer = None if self.applier.has_lost_stores else node.get_trainer(now)
@@ -92,22 +76,5 @@ class ReplicaCore:
             job=job,
             snapshot_source=self.applier.take_snapshot_source(now),
             outcomes=outcomes,
-            conflicts=conflicts,
             deadline=min(node.get_deadline(now), self.requests.get_deadline()),
         )
-
-    def _merge_orphan(self, now: float) -> Conflicts | None:
-        log, access = self.node.log, self.node.access
-        is_current = now < access.expiry and access.epoch == log.vote.epoch
-        if not (log.orphans and is_current) or self._pending_merge_id:
-            return None
-        orphan, current = log.orphans[0], access.configuration
-        if current.includes_history(orphan):
-            log.set_orphans(log.orphans[1:])
-            return None
-        self._merge_count += 1
-        change_id = self._pending_merge_id = f"{self._merge_id}-{self._merge_count}"
-        change = Change(change_id, current.version, orphan=orphan)
-        self.requests.add_request(change_id, change, now + MERGE_TIMEOUT_S, MERGE_TIMEOUT_S)
-        keys = list_conflicts(current, orphan)
-        return Conflicts(orphan, keys) if keys else None

@@ -3,11 +3,11 @@
 An epoch has three parts, from its highest bits:
 
     generation  raised by `replica recover`, so that neighbors refuse the former replicas for good
-    era         raised by a random amount when a rolled-back disk could have decided the election
+    era         raised by a random amount in an election without a majority of verified voters
     count       raised by every other election
 
-So two leaders of diverged logs have different epochs, and a replica knows that an entry was never
-committed if a leader of the same era replaces it.
+So even if all voters are rolled back, no epoch has two leaders, and a replica that has kept the
+lost entries notices that its log differs.
 """
 
 import random
@@ -68,19 +68,30 @@ class Campaign:
         }
 
 
+def list_electors(group: Group) -> list[str]:
+    """Return the replicas of a unanimous election.
+
+    No other voter records that a sole voter has given a new one its vote, so that one is asked too.
+    """
+    if len(voters := group.list_voters()) > 1:
+        return voters
+    return [name for name, member in group.members.items() if member.is_voter]
+
+
 def is_quorum(group: Group, standings: dict[str, Standing]) -> bool:
     """Return whether a log that is as new as those of these replicas has every committed entry.
 
-    That holds for a majority of admitted voters. It also holds for all voters together, whatever
+    That holds for a majority of verified voters. It also holds for all voters together, whatever
     their standing, as long as one disk of every majority has survived.
     """
+    if is_verified_quorum(group, standings):
+        return True
     voters = group.list_voters()
     majority = len(voters) // 2 + 1
     present = [standings[voter] for voter in voters if voter in standings]
-    if sum(standing >= Standing.ADMITTED for standing in present) >= majority:
-        return True
-    # An old copy of a sole voter cannot know that others have joined since.
-    is_unanimous = len(present) == len(voters) > 1
+    is_unanimous = standings.keys() >= set(list_electors(group))
+    if len(voters) == 1:  # an old copy of a sole voter cannot know that others have joined since
+        return is_unanimous and present == [Standing.ADMITTED]
     return is_unanimous and (group.is_founding or present.count(Standing.EMPTY) < majority)
 
 

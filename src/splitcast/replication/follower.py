@@ -5,11 +5,10 @@ import math
 from msgspec.structs import replace
 
 from splitcast.replication.configuration import Position
-from splitcast.replication.election import get_era
 from splitcast.replication.health import Health
 from splitcast.replication.leases import LeaseHolder
 from splitcast.replication.log import Base, Log
-from splitcast.replication.messages import Acknowledgment, Append, Entry, Standing
+from splitcast.replication.messages import Acknowledgment, Append, Standing
 
 MAX_LOG_BYTES = 48 << 20  # in memory; reached only while the disk or the worker fails
 
@@ -20,8 +19,8 @@ class Follower:
         self.leases = LeaseHolder()
         self.needs_snapshot = False
         self.has_lost_commits = False  # the leader's log lacks an entry that was committed here
-        # From here the log differs from the leader's, in entries that may have been acknowledged.
-        self.divergence_index: int | None = None
+        self.read_index = self.proposal_number = 0  # see `Append`
+        self.proposal_sent_at = self._probe_sent_at = -math.inf
         self._log = log
         self._incarnation = incarnation
         self._matched_index = log.commit_index  # committed entries are in every later leader's log
@@ -36,23 +35,26 @@ class Follower:
         return index >= self._admission_index and self._log.durable_mark is not None
 
     @property
-    def can_continue_log(self) -> bool:
-        """False while it needs a snapshot or a truncation, and so gets no committed entry."""
-        return not self.needs_snapshot and self.divergence_index is None
-
-    @property
     def accepts_entries(self) -> bool:
+        """A full log shrinks only after a commit, and a leader's first one needs its own entry."""
         log = self._log
-        is_full = log.byte_count > MAX_LOG_BYTES and log.commit_index > log.base.index
-        return self.divergence_index is None and not is_full
+        if log.byte_count <= MAX_LOG_BYTES:
+            return True
+        is_in_epoch = log.get_position(self._matched_index) == (log.vote.epoch, self._matched_index)
+        return log.durable_index == log.last_index and not is_in_epoch
 
     def receive_append(self, message: Append) -> None:
         log = self._log
         self._append_sent_at = max(self._append_sent_at, message.sent_at)
         self.leases.observe_generation(message.lease_generation)
         self.match_entry(message.base_entry)
+        self.read_index = max(self.read_index, message.read_index)
         if message.incarnation != self._incarnation:
             return
+        self.proposal_number = max(self.proposal_number, message.proposal_number)
+        self.proposal_sent_at = max(self.proposal_sent_at, message.proposal_sent_at)
+        if message.is_probe:
+            self._probe_sent_at = max(self._probe_sent_at, message.sent_at)
         # needs_snapshot refers to the index that this replica reported, which may be outdated.
         if message.first_index == self._matched_index + 1:
             self.needs_snapshot = message.needs_snapshot
@@ -63,9 +65,6 @@ class Follower:
         self._admission_index = min(self._admission_index, message.last_index)
         for index, entry in enumerate(message.entries, message.first_index):
             if index > self._matched_index:
-                if self._replaces_acknowledged_entry(index, entry):
-                    self.divergence_index = index
-                    break
                 log.put_entry(index, entry)
                 self._matched_index = index
         log.commit_entries(min(message.commit_index, self._matched_index))
@@ -87,11 +86,11 @@ class Follower:
             log.vote = replace(log.vote, standing=min(log.vote.standing, Standing.SUSPECT))
         log.reset_entries(base)
         self.has_lost_commits = False
-        self._matched_index, self.needs_snapshot, self.divergence_index = base.index, False, None
+        self._matched_index, self.needs_snapshot = base.index, False
 
     def record_admission(self) -> None:
-        if self.has_caught_up and self._log.vote.standing is not Standing.ADMITTED:
-            self._log.vote = replace(self._log.vote, standing=Standing.ADMITTED)
+        if self.has_caught_up and self._log.vote.standing is not Standing.VERIFIED:
+            self._log.vote = replace(self._log.vote, standing=Standing.VERIFIED)
 
     def build_acknowledgment(
         self, health: Health, configuration_version: Position, now: float
@@ -99,6 +98,7 @@ class Follower:
         log = self._log
         matched_entry = log.get_position(self._matched_index)
         assert matched_entry is not None
+        is_verified = log.vote.standing is log.durable_vote.standing is Standing.VERIFIED
         return Acknowledgment(
             epoch=log.vote.epoch,
             incarnation=self._incarnation,
@@ -106,7 +106,9 @@ class Follower:
             append_sent_at=self._append_sent_at,
             matched_entry=matched_entry,
             durable_index=min(self._matched_index, log.durable_index),
-            is_admitted=self.has_caught_up and log.durable_vote.standing is Standing.ADMITTED,
+            probe_sent_at=self._probe_sent_at,
+            is_verified=is_verified,
+            is_admitted=is_verified and self.has_caught_up,
             lease_generation=self.leases.generation,
             publication_version=self.leases.publication_version,
             configuration_version=configuration_version,
@@ -114,12 +116,3 @@ class Follower:
             fault=health.get_recent_fault(now),
             wall_time=now + health.wall_offset,
         )
-
-    def _replaces_acknowledged_entry(self, index: int, entry: Entry) -> bool:
-        """Return whether `entry` conflicts with a client's entry that a rollback may have lost."""
-        log = self._log
-        if log.get_position(index) in (None, (entry.epoch, index)):
-            return False
-        era = get_era(log.vote.epoch)
-        replaced = log.list_entries(index, log.last_index)
-        return any(each.is_awaited and get_era(each.epoch) != era for each in replaced)

@@ -12,18 +12,23 @@ from splitcast.replication.election import get_majority_value
 from splitcast.replication.leases import LeaseGrantor, Publication
 from splitcast.replication.log import Log
 from splitcast.replication.messages import (
+    STORAGE_FAULTS,
     Acknowledgment,
     Append,
     Entry,
     Group,
     MemberChange,
     Outbox,
+    Proposal,
     Removal,
     Step,
 )
 from splitcast.replication.timing import Timing
 
 MAX_BATCH_BYTES = 1 << 20
+MAX_COMMAND_BYTES = 16 << 20
+MAX_UNCOMMITTED_BYTES = 17 << 20  # a proposal that would exceed it waits at its replica
+WRITE_TEST_VALIDITY_S = 2.0  # of the entry by which voters show that they can write
 
 
 @dataclass
@@ -37,7 +42,8 @@ class Progress:
     durable_index: int = 0
     needs_snapshot: bool = False
     sent_index: int = 0
-    resend_time: float = -math.inf
+    sent_at: float = -math.inf  # of the last batch of entries
+    probe_time: float = -math.inf
 
     @property
     def is_admitted(self) -> bool:
@@ -74,6 +80,10 @@ class Leader:
         self._heartbeat_time = -math.inf
         self._awaited_indexes: deque[int] = deque()  # their proposers wait for the commit
         self._first_index = self.append_entry(Entry(self.epoch, change=first_change))
+        self.read_index = self._first_index  # see `Append`
+        self._proposal_numbers: dict[int, int] = {}  # by incarnation; see `Append`
+        self._proposal_times: dict[int, float] = {}
+        self._write_test = 0, -math.inf  # the index of an empty entry, and when it was appended
 
     @property
     def has_committed(self) -> bool:
@@ -91,14 +101,28 @@ class Leader:
             self._awaited_indexes.append(self._log.last_index)
         return self._log.last_index
 
+    def receive_proposal(self, proposal: Proposal, is_accepting: bool) -> None:
+        """Its sender learns from the next `Append` whether it must be sent again."""
+        key = proposal.incarnation
+        self._proposal_times[key] = max(self._proposal_times.get(key, -math.inf), proposal.sent_at)
+        is_next = proposal.previous_number <= self.get_proposal_number(key) < proposal.number
+        byte_count = self._log.uncommitted_byte_count + len(proposal.command)
+        if is_next and is_accepting and byte_count <= MAX_UNCOMMITTED_BYTES:
+            self._proposal_numbers[key] = proposal.number
+            entry = Entry(self.epoch, proposal.command, change=proposal.change, is_awaited=True)
+            self.append_entry(entry)
+
+    def get_proposal_number(self, incarnation: int) -> int:
+        return self._proposal_numbers.get(incarnation, 0)
+
     def change_member(self, change: MemberChange, now: float) -> None:
-        """Ignored if it is done, reuses a name, or would leave no majority of running voters."""
+        """Ignored if it is done, reuses a name, or would leave no majority that can commit."""
         group, name = self._log.group, change.name
         if change.member is None and name in group.members:
             members = {key: member for key, member in group.members.items() if key != name}
             group = Group(members, removed_names=(*group.removed_names, name))
-            running = {self._name, *self.list_responsive_followers(now)}
-            if 2 * len(running.intersection(group.list_voters())) > len(group.list_voters()):
+            writers = self._find_writing_replicas(now)
+            if 2 * len(writers.intersection(group.list_voters())) > len(group.list_voters()):
                 self._change_group(group)
         elif change.member and name not in (*group.members, *group.removed_names):
             member = replace(change.member, has_vote=False)
@@ -110,6 +134,17 @@ class Leader:
             for name, progress in self.followers.items()
             if progress.is_admitted and now - progress.received_at < self._timing.lease_s
         }
+
+    def _find_writing_replicas(self, now: float) -> set[str]:
+        """Return those that have written a recent entry. The first call appends that entry."""
+        if now > self._write_test[1] + WRITE_TEST_VALIDITY_S:
+            self._write_test = self.append_entry(Entry(self.epoch)), now
+        durable_indexes = {self._name: self._log.durable_index} | {
+            name: progress.durable_index
+            for name, progress in self.list_responsive_followers(now).items()
+            if progress.acknowledgment and progress.acknowledgment.fault not in STORAGE_FAULTS
+        }
+        return {name for name, index in durable_indexes.items() if index >= self._write_test[0]}
 
     def _change_group(self, group: Group) -> None:
         """Ignored unless the previous change is committed. At most one voter may differ."""
@@ -149,7 +184,7 @@ class Leader:
             self._inherited_step = None
         is_heartbeat_due = self.leases.advance_switch(now) or now >= self._heartbeat_time
         while self._awaited_indexes and self._awaited_indexes[0] <= self._log.commit_index:
-            self._awaited_indexes.popleft()
+            self.read_index = self._awaited_indexes.popleft()
             is_heartbeat_due = True
         if is_heartbeat_due:
             self._heartbeat_time = now + self._timing.heartbeat_period_s
@@ -158,11 +193,14 @@ class Leader:
                 self._send_append(name, progress, [], now)
             if self._may_receive_entries(name) and (entries := self._select_entries(progress, now)):
                 self._send_append(name, progress, entries, now)
+            elif progress.sent_index > progress.matched_index and now >= progress.probe_time:
+                progress.probe_time = now + self._timing.probe_period_s
+                self._send_append(name, progress, [], now, is_probe=True)
             if request := progress.acknowledgment:
                 arguments = request, progress.received_at, self.lease_expiry, now
                 if self.is_ready and (access_grant := self.access.grant_lease(*arguments)):
                     self._outbox.append((name, access_grant))
-                if request.is_admitted and (grant := self.leases.grant_lease(*arguments)):
+                if request.is_verified and (grant := self.leases.grant_lease(*arguments)):
                     self._outbox.append((name, grant))
 
     def get_deadline(self) -> float:
@@ -224,27 +262,37 @@ class Leader:
                 return
 
     def _select_entries(self, progress: Progress, now: float) -> list[Entry]:
-        """Return the next batch. A follower has one in flight."""
-        log = self._log
-        is_in_flight = progress.sent_index > progress.matched_index and now < progress.resend_time
+        """Return the next batch. A follower has one in flight, until a probe shows its loss."""
+        log, acknowledgment = self._log, progress.acknowledgment
+        is_lost = acknowledgment is not None and acknowledgment.probe_sent_at > progress.sent_at
+        is_in_flight = progress.sent_index > progress.matched_index and not is_lost
         is_responsive = now - progress.received_at < self._timing.lease_s
         is_continuable = progress.matched_index >= log.base.index and not progress.needs_snapshot
-        is_accepting = progress.acknowledgment and progress.acknowledgment.accepts_entries
+        is_accepting = acknowledgment and acknowledgment.accepts_entries
         if is_in_flight or not (is_responsive and is_continuable and is_accepting):
             return []
         entries, byte_count = [], 0
         for index in range(progress.matched_index + 1, log.last_index + 1):
             entries.append(log.get_entry(index))
-            progress.sent_index, progress.resend_time = index, now + self._timing.resend_timeout_s
+            progress.sent_index, progress.sent_at = index, now
+            progress.probe_time = now + self._timing.probe_period_s
             if (byte_count := byte_count + entries[-1].count_bytes()) >= MAX_BATCH_BYTES:
                 break
         return entries
 
-    def _send_append(self, name: str, progress: Progress, entries: list[Entry], now: float) -> None:
+    def _send_append(
+        self,
+        name: str,
+        progress: Progress,
+        entries: list[Entry],
+        now: float,
+        is_probe: bool = False,
+    ) -> None:
+        incarnation = progress.acknowledgment.incarnation if progress.acknowledgment else 0
         message = Append(
             epoch=self.epoch,
             sent_at=now,
-            incarnation=progress.acknowledgment.incarnation if progress.acknowledgment else 0,
+            incarnation=incarnation,
             base_entry=(self._log.base.epoch, self._log.base.index),
             first_index=progress.matched_index + 1,
             entries=entries,
@@ -252,5 +300,9 @@ class Leader:
             commit_index=self._log.commit_index,
             needs_snapshot=progress.needs_snapshot,
             lease_generation=self.leases.generation,
+            read_index=self.read_index,
+            is_probe=is_probe,
+            proposal_number=self.get_proposal_number(incarnation),
+            proposal_sent_at=self._proposal_times.get(incarnation, -math.inf),
         )
         self._outbox.append((name, message))

@@ -16,6 +16,8 @@ class VoteRecord(Struct, frozen=True):
     voted_for: str | None = None
     standing: Standing = Standing.EMPTY
     is_removed: bool = False
+    # The end of a newer log and its replica, as seen without a leader. `replica recover` reads it.
+    newer_log: tuple[Position, str] | None = None
 
 
 class StoreMark(Struct, frozen=True):
@@ -59,7 +61,6 @@ class Write(NamedTuple):
     step_index: int  # earlier entries lose their `step`
     commit_index: int
     mark: StoreMark | None
-    orphans: tuple[Configuration, ...]
 
 
 class Log:
@@ -70,14 +71,9 @@ class Log:
         entries: list[Entry],
         commit_index: int,
         mark: StoreMark | None,
-        orphans: tuple[Configuration, ...] = (),
     ) -> None:
-        """`mark` is None while the stores belong to a discarded log.
-
-        `orphans` are the configurations of discarded logs, until they are merged.
-        """
+        """`mark` is None while the stores belong to a discarded log."""
         self.mark = self.durable_mark = mark
-        self.orphans = orphans
         self.vote = self.durable_vote = vote
         self.base = base
         self._entries = entries
@@ -85,6 +81,8 @@ class Log:
         self.configuration = self.find_configuration(commit_index)
         self.committed_group_index, self.committed_group = self.find_group(commit_index)
         self.byte_count = sum(entry.count_retained_bytes() for entry in entries)
+        uncommitted = self.list_entries(commit_index + 1, self.last_index)
+        self.uncommitted_byte_count = sum(entry.count_retained_bytes() for entry in uncommitted)
         self.durable_index = self.last_index
         self.group_index, self.group = self.find_group(self.last_index)
         self._unwritten_index = self.last_index + 1
@@ -104,6 +102,11 @@ class Log:
 
     def get_last_position(self) -> Position:
         return (self._entries[-1] if self._entries else self.base).epoch, self.last_index
+
+    def get_newer_replica(self) -> str | None:
+        """Return the name of a replica whose log is known to be newer than this one."""
+        newer_log = self.vote.newer_log
+        return newer_log[1] if newer_log and newer_log[0] > self.get_last_position() else None
 
     def get_entry(self, index: int) -> Entry:
         assert index > self.base.index
@@ -146,15 +149,17 @@ class Log:
         """Store `entry` at `index`. A conflicting entry is dropped, with all later ones."""
         if self.get_position(index) == (entry.epoch, index):
             return
-        self.truncate_entries(index)
+        self._truncate_entries(index)
         self._entries.append(entry)
+        self.uncommitted_byte_count += entry.count_retained_bytes()
         self.byte_count += entry.count_retained_bytes()
         if entry.group:
             self.group_index, self.group = index, entry.group
 
-    def truncate_entries(self, first_index: int) -> None:
+    def _truncate_entries(self, first_index: int) -> None:
         assert self.commit_index < first_index <= self.last_index + 1
-        self._delete_entries(slice(first_index - self.base.index - 1, None))
+        offsets = slice(first_index - self.base.index - 1, None)
+        self.uncommitted_byte_count -= self._delete_entries(offsets)
         self._mark_unwritten(first_index)
         if self.group_index >= first_index:
             self.group_index, self.group = self.find_group(self.last_index)
@@ -164,12 +169,10 @@ class Log:
         self.mark = mark
         self._is_changed |= is_urgent
 
-    def set_orphans(self, orphans: tuple[Configuration, ...]) -> None:
-        self.orphans, self._is_changed = orphans, True
-
     def commit_entries(self, last_index: int) -> None:
         for index in range(self.commit_index + 1, last_index + 1):
             self.commit_index, entry = index, self.get_entry(index)
+            self.uncommitted_byte_count -= entry.count_retained_bytes()
             if entry.change:
                 position = entry.epoch, index
                 self.configuration = apply_change(self.configuration, entry.change, position)
@@ -193,7 +196,7 @@ class Log:
         """Continue after `base`. The stores are invalid until its snapshot is installed."""
         self._delete_entries(slice(None))
         self.base, self.mark, self.configuration = base, None, base.configuration
-        self.commit_index = base.index
+        self.commit_index, self.uncommitted_byte_count = base.index, 0
         self.group_index = self.committed_group_index = base.group_index
         self.group = self.committed_group = base.group
         self._committed_step_index = 0
@@ -213,7 +216,6 @@ class Log:
             self._committed_step_index,
             self.commit_index,
             self.mark,
-            self.orphans,
         )
         self._unwritten_index, self._is_changed = self.last_index + 1, False
         return self._write
@@ -225,14 +227,21 @@ class Log:
         self.durable_commit_index = write.commit_index
         self.durable_index = max(self._unwritten_index - 1, 0)
 
+    def repeat_all_writes(self) -> None:
+        """Give up the write in progress. The next one has the whole log."""
+        self._write, self._unwritten_index, self._is_changed = None, 0, True
+
     def is_vote_durable(self) -> bool:
         return self.vote == self.durable_vote and not (
             self._write and self._write.vote != self.vote
         )
 
-    def _delete_entries(self, offsets: slice) -> None:
-        self.byte_count -= sum(entry.count_retained_bytes() for entry in self._entries[offsets])
+    def _delete_entries(self, offsets: slice) -> int:
+        """Return their size in bytes."""
+        byte_count = sum(entry.count_retained_bytes() for entry in self._entries[offsets])
+        self.byte_count -= byte_count
         del self._entries[offsets]
+        return byte_count
 
     def _mark_unwritten(self, index: int) -> None:
         self._is_changed = True

@@ -13,6 +13,7 @@ from splitcast.replication.configuration import Change, Configuration, Position
 ENTRY_OVERHEAD_BYTES = 200
 
 Fault = Literal["disk_failed", "slow_disk", "store_corrupt", "worker_stalled", "wrong_clock"]
+STORAGE_FAULTS: tuple[Fault, ...] = ("disk_failed", "store_corrupt")
 
 
 class Member(Struct, frozen=True, kw_only=True):
@@ -31,22 +32,6 @@ class Group(Struct, frozen=True):
 
     def list_voters(self) -> list[str]:
         return [name for name, member in self.members.items() if member.has_vote]
-
-    def describe_missing_changes(self, orphan: "Group") -> list[str]:
-        """Describe the additions and removals that only the group of a discarded log has."""
-        return [
-            f"the addition of replica {name} at {member.host}:{member.port}"
-            for name, member in orphan.members.items()
-            if name not in self.removed_names
-            and (
-                (own := self.members.get(name)) is None
-                or (own.host, own.port) != (member.host, member.port)
-            )
-        ] + [
-            f"the removal of replica {name}"
-            for name in orphan.removed_names
-            if name in self.members
-        ]
 
 
 class Step(Struct, frozen=True, array_like=True):
@@ -67,7 +52,8 @@ class Entry(Struct, frozen=True, array_like=True):
         return ENTRY_OVERHEAD_BYTES + len(self.command)
 
     def count_bytes(self) -> int:
-        return len(self.command) + sum(map(len, self.step.checkpoint if self.step else ()))
+        parts = self.step.checkpoint if self.step else ()
+        return self.count_retained_bytes() + sum(map(len, parts))
 
 
 class Standing(IntEnum):
@@ -75,8 +61,8 @@ class Standing(IntEnum):
 
     EMPTY = 0
     SUSPECT = 1  # it may be an old copy
-    ADMITTED = 2
-    VERIFIED = 3  # it has caught up since its start; never stored
+    ADMITTED = 2  # it may be an old image, which passes every check of the disk itself
+    VERIFIED = 3  # it has caught up, and its witness shows that it has lost no write since
 
 
 class _Message(Struct, frozen=True, array_like=True, tag=True):
@@ -108,6 +94,10 @@ class Append(_Message, frozen=True):
     commit_index: int
     needs_snapshot: bool
     lease_generation: int  # read leases of earlier generations are revoked
+    read_index: int  # no later entry is a committed command of a client
+    is_probe: bool  # it takes the route of the entries, and so arrives after any that is not lost
+    proposal_number: int  # of the follower's last proposal that is in the log
+    proposal_sent_at: float  # of its newest `Proposal` that has arrived
 
 
 class Acknowledgment(_Message, frozen=True):
@@ -118,7 +108,9 @@ class Acknowledgment(_Message, frozen=True):
     append_sent_at: float  # the promise lasts for Timing.lease_s from no earlier than this
     matched_entry: Position  # up to which the log equals the leader's
     durable_index: int
-    is_admitted: bool
+    probe_sent_at: float  # of the newest probe that has arrived
+    is_verified: bool  # it may serve
+    is_admitted: bool  # it has caught up with this leader too
     lease_generation: int
     publication_version: int
     configuration_version: Position
@@ -157,8 +149,15 @@ class MemberChange(Struct, frozen=True, array_like=True, tag=True):
 
 
 class Proposal(_Message, frozen=True):
-    """A follower's request for an entry. It may be lost, so the follower repeats it."""
+    """A request for an entry or, without content, a probe that shows the loss of earlier ones.
 
+    The leader appends the numbered proposals of one process in their order, each at most once.
+    """
+
+    incarnation: int
+    sent_at: float
+    number: int = 0  # of a command or a change
+    previous_number: int = 0  # of the last earlier one for which a client still waits
     command: bytes = b""
     change: Change | None = None
     member_change: MemberChange | None = None

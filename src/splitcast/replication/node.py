@@ -23,13 +23,14 @@ import random
 from msgspec.structs import replace
 
 from splitcast.replication.access import AccessLease, accept_access_grant
-from splitcast.replication.configuration import Change, Values
+from splitcast.replication.configuration import Change, Position, Values
 from splitcast.replication.election import (
     Campaign,
     draw_next_era,
     is_quorum,
     is_same_generation,
     is_verified_quorum,
+    list_electors,
 )
 from splitcast.replication.follower import Follower
 from splitcast.replication.handover import Succession
@@ -83,13 +84,14 @@ class Node:
         self._previous_lease: ReadLease | None = None  # of an earlier epoch
         self._initial_values = initial_values
         self._campaign: Campaign | None = None
-        self._timing = timing
-        self._incarnation = incarnation
+        self.timing = timing
+        self.incarnation = incarnation
         self._random = random.Random(incarnation)
         self._silence_end = self._promise_expiry = started_at + timing.lease_s
         self._promised_to: str | None = None
-        self._grace_end = started_at + timing.restart_grace_s
-        self._is_verified = False
+        self._sole_election_time = started_at + timing.sole_voter_delay_s
+        self.has_caught_up = False  # since its start
+        self.contact_times: dict[str, float] = {}  # of each replica's last message
         self._vote_time = -math.inf  # of the next vote request
         self._backoff_s = timing.mean_vote_period_s
         self._step_time = -math.inf  # at which a step last entered the log
@@ -112,6 +114,20 @@ class Node:
             return leader
         return None
 
+    def get_read_index(self, now: float) -> int | None:
+        """Return the index up to which the stores must be applied before they answer a query.
+
+        None means that this replica cannot tell what is committed.
+        """
+        role = self.leader or self.follower
+        return role.read_index if role and self.has_caught_up and now < self.access.expiry else None
+
+    def get_proposal_number(self) -> int:
+        """Return the number of this replica's last proposal that the leader has appended."""
+        if self.leader:
+            return self.leader.get_proposal_number(self.incarnation)
+        return self.follower.proposal_number if self.follower else 0
+
     def propose_step(self, epoch: int, step: Step, command: bytes, now: float) -> int | None:
         """Return the entry's index, or None unless this replica is the leader of `epoch`."""
         if not (leader := self.get_trainer(now)) or leader.epoch != epoch or self.is_handing_over:
@@ -128,11 +144,12 @@ class Node:
         leader, member_change = self.leader, proposal.member_change
         if self.follower:
             self.outbox.append((self.follower.leader, proposal))
-        elif not (leader and self._succession and leader.is_ready) or self.is_handing_over:
+        elif not (leader and self._succession):
             return
         elif member_change is None:
-            entry = Entry(leader.epoch, proposal.command, change=proposal.change, is_awaited=True)
-            leader.append_entry(entry)
+            leader.receive_proposal(proposal, leader.is_ready and not self.is_handing_over)
+        elif not leader.is_ready or self.is_handing_over or self.health.needs_repair:
+            return
         elif member_change.name != self.name:
             leader.change_member(member_change, now)
         elif member_change.member is None:  # only a successor can remove this replica
@@ -148,6 +165,7 @@ class Node:
         self._check_leadership(now)
         if now < self._silence_end:
             return
+        self.contact_times[sender] = now
         if sender in self.log.committed_group.removed_names:
             if isinstance(message, VoteRequest):
                 self.outbox.append((sender, Removal(self.log.vote.epoch)))
@@ -160,7 +178,10 @@ class Node:
         # A removed replica still takes entries: a restarted leader may have to commit that again.
         if self.log.vote.is_removed and isinstance(message, VoteRequest | Handover):
             return
+        if isinstance(message, Append | VoteRequest) and message.epoch:
+            self._observe_voter(sender)
         if isinstance(message, VoteRequest):
+            self._record_newer_log(sender, message.last_entry, now)
             self._answer_vote_request(sender, message, now)
             return
         # A leader ignores the epoch of a replica that is no member.
@@ -175,20 +196,23 @@ class Node:
             case Append() if is_current:
                 self._receive_append(sender, message, now)
             case Append():
-                self._send_acknowledgment(Follower(sender, self.log, self._incarnation), now)
+                self._send_acknowledgment(Follower(sender, self.log, self.incarnation), now)
             case Acknowledgment() if is_current and self.leader:
                 self.leader.receive_acknowledgment(sender, message, now)
             case LeaseGrant() if is_current and self.follower:
-                if message.incarnation == self._incarnation:
+                if message.incarnation == self.incarnation:
                     self.follower.leases.accept_grant(message)
             case AccessGrant() if is_current and self.follower:
-                if message.incarnation == self._incarnation:
+                if message.incarnation == self.incarnation:
                     previous, self.access = self.access, accept_access_grant(self.access, message)
                     if self.access.configuration is not previous.configuration:
                         self._send_acknowledgment(self.follower, now)
             case Proposal() if is_current and self.leader:
-                self.route_proposal(message, now)
-            case Handover() if is_current and message.incarnation == self._incarnation:
+                progress = self.leader.followers.get(sender)
+                newest = progress.acknowledgment if progress else None
+                if newest and newest.incarnation == message.incarnation:
+                    self.route_proposal(message, now)
+            case Handover() if is_current and message.incarnation == self.incarnation:
                 self._start_campaign(message.epoch + 1, now, message)
 
     def take_write(self, now: float) -> Write | None:
@@ -206,6 +230,11 @@ class Node:
             self._vote_time = now
         if self.follower:
             self._acknowledge_append(self.follower, now)
+
+    def repeat_all_writes(self, now: float) -> None:
+        """Instead of `confirm_write`, after an empty store has replaced the log's corrupt one."""
+        self.health.corruption_time = now
+        self.log.repeat_all_writes()
 
     def advance_state(self, now: float) -> None:
         self._check_leadership(now)
@@ -236,11 +265,22 @@ class Node:
         """Return whether this replica has recently heard from a leader or a candidate."""
         return self._promised_to is not None and now < self._promise_expiry
 
-    def get_standing(self, now: float) -> Standing:
-        standing = self.log.vote.standing
-        if self._is_verified and standing is Standing.ADMITTED:
-            return Standing.VERIFIED
-        return min(standing, Standing.SUSPECT) if now < self._grace_end else standing
+    def _observe_voter(self, name: str) -> None:
+        """A sole voter has written every addition, so an unknown voter proves its disk old."""
+        log = self.log
+        is_known = name in log.group.members or name in log.committed_group.members
+        if not is_known and log.group.list_voters() == [self.name]:
+            self._resign()
+            log.vote = replace(log.vote, standing=min(log.vote.standing, Standing.SUSPECT))
+
+    def _record_newer_log(self, name: str, position: Position, now: float) -> None:
+        """Only after a failed election, since the write would delay one."""
+        log = self.log
+        known = max(
+            log.get_last_position(), log.vote.newer_log[0] if log.vote.newer_log else (0, 0)
+        )
+        if position > known and now > self._promise_expiry + self.timing.lease_s:
+            log.vote = replace(log.vote, newer_log=(position, name))
 
     def _check_leadership(self, now: float) -> None:
         is_expired = self.leader and now >= self.leader.lease_expiry
@@ -263,14 +303,14 @@ class Node:
     def _make_promise(self, recipient: str, now: float) -> None:
         self._campaign = None
         self._promised_to = recipient
-        self._promise_expiry = max(self._promise_expiry, now + self._timing.lease_s)
+        self._promise_expiry = max(self._promise_expiry, now + self.timing.lease_s)
 
     def _receive_append(self, sender: str, message: Append, now: float) -> None:
         assert self.leader is None, f"epoch {message.epoch} has two leaders"
         if self.follower is None:
-            self.follower = Follower(sender, self.log, self._incarnation)
+            self.follower = Follower(sender, self.log, self.incarnation)
             self.log.vote = replace(self.log.vote, voted_for=sender)
-            self._backoff_s = self._timing.mean_vote_period_s
+            self._backoff_s = self.timing.mean_vote_period_s
         self._make_promise(sender, now)
         self.follower.receive_append(message)
         if any(entry.step for entry in message.entries):
@@ -281,8 +321,7 @@ class Node:
 
     def _acknowledge_append(self, follower: Follower, now: float) -> None:
         follower.record_admission()
-        if follower.has_caught_up:
-            self._grace_end, self._is_verified = -math.inf, True
+        self.has_caught_up |= follower.has_caught_up
         self._send_acknowledgment(follower, now)
 
     def _send_acknowledgment(self, follower: Follower, now: float) -> None:
@@ -310,7 +349,7 @@ class Node:
             if not self.log.is_vote_durable():
                 self._deferred_vote = sender, request
                 return
-        answer = Vote(self.log.vote.epoch, request, is_granted, self.get_standing(now))
+        answer = Vote(self.log.vote.epoch, request, is_granted, self.log.vote.standing)
         self.outbox.append((sender, answer))
 
     def _receive_vote(self, sender: str, vote: Vote, now: float) -> None:
@@ -320,10 +359,10 @@ class Node:
                 # A split vote. The backoff grows until it outlasts the promises that it drew.
                 self._campaign = None
                 self._vote_time = now + self._random.uniform(0, self._backoff_s)
-                self._backoff_s = min(2 * self._backoff_s, self._timing.election_timeout_s)
+                self._backoff_s = min(2 * self._backoff_s, self.timing.election_timeout_s)
 
     def _advance_election(self, now: float) -> None:
-        timing, log = self._timing, self.log
+        timing, log = self.timing, self.log
         if self._campaign and now - self._campaign.started_at > timing.election_timeout_s:
             self._campaign = None
         if now < self._promise_expiry and not (self._campaign and self._campaign.handover):
@@ -351,7 +390,7 @@ class Node:
         self._campaign = Campaign(epoch, is_prevote=False, started_at=now, handover=handover)
 
     def _draw_vote_delay(self) -> float:
-        return self._random.uniform(0.1, 1.9) * self._timing.mean_vote_period_s
+        return self._random.uniform(0.1, 1.9) * self.timing.mean_vote_period_s
 
     def _request_votes(self, now: float) -> None:
         if (campaign := self._campaign) and (campaign.is_prevote or self.log.is_vote_durable()):
@@ -360,15 +399,16 @@ class Node:
             request = VoteRequest(
                 campaign.epoch, campaign.is_prevote, now, last_entry, is_successor
             )
-            voters = self.log.group.list_voters()
+            voters = list_electors(self.log.group)
             self.outbox += [(voter, request) for voter in voters if voter != self.name]
 
     def _count_votes(self, campaign: Campaign, now: float) -> None:
-        timing, log = self._timing, self.log
+        timing, log = self.timing, self.log
         votes = campaign.get_promises(now - timing.lease_s * timing.drift_factor)
         standings = {voter: vote.standing for voter, vote in votes.items()}
-        standings[self.name] = self.get_standing(now)
-        if not is_quorum(log.group, standings):
+        standings[self.name] = log.vote.standing
+        is_early = len(standings) == 1 and now < self._sole_election_time
+        if not (is_verified_quorum if is_early else is_quorum)(log.group, standings):
             return
         if not campaign.is_prevote:
             promise_times = {voter: vote.request.sent_at for voter, vote in votes.items()}
@@ -383,9 +423,9 @@ class Node:
     def _become_leader(
         self, campaign: Campaign, promise_times: dict[str, float], now: float
     ) -> None:
-        timing, log, handover = self._timing, self.log, campaign.handover
-        self._campaign, self._grace_end, self._is_verified = None, -math.inf, True
-        log.vote = replace(log.vote, standing=Standing.ADMITTED)
+        timing, log, handover = self.timing, self.log, campaign.handover
+        self._campaign, self.has_caught_up = None, True
+        log.vote = replace(log.vote, standing=Standing.VERIFIED)
         is_recent = now - self._step_time < timing.max_forecast_age_s
         step = log.find_last_step() if is_recent else None
         configuration, change = log.find_configuration(log.last_index), None

@@ -1,5 +1,10 @@
-"""The changes that clients have asked this replica for. Each is proposed until it ends."""
+"""The changes that clients have asked this replica for.
 
+Each is sent to a leader once, and again only if it is known to be lost or refused. They enter the
+log in the order of their arrival, so one that has failed never takes effect after a later one.
+"""
+
+import itertools
 import math
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
@@ -11,7 +16,6 @@ from splitcast.replication.messages import MemberChange, Proposal
 from splitcast.replication.node import Node
 
 POLL_PERIOD_S = 0.1
-RESEND_PERIOD_S = 2.0
 MEMBER_RESEND_PERIOD_S = 0.25  # the leader takes one change of the group at a time
 
 Request = bytes | Change | MemberChange  # bytes are a command for the site's stores
@@ -34,8 +38,9 @@ class _Pending:
     request: Request
     deadline: float
     election_timeout_s: float
+    number: int
     sent_epoch: int = 0
-    resend_time: float = -math.inf
+    sent_at: float = -math.inf
 
 
 class Requests:
@@ -45,12 +50,19 @@ class Requests:
         self._outcomes: list[Outcome] = []
         self._led_until = now  # when this replica last knew of a leader
         self._poll_time = math.inf
+        self._probe_time = -math.inf
+        self._numbers = itertools.count(1)
 
     def add_request(
         self, request_id: str, request: Request, deadline: float, election_timeout_s: float
     ) -> None:
         """It fails early once this replica has known no leader for `election_timeout_s`."""
-        self._pending[request_id] = _Pending(request, deadline, election_timeout_s)
+        pending = _Pending(request, deadline, election_timeout_s, next(self._numbers))
+        self._pending.setdefault(request_id, pending)
+
+    def cancel_request(self, request_id: str) -> None:
+        """It is not proposed again, and gets no outcome. It may still take effect."""
+        self._pending.pop(request_id, None)
 
     def deliver_results(self, results: dict[str, bytes]) -> None:
         for request_id, result in results.items():
@@ -61,18 +73,23 @@ class Requests:
         node, epoch = self._node, self._node.log.vote.epoch
         if now >= node.access.expiry or node.access.epoch != epoch or node.is_handing_over:
             return
+        previous_number = 0
         for pending in self._pending.values():
-            if epoch == pending.sent_epoch and now < pending.resend_time:
+            request = pending.request
+            if now > pending.deadline:
                 continue
-            pending.sent_epoch, pending.resend_time = epoch, now + RESEND_PERIOD_S
-            match request := pending.request:
-                case bytes():
-                    node.route_proposal(Proposal(epoch, request), now)
-                case Change() if request.expected_version == node.access.configuration.version:
-                    node.route_proposal(Proposal(epoch, change=request), now)
-                case MemberChange():
-                    pending.resend_time = now + MEMBER_RESEND_PERIOD_S
-                    node.route_proposal(Proposal(epoch, member_change=request), now)
+            if isinstance(request, MemberChange):
+                if now >= pending.sent_at + MEMBER_RESEND_PERIOD_S:
+                    pending.sent_at = now
+                    proposal = Proposal(epoch, node.incarnation, now, member_change=request)
+                    node.route_proposal(proposal, now)
+            elif pending.number > node.get_proposal_number():
+                if pending.sent_epoch != epoch or self._is_lost(pending):
+                    self._send_proposal(pending, request, previous_number, now)
+                previous_number = pending.number
+        if previous_number and now >= self._probe_time:
+            self._probe_time = now + node.timing.probe_period_s
+            node.route_proposal(Proposal(epoch, node.incarnation, now), now)
 
     def take_outcomes(self, now: float) -> list[Outcome]:
         self._led_until = max(self._led_until, min(now, self._node.access.expiry))
@@ -89,6 +106,21 @@ class Requests:
 
     def get_deadline(self) -> float:
         return self._poll_time
+
+    def _is_lost(self, pending: _Pending) -> bool:
+        """Return whether the leader, whose log lacks `pending`, has received a later message."""
+        follower = self._node.follower
+        return follower is None or follower.proposal_sent_at > pending.sent_at
+
+    def _send_proposal(
+        self, pending: _Pending, request: bytes | Change, previous_number: int, now: float
+    ) -> None:
+        node, epoch = self._node, self._node.log.vote.epoch
+        pending.sent_epoch, pending.sent_at = epoch, now
+        self._probe_time = now + node.timing.probe_period_s
+        command, change = (request, None) if isinstance(request, bytes) else (b"", request)
+        numbers = pending.number, previous_number
+        node.route_proposal(Proposal(epoch, node.incarnation, now, *numbers, command, change), now)
 
     def _find_status(self, pending: _Pending, now: float) -> Status | None:
         request, status = pending.request, None

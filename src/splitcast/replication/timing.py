@@ -12,12 +12,11 @@ class Timing:
     drift_factor: float = 0.97
     mean_vote_period_s: float = 0.05
     election_timeout_s: float = 3.0  # includes two durable writes
-    resend_timeout_s: float = 1.0
+    probe_period_s: float = 0.5  # at which a sender asks whether entries or proposals were lost
     switch_timeout_s: float = 0.01  # for the slowest follower, after the fastest has answered
     progress_timeout_s: float = 2.5  # a leader whose worker or disk stalls for longer hands over
     handover_timeout_s: float = 1.0  # without proposals, while its successor catches up
     min_tenure_s: float = 10.0  # before a successor's stalled worker causes another handover
-    # A restarted replica's disk may be an old image that passes every local check. For this long,
-    # its vote counts only in a unanimous election.
-    restart_grace_s: float = 3.0
+    # An unverified sole voter may be an image from before others joined. They get this long.
+    sole_voter_delay_s: float = 3.0
     max_forecast_age_s: float = 30.0  # a new leader does not serve its predecessor's older forecast

@@ -93,6 +93,9 @@ class SiteServer(ServerInterface):
     def wait_for_access(self) -> asyncio.Future[None] | None:
         return self.replica.wait_for_access() if self.replica else None
 
+    def is_catching_up(self) -> bool:
+        return self.replica is not None and not self.replica.has_caught_up()
+
     def is_forecast_outdated(self) -> bool:
         if (forecast := self.get_forecast()) is None:
             return False

@@ -3,14 +3,15 @@
 b           the log's base, without its configuration
 c           the base's configuration
 e INDEX     an entry, without its step
-h           the format version, the vote, the commit index, the stores' mark and the seal
-o           the configurations of discarded logs, until they are merged
+h           the format version, the vote, the commit index, the stores' mark, the seal, and the
+            number of the write for the witness
 
 `logged_steps.py` has the records of the steps. Version 1 had the base in `h`, the mark and
-whole shared files in a record `a`, and the change time of the seal's file as the seal. The first
-write migrates it.
+whole shared files in a record `a`, and the change time of the seal's file as the seal. Version 2
+had a record `o` and no write number. The first write migrates either.
 """
 
+import secrets
 from itertools import chain
 from pathlib import Path
 from typing import NamedTuple, cast
@@ -28,8 +29,9 @@ from splitcast.storage.environment import Environment
 from splitcast.storage.log_records import LogRecords, encode_key
 from splitcast.storage.logged_steps import StepWriter, read_steps
 from splitcast.storage.seal import read_seal
+from splitcast.storage.witness import Witness
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 SEAL_FILE = "seal"
 MAP_SIZE = 4 << 30
 APPLIED_KEY, BASE_KEY, CONFIGURATION_KEY, HEADER_KEY, ORPHANS_KEY = b"a", b"b", b"c", b"h", b"o"
@@ -47,6 +49,7 @@ class _Header(Struct, frozen=True, omit_defaults=True):
     commit_index: int = 0
     mark: StoreMark | None = StoreMark()
     base: Base | None = None  # only in version 1
+    write_number: int = 0
 
 
 class _Contents(NamedTuple):
@@ -56,7 +59,10 @@ class _Contents(NamedTuple):
 
 
 class ReplicaLogStore:
-    def __init__(self, state_directory: Path) -> None:
+    def __init__(self, state_directory: Path, witness: Witness | None = None) -> None:
+        self._witness = witness
+        # An unconfirmed log continues from a number that no other image of its disk has.
+        self._write_number = secrets.randbits(62)
         self._directory = state_directory / LOG_DIRECTORY
         self._environment = Environment(self._directory, MAP_SIZE)
         self._contents: _Contents | None = None
@@ -66,7 +72,7 @@ class ReplicaLogStore:
         self._seal = read_seal(self._seal_path)
 
     def load_log(self) -> Log:
-        """A copy of the directory breaks the seal, and its replica's standing is then SUSPECT."""
+        """The standing is at most ADMITTED without the witness, and SUSPECT in a copy."""
         with self._environment.begin_read() as transaction:
             records = LogRecords(transaction, self._directory)
             (header, base), steps = self._read_header(records), read_steps(records)
@@ -77,12 +83,16 @@ class ReplicaLogStore:
                 )
                 for index in self._read_indexes(records)
             ]
-            orphans = records.read_record(ORPHANS_KEY, tuple[Configuration, ...]) or ()
         vote = header.vote
         seal = self._seal_path.stat().st_ctime_ns if header.format_version == 1 else self._seal
         if header.seal != seal:
             vote = replace(vote, standing=min(vote.standing, Standing.SUSPECT))
-        return Log(vote, base, entries, header.commit_index, header.mark, orphans)
+        elif self._witness and self._witness.confirms_write(header.write_number):
+            self._write_number = header.write_number
+            self._witness.record_write(header.write_number)
+        else:
+            vote = replace(vote, standing=min(vote.standing, Standing.ADMITTED))
+        return Log(vote, base, entries, header.commit_index, header.mark)
 
     def read_version_1_files(self) -> dict[str, tuple[int, bytes]]:
         with self._environment.begin_read() as transaction:
@@ -92,17 +102,22 @@ class ReplicaLogStore:
         return record.files if record else {}
 
     def reset_log(self, vote: VoteRecord, base: Base, mark: StoreMark) -> None:
-        self.write_log(Write(vote, base, base.index + 1, [], 0, base.index, mark, ()))
+        self.write_log(Write(vote, base, base.index + 1, [], 0, base.index, mark))
 
     def write_log(self, write: Write) -> None:
         """Each LMDB call hands the GIL to the serving thread and back, so this makes few."""
+        write_number = self._write_number + 1
         values: dict[bytes, object] = {
             HEADER_KEY: _Header(
-                FORMAT_VERSION, write.vote, self._seal, write.commit_index, write.mark
+                FORMAT_VERSION,
+                write.vote,
+                self._seal,
+                write.commit_index,
+                write.mark,
+                write_number=write_number,
             ),
             BASE_KEY: replace(write.base, configuration=Configuration()),
             CONFIGURATION_KEY: write.base.configuration,
-            ORPHANS_KEY: write.orphans,
         }
         indexes = range(write.base.index + 1, write.first_index + len(write.entries))
         kept_indexes = range(max(indexes.start, write.step_index), write.first_index)
@@ -112,6 +127,7 @@ class ReplicaLogStore:
             if contents is None:
                 contents = _Contents({}, self._read_indexes(records), StepWriter(records))
                 records.delete_record(APPLIED_KEY)
+                records.delete_record(ORPHANS_KEY)
             for key, value in values.items():
                 if value != contents.values.get(key):
                     records.put_record(key, value)
@@ -124,7 +140,12 @@ class ReplicaLogStore:
                 records.put_record(encode_key(ENTRY_PREFIX, index), replace(entry, step=None))
             new_steps = ((index, entry.step) for index, entry in entries if entry.step)
             contents.steps.replace_steps(records, kept_indexes, new_steps)
-        self._contents = _Contents(values, indexes, contents.steps)
+        self._contents, self._write_number = (
+            _Contents(values, indexes, contents.steps),
+            write_number,
+        )
+        if self._witness:
+            self._witness.record_write(write_number)
         if contents.values and write.mark != cast(_Header, contents.values[HEADER_KEY]).mark:
             self._environment.unmap_pages()
 

@@ -2,8 +2,7 @@
 
 from collections.abc import Iterable
 
-from splitcast.replication.configuration import BLOCK_PREFIX, GRANT_PREFIX, Configuration
-from splitcast.replication.core import Conflicts
+from splitcast.replication.configuration import Configuration
 from splitcast.replication.messages import Entry, Group
 from splitcast.replication.node import Node
 from splitcast.simulation.replicas.replica import Replica
@@ -22,16 +21,14 @@ class Checker:
         self.removal_names: set[str] = set()  # whose removal was requested
         self.change_count = 0
         self.max_serving_gap_s = self.max_training_gap_s = 0.0
-        # A rollback has removed committed entries from a majority. Until then, nothing is required.
-        self.merge_deadline: float | None = None
         self._requires_right_clock = requires_right_clock
         self._increment_count = 0
-        self._reported_keys: set[str] = set()
         self._checked: dict[str, tuple[Configuration, int]] = {}  # by replica, with change_count
         self._served_until: float | None = None
         self._step_time: float | None = None
         self._lease_ends: list[float] = []
         self._applied: dict[int, tuple[int, bytes]] = {}
+        self._indexes: dict[tuple[int, bytes], int] = {}  # the inverse of `_applied`
         self._leaders: dict[int, Node] = {}
 
     def expect_key(self, key: str, is_present: bool) -> None:
@@ -46,16 +43,6 @@ class Checker:
         if not (is_member and name in self.removal_names):
             self.expected_members[name] = is_member
 
-    def record_conflicts(self, conflicts: Conflicts) -> None:
-        """Of the changes that must hold, only a grant and an unblocking may be among them."""
-        for key in conflicts.keys:
-            is_added = conflicts.orphan.items[key].value is not None
-            prefix = GRANT_PREFIX if is_added else BLOCK_PREFIX
-            if self.expected_keys.get(key) == is_added and not key.startswith(prefix):
-                raise ReplicationViolationError(f"the merge does not repeat the change of {key}")
-        if self.merge_deadline is not None:
-            self._reported_keys.update(conflicts.keys)
-
     def check_replicas(self, replicas: Iterable[Replica], time: float) -> None:
         """Call it after every event. A paused replica counts: it could resume and answer now."""
         steps, trainers, lease_ends = [], [], []
@@ -67,7 +54,7 @@ class Checker:
                 trainers.append(replica.name)
                 self._check_leader(node, ready.trainer_lease.epoch)
             access_expiry = ready.access_lease.expiry
-            if now < access_expiry and time >= (self.merge_deadline or 0):
+            if now < access_expiry:
                 self._check_configuration(replica.name, ready.access_lease.configuration)
             if (lease := ready.read_lease) and now < lease.expiry:
                 step, forecast, input_expiry = lease.publication
@@ -91,23 +78,34 @@ class Checker:
             self.max_training_gap_s = max(self.max_training_gap_s, time - self._step_time)
         if steps and max(steps) > self.highest_step:
             self.highest_step, self._step_time = max(steps), time
-        if steps and min(steps) < self.highest_step and self.merge_deadline is None:
+        if steps and min(steps) < self.highest_step:
             raise ReplicationViolationError(f"P5: step {min(steps)} follows {self.highest_step}")
         self._measure_gap(lease_ends, time)
 
     def check_applied(self, name: str, first_index: int, entries: list[Entry]) -> None:
         for index, entry in enumerate(entries, first_index):
             content = entry.epoch, entry.command
-            if self._applied.setdefault(index, content) != content and self.merge_deadline is None:
+            if self._applied.setdefault(index, content) != content:
                 raise ReplicationViolationError(f"P1, P9: {name} applies another entry {index}")
+            if entry.command and self._indexes.setdefault(content, index) != index:
+                raise ReplicationViolationError(f"a leader appends {entry.command.decode()} twice")
 
     def check_new_step(self, name: str, step: int) -> None:
-        if step <= self.highest_step and self.merge_deadline is None:
+        if step <= self.highest_step:
             raise ReplicationViolationError(f"P1: {name} runs the served step {step} again")
 
     def check_readings(self, replica: Replica, commands: set[bytes]) -> None:
         if missing := commands.difference(replica.disk.stores.commands):
             raise ReplicationViolationError(f"P9: {replica.name} lacks {min(missing).decode()}")
+
+    def check_order(self, commands: tuple[bytes, ...]) -> None:
+        """The commands of one process take effect in their order, even those that have failed."""
+        last_numbers: dict[bytes, int] = {}
+        for command in commands:
+            sender, _, number = command.partition(b"-")
+            if int(number) < last_numbers.get(sender, 0):
+                raise ReplicationViolationError(f"{command.decode()} follows a later command")
+            last_numbers[sender] = int(number)
 
     def check_group(self, group: Group) -> None:
         for name, is_member in self.expected_members.items():
@@ -120,19 +118,13 @@ class Checker:
             return
         self._checked[name], values = (configuration, self.change_count), configuration.get_values()
         lost = {key for key, expected in self.expected_keys.items() if (key in values) != expected}
-        # The counters of two branches may be equal, and are then not reported.
-        if int(values["counter"]) < self._increment_count and self.merge_deadline is None:
+        if int(values["counter"]) < self._increment_count:
             lost.add("counter")
-        lost -= {
-            key
-            for key in self._reported_keys & lost
-            if key.startswith(GRANT_PREFIX if self.expected_keys[key] else BLOCK_PREFIX)
-        }
         if lost:
             raise ReplicationViolationError(f"{name} answers without the change of {min(lost)}")
 
     def _check_leader(self, node: Node, epoch: int) -> None:
-        if epoch not in self._leaders and self.merge_deadline is None:
+        if epoch not in self._leaders:
             index = max(self._applied, default=0)
             if index > node.log.base.index and node.log.get_position(index) != (
                 self._applied[index][0],

@@ -31,8 +31,9 @@ class Clients:
         checker, choice = self._checker, self._random.random()
         keys = [key for key, is_present in checker.expected_keys.items() if is_present]
         if choice < 0.35:
-            command = b"reading-%d" % next(self._numbers)
-            self.post_reading(core, command, partial(checker.acknowledged.add, command), now)
+            command = b"%d-%d" % (core.node.incarnation, next(self._numbers))
+            callbacks = partial(checker.acknowledged.add, command), lambda: None
+            self._send_request(core, command.decode(), command, callbacks, now)
         elif choice < 0.5:
             self._change_configuration(core, _increment_counter, checker.count_increment, now)
         elif choice < 0.8 or not keys:
@@ -51,11 +52,6 @@ class Clients:
             self._change_configuration(
                 core, remove_key, partial(checker.expect_key, key, False), now
             )
-
-    def post_reading(
-        self, core: ReplicaCore, command: bytes, on_success: Callback, now: float
-    ) -> None:
-        self._send_request(core, command.decode(), command, (on_success, lambda: None), now)
 
     def change_member(self, core: ReplicaCore, name: str, is_added: bool, now: float) -> None:
         change = MemberChange(name, Member(host="", port=0) if is_added else None)

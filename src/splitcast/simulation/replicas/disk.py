@@ -4,9 +4,8 @@ from dataclasses import dataclass, field, replace
 
 import msgspec
 
-from splitcast.replication.configuration import Configuration
 from splitcast.replication.log import Base, Log, StoreMark, VoteRecord, Write
-from splitcast.replication.messages import Entry
+from splitcast.replication.messages import Entry, Standing
 
 
 @dataclass(frozen=True)
@@ -39,13 +38,16 @@ class Disk:
     entries: tuple[Entry, ...] = ()
     commit_index: int = 0
     mark: StoreMark | None = field(default_factory=StoreMark)
-    orphans: tuple[Configuration, ...] = ()
     stores: Stores = Stores()
-    preserved_commands: frozenset[bytes] = frozenset()  # of discarded logs, until they are merged
+
+    def limit_standing(self, limit: Standing) -> "Disk":
+        """Do what a start does without the witness, or without the seal."""
+        standing = min(self.vote.standing, limit)
+        return replace(self, vote=msgspec.structs.replace(self.vote, standing=standing))
 
     def load_log(self) -> Log:
         entries = list(self.entries)
-        return Log(self.vote, self.base, entries, self.commit_index, self.mark, self.orphans)
+        return Log(self.vote, self.base, entries, self.commit_index, self.mark)
 
     def apply_write(self, write: Write) -> "Disk":
         kept = self.entries[: max(write.first_index - self.base.index - 1, 0)]
@@ -67,5 +69,4 @@ class Disk:
             entries=entries,
             commit_index=write.commit_index,
             mark=write.mark,
-            orphans=write.orphans,
         )

@@ -6,17 +6,16 @@ import math
 import random
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import replace
 from functools import partial
 
 from splitcast.errors import CorruptStoreError
-from splitcast.replication.applier import ApplyEntries, Retention, Snapshot, StoreJob
+from splitcast.replication.applier import ApplyEntries, PreserveState, Retention, Snapshot, StoreJob
 from splitcast.replication.core import ReplicaCore
 from splitcast.replication.follower import Follower
 from splitcast.replication.log import Write
 from splitcast.replication.messages import Message, Standing
 from splitcast.replication.timing import Timing
-from splitcast.simulation.replicas.checks import Checker
+from splitcast.simulation.replicas.checks import Checker, ReplicationViolationError
 from splitcast.simulation.replicas.clients import Clients
 from splitcast.simulation.replicas.disk import Disk
 from splitcast.simulation.replicas.replica import Replica
@@ -40,9 +39,6 @@ class Driver:
         self.hold_ends: dict[Link, float] = {}
         self.on_step: Callable[[], object] = lambda: None
         self._schedule = schedule
-        self._timing = (
-            Timing(restart_grace_s=math.inf) if schedule.has_silent_rollbacks else Timing()
-        )
         self._retention = Retention(generator.choice([0, 1, 10]), generator.choice([0, 3, 1000]))
         self._events: list[tuple[float, int, Callable[[], object]]] = []
         self._sequence = itertools.count()
@@ -64,7 +60,7 @@ class Driver:
 
     def start_replica(self, replica: Replica) -> None:
         if replica.core is None and self.time >= replica.restart_time:
-            replica.start_server(self._timing, self._retention, self.time, self.random)
+            replica.start_server(Timing(), self._retention, self.time, self.random)
             self.run_core(replica, replica.core, None)
 
     def find_leader(self) -> Replica | None:
@@ -88,26 +84,11 @@ class Driver:
         if action:
             action(core, now)
         self._perform_ready(replica, core, now)
-        is_verified = node.leader or (node.follower and node.follower.has_caught_up)
-        if is_verified and replica.disk.vote.standing is Standing.ADMITTED:
-            replica.is_damaged = False
         if node.leader:
             if step := replica.run_trainer(core, self.time):
                 self.checker.check_new_step(replica.name, step.number)
                 self.on_step()
             self._perform_ready(replica, core, now)
-
-    def merge_readings(self, replica: Replica, core: ReplicaCore, now: float) -> None:
-        """Post what a discarded log had and the stores lack, as the worker does."""
-        disk = replica.disk
-        if disk.preserved_commands and core.applier.is_current and core.node.log.mark:
-            follower = core.node.follower
-            if core.node.leader or (follower and follower.has_caught_up):
-                missing = disk.preserved_commands.difference(disk.stores.commands)
-                replica.disk = replace(disk, preserved_commands=missing)
-                self.counts["merged_readings"] += len(missing)
-                for command in sorted(missing):
-                    self.clients.post_reading(core, command, lambda: None, now)
 
     def _perform_ready(self, replica: Replica, core: ReplicaCore, now: float) -> None:
         ready = replica.ready = core.take_ready(now)
@@ -121,8 +102,6 @@ class Driver:
             self.call_at(self._draw_write_end(replica), finish_job)
         if ready.snapshot_source:
             self._fetch_snapshot(replica, core, ready.snapshot_source)
-        if ready.conflicts:
-            self.checker.record_conflicts(ready.conflicts)
         for outcome in ready.outcomes:
             self.clients.receive_outcome(outcome)
         deadline = now if ready.outcomes else ready.deadline  # a conflict is planned again
@@ -149,6 +128,8 @@ class Driver:
             self.call_at(self.time + WRITE_RETRY_DELAY_S, retry_write)
             return
         replica.disk = replica.disk.apply_write(write)
+        if core.node.has_caught_up and write.vote.standing is Standing.VERIFIED:
+            replica.is_damaged = False
         if self.random.random() < 0.1:
             replica.old_disks.append(replica.disk)
         self.run_core(replica, core, lambda core, now: core.node.confirm_write(now))
@@ -169,6 +150,8 @@ class Driver:
             is_corrupt = True
         if isinstance(job, ApplyEntries):
             self.checker.check_applied(replica.name, job.first_index, job.entries)
+        elif isinstance(job, PreserveState):
+            raise ReplicationViolationError(f"P1, P9: the log of {replica.name} has diverged")
         else:
             self.counts[f"jobs_{type(job).__name__}"] += 1
 

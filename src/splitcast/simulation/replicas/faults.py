@@ -4,8 +4,6 @@ import itertools
 from dataclasses import replace
 from functools import partial
 
-import msgspec
-
 from splitcast.replication.core import ReplicaCore
 from splitcast.replication.messages import Standing
 from splitcast.simulation.replicas.disk import Disk
@@ -14,7 +12,6 @@ from splitcast.simulation.replicas.replica import Replica
 from splitcast.simulation.replicas.schedule import Fault, Schedule
 
 MAX_REPLICA_COUNT = 8
-MERGE_TIMEOUT_S = 5.0
 LOSS_DURATIONS_S = (0.1, 0.3, 2.0)  # in which entries are committed that only one disk keeps
 
 
@@ -39,6 +36,9 @@ class FaultInjector:
         match fault.kind:
             case "crash":
                 self._crash_replica(target, end_time)
+            case "reboot":
+                self._crash_replica(target, end_time)
+                target.disk = target.disk.limit_standing(Standing.ADMITTED)
             case "crash_all":
                 for replica in self._replicas.values():
                     self._crash_replica(replica, self._random.uniform(driver.time, end_time))
@@ -69,7 +69,8 @@ class FaultInjector:
                     target.disk = replace(target.disk, stores=stores)
             case "empty_disk" | "old_disk":
                 if is_injected := self._can_damage(target):
-                    self._replace_disk(target, fault.kind == "empty_disk", end_time)
+                    disks = target.old_disks if fault.kind == "old_disk" else [Disk()]
+                    self._replace_disk(target, self._random.choice(disks), end_time)
             case "lose_entries":
                 is_injected = leader is not None and self._lose_entries(leader, fault)
             case "add_replica" | "remove_replica":
@@ -108,26 +109,25 @@ class FaultInjector:
             if replica.is_damaged or replica.disk.stores.is_corrupt
         }
 
-    def _replace_disk(self, target: Replica, is_emptied: bool, restart_time: float) -> None:
+    def _replace_disk(self, target: Replica, disk: Disk, restart_time: float) -> None:
+        """An image keeps its seal, and a copy of the files does not."""
         self._crash_replica(target, restart_time)
-        disk = Disk() if is_emptied else self._random.choice(target.old_disks)
-        is_alone = not any(replica.is_damaged for replica in self._replicas.values())
-        if not (self._schedule.has_silent_rollbacks and is_alone):
-            standing = min(disk.vote.standing, Standing.SUSPECT)
-            disk = replace(disk, vote=msgspec.structs.replace(disk.vote, standing=standing))
+        disk = disk.limit_standing(self._random.choice([Standing.SUSPECT, Standing.ADMITTED]))
         stores = replace(disk.stores, is_corrupt=False)
         target.disk, target.is_damaged = replace(disk, stores=stores), True
 
     def _lose_entries(self, leader: Replica, fault: Fault) -> bool:
-        """Stop one of three voters, then roll back the second while the third is unreachable."""
-        driver, voters = self._driver, [self._replicas[f"r{index}"] for index in range(3)]
-        if not driver.checker.highest_step:
+        """Stop one voter, then roll back a second while a third is unreachable."""
+        assert leader.core is not None
+        driver, names = self._driver, leader.core.node.log.group.list_voters()
+        followers = [self._replicas[name] for name in names if name != leader.name]
+        if len(followers) < 2:
             return False
-        lagging, follower = self._random.sample([each for each in voters if each is not leader], 2)
+        lagging, follower = self._random.sample(followers, 2)
         holder, target = (follower, leader) if fault.targets_leader else (leader, follower)
         image = self._random.choice([*target.old_disks[-2:], target.disk])
         rollback_time = driver.time + self._random.choice(LOSS_DURATIONS_S)
-        return_time = rollback_time + fault.duration_s
+        return_time = min(rollback_time + fault.duration_s, self._schedule.fault_end)
         self._crash_replica(lagging, rollback_time)
 
         def roll_back_disk() -> None:
@@ -135,10 +135,8 @@ class FaultInjector:
                 holder.pause_end = max(holder.pause_end, return_time)
             else:
                 self._crash_replica(holder, return_time)
-            self._crash_replica(target, rollback_time)
-            target.disk = image
-            end_time = return_time if len(self._schedule.faults) == 1 else self._schedule.fault_end
-            driver.checker.merge_deadline = max(return_time, end_time) + MERGE_TIMEOUT_S
+            if self._can_damage(target):
+                self._replace_disk(target, image, rollback_time)
 
         driver.call_at(rollback_time, roll_back_disk)
         return True
@@ -155,12 +153,10 @@ class FaultInjector:
         """Any member takes the request, but no replica can confirm its own removal."""
         assert leader.core is not None
         driver, group = self._driver, leader.core.node.log.group
-        # With an unlimited restart grace, a sole voter would never be elected again.
-        min_voter_count = 3 if self._schedule.has_silent_rollbacks else 2
         voter_count = len(set(group.list_voters()) - driver.checker.removal_names)
         if is_added and len(self._replicas) < MAX_REPLICA_COUNT:
             target = driver.add_replica(Disk())
-        elif is_added or voter_count < min_voter_count or self._list_damaged_names():
+        elif is_added or voter_count < 2 or self._list_damaged_names():
             return False
         others = [self._replicas[name] for name in group.members if name != target.name]
         replica = self._random.choice(others)

@@ -9,7 +9,6 @@ from splitcast.replication.applier import (
     ApplyEntries,
     InstallSnapshot,
     JobResult,
-    PreserveReadings,
     Retention,
     StoreJob,
 )
@@ -95,11 +94,6 @@ class Replica:
                     stores = replace(stores, step=self._unflushed_step or stores.step)
                     mark = stores.build_mark(first_index + len(entries) - 1)
                 result = JobResult(results, mark)
-            case PreserveReadings(first_index, entries):
-                commands = stores.apply_entries(first_index, entries).commands
-                preserved = self.disk.preserved_commands.union(commands)
-                self.disk = replace(self.disk, preserved_commands=preserved)
-                result = JobResult(readings_index=stores.readings_index)
             case InstallSnapshot():
                 assert self.snapshot
                 stores, result = self.snapshot[0], JobResult(mark=self.snapshot[1])

@@ -6,6 +6,7 @@ from typing import Literal, get_args
 
 FaultKind = Literal[
     "crash",
+    "reboot",
     "crash_all",
     "pause",
     "isolate",
@@ -25,9 +26,9 @@ FaultKind = Literal[
     "remove_replica",
     "lose_entries",
 ]
-FAULT_KINDS: tuple[FaultKind, ...] = get_args(FaultKind)[:-1]
-DISK_KEEPING_KINDS = FAULT_KINDS[: FAULT_KINDS.index("corrupt_store")]
-SINGLE_FAULT_KINDS: tuple[FaultKind, ...] = ("crash", "pause", "isolate", "empty_disk")
+FAULT_KINDS: tuple[FaultKind, ...] = get_args(FaultKind)
+ROLLBACK_KINDS = FAULT_KINDS[FAULT_KINDS.index("old_disk") :]
+SINGLE_FAULT_KINDS: tuple[FaultKind, ...] = ("crash", "reboot", "pause", "isolate", "empty_disk")
 PARTIAL_FAULT_KINDS: tuple[FaultKind, ...] = (
     "stall_worker",
     "kill_worker",
@@ -60,13 +61,11 @@ class Schedule:
     mean_write_s: float = 0.002
     loss_rate: float = 0.0
     max_clock_error: float = 0.01
-    # Old disks pass every local check. The restart grace is then unlimited.
-    has_silent_rollbacks: bool = False
     has_single_fault: bool = False  # which limits the gaps in serving and training
 
 
 def generate_schedule(seed: int) -> Schedule:
-    """Of ten schedules, three have one fault in a healthy site, and two lose committed entries."""
+    """Of ten schedules, three have a single fault, and two mix rollbacks and changes of members."""
     generator = random.Random(seed)
     voter_count, reader_count = generator.choice([2, 3, 3, 3, 5, 5]), generator.choice([0, 0, 1, 2])
 
@@ -87,8 +86,8 @@ def generate_schedule(seed: int) -> Schedule:
         return Schedule(seed, 3, reader_count, (fault,), fault_end=12.0, has_single_fault=True)
     if seed % 10 >= 8:
         fault = replace(draw_fault(("lose_entries",), 8.0), duration_s=generator.uniform(2, 9))
-        count = generator.randint(1, 8) if seed % 10 == 9 else 0
-        others = (draw_fault(DISK_KEEPING_KINDS, 18.0) for _ in range(count))
+        kinds = FAULT_KINDS if seed % 10 == 9 else ROLLBACK_KINDS
+        others = (draw_fault(kinds, 18.0) for _ in range(generator.randint(0, 12)))
         return Schedule(seed, 3, reader_count, (fault, *others), fault_end=20.0)
     kinds = tuple(generator.sample(FAULT_KINDS, generator.randint(2, 9)))
     faults = [draw_fault(kinds, 18.0) for _ in range(generator.randint(3, 24))]
@@ -103,5 +102,4 @@ def generate_schedule(seed: int) -> Schedule:
         mean_delay_s=generator.choice([0.0005, 0.005, 0.03]),
         mean_write_s=generator.choice([0.002, 0.02, 0.1]),
         loss_rate=generator.choice([0.0, 0.0, 0.02, 0.15]),
-        has_silent_rollbacks=generator.random() < 0.3,
     )

@@ -55,7 +55,6 @@ class Simulator:
         self._event_faults: dict[int, Fault] = {}
         self._is_recovered = False
         self._healed_step = math.inf
-        self._earlier_commands: set[bytes] | None = None  # acknowledged before a rollback
         members = {
             f"r{index}": Member(host="", port=0, is_voter=has_vote, has_vote=has_vote)
             for index in range(schedule.voter_count + schedule.reader_count)
@@ -81,9 +80,6 @@ class Simulator:
             if fault := self._event_faults.pop(driver.counts["events"], None):
                 self._inject_fault(fault)
             checker.check_replicas(driver.replicas.values(), driver.time)
-            if checker.merge_deadline and self._earlier_commands is None:
-                self._earlier_commands = set(checker.acknowledged)
-                driver.call_at(checker.merge_deadline, self._check_merge)
         if self._schedule.has_single_fault:
             if (gap_s := checker.max_serving_gap_s) > MAX_SERVING_GAP_S:
                 raise ReplicationViolationError(f"no replica served for {gap_s:.3f} s")
@@ -109,9 +105,6 @@ class Simulator:
             driver.time + driver.random.uniform(0, 2 * CLIENT_PERIOD_S), self._run_client
         )
         replicas = list(driver.replicas.values())
-        for replica in replicas:
-            if replica.disk.preserved_commands and driver.time >= replica.worker_stall_end:
-                driver.run_core(replica, replica.core, partial(driver.merge_readings, replica))
         if driver.time >= self._schedule.fault_end:
             self._check_recovery()
             return
@@ -126,12 +119,6 @@ class Simulator:
         if [key for key, member in members.items() if member.fault] != [name]:
             raise ReplicationViolationError(f"the status does not name the fault of {name}")
 
-    def _check_merge(self) -> None:
-        """After several faults, a replica that has not caught up yet does not answer."""
-        for replica in self.driver.replicas.values():
-            if len(self._schedule.faults) == 1 or self._get_served_step(replica):
-                self.driver.checker.check_readings(replica, self._earlier_commands or set())
-
     def _get_served_step(self, replica: Replica) -> int:
         lease = replica.ready.read_lease if replica.ready else None
         is_valid = lease and replica.read_clock(self.driver.time) < lease.expiry
@@ -143,7 +130,7 @@ class Simulator:
         if driver.time > self._schedule.fault_end + RECOVERY_TIMEOUT_S:
             raise ReplicationViolationError("liveness: the site did not recover")
         leader = driver.find_leader()
-        if not (leader and leader.core) or driver.time <= (checker.merge_deadline or 0):
+        if not (leader and leader.core):
             return
         group = leader.core.node.log.group
         replicas = [driver.replicas[name] for name in group.members]
@@ -156,4 +143,5 @@ class Simulator:
         )
         if self._is_recovered:
             checker.check_readings(leader, checker.acknowledged)
+            checker.check_order(leader.disk.stores.commands)
             checker.check_group(group)

@@ -21,7 +21,6 @@ from splitcast.region.membership import CARD_FILE
 from splitcast.region.replica_settings import ORIGINS_FILE
 from splitcast.region.site_configuration import SETTINGS_FILE, SiteSettings, read_settings
 from splitcast.replication.configuration import Configuration, Edits, Item, Values, rebase_edits
-from splitcast.replication.core import Conflicts
 from splitcast.site.replica import documents
 
 ORIGINS_VERSION = 2
@@ -108,14 +107,6 @@ class ConfigurationFiles:
         origins = self._origins | read_unedited_origins(self._directory)
         names = [name for name in origins if (self._directory / name).exists()]
         return {key: value for name in names for key, value in origins[name].values.items()}
-
-    def keep_conflicts(self, conflicts: Conflicts) -> None:
-        files = documents.group_by_file(conflicts.orphan.get_values())
-        for name in set(map(documents.get_file_name, conflicts.keys)):
-            content = documents.encode_file(name, files.get(name, {}), self._settings)
-            keys = [key for key in conflicts.keys if documents.get_file_name(key) == name]
-            causes = list(map(documents.describe_key, keys))
-            keep_rejected_file(self._directory, name, content, causes)
 
     def update_files(self, configuration: Configuration) -> None:
         committed = documents.group_by_file(configuration.items)

@@ -3,7 +3,6 @@
 import asyncio
 import secrets
 import threading
-from collections import deque
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -11,10 +10,10 @@ from functools import partial
 from splitcast.errors import ReplicaUnavailableError, SplitcastError
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.replication.configuration import Change, Configuration, Edits, compute_edits
-from splitcast.replication.core import Conflicts
 from splitcast.site.replica import documents
 from splitcast.site.replica.configuration_files import REJECTED_SUFFIX, ConfigurationFiles, Plan
 from splitcast.site.replica.service import ELECTION_TIMEOUT_S, ReplicaService
+from splitcast.site.replica.stores import PRESERVED_DIRECTORY
 from splitcast.transport.system_clock import read_monotonic
 
 RETRY_DELAY_S = 1.0
@@ -32,9 +31,10 @@ class ConfigurationService:
             configuration.directory, configuration.settings, self._commit_from_thread
         )
         self.update_needed = threading.Event()
-        self.conflicts: deque[Conflicts] = deque()
         self.error: str | None = None  # of the last update of the files
         self.rejected_names: list[str] = []
+        self.diverged_names: list[str] = []
+        self._diverged_directory = configuration.state_directory / PRESERVED_DIRECTORY
         self._directory, self._settings = configuration.directory, configuration.settings
         self._written: Configuration | None = None
         self._file_waiters: list[asyncio.Event] = []
@@ -80,9 +80,6 @@ class ConfigurationService:
             waiters = [self._file_waiters.pop() for _ in range(len(self._file_waiters))]
             access, timeout_s = self.service.access, RETRY_DELAY_S
             try:
-                while self.conflicts:
-                    self.files.keep_conflicts(self.conflicts[0])
-                    self.conflicts.popleft()
                 if read_monotonic() < access.expiry:
                     self.files.update_files(access.configuration)
                     self._written, self.error, timeout_s = access.configuration, None, SCAN_PERIOD_S
@@ -90,6 +87,7 @@ class ConfigurationService:
                 self.error = str(error)
             paths = self._directory.glob(f"*{REJECTED_SUFFIX}")
             self.rejected_names = sorted(path.name for path in paths)
+            self.diverged_names = sorted(path.name for path in self._diverged_directory.glob("*"))
             for event in waiters:
                 self.service.loop.call_soon_threadsafe(event.set)
 

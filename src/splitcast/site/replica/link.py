@@ -17,7 +17,7 @@ from splitcast.replication.messages import Append, Entry, Message
 from splitcast.storage.deltas import PartsCoder
 from splitcast.transport.identity import VERIFY_NO_CHECK_TIME
 
-WIRE_VERSION = 2
+WIRE_VERSION = 3
 CONNECT_TIMEOUT_S = 2.0
 DELIVERY_TIMEOUT_S = 3.0  # a new connection recovers from an outage sooner than TCP's backoff
 MAX_BUFFERED_BYTES = 4 << 20

@@ -90,7 +90,9 @@ class ReplicaLinks:
         return await open_link(self._client_context, sender.host, sender.port, greeting)
 
     def _find_route(self, recipient: str, message: Message) -> Link | deque[Message] | None:
-        is_bulk = isinstance(message, Proposal) or (isinstance(message, Append) and message.entries)
+        is_bulk = isinstance(message, Proposal) or (
+            isinstance(message, Append) and (message.entries or message.is_probe)
+        )
         purpose: Purpose = "bulk" if is_bulk else "control"
         inbound = self._inbound.get((recipient, purpose))
         if isinstance(message, Acknowledgment | Vote | Proposal):

@@ -1,15 +1,17 @@
-"""The thread that writes a replica's log, so that no lease waits for a disk."""
+"""Writes a replica's log on a thread, so that no lease waits for a disk."""
 
-import asyncio
 import logging
 import queue
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, closing
+from pathlib import Path
 
-from splitcast.errors import StorageError
-from splitcast.replication.log import Write
+from splitcast.errors import CorruptStoreError, StorageError
+from splitcast.region.replica_settings import LOG_DIRECTORY
+from splitcast.replication.log import Log, Write
+from splitcast.site.replica.stores import set_store_aside
 from splitcast.storage.replica_log import ReplicaLogStore
+from splitcast.storage.witness import Witness
 
 RETRY_DELAY_S = 0.5
 
@@ -17,33 +19,48 @@ logger = logging.getLogger(__name__)
 
 
 class LogWriter:
-    def __init__(
-        self,
-        store: ReplicaLogStore,
-        loop: asyncio.AbstractEventLoop,
-        on_written: Callable[[], None],
-    ) -> None:
-        """`on_written` is called on `loop` after each write. A failed write is repeated."""
+    store: ReplicaLogStore  # after `open_log`
+
+    def __init__(self, state_directory: Path, witness: Witness) -> None:
         self.error: str | None = None  # of the write that is being repeated
         self.writes: queue.SimpleQueue[Write] = queue.SimpleQueue()
-        self._store = store
-        self._loop = loop
-        self._on_written = on_written
+        self._state_directory = state_directory
+        self._witness = witness
 
-    def run_writes(self) -> None:
-        while True:
-            self._repeat_write(self.writes.get())
-            with suppress(RuntimeError):  # the loop was closed meanwhile
-                self._loop.call_soon_threadsafe(self._on_written)
+    def open_log(self) -> Log:
+        """A replica with a corrupt log starts as an empty one."""
+        try:
+            with ExitStack() as stack:
+                self.store = ReplicaLogStore(self._state_directory, self._witness)
+                log = stack.enter_context(closing(self.store)).load_log()
+                stack.pop_all()
+                return log
+        except CorruptStoreError as error:
+            self._replace_store(error)
+            return self.store.load_log()
 
-    def _repeat_write(self, write: Write) -> None:
+    def run_next_write(self) -> bool:
+        """Repeat it until it succeeds. Return False if an empty store replaced a corrupt one."""
+        write, corruption = self.writes.get(), None
         while True:
             try:
-                self._store.write_log(write)
+                if corruption:
+                    self._replace_store(corruption)
+                else:
+                    self.store.write_log(write)
                 self.error = None
-                return
+                return corruption is None
             except (StorageError, OSError) as error:
                 if self.error is None:
                     logger.error("replica storage failed", extra={"cause": str(error)})
                 self.error = str(error)
+                if isinstance(error, CorruptStoreError):
+                    self.store.close()
+                    corruption = error
                 time.sleep(RETRY_DELAY_S)
+
+    def _replace_store(self, error: CorruptStoreError) -> None:
+        directory = self._state_directory / LOG_DIRECTORY
+        if any(directory.glob("*.mdb")):  # an earlier attempt may have moved it
+            set_store_aside(directory, error)
+        self.store = ReplicaLogStore(self._state_directory, self._witness)

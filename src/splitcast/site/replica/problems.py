@@ -6,10 +6,17 @@ from msgspec.structs import replace
 
 from splitcast.problems import Problem, Severity
 from splitcast.region.replica_settings import ReplicaSettings
+from splitcast.replication.election import list_electors
 from splitcast.replication.messages import Fault
-from splitcast.replication.status import ReplicationStatus, Role, describe_members
+from splitcast.replication.status import (
+    SILENCE_TIMEOUT_S,
+    ReplicationStatus,
+    Role,
+    describe_members,
+)
 from splitcast.site.replica.configuration_service import ConfigurationService
 from splitcast.site.replica.service import NO_MAJORITY_MESSAGE, ReplicaService
+from splitcast.site.replica.stores import PRESERVED_DIRECTORY
 from splitcast.transport.system_clock import read_monotonic
 
 TRANSFER_PROBLEM_DURATION_S = 60.0
@@ -117,9 +124,28 @@ def list_member_problems(
         )
         yield Problem("replica_address_changed", "critical", message, remedy, name)
     else:
-        message = "; ".join(filter(None, [NO_MAJORITY_MESSAGE, service.links.version_error]))
-        remedy = "start or reconnect the others; if their disks are lost, `replica recover`"
-        yield Problem("replica_no_majority", "critical", message, remedy)
+        yield _describe_missing_quorum(service)
+
+
+def _describe_missing_quorum(service: ReplicaService) -> Problem:
+    node, log = service.node, service.node.log
+    since = read_monotonic() - SILENCE_TIMEOUT_S
+    present = {node.name, *(name for name, time in node.contact_times.items() if time > since)}
+    voters, message = log.group.list_voters(), NO_MAJORITY_MESSAGE
+    if 2 * len(present.intersection(voters)) > len(voters):
+        message = (
+            "no majority of the voters is known to have every confirmed change, as after a reboot "
+            "or with a restored disk, so an election needs all of them"
+        )
+    if missing := ", ".join(name for name in list_electors(log.group) if name not in present):
+        message += f"; no answer from {missing}"
+    remedy = (
+        f"start or reconnect {missing or 'the others'}; if their disks are lost, stop all replicas "
+        f"and run `replica recover` on {log.get_newer_replica() or node.name}, whose log is the "
+        "newest that is known here"
+    )
+    message = "; ".join(filter(None, [message, service.links.version_error]))
+    return Problem("replica_no_majority", "critical", message, remedy)
 
 
 def list_local_problems(
@@ -134,6 +160,16 @@ def list_local_problems(
     ):
         message = f"the files of replica {name} differ from the site's: {'; '.join(causes)}"
         yield Problem("replica_files_differ", "warning", message, "correct the cause", name)
+    if names := configuration.diverged_names:
+        paths = ", ".join(f"state/{PRESERVED_DIRECTORY}/{each}" for each in names)
+        message = (
+            f"replica {name} had confirmed changes that the site lacks, and keeps them in {paths}"
+        )
+        remedy = (
+            "compare that directory's files and `site export` with the site's, repeat the changes "
+            "that should hold, and delete it"
+        )
+        yield Problem("replica_diverged", "critical", message, remedy, name)
     if names := configuration.rejected_names:
         message = f"changes that are not applied are kept at replica {name}: {', '.join(names)}"
         remedy = "repeat the changes that should hold, and delete those files"

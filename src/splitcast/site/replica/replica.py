@@ -5,10 +5,8 @@ import secrets
 import struct
 import threading
 from collections.abc import Callable
-from contextlib import ExitStack, closing
 from functools import partial
 from math import inf
-from pathlib import Path
 from typing import NamedTuple
 
 from msgspec import msgpack
@@ -17,13 +15,14 @@ from msgspec.structs import replace
 from splitcast.api.backend import Tags
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
-from splitcast.errors import CorruptStoreError, ReplicaUnavailableError
-from splitcast.region.replica_settings import LOG_DIRECTORY, ReplicaSettings
+from splitcast.errors import ReplicaUnavailableError
+from splitcast.region.replica_settings import REPLICATION_IDENTITY_FILE, ReplicaSettings
 from splitcast.region.site_configuration import SiteConfiguration, SiteSettings
 from splitcast.replication import leases
+from splitcast.replication.applier import InstallSnapshot
 from splitcast.replication.core import Ready, ReplicaCore, TrainerLease
-from splitcast.replication.log import Log, StoreMark
-from splitcast.replication.messages import Standing, Step
+from splitcast.replication.log import StoreMark
+from splitcast.replication.messages import STORAGE_FAULTS, Step
 from splitcast.replication.status import ReplicationStatus
 from splitcast.site.channel import Channel
 from splitcast.site.publication import ForecastDecoder, Publication, decode_publication
@@ -34,16 +33,17 @@ from splitcast.site.replica.control_server import answer_request
 from splitcast.site.replica.documents import join_settings
 from splitcast.site.replica.link import open_replication_listener
 from splitcast.site.replica.links import ReplicaLinks
+from splitcast.site.replica.log_writer import LogWriter
 from splitcast.site.replica.migration import migrate_files
-from splitcast.site.replica.service import ReplicaService
+from splitcast.site.replica.service import MAX_HOLD_S, ReplicaService
 from splitcast.site.replica.snapshots import SnapshotTransfer
-from splitcast.site.replica.stores import set_store_aside
 from splitcast.site.shared_record import SharedRecord
 from splitcast.site.threads import StartThread
-from splitcast.storage.replica_log import ReplicaLogStore
+from splitcast.storage.witness import Witness
 from splitcast.transport.system_clock import read_monotonic
 
 FLUSH_TIMEOUT_S = 1.0
+STORE_TIMEOUT_S = 4.0  # below the API's timeout, whose message would not name the cause
 COMMIT_POLL_PERIOD_S = 0.5  # at which a waiting trainer publishes its forecast
 TRAINER_LEASE = struct.Struct("Qd")  # its epoch and expiry, in the record that the worker reads
 
@@ -82,8 +82,11 @@ class Replica:
         """
         directory, state_directory = configuration.directory, configuration.state_directory
         self._listener = open_replication_listener(configuration.settings.peer_host, settings.port)
-        log_store, log = _open_log(state_directory)
-        migrate_files(directory, log_store, log)
+        links = ReplicaLinks(directory, settings)
+        identity = (directory / REPLICATION_IDENTITY_FILE).read_bytes() + settings.name.encode()
+        log_writer = LogWriter(state_directory, Witness(identity))
+        log = log_writer.open_log()
+        migrate_files(directory, log_writer.store, log)
         self.site_settings: SiteSettings | None = None  # as committed; None until the first lease
         self.configuration = ConfigurationService(configuration)
         values, incarnation = (
@@ -91,11 +94,10 @@ class Replica:
             secrets.randbits(63) + 1,
         )
         core = ReplicaCore(settings.name, log, incarnation, started_at, values, read_monotonic())
-        links = ReplicaLinks(directory, settings)
         self._snapshots = SnapshotTransfer(state_directory, core, links, channel)
         self._service = self.configuration.service = ReplicaService(
             core,
-            log_store,
+            log_writer,
             links,
             self._snapshots,
             channel,
@@ -117,7 +119,7 @@ class Replica:
         self._decoder = ForecastDecoder()
 
     def start_threads(self, start_thread: StartThread) -> None:
-        start_thread("replica-log", self._service.log_writer.run_writes)
+        start_thread("replica-log", self._service.run_log_writes)
         start_thread("replica-files", self.configuration.run_file_updates)
         self._service.loop.call_soon(self._service.start_protocol, self._listener)
 
@@ -168,20 +170,35 @@ class Replica:
     def wait_for_access(self) -> asyncio.Future[None] | None:
         return self._service.access_gap.wait_for_lease()
 
-    def has_current_stores(self) -> bool:
-        """A replica that only lags for a moment counts as current."""
-        node, applier = self._service.node, self._service.core.applier
-        is_failing = node.health.has_disk_error or applier.is_corrupt
-        is_admitted = node.get_standing(read_monotonic()) is Standing.VERIFIED
-        is_outdated = node.follower is not None and not node.follower.can_continue_log
-        return is_admitted and not (
-            applier.has_lost_stores or is_outdated or (is_failing and not applier.is_current)
-        )
+    def has_caught_up(self) -> bool:
+        return self._service.node.has_caught_up
+
+    async def wait_for_stores(self) -> bool:
+        """Return whether the stores get every command that this replica knows to be committed."""
+        service, node, applier = self._service, self._service.node, self._service.core.applier
+
+        def get_read_index() -> int | None:
+            return node.get_read_index(read_monotonic())
+
+        await service.wait_until(get_read_index, MAX_HOLD_S)
+        if (index := get_read_index()) is None:
+            return False
+
+        def is_decided() -> bool:
+            is_failing = node.health.get_present_fault(read_monotonic()) in (
+                *STORAGE_FAULTS,
+                "slow_disk",
+            )
+            needs_snapshot = node.follower is not None and node.follower.needs_snapshot
+            return applier.has_applied(index) or is_failing or needs_snapshot
+
+        await service.wait_until(is_decided, STORE_TIMEOUT_S)
+        return applier.has_applied(index)
 
     async def run_request(self, start_request: Callable[[], asyncio.Future[bytes]]) -> bytes:
         """The worker answers from the stores and the files, so both must be current."""
         await self.configuration.wait_for_files()
-        if not await self._service.wait_until(self.has_current_stores, COMMIT_POLL_PERIOD_S):
+        if not (self._channel.disconnected.is_set() or await self.wait_for_stores()):
             message = f"the stores of replica {self._settings.name} are behind; use another replica"
             raise ReplicaUnavailableError(message)
         return await start_request()
@@ -243,8 +260,17 @@ class Replica:
         self._service.core.applier.is_corrupt = True
 
     async def commit_command(self, command: ChangeReadings | Barrier) -> bytes:
-        outcome = await self._service.submit_request(command.command_id, msgpack.encode(command))
-        return outcome.result
+        """If the worker ends, its client gets an error, and the command is cancelled."""
+
+        async def cancel_with_worker() -> None:
+            await self._channel.disconnected.wait()
+            self._service.cancel_request(command.command_id)
+
+        cancellation, data = asyncio.create_task(cancel_with_worker()), msgpack.encode(command)
+        try:
+            return (await self._service.submit_request(command.command_id, data)).result
+        finally:
+            cancellation.cancel()
 
     async def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
         await self.configuration.update_file(name, transform)
@@ -258,8 +284,7 @@ class Replica:
             self.site_settings = join_settings(values, self._local_settings)
             self._on_settings()
             self._service.loop.call_soon(self.configuration.update_needed.set)
-        if ready.conflicts:
-            self.configuration.conflicts.append(ready.conflicts)
+        if isinstance(ready.job, InstallSnapshot):  # a diverged state may have been set aside
             self.configuration.update_needed.set()
         recent = self._recent_publications
         if (lease := ready.read_lease) and lease.publication.forecast is not recent[0]:
@@ -282,16 +307,3 @@ class Replica:
     def _describe_replicas(self) -> ReplicationStatus:
         status = None if self._service.node.leader else self._decode_trainer_status()
         return problems.describe_replicas(self._service, status.replication if status else None)
-
-
-def _open_log(state_directory: Path) -> tuple[ReplicaLogStore, Log]:
-    """A replica with a corrupt log starts as an empty one."""
-    try:
-        with ExitStack() as stack:
-            store = stack.enter_context(closing(ReplicaLogStore(state_directory)))
-            log = store.load_log()
-            stack.pop_all()
-            return store, log
-    except CorruptStoreError as error:
-        set_store_aside(state_directory / LOG_DIRECTORY, error)
-        return _open_log(state_directory)

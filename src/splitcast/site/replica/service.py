@@ -13,6 +13,7 @@ from typing import Any
 
 from splitcast.errors import (
     CorruptStoreError,
+    InputError,
     ReplicaUnavailableError,
     SplitcastError,
     WorkerUnavailableError,
@@ -21,6 +22,7 @@ from splitcast.replication.applier import StoreJob
 from splitcast.replication.configuration import Configuration
 from splitcast.replication.core import Ready, ReplicaCore
 from splitcast.replication.follower import Follower
+from splitcast.replication.leader import MAX_COMMAND_BYTES
 from splitcast.replication.leases import ReadLease
 from splitcast.replication.messages import Handover, Message, Step
 from splitcast.replication.requests import Outcome, Request
@@ -31,7 +33,6 @@ from splitcast.site.replica.log_writer import LogWriter
 from splitcast.site.replica.snapshots import SnapshotTransfer
 from splitcast.site.replica.stores import StoreAccess
 from splitcast.site.shared_record import SharedRecord
-from splitcast.storage.replica_log import ReplicaLogStore
 from splitcast.transport.system_clock import read_monotonic
 
 COMMAND_TIMEOUT_S = 10.0
@@ -80,7 +81,7 @@ class ReplicaService:
     def __init__(
         self,
         core: ReplicaCore,
-        log_store: ReplicaLogStore,
+        log_writer: LogWriter,
         links: ReplicaLinks,
         snapshots: SnapshotTransfer,
         channel: Channel,
@@ -94,7 +95,7 @@ class ReplicaService:
         A site that `is_serving` already holds its requests until its first lease.
         """
         self.core, self.node, self.loop, self.links = core, core.node, channel.loop, links
-        self.log_writer = LogWriter(log_store, self.loop, self._confirm_write)
+        self.log_writer = log_writer
         self.access = self.node.access
         self.lease: ReadLease | None = None  # it ends no later than the access lease
         self.store_error: str | None = None  # of the worker's last job
@@ -117,6 +118,14 @@ class ReplicaService:
     def start_protocol(self, listener: socket.socket) -> None:
         self.links.start_task(self.links.listen(listener))
         self.run_core()
+
+    def run_log_writes(self) -> None:
+        """Run forever, on a thread of its own."""
+        while True:
+            is_written = self.log_writer.run_next_write()
+            action = self.node.confirm_write if is_written else self.node.repeat_all_writes
+            with suppress(RuntimeError):  # the loop was closed meanwhile
+                self.loop.call_soon_threadsafe(self.run_core, action)
 
     def attach_worker(self, has_valid_stores: bool) -> None:
         self._worker_number += 1
@@ -164,6 +173,11 @@ class ReplicaService:
         election_timeout_s: float = ELECTION_TIMEOUT_S,
     ) -> Outcome:
         """Raise ReplicaUnavailableError if the outcome is unknown."""
+        if isinstance(request, bytes) and len(request) > MAX_COMMAND_BYTES:
+            raise InputError(
+                f"a change of {len(request)} bytes exceeds the replicas' limit of "
+                f"{MAX_COMMAND_BYTES}; send fewer readings at once"
+            )
         future = self._outcomes.setdefault(request_id, self.loop.create_future())
         deadline = read_monotonic() + timeout_s
         self.core.requests.add_request(request_id, request, deadline, election_timeout_s)
@@ -173,6 +187,12 @@ class ReplicaService:
             return outcome
         cause = "the replicas are too slow" if outcome.status == "timeout" else NO_MAJORITY_MESSAGE
         raise ReplicaUnavailableError(f"{cause}; the change is not confirmed, and can be repeated")
+
+    def cancel_request(self, request_id: str) -> None:
+        """Its client has got an error, so it must not be proposed again."""
+        self.core.requests.cancel_request(request_id)
+        if future := self._outcomes.pop(request_id, None):
+            future.cancel()
 
     async def propose_step(self, epoch: int, step: Step, command: bytes) -> int | None:
         """Return the entry's index, or None unless this replica is the trainer of `epoch`."""
@@ -233,9 +253,6 @@ class ReplicaService:
 
     def _receive_message(self, sender: str, message: Message) -> None:
         self.run_core(partial(self.node.receive_message, sender, message))
-
-    def _confirm_write(self) -> None:
-        self.run_core(self.node.confirm_write)
 
     def _start_job(self, job: StoreJob) -> None:
         future = self._channel.start_call(StoreAccess.run_job, job)

@@ -4,7 +4,6 @@ A step is durable in the log, so the checkpoint store takes only the newest one 
 """
 
 import logging
-import secrets
 import shutil
 import threading
 import time
@@ -18,15 +17,16 @@ from splitcast.engine.checkpoint import AuditRecord, PendingStep, SavedState
 from splitcast.errors import CorruptStoreError, StorageError, StoreRemovedError
 from splitcast.region.files import PRIVATE_MODE, replace_file, sync_directory
 from splitcast.region.replica_settings import LOG_DIRECTORY
+from splitcast.region.site_configuration import STATE_DIRECTORY, read_settings
 from splitcast.replication.applier import (
     ApplyEntries,
     InstallSnapshot,
     JobResult,
-    PreserveReadings,
+    PreserveState,
     StoreJob,
 )
 from splitcast.replication.log import StoreMark
-from splitcast.replication.messages import Entry, Group, Step
+from splitcast.replication.messages import Entry, Step
 from splitcast.site.replica.commands import (
     COMMAND_DECODER,
     Barrier,
@@ -34,6 +34,8 @@ from splitcast.site.replica.commands import (
     RecordAudit,
     decode_checkpoint,
 )
+from splitcast.site.replica.configuration_files import write_values
+from splitcast.site.replica.documents import group_by_file
 from splitcast.storage.checkpoints import AUDIT_RECORD_LIMIT, CheckpointStore
 from splitcast.storage.checksums import add_checksum, verify_checksum
 from splitcast.storage.environment import DATA_FILE
@@ -44,7 +46,6 @@ from splitcast.storage.replica_log import ReplicaLogStore
 TRANSFER_DIRECTORY = "transfers"
 PRESERVED_DIRECTORY = "diverged"
 HEADER_FILE = "header"
-GROUP_FILE = "group"
 READINGS_FILE = f"readings/{DATA_FILE}"
 SNAPSHOT_FILES = (HEADER_FILE, READINGS_FILE)
 
@@ -89,9 +90,9 @@ class StoreAccess:
                 case ApplyEntries(first_index, entries, is_flushed):
                     results = self._apply_entries(first_index, entries)
                     return JobResult(results, self._flush_step() if is_flushed else None)
-                case PreserveReadings(first_index, entries, group):
-                    self._preserve_readings(first_index, entries, group)
-                    return JobResult(readings_index=self._readings.get_applied_index())
+                case PreserveState():
+                    self._preserve_state(job)
+                    return JobResult()
                 case InstallSnapshot(name):
                     directory = self._state_directory / TRANSFER_DIRECTORY / name
                     try:
@@ -143,31 +144,23 @@ class StoreAccess:
                 del self._audit_records[index]
         return self.build_mark()
 
-    def _preserve_readings(self, first_index: int, entries: list[Entry], group: Group) -> None:
-        """The copy's name begins with the time of the last step. A corrupt store is left out."""
-        commands = {
-            index: COMMAND_DECODER.decode(entry.command)
-            for index, entry in enumerate(entries, first_index)
-            if entry.command
-        }
-        times = [
-            each.record.wall_time for each in commands.values() if isinstance(each, RecordAudit)
-        ]
-        name, interval_s = (
-            f"{int(max(times, default=0))}-{secrets.token_hex(8)}",
-            self._readings.interval_s,
-        )
+    def _preserve_state(self, job: PreserveState) -> None:
+        """Write a directory that `site export` can read. A corrupt store is left out."""
+        name, settings = str(time.time_ns()), read_settings(self._state_directory.parent)
         directory = self._state_directory / TRANSFER_DIRECTORY / name
+        state_directory = directory / STATE_DIRECTORY
         try:
             with suppress(CorruptStoreError):
-                self._readings.environment.copy_snapshot((directory / READINGS_FILE).parent)
-            with closing(ReadingStore(directory, interval_s)) as copy:
-                for index, command in commands.items():
+                self._readings.environment.copy_snapshot((state_directory / READINGS_FILE).parent)
+            with closing(ReadingStore(state_directory, self._readings.interval_s)) as copy:
+                for index, entry in enumerate(job.entries, job.first_index):
+                    command = COMMAND_DECODER.decode(entry.command) if entry.command else None
                     if isinstance(command, ChangeReadings) and index > copy.get_applied_index():
                         with suppress(CorruptStoreError):
                             _apply_operation(copy, command.operation, index)
                 copy.environment.sync_data()
-            replace_file(directory / GROUP_FILE, add_checksum(msgpack.encode(group)), PRIVATE_MODE)
+            for file_name, values in group_by_file(job.values).items():
+                write_values(directory, file_name, values, settings)
             parent = self._state_directory / PRESERVED_DIRECTORY
             parent.mkdir(mode=0o700, exist_ok=True)
             directory.rename(parent / name)

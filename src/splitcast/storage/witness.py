@@ -1,0 +1,55 @@
+"""The number of a replica's last durable log write, kept in memory, outside its disk.
+
+The witness outlives the process but not the machine. It is updated after each write and before that
+write is acknowledged, so a log that matches it has not been rolled back. Without one, as after a
+reboot, nothing tells the log from an older image of it.
+"""
+
+import hashlib
+import logging
+import os
+from contextlib import suppress
+from pathlib import Path
+
+WITNESS_DIRECTORY = Path("/dev/shm")  # writable for any user, also under the systemd unit
+NUMBER_SIZE = 8
+
+logger = logging.getLogger(__name__)
+
+
+class Witness:
+    def __init__(self, replica_identity: bytes) -> None:
+        """All disks that a replica has ever had must share its `replica_identity`."""
+        digest = hashlib.sha256(replica_identity).hexdigest()[:32]
+        self.path = WITNESS_DIRECTORY / f"splitcast-{os.geteuid()}-{digest}"
+        self._descriptor: int | None = None
+        try:
+            self._descriptor = os.open(self.path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600)
+            if os.fstat(self._descriptor).st_uid != os.geteuid():
+                raise PermissionError(f"{self.path} belongs to another user")
+        except OSError as error:
+            self._delete_file(error)
+
+    def confirms_write(self, write_number: int) -> bool:
+        """Return whether a log whose last write is `write_number` has every acknowledged one."""
+        data = b"" if self._descriptor is None else os.pread(self._descriptor, NUMBER_SIZE, 0)
+        return len(data) == NUMBER_SIZE and write_number - int.from_bytes(data) in (0, 1)
+
+    def record_write(self, write_number: int) -> None:
+        if self._descriptor is not None:
+            try:
+                os.pwrite(self._descriptor, write_number.to_bytes(NUMBER_SIZE), 0)
+            except OSError as error:
+                self._delete_file(error)
+
+    def close(self) -> None:
+        if self._descriptor is not None:
+            os.close(self._descriptor)
+            self._descriptor = None
+
+    def _delete_file(self, error: OSError) -> None:
+        """An outdated witness would confirm an outdated log."""
+        logger.warning("a restart will count as a reboot", extra={"cause": str(error)})
+        self.close()
+        with suppress(OSError):
+            self.path.unlink()
