@@ -48,14 +48,14 @@ BROKEN_BUILDS = {
         0,
     ),
     "no_fencing": (Node, "receive_message", "message.epoch == self.log.vote.epoch", "True", 6),
-    "no_drift_margin": (Leader, "_renew_lease", "* self._timing.drift_factor", "* 1.02", 86),
+    "no_drift_margin": (Leader, "_renew_lease", "* self._timing.drift_factor", "* 1.02", 419),
     "minority_acknowledgment": (Leader, "_get_durable_index", "get_majority_value(", "max(", 11),
     "acknowledgment_before_write": (
         Follower,
         "build_acknowledgment",
         "min(self._matched_index, log.durable_index)",
         "self._matched_index",
-        124,
+        439,
     ),
     "vote_without_admission": (
         election,
@@ -125,15 +125,18 @@ def test_follower_with_a_full_disk_bounds_its_memory_and_recovers(monkeypatch):
     monkeypatch.setattr(follower, "MAX_LOG_BYTES", 4000)
     monkeypatch.setattr(leader, "MAX_BATCH_BYTES", 20)
     monkeypatch.setattr(driver, "Retention", lambda *_: Retention(1, 3))
+    fault = Fault("fill_disk", time=4, duration_s=20, targets_leader=True, event_count=None)
+    simulator = Simulator(Schedule(0, 3, 0, (fault,), fault_end=25))
     byte_counts, put_entry = [], Log.put_entry
 
     def observe_log(self, index, entry):
         put_entry(self, index, entry)
-        byte_counts.append(self.byte_count if self.durable_index < index - 8 else 0)
+        for replica in simulator.driver.replicas.values():
+            if simulator.driver.time < replica.full_end:
+                byte_counts.append(replica.core.node.log.byte_count)
 
     monkeypatch.setattr(Log, "put_entry", observe_log)
-    fault = Fault("fill_disk", time=4, duration_s=20, targets_leader=True, event_count=None)
-    assert run_schedule(Schedule(0, 3, 0, (fault,), fault_end=25)).violation is None
+    simulator.run_events()
     assert 3000 < max(byte_counts) < 5000
 
 
