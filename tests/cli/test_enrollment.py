@@ -324,3 +324,13 @@ def test_sites_that_a_moved_detector_links_become_neighbors():
         invoke(enrollment.update_site, f"{site_id} --detectors new.csv")
     publish_card("c", "b/card.toml")
     assert read_manifest(MANIFEST).sites["c"].neighbors == ("a",)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="SV11: a site learns of a removal only by `site join`",
+)
+def test_removed_site_is_no_recipient():
+    invoke(membership.remove_site, f"{MANIFEST} b")
+    assert "b" not in get_peers("a")

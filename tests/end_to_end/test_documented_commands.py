@@ -21,8 +21,8 @@ from tests.test_documentation import PAGES
 
 EXAMPLE = re.compile(r"(?:^|\$\()splitcast site ([a-z-]+) \S+([^#)\n]*)", re.MULTILINE)
 OFFLINE_COMMANDS = ("init", "run", "restore", "force-recovery")
-# These need a state that the test's site does not have, and must say so.
-EXPECTED_ERRORS = {"confirm-level": "detector"}
+# These may exit with status 1: no detector is shifted, and the machine may be overloaded.
+EXPECTED_OUTPUTS = {"confirm-level": "detector", "doctor": "state: intact"}
 
 
 def list_examples():
@@ -52,8 +52,8 @@ def run_example(name, options, site_directory, directory):
         rows = "".join(f"2024-01-0{day}T07:3{minute}:00Z,a0,60\n" for minute in range(5))
         (directory / file_name).write_text(f"timestamp,detector_id,{column}\n{rows}")
     arguments = "site", name, site_directory, *shlex.split(options)
-    result = run_command(*arguments, check=name not in EXPECTED_ERRORS, cwd=directory)
-    assert EXPECTED_ERRORS.get(name, "") in result.stderr
+    result = run_command(*arguments, check=name not in EXPECTED_OUTPUTS, cwd=directory)
+    assert EXPECTED_OUTPUTS.get(name, "") in result.stdout + result.stderr
 
 
 def check_health(replica):

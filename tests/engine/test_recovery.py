@@ -3,7 +3,7 @@ import pytest
 from splitcast.engine.checkpoint import Provenance, SavedState, pack_arrays
 from splitcast.engine.recovery import POLL_INTERVAL_S
 from splitcast.protocol.clock import MAX_JUMP_S, Instant
-from splitcast.protocol.messages import decode_frames
+from splitcast.protocol.messages import WIRE_VERSION, VersionError, decode_frames, decode_hello
 from tests.support.engine import FIRST, SECOND, EngineDriver
 
 
@@ -196,3 +196,21 @@ def test_unanswered_start_with_a_wrong_wall_clock_does_not_move_the_step(driver)
 def test_lost_site_without_neighbors_and_with_a_wrong_clock_resumes_above_its_step(driver):
     lost = start_driver(SavedState(Provenance.LOST), -60, site_count=1)
     assert lost.start_serving().step > driver.step
+
+
+@pytest.mark.xfail(strict=True, reason="SV35: an edge between releases carries no clock")
+def test_restored_site_serves_beside_an_only_neighbor_of_another_release():
+    driver = EngineDriver(SavedState(Provenance.RESTORED), site_count=2)
+    with pytest.raises(VersionError):
+        decode_hello(bytes([WIRE_VERSION + 1]))  # so no frame arrives
+    driver.run_steps(60)
+    assert driver.get_forecast() is not None
+
+
+@pytest.mark.xfail(strict=True, reason="SV30: a started site serves only after it has saved a step")
+def test_site_that_restarts_on_a_full_disk_serves(driver):
+    restarted = EngineDriver(SavedState(Provenance.SAVED, driver.engine.checkpoint))
+    for _ in range(60):
+        if restarted.begin_step():
+            restarted.engine.abort_step("no space left on device")
+    assert restarted.get_forecast() is not None

@@ -129,3 +129,13 @@ def test_group_with_one_newest_reading_withholds_its_live_channels():
     add_flows(region.histories["a"], NOON + 300, [[50, np.nan, np.nan]])
     encoding = region.models["a"].create_forecaster().encode_live(region.histories["a"], NOON + 300)
     assert (encoding.embeddings[0, 0, :CHANNEL_COUNT] != 0).tolist() == [False] * 2 + [True] * 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SV18: counts just above low_count")
+def test_embedding_of_a_small_quiet_site_does_not_follow_one_count():
+    region, embeddings = train_region([10] * 6), set()
+    for count in range(6, 15):
+        add_flows(region.histories["a"], NOON + 300, [[count, 10, 10, 10, 10, 10]])
+        live = region.models["a"].create_forecaster().encode_live(region.histories["a"], NOON + 300)
+        embeddings.add(live.embeddings[0, 0, :2].tobytes())
+    assert len(embeddings) <= 2

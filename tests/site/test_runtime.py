@@ -1,14 +1,18 @@
 import dataclasses
 import logging
 import shutil
+import threading
 from contextlib import ExitStack, closing
+from unittest.mock import MagicMock
 
 import pytest
 from msgspec.structs import replace
 
 from splitcast.errors import InputError, StorageError
 from splitcast.region.site_configuration import load_site_configuration
+from splitcast.site.history_loader import HistoryLoader
 from splitcast.site.neighbor_problems import list_neighbor_problems
+from splitcast.site.worker import Worker
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.readings import ReadingStore
 from splitcast.transport.network import PeerNetwork
@@ -166,3 +170,26 @@ def test_neighbor_with_another_layout_is_not_used_until_both_manifests_agree(
     run_until(runtimes, lambda: list_states() == [("local_only", "layout_mismatch")] * 2)
     runtimes[1].reconfigure(change_distances(configurations[1]))
     run_until(runtimes, lambda: list_states() == [("joint", "fresh")] * 2)
+
+
+def test_steps_continue_while_the_history_of_a_new_manifest_loads(
+    configurations, runtimes, monkeypatch
+):
+    previous, runtime, may_load = configurations[0], runtimes[0], threading.Event()
+    parameters = replace(previous.manifest.parameters, holidays=("2024-01-01",))
+    changed = dataclasses.replace(
+        previous, manifest=replace(previous.manifest, parameters=parameters)
+    )
+    worker = MagicMock(_runtime=runtime, _failures={}, _retry_time=0.0)
+    worker._channel.call_method.return_value, worker._backend.configuration = changed, previous
+    monkeypatch.setattr(HistoryLoader, "load_changes", lambda _: may_load.wait(30))
+    monkeypatch.setattr("splitcast.site.worker.request_maintenance", lambda: None)
+    step = runtime.engine.checkpoint.step
+    Worker._follow_configuration(worker)
+    run_until(runtimes, lambda: runtime.engine.checkpoint.step > step)
+    assert runtime.engine.parameters != parameters
+    may_load.set()
+    wait_until(lambda: worker.request_reconfiguration.called)
+    worker._has_new_configuration = True
+    Worker._follow_configuration(worker)
+    assert runtime.engine.history.parameters == parameters

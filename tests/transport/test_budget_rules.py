@@ -3,9 +3,12 @@
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
+from splitcast.engine.hello import create_hello
 from splitcast.protocol.budget import TokenBucket
 from splitcast.protocol.clock import Instant
+from splitcast.protocol.messages import encode_hello
 from splitcast.simulation.schedule import Schedule
 from splitcast.simulation.simulator import Simulator
 from splitcast.transport.edge import Connection
@@ -77,3 +80,19 @@ def test_reconnection_is_delayed_only_after_an_outage_of_a_recovered_site(
     machine._dial_edge(edge, now)
     machine.handle_ready(link, now)
     assert (machine.attempts[link].admission_time > now.monotonic) == is_delayed
+
+
+@pytest.mark.parametrize(
+    ("silence_s", "epoch", "is_replaced"), [(0, 0, False), (2, 0, True), (0, 1, True)]
+)
+def test_second_process_takes_no_edge_from_one_that_is_sending(site, silence_s, epoch, is_replaced):
+    machine, now, link = site.transport.machine, site.transport.read_clocks(), create_link()
+    now = Instant(now.monotonic + silence_s, now.wall + silence_s)
+    hello = replace(create_hello(site.engine), incarnation=12345, epoch=epoch)
+    link.continue_handshake = lambda: "s001"
+    link.receive_plaintext.side_effect = [encode_hello(hello), b""]
+    machine.accept_link(link, now)
+    machine.handle_ready(link, now)
+    machine.handle_timers(now)
+    assert link.receive_plaintext.called
+    assert (machine.edges["s001"].connection.link is link) == is_replaced

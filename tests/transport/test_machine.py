@@ -62,7 +62,18 @@ def test_dead_edges_free_the_window_before_they_time_out():
         simulator.run_until(20 + index / 4)
         steps.add(neighbor.live_message.step)
     steps = sorted(steps)
-    assert max(later - earlier for earlier, later in pairwise(steps)) <= 16  # of 20
+    assert max(later - earlier for earlier, later in pairwise(steps)) <= 5
+
+
+@pytest.mark.parametrize("degree", [12, 24, 30])
+def test_hub_keeps_its_budget_when_only_its_own_packets_are_lost(monkeypatch, degree):
+    monkeypatch.setattr("splitcast.simulation.link.SEGMENT_OVERHEAD", 86)  # IPv6
+    outages = [
+        Fault(FaultKind.ONE_WAY_PARTITION, (0,), 30 + 14.1 * x, 32 + 15.1 * x) for x in range(3)
+    ]
+    simulator = create_star(degree, *outages, budget_bytes_per_s=5000, latency_s=0.001)
+    simulator.run_until(68)
+    assert get_machine(simulator).bytes_sent > 0.8 * 68 * 5000
 
 
 @pytest.mark.parametrize("duration_s", [2.5, 4.0, 12.0])

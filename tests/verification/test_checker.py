@@ -253,3 +253,28 @@ def test_null_forecast_is_allowed_only_after_an_empty_disk(tmp_path, fault_step,
     fault = Fault("erase", "empty_disk", ["a"], get_time(fault_step), get_time(fault_step + 1))
     result = check_changed_record(tmp_path, serve_null, [fault])
     assert ("P3" in result["violated_promises"]) == is_violated
+
+
+@pytest.mark.parametrize(("first_failure", "expected"), [(9, []), (30, ["P8"])])
+def test_start_that_was_overdue_before_a_fault_misses_only_its_target(
+    tmp_path, first_failure, expected
+):
+    def fail_requests(site):
+        site.requests["status"][first_failure:40] = record.Failure.UNREACHABLE
+
+    crash = Fault("crash", "kill", ["a"], get_time(10), get_time(12))
+    pause = Fault("pause", "pause", ["b"], get_time(30), get_time(50))
+    result = check_changed_record(tmp_path, fail_requests, [crash, pause])
+    assert result["violated_promises"] == expected
+    assert (result["faults"][0]["serving_delay_s"] > 5) == (not expected)
+
+
+def test_own_fault_after_the_window_does_not_count_against_a_healthy_site(tmp_path):
+    def lose_power(site):
+        site.polls[60:] = [replace(poll, update_count=62) for poll in site.polls[90:]]
+
+    pause = Fault("pause", "pause", ["b"], get_time(30), get_time(40) + 0.1)
+    crash = Fault("crash", "kill", ["a"], get_time(61), get_time(90))
+    assert (
+        "P8" not in check_changed_record(tmp_path, lose_power, [pause, crash])["violated_promises"]
+    )

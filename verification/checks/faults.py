@@ -46,14 +46,22 @@ class FaultReport:
     untrained_edges: list[tuple[str, str]]  # no gradient applied during the fault
 
 
-def get_update_fraction(site: SiteTimeline, start: float, end: float, period_s: float) -> float:
-    """Return saved updates per whole step period, between the polls that enclose the window."""
-    if len(site.polls) < 2:
-        return 0.0
-    first = next(
-        (poll for poll in reversed(site.polls) if poll.received_at <= start), site.polls[0]
+def get_update_fraction(timeline: Timeline, site_id: str, start: float, end: float) -> float:
+    """Return saved updates per whole step period, between the polls that enclose the window.
+
+    No poll counts that follows the site's own next fault.
+    """
+    own_starts = (
+        fault.start
+        for fault in timeline.faults
+        if site_id in fault.site_ids and fault.kind not in NETWORK_KINDS and fault.start >= end
     )
-    last = next((poll for poll in site.polls if poll.sent_at >= end), site.polls[-1])
+    next_start, period_s = min(own_starts, default=np.inf), timeline.region.step_period_s
+    polls = [poll for poll in timeline.sites[site_id].polls if poll.sent_at < next_start]
+    if len(polls) < 2:
+        return 0.0
+    first = next((poll for poll in reversed(polls) if poll.received_at <= start), polls[0])
+    last = next((poll for poll in polls if poll.sent_at >= end), polls[-1])
     slot_count = (last.sent_at - first.received_at) // period_s
     return min(1.0, (last.update_count - first.update_count) / max(1, slot_count))
 
@@ -69,6 +77,13 @@ def measure_recovery(timeline: Timeline, site_id: str, end: float) -> list[float
     )
     conditions = (True, steps >= new_step, site.responses["mode"] == MODES.index("joint"))
     return [site.received_at[is_later & mask].min(initial=np.inf) - end for mask in conditions]
+
+
+def is_starting(timeline: Timeline, site_id: str, fault: Fault, time: float) -> bool:
+    """Return whether the restart after `fault` is unfinished at `time`, and finishes later."""
+    if fault.kind not in RESTART_KINDS:
+        return False
+    return time < fault.end + measure_recovery(timeline, site_id, fault.end)[0] < np.inf
 
 
 def list_untrained_edges(site: SiteTimeline, start: float, end: float) -> list[tuple[str, str]]:
@@ -104,10 +119,9 @@ def build_fault_report(
     unhealthy = {
         site_id
         for fault in timeline.faults
-        if fault.kind not in NETWORK_KINDS
-        and fault.start < window_end
-        and start < fault.end + MAX_SERVING_DELAY_S
+        if fault.kind not in NETWORK_KINDS and fault.start < window_end
         for site_id in fault.site_ids
+        if start < fault.end + MAX_SERVING_DELAY_S or is_starting(timeline, site_id, fault, start)
     }
     healthy = timeline.sites.keys() - unhealthy
     scheduled_us = timeline.requests["scheduled_us"]
@@ -120,7 +134,6 @@ def build_fault_report(
     healthy_requests = select_requests(healthy)
     light_host_requests = select_requests(healthy - busy_site_ids if busy_site_ids else ())
     late_count = int((healthy_requests["send_delay_us"] > LATE_SEND_DELAY_US).sum())
-    period_s = timeline.region.step_period_s
     affected = [timeline.sites[site_id] for site_id in ends]
     writes = (write for site in affected for write in site.writes if start <= write.sent_at < end)
     delays_s = [measure_recovery(timeline, site_id, time) for site_id, time in ends.items()]
@@ -141,7 +154,7 @@ def build_fault_report(
         affected_write_statuses=dict(Counter(write.status for write in writes)),
         update_fractions={
             site_id: min(
-                get_update_fraction(timeline.sites[site_id], start, time, period_s)
+                get_update_fraction(timeline, site_id, start, time)
                 for time in (max(end, start + RECOVERY_WINDOW_S), window_end)
             )
             for site_id in sorted(healthy)

@@ -38,6 +38,7 @@ MAX_DIFFERENCE = 0.006  # responses have two decimals
 class ResponseChecker:
     def __init__(self, region_directory: Path, record_directory: Path, site_id: str) -> None:
         manifests = extract_site_manifests(read_manifest(region_directory / MANIFEST_FILE))
+        self.has_nonzero_embedding = False
         self._site_id, self._manifest = site_id, manifests[site_id]
         self._neighbors = self._manifest.sites[site_id].neighbors
         self._slots = {key: manifests[key].sites[key].neighbors for key in self._neighbors}
@@ -64,10 +65,10 @@ class ResponseChecker:
             history = site.build_history(readings)
             if history.latest_timestamp != parse_time(body["latest_reading"]):
                 continue
+            embeddings = dequantize_payloads(payloads, LIVE_ROW_COUNT)
+            self.has_nonzero_embedding |= bool(embeddings[..., :-LIVE_ROW_COUNT].any())
             prediction = site.build_forecaster(weights).predict(
-                site.encode_readings(weights, readings, origin),
-                dequantize_payloads(payloads, LIVE_ROW_COUNT),
-                mask,
+                site.encode_readings(weights, readings, origin), embeddings, mask
             )
             expected = {"forecasts": prediction.values}
             if "typical" in body:
@@ -114,9 +115,10 @@ def parse_time(text: str | None) -> int | None:
 
 def measure_differences(
     region_directory: Path, record_directory: Path, responses: list[Response]
-) -> list[float | None]:
+) -> tuple[list[float | None], bool]:
+    """Also return whether a tagged embedding was nonzero, since a zero one has no effect."""
     checker = ResponseChecker(region_directory, record_directory, responses[0].site_id)
-    return list(map(checker.measure_difference, responses))
+    return list(map(checker.measure_difference, responses)), checker.has_nonzero_embedding
 
 
 def describe_mismatch(item: tuple[Response, float]) -> str:
@@ -135,11 +137,16 @@ def check_values(
     coverage = Finding("record", "the disk samples cover half of a site's responses")
     measure = partial(measure_differences, region_directory, record_directory)
     with ProcessPoolExecutor(job_count, get_context("spawn")) as executor:
-        for group, differences in zip(groups, executor.map(measure, groups), strict=True):
+        results = list(executor.map(measure, groups))
+        for group, (differences, _) in zip(groups, results, strict=True):
             site_id = group[0].site_id
             items = [item for item in zip(group, differences, strict=True) if item[1] is not None]
             violated = [difference > MAX_DIFFERENCE for _, difference in items]
             finding.add_results(site_id, items, violated, describe_mismatch)
             text = f"{len(items)} of {len(group)} responses"
             coverage.add_results(site_id, [text], [2 * len(items) < len(group)])
-    yield from (finding, coverage)
+    inputs = Finding("record", "a tagged embedding of a recomputed response is nonzero")
+    if results:
+        are_zero = not any(has_nonzero_embedding for _, has_nonzero_embedding in results)
+        inputs.add_results("region", ["all are zero; use 8 or more days of history"], [are_zero])
+    yield from (finding, coverage, inputs)

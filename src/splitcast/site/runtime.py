@@ -5,6 +5,7 @@ import secrets
 import socket
 import time
 from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Protocol
 
 from splitcast.archive.recorder import ForecastRecorder
@@ -16,8 +17,9 @@ from splitcast.engine.report import build_status
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import StorageError
 from splitcast.protocol.clock import compute_phase
+from splitcast.region.manifest import Manifest
 from splitcast.region.site_configuration import SiteConfiguration
-from splitcast.site.history_loader import create_history_loader
+from splitcast.site.history_loader import HistoryLoader, create_history_loader
 from splitcast.storage.readings import ReadingStore
 from splitcast.transport.network import PeerNetwork, open_listener
 from splitcast.transport.system_clock import read_instant, read_monotonic
@@ -40,6 +42,11 @@ def _get_engine_settings(configuration: SiteConfiguration) -> tuple[object, ...]
         settings.peer_budget_bytes_per_s,
         settings.model,
     )
+
+
+def _get_history_settings(manifest: Manifest, site_id: str) -> tuple[object, ...]:
+    """Return the parts of `manifest` whose change requires a new history."""
+    return manifest.parameters, manifest.sites[site_id].detectors
 
 
 def _build_engine_options(configuration: SiteConfiguration, epoch: int) -> EngineOptions:
@@ -72,6 +79,8 @@ class SiteRuntime:
         """Without `listener` the engine is idle, as on a replica that is not the trainer."""
         self._checkpoints = checkpoints
         self._readings = readings
+        self._history_thread = ThreadPoolExecutor(1, "history")
+        self._next_loader: tuple[tuple[object, ...], Future[HistoryLoader]] | None = None
         # A replaced history is served until the new engine has saved a step.
         self._serving_loader = self.loader = create_history_loader(configuration, self._readings)
         self.recorder = ForecastRecorder(configuration)
@@ -104,6 +113,17 @@ class SiteRuntime:
         if self.network:
             self.network.reconfigure(configuration)
 
+    def prepare_history(self, configuration: SiteConfiguration) -> Future[HistoryLoader] | None:
+        """Start to load the new history that `configuration` needs, if any, on another thread."""
+        settings = _get_history_settings(configuration.manifest, configuration.site_id)
+        if settings == _get_history_settings(self.engine.manifest, configuration.site_id):
+            self._next_loader = None
+            return None
+        if self._next_loader is None or self._next_loader[0] != settings:
+            future = self._history_thread.submit(self._load_history, configuration)
+            self._next_loader = settings, future
+        return self._next_loader[1]
+
     def reconfigure(self, configuration: SiteConfiguration) -> None:
         previous, manifest = self.engine, configuration.manifest
         options = _build_engine_options(configuration, previous.options.epoch)
@@ -112,16 +132,12 @@ class SiteRuntime:
             publisher.is_strict = options.strict_fallback
         if _get_engine_settings(configuration) == self._engine_settings:
             return
-        keeps_history = (
-            manifest.parameters == previous.parameters
-            and manifest.sites[previous.site_id].detectors == previous.history.detector_ids
-        )
         loader = self.loader
-        if keeps_history:
-            loader.history.set_links(manifest.links)
-        else:
-            loader = create_history_loader(configuration, self._readings)
+        if future := self.prepare_history(configuration):
+            self._next_loader = None
+            loader = future.result()
             loader.load_changes()
+        loader.history.set_links(manifest.links)
         engine = previous.create_successor(manifest, loader.history, options, read_instant())
         if self.network:
             self.network.replace_engine(engine, configuration)
@@ -180,6 +196,11 @@ class SiteRuntime:
             else:
                 neighbor.connection = "not_approved"
         return status
+
+    def _load_history(self, configuration: SiteConfiguration) -> HistoryLoader:
+        loader = create_history_loader(configuration, self._readings)
+        loader.load_changes()
+        return loader
 
     def _create_engine(self, configuration: SiteConfiguration, epoch: int) -> Engine:
         engine = Engine(

@@ -126,7 +126,15 @@ class Worker:
                 self._start_replica()
             try:
                 self._runtime.reconfigure_peers(configuration)
-                self._runtime.reconfigure(configuration)
+                future = self._runtime.prepare_history(configuration)
+                if future and not future.done():  # steps continue with the previous history
+                    future.add_done_callback(lambda _: self.request_reconfiguration())
+                    configuration = apply_access_settings(
+                        self._backend.configuration, configuration.settings
+                    )
+                else:
+                    self._runtime.reconfigure(configuration)
+                    request_maintenance()  # a new history may lack the last post or annotation
             except (SplitcastError, OSError):
                 configuration = apply_access_settings(
                     self._backend.configuration, configuration.settings

@@ -48,11 +48,26 @@ class Edge:
     incarnation: int = 0  # of the neighbor's newest accepted process
     duplicate_incarnation: int = 0  # a second process with the neighbor's identity
     duplicate_time: float = -math.inf  # when it was last seen
+    _deferred_incarnation: int = 0  # which arrived while the accepted process was sending
+    _deferral_time: float = math.inf
     _replaced_incarnation: int = 0
     _replacement_time: float = math.inf
 
     def get_refused_incarnation(self) -> int:
         return self.duplicate_incarnation if self.connection else 0
+
+    def defer_incarnation(self, incarnation: int, frame_period_s: float, monotonic: float) -> None:
+        """Refuse a new process while the accepted one sends. If that goes on, both are running."""
+        if not self.connection or incarnation in (self.incarnation, self._replaced_incarnation):
+            return
+        arrival, max_gap_s = self.connection.statistics.arrival.monotonic, 1.5 * frame_period_s
+        if monotonic - arrival > max_gap_s or incarnation == self.duplicate_incarnation:
+            return
+        if incarnation != self._deferred_incarnation:
+            self._deferred_incarnation, self._deferral_time = incarnation, monotonic
+        if arrival <= self._deferral_time + max_gap_s:
+            raise ConnectionAbortedError("another process of the neighbor is still connected")
+        self.duplicate_incarnation = incarnation
 
     def accept_incarnation(self, hello: Hello, creation_time: float, monotonic: float) -> None:
         """A new process replaces the previous one. If that one connects again, both are running.

@@ -14,9 +14,7 @@ retransmits ever more rarely, so it frees the window by itself.
 import math
 from collections.abc import Iterable
 
-from splitcast.protocol.budget import RETRANSMISSION_COUNT, SEGMENT_OVERHEAD, TokenBucket
-from splitcast.protocol.messages import ROW_SIZE
-from splitcast.protocol.outbox import FULL_FRAME_COST
+from splitcast.protocol.budget import RETRANSMISSION_COUNT, TokenBucket
 from splitcast.transport.edge import Connection
 from splitcast.transport.link import LinkStatistics
 from splitcast.transport.states import Event, State
@@ -25,7 +23,6 @@ LOOKAHEAD_S = 1.0  # the shorter window of P7
 MIN_RETRANSMISSION_TIMEOUT_S = 0.2  # Linux adds it to the round trip
 DELAYED_ACKNOWLEDGMENT_S = 0.04  # Linux
 SACK_BYTES = 12  # in the acknowledgment of a duplicate
-MIN_WINDOW = FULL_FRAME_COST + ROW_SIZE  # the largest frame
 
 
 def estimate_retransmitted_bytes(statistics: LinkStatistics) -> int:
@@ -38,7 +35,9 @@ def estimate_retransmitted_bytes(statistics: LinkStatistics) -> int:
         count += 1
         timeout_s *= 2
         due_s += timeout_s
-    return min(count, RETRANSMISSION_COUNT) * (statistics.unacknowledged_bytes + statistics.segment_overhead)
+    return min(count, RETRANSMISSION_COUNT) * (
+        statistics.unacknowledged_bytes + statistics.segment_overhead
+    )
 
 
 def is_overdue(statistics: LinkStatistics, frame_period_s: float) -> bool:
@@ -78,7 +77,7 @@ def update_window(
         if not is_overdue(item.statistics, frame_period_s)  # the backlog covers those
     )
     limit = bucket.unacknowledged_limit - backlog_bytes / RETRANSMISSION_COUNT
-    limit = max(limit - duplicate_bytes, min(limit, MIN_WINDOW))
+    limit = max(limit - duplicate_bytes, bucket.unacknowledged_limit / 2)  # any frame still fits
     window = limit - reserved_bytes / RETRANSMISSION_COUNT
     # Unauthenticated attempts must not be able to close the window.
     attempt_bytes = sum(estimate_retransmitted_bytes(item.statistics) for item in attempts)

@@ -283,6 +283,11 @@ class PeerMachine:
             raise DuplicateIdentityError(
                 "the neighbor is connected to another process with this site's identity"
             )
+        is_elected = hello.epoch > self._engine.neighbors[edge.neighbor_id].record.epoch
+        if edge.connection and hello.incarnation != edge.incarnation and not is_elected:
+            self._read_frames(edge.connection, now)
+            self._close_if_reset(edge, now)
+            edge.defer_incarnation(hello.incarnation, self._get_frame_period(), now.monotonic)
         accept_hello(self._engine, edge.neighbor_id, hello)
         rivals = [item for item in self.attempts.values() if item.edge is edge]
         rivals.remove(attempt)
@@ -325,9 +330,20 @@ class PeerMachine:
     def _list_open_connections(self) -> list[Connection]:
         return [edge.connection for edge in self.edges.values() if edge.connection]
 
+    def _get_frame_period(self) -> float:
+        return self._hello.frame_interval * self._engine.parameters.step_period_s
+
+    def _close_if_reset(self, edge: Edge, now: Instant) -> None:
+        """Call it after `_read_frames`, which reports no error that follows the frames."""
+        if connection := edge.connection:
+            try:
+                connection.link.raise_pending_error()
+            except OSError as error:
+                self._drain_connection(connection, error, now)
+
     def _omit_silent_edges(self, neighbor_ids: list[str], now: Instant) -> list[str]:
         """A frame to a dead edge holds the window. Once one does, silent edges wait (P8)."""
-        frame_period_s = self._hello.frame_interval * self._engine.parameters.step_period_s
+        frame_period_s = self._get_frame_period()
         silent = {
             key: edge.connection.statistics
             for key, edge in self.edges.items()
@@ -393,7 +409,7 @@ class PeerMachine:
         attempts = self.attempts.values()
         for attempt in attempts:
             self._measure_connection(attempt, now)
-        frame_period_s = self._hello.frame_interval * self._engine.parameters.step_period_s
+        frame_period_s = self._get_frame_period()
         connections = self._list_open_connections()
         self._window = update_window(self._engine.bucket, connections, attempts, frame_period_s)
         self._measurement_time = now.monotonic
