@@ -128,10 +128,26 @@ def test_wall_clock_skew_excludes_the_neighbor_and_is_reported(driver):
 def test_replay_origin_is_the_newest_known_in_the_region():
     driver = EngineDriver(replay=True).start_serving()
     assert driver.get_forecast().origin == START_WALL - 600
-    for origin in (START_WALL - 300, START_WALL - 900, START_WALL + 86400):
-        driver.deliver_live_embedding(FIRST, driver.step, origin)
+    for neighbor_id, offset_s in ((FIRST, -300), (SECOND, -900), (FIRST, 86400)):
+        driver.deliver_live_embedding(neighbor_id, driver.step, START_WALL + offset_s)
         driver.run_steps()
         assert driver.get_forecast().origin == START_WALL - 300
+
+
+@pytest.mark.parametrize(("offset_s", "distance"), [(-900, 0), (-300, 64)])
+def test_replay_origin_returns_if_its_reading_is_removed_or_only_echoed(offset_s, distance):
+    driver = EngineDriver(replay=True).start_serving()
+    for neighbor_id in (FIRST, SECOND):
+        driver.engine.open_edge(neighbor_id, driver.now)
+    driver.deliver_live_embedding(SECOND, driver.step, START_WALL - 600)
+    driver.deliver_live_embedding(FIRST, driver.step, START_WALL - 300, origin_distance=2)
+    frames = driver.run_steps()
+    assert (frames[FIRST].origin_distance, frames[SECOND].origin_distance) == (64, 3)
+    driver.deliver_live_embedding(
+        FIRST, driver.step, START_WALL + offset_s, origin_distance=distance
+    )
+    driver.run_steps()
+    assert driver.get_forecast().origin == START_WALL - 600
 
 
 def test_input_expires_200_ms_before_it_is_four_steps_old(driver):

@@ -173,7 +173,9 @@ class Engine:
         if compute_edge_digest(manifest.parameters) == compute_edge_digest(self.parameters):
             successor.clock.advance_to(self.clock.get_time(now.monotonic), now.monotonic)
             successor.recovery.continue_from(self.recovery)
-            successor.publisher.observe_origin(self.publisher.get_origin(now.wall), now.wall)
+            for origin in self.publisher.replay_origins.origins:
+                if origin.neighbor_id in successor.neighbors:
+                    successor.publisher.replay_origins.replace_origin(origin)
             successor._last_slot, successor._next_due_time = self._last_slot, self._next_due_time
             for neighbor_id in successor.neighbors.keys() & self.neighbors.keys():
                 successor.neighbors[neighbor_id] = self.neighbors[neighbor_id]
@@ -423,5 +425,6 @@ class Engine:
             messages=messages,
             has_duplicate=neighbor.has_duplicate,
             receiver_monotonic=neighbor.estimate_monotonic(now.monotonic),
+            origin_distance=self.publisher.get_origin_distance(neighbor_id),
         )
         return encode_frame(frame)

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.engine.forecast import Forecast, Mode
+from splitcast.engine.replay_origin import Origin, ReplayOrigins
 from splitcast.history.baselines import predict_typical
 from splitcast.history.history import History
 from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
@@ -66,7 +67,7 @@ class ForecastPublisher:
         self._history = history
         self._clock = clock
         self.is_strict = strict
-        self._replay_origin = 0
+        self.replay_origins = ReplayOrigins()
         shortest_s, longest_s = (0, 0) if self._parameters.replay else ORIGIN_DELAY_RANGE_S
         self._origin_delay_s = shortest_s + (longest_s - shortest_s) * compute_phase(site_id)
         self._publication: Publication | None = None
@@ -96,14 +97,20 @@ class ForecastPublisher:
         interval_s = self._parameters.interval_s
         if not self._parameters.replay:
             return max(int(wall // interval_s), 0) * interval_s
-        latest = self._history.latest_timestamp
-        return max(self._replay_origin, 0 if latest is None else latest + interval_s)
+        return self._select_replay_origin().time
 
-    def observe_origin(self, origin: int, wall: float) -> None:
-        """Adopt a neighbor's `origin`, which moves data time in a replay region."""
+    def get_origin_distance(self, receiver_id: str) -> int:
+        """Return `Frame.origin_distance`."""
+        is_replay = self._parameters.replay
+        return self._select_replay_origin().get_distance(receiver_id) if is_replay else 0
+
+    def observe_origin(
+        self, origin: int, wall: float, distance: int = 0, neighbor_id: str | None = None
+    ) -> None:
+        """Adopt the `origin` of a neighbor or of a backtest, in a replay region."""
         interval_s = self._parameters.interval_s
-        if self._replay_origin < origin <= wall + interval_s and origin % interval_s == 0:
-            self._replay_origin = origin
+        if self._parameters.replay and origin <= wall + interval_s and origin % interval_s == 0:
+            self.replay_origins.replace_origin(Origin(origin, distance, neighbor_id))
 
     def is_usable(self, message: Message, step: int, monotonic: float, origin: int) -> bool:
         return (
@@ -219,6 +226,11 @@ class ForecastPublisher:
             speed=prediction.speed,
             congestion=prediction.congestion,
         )
+
+    def _select_replay_origin(self) -> Origin:
+        latest = self._history.latest_timestamp
+        own_time = 0 if latest is None else latest + self._parameters.interval_s
+        return self.replay_origins.select_origin(own_time)
 
     def _select_origin(self, history_version: int, wall: float) -> int:
         previous = self._publication

@@ -63,6 +63,8 @@ class Frame(Struct, frozen=True, gc=False):
     has_duplicate: bool = False  # the sender has seen two processes with the receiver's identity
     # A time that the monotonic clock of `receiver_incarnation` had passed when this frame was sent.
     receiver_monotonic: float = 0.0
+    # In a replay region, the edges between the sender and a site whose readings reach the origin.
+    origin_distance: int = 0
 
 
 class PeerRecord(Struct, frozen=True, array_like=True):
@@ -87,7 +89,7 @@ class Hello(Struct, frozen=True):
 
 
 _HELLO = struct.Struct("<BQBQQQQIIQQQq")
-_HEADER = struct.Struct("<BBQQqqqQQq")
+_HEADER = struct.Struct("<BBQQqqqQQqB")
 _MESSAGE_HEADER = struct.Struct("<QQQ")
 _SERVING_FLAG = 1 << len(MessageKind)
 _DUPLICATE_FLAG = 2 * _SERVING_FLAG
@@ -170,6 +172,7 @@ def encode_frame(frame: Frame) -> bytes:
         frame.receiver_incarnation,
         frame.receiver_step,
         int(frame.receiver_monotonic * 1e6),
+        frame.origin_distance,
     ) + b"".join(parts)
 
 
@@ -207,6 +210,7 @@ def decode_frames(data: bytes) -> tuple[list[Frame], bytes]:
                 tuple(messages),
                 flags & _DUPLICATE_FLAG != 0,
                 echoed[2] / 1e6,
+                echoed[3],
             )
         )
     return frames, data[offset:]
