@@ -105,3 +105,12 @@ def test_parts_with_a_stated_period_are_summed_across_requests(feed):
     for minute in range(10, 15):
         assert feed.post_rows([(minute, 20)], source_interval="60")["accepted"] == 1
     assert feed.read_flows() == {10: 100}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="SV34: `overwritten` confirms a guess"
+)
+def test_reply_does_not_confirm_a_guess(feed):
+    feed.post_rows([(0, 17), (5, 23)])
+    right, wrong = (feed.post_rows([(minute, 17)]) for minute in (0, 5))
+    assert right["overwritten"] == wrong["overwritten"]

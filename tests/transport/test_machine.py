@@ -11,6 +11,7 @@ from splitcast.engine.report import build_status
 from splitcast.protocol.outbox import FULL_FRAME_COST
 from splitcast.simulation.schedule import Fault, FaultKind, Schedule
 from splitcast.simulation.simulator import Simulator
+from splitcast.simulation.violations import ViolationError
 from splitcast.transport.states import State
 
 HUB = "s000"
@@ -126,3 +127,9 @@ def test_state_machine_imports_no_io(name):
     modules |= {node.names[0].name for node in ast.walk(tree) if isinstance(node, ast.Import)}
     names = {module.rpartition(".")[2] for module in modules}
     assert names.isdisjoint({"socket", "selectors", "time", "logging", "system_clock", "threading"})
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="SV14: resets of closed connections")
+def test_hub_keeps_its_budget_when_packets_are_held_for_longer_than_its_connections():
+    spike = Fault(FaultKind.DELAY_SPIKE, (0,), 30, 70)
+    create_star(25, spike, budget_bytes_per_s=5000).run_until(spike.end + 2)

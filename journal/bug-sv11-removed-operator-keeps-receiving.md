@@ -1,0 +1,12 @@
+# SV11: a removed operator keeps receiving embeddings
+
+State: open, no fix possible
+
+Recorded in [manifest-revisions.md](manifest-revisions.md), and shown by the independent tester `known`, a model.
+
+A removal changes only the maintainer's file. A site learns of it by `site join`, or is warned by a neighbor that has joined. If its only
+neighbor is the removed site, its files and every byte that it receives are the same with and without the removal, so it cannot act
+differently. That would take a central service or expiring manifests, which the brief excludes or which would end healthy edges.
+`site block` ends the edge at once.
+
+`test_removed_site_is_no_recipient` is expected to fail.

@@ -1,0 +1,19 @@
+# SV14: a one-way outage took a hub over both byte limits
+
+State: partly fixed
+
+Found by the independent tester `core`, a model: up to 12,534 of 10,000 bytes in 1 s and 51,958 of 50,000 in 10 s, at 24 neighbors over IPv6.
+
+**Cause.** The hub acknowledges each retransmission of its neighbors. Those bytes were reserved only for a silent edge, and these edges
+are not silent. The estimates also assumed IPv4 headers.
+
+**Fix.** Each open edge reserves three acknowledgments, up to half of the window, and the estimates use the link's header size. The
+script then measured 7,496 and 47,282 bytes. In the simulator, with 12 to 30 neighbors, the peaks fell from 11,300 and 51,830 to 8,022 and 48,672.
+
+**Failed attempts.** Adding the reserve to that of silent edges closed the window, and starved a live edge for 11 s. A floor of one
+frame was below the threshold for handshakes, so the last edges never opened.
+
+**Still open,** as docs/promises.md says: packets that the network holds for longer than their connection lasts. The kernel answers them
+with resets after the socket is gone. That case and an outage during an OpenSSL 3.5 handshake were not attempted.
+
+**Test.** `test_hub_keeps_its_budget_when_only_its_own_packets_are_lost`.
