@@ -93,7 +93,7 @@ class HistoryLoader:
         newest = min(self.history.latest_timestamp or 0, int(time.time()))
         before = max(newest - max(retention_days * DAY_S, self._window_s), 0)
         planner = ChangePlanner(self._store, len(self.history.detector_ids))
-        return planner.plan_retention(before, newest)
+        return planner.plan_retention(before, newest, planner.measure_recent_gaps(newest))
 
     def _read_changes(self, version: int, end: int) -> Iterator[ReadingBlock]:
         newest = self._store.get_latest_timestamp(end) or 0

@@ -7,11 +7,14 @@ can be undone, and repeating its command completes it.
 import secrets
 import time
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 
 from splitcast.errors import InputError
 from splitcast.region.readings import ReadingBlock, ReadingParts
-from splitcast.storage.chunks import split_block
+from splitcast.storage.chunks import EMPTY_BLOCK, split_block
 from splitcast.storage.operations import (
+    UNDO_PERIOD_DAYS,
+    Change,
     DeleteReadings,
     ExpireReadings,
     FinalizeChange,
@@ -22,16 +25,11 @@ from splitcast.storage.operations import (
     StoreReadings,
 )
 from splitcast.storage.readings import ReadingStore
-from splitcast.storage.records import (
-    CHUNK_PREFIX,
-    EXPIRY_PREFIX,
-    LAYERS_PREFIX,
-    PARTS_PREFIX,
-    Change,
-)
+from splitcast.storage.records import CHUNK_PREFIX, CONTENT_PREFIXES, EXPIRY_PREFIX, LAYERS_PREFIX
 
-UNDO_PERIOD_DAYS = 90
+CLOCK_EVIDENCE_S = 30 * 86_400  # of stored readings, before a later date lets retention delete
 MAX_LIVE_READING_AGE_S = 7 * 86_400  # older posted readings count as imported and never expire
+MIN_TIME = -(1 << 62)
 MAX_DESCRIPTION_LENGTH = 200
 CHANGE_ID_SIZE = 4  # bytes
 
@@ -40,10 +38,6 @@ OperationWriter = Callable[[Operation], OperationResult]
 
 def run_operations(writer: OperationWriter, operations: Iterable[Operation]) -> OperationResult:
     return sum(map(writer, operations), OperationResult())
-
-
-def is_past_undo_period(change: Change, now: float) -> bool:
-    return now - change.updated_at > UNDO_PERIOD_DAYS * 86_400
 
 
 def plan_post(block: ReadingBlock, parts: Iterable[ReadingParts] = ()) -> StoreReadings:
@@ -69,20 +63,35 @@ class ChangePlanner:
             f"last {UNDO_PERIOD_DAYS} days"
         )
 
-    def plan_import(self, blocks: Iterable[ReadingBlock], description: str) -> Iterator[Operation]:
-        change_id, description = secrets.token_hex(CHANGE_ID_SIZE), _limit_text(description)
-        for block in blocks:
-            for part in split_block(block, self._span_s):
-                yield ImportReadings(
-                    time=time.time(), change_id=change_id, description=description, block=part
-                )
+    def plan_import(
+        self,
+        contents: Iterable[ReadingBlock | ReadingParts],
+        description: str,
+        overwrite: bool = True,
+    ) -> Iterator[Operation]:
+        create_operation = partial(
+            ImportReadings,
+            change_id=create_change_id(),
+            description=limit_text(description),
+            overwrite=overwrite,
+        )
+        for content in contents:
+            if isinstance(content, ReadingBlock):
+                for block in split_block(content, self._span_s):
+                    yield create_operation(time=time.time(), block=block)
+                continue
+            interval_s = self.store.interval_s  # no operation has only some parts of an interval
+            span_s = max(self._span_s * content.period_s // interval_s**2, 1) * interval_s
+            for block in split_block(content.block, span_s):
+                parts = (ReadingParts(content.period_s, block),)
+                yield create_operation(time=time.time(), block=EMPTY_BLOCK, parts=parts)
 
     def plan_deletion(
         self, start: int | None, end: int | None, detector_ids: tuple[str, ...] | None
     ) -> Iterator[Operation]:
-        change_id = secrets.token_hex(CHANGE_ID_SIZE)
-        description = _limit_text(", ".join(detector_ids or ["all detectors"]))
-        for first, last in self._list_spans(start, end, CHUNK_PREFIX, LAYERS_PREFIX, PARTS_PREFIX):
+        change_id = create_change_id()
+        description = limit_text(", ".join(detector_ids or ["all detectors"]))
+        for first, last in self._list_spans(start, end, *CONTENT_PREFIXES):
             yield DeleteReadings(
                 time=time.time(),
                 change_id=change_id,
@@ -93,25 +102,44 @@ class ChangePlanner:
             )
 
     def plan_reversal(self, change: Change, is_undone: bool) -> Iterator[Operation]:
+        create_operation = partial(RevertChange, change_id=change.change_id, is_undone=is_undone)
+        if change.kind == "post":  # posts may extend its span until the first operation
+            yield create_operation(time=time.time(), start=MIN_TIME, end=MIN_TIME)
+            with self.store.open_records() as records:
+                change = records.read_change(change.change_id) or change
         for start, end in self._list_change_spans(change):
-            yield RevertChange(
-                time=time.time(),
-                change_id=change.change_id,
-                is_undone=is_undone,
-                start=start,
-                end=end,
-            )
+            yield create_operation(time=time.time(), start=start, end=end)
 
-    def plan_retention(self, readings_before: int, now: float) -> Iterator[Operation]:
-        """Finalize the changes past the undo period; expire the chunks that end by a timestamp."""
-        for change in self.store.list_changes():
-            if is_past_undo_period(change, now):
+    def plan_retention(
+        self, readings_before: int, now: float, delay_s: int = 0
+    ) -> Iterator[Operation]:
+        """Finalize the changes past the undo period; expire the chunks that end by a timestamp.
+
+        Nothing is discarded until `delay_s` after it is due.
+        """
+        with self.store.open_records() as records:
+            changes = records.list_changes()
+        for change in changes:
+            if change.is_past_undo_period(now - delay_s):
                 for start, end in self._list_change_spans(change):
                     yield FinalizeChange(time=now, change_id=change.change_id, start=start, end=end)
-        limit = readings_before - readings_before % self.store.chunk_span_s
-        # An empty span still expires the parts of intervals.
+        span_s = self.store.chunk_span_s
+        expiry_end, limit = ((readings_before - each) // span_s * span_s for each in (0, delay_s))
         for start, end in self._list_spans(None, limit, EXPIRY_PREFIX) or [(limit, limit)]:
-            yield ExpireReadings(time=time.time(), start=start, end=min(end, limit))
+            yield ExpireReadings(
+                time=time.time(), start=start, end=min(end, limit), expiry_end=expiry_end
+            )
+
+    def measure_recent_gaps(self, now: int) -> int:
+        """Return the time without readings among the last CLOCK_EVIDENCE_S with readings.
+
+        Any such gap may be the jump of a wrong clock that the site and its feed share.
+        """
+        span_s = self.store.chunk_span_s
+        with self.store.open_records() as records:
+            indexes = records.list_indexes(CHUNK_PREFIX, None, now + 1)
+        recent = indexes[-max(CLOCK_EVIDENCE_S // span_s, 2) :]
+        return (now // span_s + 1 - recent[0] - len(recent)) * span_s if recent else 0
 
     def _list_change_spans(self, change: Change) -> list[tuple[int, int]]:
         """The last span reaches the end of the change, which completes the sequence."""
@@ -131,6 +159,10 @@ class ChangePlanner:
         return [(number * self._span_s, (number + 1) * self._span_s) for number in sorted(numbers)]
 
 
-def _limit_text(text: str) -> str:
+def create_change_id() -> str:
+    return secrets.token_hex(CHANGE_ID_SIZE)
+
+
+def limit_text(text: str) -> str:
     """A file name may hold surrogates, which UTF-8 cannot encode."""
     return text[:MAX_DESCRIPTION_LENGTH].encode(errors="replace").decode()

@@ -15,6 +15,7 @@ from splitcast.storage.operations import OperationResult
 CHUNK_INTERVALS = 32
 TIMESTAMP_SIZE = 8
 TOMBSTONE = -np.inf  # in a merge, it replaces an earlier value, whereas NaN keeps it
+EMPTY_BLOCK = ReadingBlock(np.empty(0, np.int64), (), {})
 
 
 class Chunk(Struct, array_like=True):
@@ -25,6 +26,7 @@ class Chunk(Struct, array_like=True):
     timestamps: memoryview  # little-endian int64 [time]
     detector_ids: Raw  # an array of strings
     values: dict[Quantity, memoryview]  # little-endian float32 [time, detector]
+    stamps: list[bytes] = []  # runs of stamps.py for each quantity, or one list that all share
 
     def get_first_timestamp(self) -> int:
         return int.from_bytes(self.timestamps[:TIMESTAMP_SIZE], "little", signed=True)
@@ -51,15 +53,10 @@ def create_chunk(block: ReadingBlock, version: int = 0, imported: bool = False) 
 
 
 def merge_chunks(chunks: Sequence[Chunk]) -> Chunk:
-    """Return the union of `chunks`. The last one decides the version and conflicting values."""
+    """Return the union of `chunks` without stamps. The last one decides all conflicts."""
     last = chunks[-1]
     imported = any(chunk.imported for chunk in chunks)
-    if not all(
-        earlier.get_last_timestamp() < later.get_first_timestamp()
-        and earlier.detector_ids == later.detector_ids
-        and earlier.values.keys() == later.values.keys()
-        for earlier, later in pairwise(chunks)
-    ):
+    if not are_consecutive(chunks):
         block = merge_blocks([chunk.get_block() for chunk in chunks])
         return create_chunk(block, last.version, imported)
     timestamps = memoryview(b"".join([chunk.timestamps for chunk in chunks]))
@@ -68,6 +65,16 @@ def merge_chunks(chunks: Sequence[Chunk]) -> Chunk:
         for quantity in last.values
     }
     return Chunk(last.version, imported, timestamps, last.detector_ids, values)
+
+
+def are_consecutive(chunks: Sequence[Chunk]) -> bool:
+    """Return whether `chunks` can be merged by concatenating their rows."""
+    return all(
+        earlier.get_last_timestamp() < later.get_first_timestamp()
+        and earlier.detector_ids == later.detector_ids
+        and list(earlier.values) == list(later.values)
+        for earlier, later in pairwise(chunks)
+    )
 
 
 def merge_blocks(blocks: Sequence[ReadingBlock]) -> ReadingBlock:
@@ -118,25 +125,6 @@ def select_rows(block: ReadingBlock, rows: slice | NDArray[np.intp]) -> ReadingB
     return ReadingBlock(block.timestamps[rows], block.detector_ids, values)
 
 
-def remove_empty_rows(block: ReadingBlock) -> ReadingBlock:
-    return select_rows(block, np.flatnonzero(find_readings(block).any(axis=1)))
-
-
-def remove_readings(block: ReadingBlock, others: list[ReadingBlock]) -> ReadingBlock:
-    """Return `block` without the readings that one of `others` has."""
-    if not others:
-        return block
-    axes = unite_axes([block, *others])
-    is_removed = np.zeros((len(axes[0]), len(axes[1])), np.bool_)
-    for other in others:
-        is_removed |= find_readings(expand_block(other, *axes))
-    values = {
-        quantity: np.where(is_removed, np.float32(np.nan), array)
-        for quantity, array in expand_block(block, *axes).values.items()
-    }
-    return remove_empty_rows(ReadingBlock(*axes, values))
-
-
 def find_readings(block: ReadingBlock) -> NDArray[np.bool_]:
     """Return [time, detector]: whether any quantity has a value."""
     has_reading = np.zeros((len(block.timestamps), len(block.detector_ids)), np.bool_)
@@ -156,21 +144,6 @@ def create_tombstones(
         return None
     tombstones = np.full((len(timestamps), len(columns)), TOMBSTONE, np.float32)
     return create_chunk(ReadingBlock(timestamps, columns, dict.fromkeys(block.values, tombstones)))
-
-
-def remove_tombstones(chunk: Chunk) -> Chunk | None:
-    """Return `chunk` without its deleted cells, or None if no reading remains."""
-    block = chunk.get_block()
-    if not any((array == TOMBSTONE).any() for array in block.values.values()):
-        return chunk
-    if not find_readings(block).any():
-        return None
-    values = {
-        quantity: np.where(array == TOMBSTONE, np.float32(np.nan), array)
-        for quantity, array in block.values.items()
-    }
-    block = ReadingBlock(block.timestamps, block.detector_ids, values)
-    return create_chunk(remove_empty_rows(block), chunk.version, chunk.imported)
 
 
 def count_differences(old: Chunk | None, new: Chunk | None) -> OperationResult:

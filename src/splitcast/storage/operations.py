@@ -5,34 +5,106 @@ sequence have the same content. `changes.py` splits long imports, deletions and 
 operations of bounded size. Time spans are half-open, in Unix seconds.
 """
 
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 from msgspec import Struct, msgpack
+from msgspec.structs import asdict
 
 from splitcast.region.readings import ReadingBlock, ReadingParts
+
+UNDO_PERIOD_DAYS = 90
+
+
+class Change(Struct, kw_only=True):
+    change_id: str
+    kind: Literal["import", "post", "delete"]
+    description: str
+    created_at: float
+    updated_at: float
+    start: int  # the span of the readings that it wrote
+    end: int
+    added: int = 0
+    overwritten: int = 0
+    deleted: int = 0
+    is_undone: bool = False
+    is_listed: bool = True  # false for a post of several operations, until one of them overwrites
+    reversal_stamp: int = 0  # of its last undo or redo
+    stamp: int = 0  # of this record
+
+    def is_past_undo_period(self, now: float) -> bool:
+        return now - self.updated_at > (UNDO_PERIOD_DAYS if self.is_listed else 1) * 86_400
+
+
+class FinalChange(Struct, frozen=True, array_like=True):
+    """What remains of a change after its undo period, for a backup that still has its layers."""
+
+    change_id: str
+    is_undone: bool
+
+
+class OperationResult(Struct, frozen=True, omit_defaults=True):
+    """Counts of readings, each of one detector and interval."""
+
+    added: int = 0  # or gained a quantity
+    overwritten: int = 0  # had another value
+    deleted: int = 0
+    pending_intervals: int = 0  # received a part, and lack another
+    change_id: str | None = None
+    kept: int = 0  # have another value, which the operation was not allowed to replace
+    stamp: int = 0  # see StoreReadings.stamp
+
+    def __add__(self, other: "OperationResult") -> "OperationResult":
+        return OperationResult(
+            self.added + other.added,
+            self.overwritten + other.overwritten,
+            self.deleted + other.deleted,
+            self.pending_intervals + other.pending_intervals,
+            other.change_id or self.change_id,
+            self.kept + other.kept,
+        )
+
+
+class RequestRecord(OperationResult, frozen=True):
+    """The sum of the results for one request id. Only a post has a stamp."""
+
+    change_ids: tuple[str, ...] = ()  # that hold its values
+
+    def add_result(self, result: OperationResult) -> "RequestRecord":
+        fields = asdict(self + result) | {"stamp": self.stamp}
+        return RequestRecord(**fields, change_ids=self.change_ids)
+
+    def get_result(self) -> OperationResult:
+        return OperationResult() + self
 
 
 class _Operation(Struct, frozen=True, kw_only=True, tag=True):
     time: float  # the proposer's wall clock; the store reads no clock
-    # A repeated id gets the first result, and only adds posted readings that the store never held.
-    request_id: str = ""  # "" is no id
+    request_id: str = ""  # "" is no id; an operation with a known id gets the first result
 
 
 class StoreReadings(_Operation, frozen=True, kw_only=True):
-    """Posted readings. If they overwrite a stored value, they form a change that can be undone."""
+    """Posted readings. If they overwrite a stored value, they form a change that can be undone.
+
+    The operations with one request_id are one write, at the time of the first. Each adds the cells
+    that the earlier ones lacked, and gets the sum of all their results.
+    """
 
     block: ReadingBlock  # NaN leaves a stored value unchanged
     parts: tuple[ReadingParts, ...] = ()
     imported: bool = False  # exempt from retention
+    is_split: bool = False  # the request has several operations
+    # Unless it is None, the first result of a request has its stamp. 0 selects the next one.
+    stamp: int | None = None
 
 
 class ImportReadings(_Operation, frozen=True, kw_only=True):
     change_id: str
     description: str
     block: ReadingBlock
-    expected: ReadingBlock | None = None  # if set, only cells that still have these values change
+    parts: tuple[ReadingParts, ...] = ()
     imported: bool = True  # exempt from retention
+    overwrite: bool = True  # if false, readings that have another value stay
 
 
 class DeleteReadings(_Operation, frozen=True, kw_only=True):
@@ -61,34 +133,41 @@ class FinalizeChange(_Operation, frozen=True, kw_only=True):
 
 
 class ExpireReadings(_Operation, frozen=True, kw_only=True):
-    """Delete the posted readings in a span of whole chunks, and old parts of intervals."""
+    """Delete the posted readings in a span of whole chunks."""
 
     start: int
     end: int
+    expiry_end: int = 0  # earlier readings have expired, if the proposer's clock is right
+
+
+class MergeRecords(_Operation, frozen=True, kw_only=True):
+    """Add records of a backup. Changes come before the layers that refer to them."""
+
+    stamp: int  # the backup's highest
+    changes: list[Change] = []
+    final_changes: list[FinalChange] = []
+    requests: list[tuple[str, RequestRecord]] = []  # newest first
+    layers: dict[int, bytes] = {}  # an encoded list of Layer by chunk index
+
+
+class RestoreValues(_Operation, frozen=True, kw_only=True):
+    """Import the values of a backup that differ, except over those that were posted after it."""
+
+    change_id: str
+    description: str
+    layers: dict[int, bytes]  # as in MergeRecords
 
 
 Operation = (
-    StoreReadings | ImportReadings | DeleteReadings | RevertChange | FinalizeChange | ExpireReadings
+    StoreReadings
+    | ImportReadings
+    | DeleteReadings
+    | RevertChange
+    | FinalizeChange
+    | ExpireReadings
+    | MergeRecords
+    | RestoreValues
 )
-
-
-class OperationResult(Struct, frozen=True):
-    """Counts of readings, each of one detector and interval."""
-
-    added: int = 0  # or gained a quantity
-    overwritten: int = 0  # had another value
-    deleted: int = 0
-    pending_intervals: int = 0  # received a part, and lack another
-    change_id: str | None = None
-
-    def __add__(self, other: "OperationResult") -> "OperationResult":
-        return OperationResult(
-            self.added + other.added,
-            self.overwritten + other.overwritten,
-            self.deleted + other.deleted,
-            self.pending_intervals + other.pending_intervals,
-            other.change_id or self.change_id,
-        )
 
 
 def encode_operation(operation: Operation) -> bytes:

@@ -1,73 +1,36 @@
-"""Posted parts of an interval, which are kept so that any request may complete or correct it."""
-
-from collections.abc import Collection, Iterable
+"""Sums of the stored parts of intervals, which any later request may complete or correct."""
 
 import numpy as np
 
+from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingBlock, ReadingParts, sum_parts
-from splitcast.storage.chunks import (
-    create_chunk,
-    create_tombstones,
-    expand_block,
-    find_readings,
-    merge_chunks,
-    remove_empty_rows,
-    remove_tombstones,
-    split_block,
-)
-from splitcast.storage.records import Records, StoredParts
-
-PARTS_RETENTION_S = 2 * 86_400  # after the last write of their chunk
+from splitcast.storage.chunks import find_readings
+from splitcast.storage.stamps import NO_STAMP, StampedBlock
 
 
-def store_parts(
-    records: Records, all_parts: Iterable[ReadingParts], now: float
-) -> tuple[list[ReadingBlock], int]:
-    """Return the sums of the intervals that got a part, and how many of those are incomplete."""
-    sums, pending_count, interval_s = [], 0, records.interval_s
-    for parts in all_parts:
-        for new_block in split_block(parts.block, records.chunk_span_s):
-            index = new_block.timestamps.item(0) // records.chunk_span_s
-            content = create_chunk(new_block)
-            if stored := records.read_parts(index, parts.period_s):
-                content = merge_chunks([stored.content, content])
-            records.write_parts(index, parts.period_s, StoredParts(now, content))
-
-            block = content.get_block()
-            is_new = find_readings(expand_block(new_block, block.timestamps, block.detector_ids))
-            _, first_rows, interval_indexes = np.unique(
-                block.timestamps // interval_s, return_index=True, return_inverse=True
-            )
-            is_affected = np.logical_or.reduceat(is_new, first_rows)  # [interval, detector]
-            values = {
-                quantity: np.where(is_affected[interval_indexes], array, np.float32(np.nan))
-                for quantity, array in block.values.items()
-            }
-            affected = ReadingBlock(block.timestamps, block.detector_ids, values)
-            total = sum_parts(ReadingParts(parts.period_s, affected), interval_s)
-            is_complete = find_readings(total)
-            pending_count += int(np.count_nonzero(is_affected) - np.count_nonzero(is_complete))
-            sums.append(remove_empty_rows(total))
-    return sums, pending_count
+def sum_valid_parts(
+    parts: StampedBlock, period_s: int, interval_s: int, barriers: StampedBlock
+) -> StampedBlock:
+    """Sum the parts that are not older than their cell of `barriers`, with their newest stamp."""
+    barriers = barriers.align_cells(parts, interval_s)
+    timestamps, starts = np.unique(parts.timestamps // interval_s * interval_s, return_index=True)
+    sums = StampedBlock(timestamps, parts.detector_ids, {}, {})
+    for quantity in parts.values:
+        inputs: list[Quantity] = [quantity, "flow"] if quantity == "speed" else [quantity]
+        minimum = barriers.get_stamps(quantity)
+        valid = parts.select_cells(
+            {key: parts.stamps[key] >= minimum for key in inputs if key in parts.stamps}
+        )
+        values = sum_parts(ReadingParts(period_s, valid), interval_s).values[quantity]
+        stamps = np.maximum.reduceat(np.maximum.reduce(list(valid.stamps.values())), starts)
+        sums.values[quantity] = values
+        sums.stamps[quantity] = np.where(np.isnan(values), NO_STAMP, stamps)
+    return sums
 
 
-def delete_parts(
-    records: Records, start: int, end: int, detector_ids: Collection[str] | None
-) -> None:
-    """Without this, one repeated part would restore the sum of a deleted or undone reading."""
-    for index, period_s in records.list_parts(start, end):
-        stored = records.read_parts(index, period_s)
-        assert stored
-        if tombstones := create_tombstones(stored.content.get_block(), start, end, detector_ids):
-            content = remove_tombstones(merge_chunks([stored.content, tombstones]))
-            records.write_parts(
-                index, period_s, StoredParts(stored.updated_at, content) if content else None
-            )
-
-
-def expire_parts(records: Records, now: float) -> None:
-    for index, period_s in records.list_parts(None, None):
-        stored = records.read_parts(index, period_s)
-        if stored and now - stored.updated_at < PARTS_RETENTION_S:
-            return
-        records.write_parts(index, period_s, None)
+def mark_intervals(block: ReadingBlock, interval_s: int) -> ReadingBlock:
+    """Return whole intervals, with 0 for each quantity where `block` has any value in them."""
+    timestamps, starts = np.unique(block.timestamps // interval_s * interval_s, return_index=True)
+    is_marked = np.logical_or.reduceat(find_readings(block), starts)
+    marks = np.where(is_marked, np.float32(0), np.float32(np.nan))
+    return ReadingBlock(timestamps, block.detector_ids, dict.fromkeys(block.values, marks))

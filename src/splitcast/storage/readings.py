@@ -12,8 +12,9 @@ from splitcast.errors import StorageError
 from splitcast.region.readings import ReadingBlock
 from splitcast.storage.chunks import CHUNK_INTERVALS, Chunk, merge_chunks, select_rows, split_block
 from splitcast.storage.environment import Environment
-from splitcast.storage.operations import Operation, OperationResult, StoreReadings
-from splitcast.storage.records import LAYERS_PREFIX, Change, Metadata, Records
+from splitcast.storage.operations import Change, Operation, OperationResult, StoreReadings
+from splitcast.storage.records import CONTENT_PREFIXES, EXPIRY_PREFIX, METADATA_KEY, VERSION_PREFIX, Metadata, Records, get_key
+from splitcast.storage.layers import has_imported_content
 from splitcast.storage.state_machine import StateMachine
 
 MAP_SIZE = 64 << 30
@@ -107,17 +108,30 @@ class ReadingStore:
     def list_changes(self) -> list[Change]:
         """Return the changes that can be undone or redone, oldest first."""
         with self.open_records() as records:
-            return records.list_changes()
+            return [change for change in records.list_changes() if change.is_listed]
+
+    def compute_expiry_end(self, retention_days: int) -> int:
+        """Return the time before which posted readings have expired, although some may remain.
+
+        Both the site's last retention pass and this process's clock must say so.
+        """
+        end = int(time.time()) - retention_days * 86_400
+        return min(self._get_summary().metadata.expiry_end, end - end % self.chunk_span_s)
 
     def read_blocks(
-        self, start: int | None = None, changed_after: int = 0, end: int | None = None
+        self,
+        start: int | None = None,
+        changed_after: int = 0,
+        end: int | None = None,
+        expiry_end: int = 0,
     ) -> Iterator[ReadingBlock]:
         """Yield in time order, from `start` to `end`, at least the writes after `changed_after`.
 
         No transaction stays open between blocks. To follow the store, call get_version first and
         pass its result as `changed_after` of the next call. The arrays are read-only.
+        `expiry_end` omits the readings that have expired and are not yet deleted.
         """
-        for chunk in self._read_merged_chunks(start, changed_after, end):
+        for chunk in self._read_merged_chunks(start, changed_after, end, expiry_end):
             block = chunk.get_block()
             bounds = [-np.inf if start is None else start, np.inf if end is None else end]
             if bounds[0] <= chunk.get_first_timestamp() and chunk.get_last_timestamp() < bounds[1]:
@@ -130,14 +144,25 @@ class ReadingStore:
     def verify_content(self) -> int:
         """Check every page and record. Return the number of intervals with readings."""
         self.environment.verify_structure()
-        self.list_changes()
         with self.open_records() as records:
-            layered_indexes = records.list_indexes(LAYERS_PREFIX, None, None)
-            for index, period_s in records.list_parts(None, None):
-                records.read_parts(index, period_s)
-        for index in layered_indexes:
+            indexes = records.list_chunk_indexes()
+            records.require_consistency(
+                set(indexes).issuperset(records.list_indexes(EXPIRY_PREFIX, None, None))
+            )
+            prefixes = *CONTENT_PREFIXES, EXPIRY_PREFIX, METADATA_KEY, VERSION_PREFIX
+            known_count = sum(map(records.count_keys, prefixes))
+            known_count += len(records.list_changes()) + len(records.list_final_changes())
+            known_count += 2 * len(dict(records.read_requests()))
+            records.require_consistency(known_count == records.count_keys(b""))
+        for index in indexes:
             with self.open_records() as records:
-                records.read_layers(index, records.read_chunk(index))
+                layers = records.read_layers(index, chunk := records.read_chunk(index))
+                has_expiry_key = records.has_key(get_key(EXPIRY_PREFIX, index))
+                records.require_consistency(
+                    has_expiry_key != chunk.imported
+                    if chunk
+                    else not (has_expiry_key and has_imported_content(layers))
+                )
         return sum(len(block.timestamps) for block in self.read_blocks())
 
     @contextmanager
@@ -169,7 +194,7 @@ class ReadingStore:
         return summary
 
     def _read_merged_chunks(
-        self, start: int | None, changed_after: int, end: int | None
+        self, start: int | None, changed_after: int, end: int | None, expiry_end: int
     ) -> Iterator[Chunk]:
         if changed_after and (write := self.get_write(changed_after + 1)):
             yield write
@@ -180,9 +205,22 @@ class ReadingStore:
         for offset in range(0, len(indexes), MAX_CHUNKS_PER_TRANSACTION):
             with self.open_records() as records:
                 batch = indexes[offset : offset + MAX_CHUNKS_PER_TRANSACTION]
-                chunks = [chunk for chunk in map(records.read_chunk, batch) if chunk]
+                chunks = [
+                    chunk
+                    for index in batch
+                    if (chunk := records.read_chunk(index))
+                    if not (expiry_end and index * self.chunk_span_s < expiry_end)
+                    or _is_retained(records, index, chunk)
+                ]
             if chunks:
                 yield merge_chunks(chunks)
+
+
+def _is_retained(records: Records, index: int, chunk: Chunk) -> bool:
+    if chunk.imported:
+        return True
+    changes = (records.read_change(layer.change_id) for layer in records.read_layers(index, chunk))
+    return any(change and not change.is_past_undo_period(time.time()) for change in changes)
 
 
 def _find_latest_timestamp(records: Records, end: int | None = None) -> int | None:

@@ -6,39 +6,43 @@ prefix. Every value has a checksum.
 
     c CHUNK_INDEX            the current readings
     e CHUNK_INDEX            present if the chunk has no imported readings, so that it may expire
+    f CHANGE_ID              a change that can no longer be undone
     h CHANGE_ID              a change that can be undone
-    l CHUNK_INDEX            the layers of a chunk that such a change has written
+    l CHUNK_INDEX            the layers of a chunk that has such a change, tombstones or parts
     m                        the metadata
-    p CHUNK_INDEX PERIOD     posted parts of intervals
+    p CHUNK_INDEX PERIOD     parts of intervals, in format 2 only
     q REQUEST_NUMBER         a request id, to delete the oldest
     r REQUEST_ID             the result of that request
     v VERSION CHUNK_INDEX    one per chunk: the version of its newest write
 
-Format version 1 had only c, e, m and v, with the same encoding. The first write marks it as 2.
+Format 1 had only c, e, m and v, and format 2 no stamps. `migration.py` reads both. The first write
+marks a store as format 3.
 """
 
-from collections.abc import Iterator
-from dataclasses import dataclass
+from collections.abc import Iterable, Iterator
 from functools import cached_property
-from itertools import takewhile
+from itertools import chain, takewhile
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import TypeVar
 
 import lmdb
-from msgspec import Struct, msgpack
+from msgspec import Struct, ValidationError, msgpack
 from msgspec.structs import replace
 
 from splitcast.errors import CorruptStoreError, StorageError
-from splitcast.region.readings import ReadingBlock
+from splitcast.storage import migration
 from splitcast.storage.checksums import add_checksum, verify_checksum
 from splitcast.storage.chunks import CHUNK_INTERVALS, Chunk
-from splitcast.storage.operations import OperationResult
+from splitcast.storage.layers import WHOLE_INTERVALS, Layer, combine_layers, has_imported_content
+from splitcast.storage.operations import Change, FinalChange, RequestRecord
+from splitcast.storage.stamps import STAMP_STEP, has_tombstones
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 REQUEST_LIMIT = 32_768  # ids that are remembered: 22 days of one request a minute
 
 CHUNK_PREFIX = b"c"
 EXPIRY_PREFIX = b"e"
+FINAL_CHANGE_PREFIX = b"f"
 CHANGE_PREFIX = b"h"
 LAYERS_PREFIX = b"l"
 METADATA_KEY = b"m"
@@ -46,10 +50,12 @@ PARTS_PREFIX = b"p"
 REQUEST_NUMBER_PREFIX = b"q"
 REQUEST_PREFIX = b"r"
 VERSION_PREFIX = b"v"
+CONTENT_PREFIXES = (CHUNK_PREFIX, LAYERS_PREFIX, PARTS_PREFIX)
 INTEGER_SIZE = 8
 MIN_INDEX, MAX_INDEX = -(1 << 63), (1 << 63) - 1
 
 Record = TypeVar("Record")
+Named = TypeVar("Named", Change, FinalChange)
 
 
 class Metadata(Struct):
@@ -60,42 +66,29 @@ class Metadata(Struct):
     applied_index: int = 0  # in a replicated site's log
     request_count: int = 0
     post_change_ids: list[str] = []  # the newest changes that later posts may extend
+    stamp: int = 0  # of the newest operation
+    expiry_end: int = 0  # see ExpireReadings
+    legacy_version: int = 0  # stands for the version of a chunk that was emptied in format 2
 
 
-class Change(Struct, kw_only=True):
+class _StoredLayer(Struct, array_like=True):
     change_id: str
-    kind: Literal["import", "post", "delete"]
-    description: str
-    created_at: float
-    updated_at: float
-    start: int  # the span of the readings that it wrote
-    end: int
-    added: int = 0
-    overwritten: int = 0
-    deleted: int = 0
-    is_undone: bool = False
+    is_undone: bool
+    imported: bool
+    content_index: int | None  # None stands for the values of the current chunk
+    period_s: int = WHOLE_INTERVALS
+    stamps: list[bytes] = []
 
 
-@dataclass
-class Layer:
-    """What one change wrote to a chunk, which is the merge of its layers that are not undone."""
-
-    change_id: str  # "" for readings that cannot be undone
-    content: Chunk
-    is_undone: bool = False
-
-
-class _StoredLayers(Struct, array_like=True):
+class StoredLayers(Struct, array_like=True):
     """Equal contents are stored once, so that a first or repeated import needs no second copy."""
 
-    # change_id, is_undone, imported, index into `contents` or None for the current chunk
-    layers: list[tuple[str, bool, bool, int | None]]
+    layers: list[_StoredLayer]
     contents: list[bytes]
-
-
-class StoredParts(Struct, array_like=True):
-    updated_at: float
-    content: Chunk
+    # These identify the record without its key. Format 2 lacks them.
+    chunk_index: int | None = None
+    chunk_version: int = 0  # 0 without current readings
+    stamp: int = 0
 
 
 class Records:
@@ -110,13 +103,13 @@ class Records:
         self.read_count = 0  # of chunks, whose pages are now mapped
         self.is_read_only = is_read_only
         self._directory = directory
+        self._has_new_version = False
 
     @cached_property
     def metadata(self) -> Metadata:
         metadata = self._read_record(METADATA_KEY, Metadata)
         if metadata is None:
-            if self.transaction.cursor().first():
-                raise CorruptStoreError(f"store {self._directory} is corrupt: no metadata record")
+            self.require_consistency(not self.transaction.cursor().first(), "no metadata record")
             return Metadata(FORMAT_VERSION, self.interval_s, version=0)
         if metadata.format_version > FORMAT_VERSION or metadata.interval_s != self.interval_s:
             raise StorageError(
@@ -124,135 +117,229 @@ class Records:
                 f"interval_s {metadata.interval_s}; expected at most {FORMAT_VERSION}, and "
                 f"{self.interval_s}"
             )
+        if metadata.format_version < FORMAT_VERSION:
+            metadata.legacy_version = metadata.rewrite_version
+            metadata.stamp = (metadata.version + 1) * STAMP_STEP
         return metadata
 
     def write_metadata(self) -> None:
         self._write_record(METADATA_KEY, replace(self.metadata, format_version=FORMAT_VERSION))
 
+    def import_metadata(self, metadata: Metadata) -> None:
+        """Begin an empty store with the metadata of another, of any format."""
+        self._write_record(METADATA_KEY, metadata)
+        self.write_metadata()
+
+    def require_consistency(self, condition: object, problem: str = "inconsistent keys") -> None:
+        """Keys have no checksum, but a damaged one no longer matches its counterpart."""
+        if not condition:
+            raise CorruptStoreError(f"store {self._directory} is corrupt: {problem}")
+
+    def list_chunk_indexes(self, start: int | None = None, end: int | None = None) -> list[int]:
+        """Like `list_indexes`, for the chunks with any content."""
+        return sorted({*chain(*(self.list_indexes(key, start, end) for key in CONTENT_PREFIXES))})
+
     def list_indexes(self, prefix: bytes, start: int | None, end: int | None) -> list[int]:
         """Return the indexes, among the keys with `prefix`, of the chunks that overlap a span."""
-        return list(map(_decode_integer, self._scan_span(prefix, start, end)))
+        return list(map(decode_integer, self._scan_span(prefix, start, end)))
 
     def list_changed_indexes(self, changed_after: int, start: int | None) -> list[int]:
         """Return the indexes of the chunks from `start` whose version exceeds `changed_after`."""
         first = MIN_INDEX if start is None else start // self.chunk_span_s
         keys = self._scan_keys(VERSION_PREFIX, _encode_integer(changed_after + 1))
-        changed = (_decode_integer(key[INTEGER_SIZE:]) for key in keys)
+        changed = (decode_integer(key[INTEGER_SIZE:]) for key in keys)
         indexes = sorted(index for index in changed if index >= first)
-        # Keys have no checksum, but a damaged one no longer matches its counterpart.
-        if not changed_after and indexes != self.list_indexes(CHUNK_PREFIX, start, None):
-            raise CorruptStoreError(f"store {self._directory} is corrupt: inconsistent keys")
+        self.require_consistency(
+            changed_after or indexes == self.list_indexes(CHUNK_PREFIX, start, None)
+        )
         return indexes
 
     def read_chunks_backward(self, end: int | None) -> Iterator[Chunk]:
         """Yield the chunks that begin before `end`, newest first."""
         index = MAX_INDEX if end is None else (end - 1) // self.chunk_span_s + 1
         cursor = self.transaction.cursor()
-        if cursor.set_range(_get_key(CHUNK_PREFIX, index)):  # the metadata follows all chunks
+        if cursor.set_range(get_key(CHUNK_PREFIX, index)):  # the metadata follows all chunks
             while cursor.prev():
                 yield self._decode_record(cursor.value(), Chunk)
 
     def read_chunk(self, index: int) -> Chunk | None:
-        chunk = self._read_record(_get_key(CHUNK_PREFIX, index), Chunk)
-        if chunk and self.transaction.get(_get_key(VERSION_PREFIX, chunk.version, index)) is None:
-            raise CorruptStoreError(f"store {self._directory} is corrupt: inconsistent keys")
         self.read_count += 1
-        return chunk
-
-    def replace_chunk(self, index: int, previous: Chunk | None, chunk: Chunk | None) -> None:
-        """Store `chunk`, or delete `previous`, with the metadata's version."""
-        if self.is_read_only:
-            return
-        version = self.metadata.version
-        if previous:
-            self.transaction.delete(_get_key(VERSION_PREFIX, previous.version, index))
-        self._write_record(_get_key(CHUNK_PREFIX, index), chunk and replace(chunk, version=version))
-        if chunk:
-            self.transaction.put(_get_key(VERSION_PREFIX, version, index), b"")
-        if not chunk or chunk.imported:
-            self.transaction.delete(_get_key(EXPIRY_PREFIX, index))
-        elif not previous or previous.imported:
-            self.transaction.put(_get_key(EXPIRY_PREFIX, index), b"")
+        if (chunk := self._read_record(get_key(CHUNK_PREFIX, index), Chunk)) is None:
+            return None
+        self.require_consistency(self.has_key(get_key(VERSION_PREFIX, chunk.version, index)))
+        return migration.convert_chunk(chunk)
 
     def read_layers(self, index: int, current: Chunk | None) -> list[Layer]:
-        """Return the layers, oldest first. A chunk without a record of them is its only layer."""
-        stored = self._read_record(_get_key(LAYERS_PREFIX, index), _StoredLayers)
-        if stored is None:
-            return [Layer("", current)] if current else []
-        contents = [msgpack.decode(content, type=Chunk) for content in stored.contents]
-        layers = []
-        for change_id, is_undone, imported, content_index in stored.layers:
-            content = current if content_index is None else contents[content_index]
-            if content is None:
-                raise CorruptStoreError(f"store {self._directory} is corrupt: inconsistent keys")
-            layers.append(Layer(change_id, replace(content, imported=imported), is_undone))
+        """A chunk without a record of its layers is its only layer."""
+        stored = self._read_record(get_key(LAYERS_PREFIX, index), StoredLayers)
+        if stored:
+            identity = stored.chunk_index, stored.chunk_version
+            expected = index, current.version if current else 0
+            self.require_consistency(identity in (expected, (None, 0)))
+            layers = self.decode_layers(stored, current)
+        else:
+            layers = [Layer("", current)] if current else []
+        for key in self._list_legacy_keys(index):
+            parts = self._read_record(key, migration.LegacyParts)
+            period_s = decode_integer(key[-INTEGER_SIZE:])
+            assert parts
+            self.require_consistency(period_s > 0 and self.interval_s % period_s == 0)
+            converted = migration.convert_parts(parts, period_s, current, self.interval_s)
+            layers = combine_layers([*layers, *converted])
         return layers
 
-    def read_known_blocks(self, index: int) -> list[ReadingBlock]:
-        """Return all that a chunk has held, including deleted readings and undone imports."""
-        layers = self.read_layers(index, self.read_chunk(index))
-        return [layer.content.get_block() for layer in layers]
+    def decode_layers(self, stored: StoredLayers, current: Chunk | None) -> list[Layer]:
+        contents = [msgpack.decode(content, type=Chunk) for content in stored.contents]
+        layers = []
+        for entry in stored.layers:
+            content = current if entry.content_index is None else contents[entry.content_index]
+            self.require_consistency(content)
+            assert content
+            content = replace(content, imported=entry.imported, stamps=entry.stamps)
+            layers.append(Layer(entry.change_id, content, entry.is_undone, entry.period_s))
+        if stored.chunk_index is not None:
+            return layers
+        version = current.version if current else self.metadata.legacy_version
+        return migration.convert_layers(layers, version, self.read_change)
 
-    def write_layers(self, index: int, layers: list[Layer], current: Chunk | None) -> None:
+    def adopt_layer(self, layer: Layer, own_layers: list[Layer]) -> Layer | None:
+        """Give another store's layer the state that its change has in this one."""
+        own = next((item for item in own_layers if item.change_id == layer.change_id), None)
+        if state := own or self.read_change(layer.change_id):
+            return replace(layer, is_undone=state.is_undone)
+        if (self.read_final_change(layer.change_id) or layer).is_undone:
+            return None
+        return replace(layer, change_id="", is_undone=False)
+
+    def write_chunk(
+        self, index: int, previous: Chunk | None, chunk: Chunk | None, layers: list[Layer]
+    ) -> None:
+        """Replace the readings `previous` by `chunk`, which are those of `layers`."""
         if self.is_read_only:
             return
-        if not any(layer.change_id for layer in layers):
-            self.transaction.delete(_get_key(LAYERS_PREFIX, index))
-            return
-        current_data = current and _encode_content(current)
-        content_indexes: dict[bytes, int] = {}
-        entries = []
-        for layer in layers:
-            content_index = None
-            if layer.content is not current:
-                data = _encode_content(layer.content)
-                if data != current_data:
-                    content_index = content_indexes.setdefault(data, len(content_indexes))
-            entries.append(
-                (layer.change_id, layer.is_undone, layer.content.imported, content_index)
-            )
-        stored = _StoredLayers(entries, list(content_indexes))
-        self._write_record(_get_key(LAYERS_PREFIX, index), stored)
+        version = previous.version if previous else 0
+        if (chunk and replace(chunk, version=version)) != previous:
+            self.metadata.version += not self._has_new_version
+            self._has_new_version = True
+            self.transaction.delete(get_key(VERSION_PREFIX, version, index))
+            version = self.metadata.version if chunk else 0
+            record = chunk and replace(chunk, version=version)
+            self._write_record(get_key(CHUNK_PREFIX, index), record)
+            if chunk:
+                self.transaction.put(get_key(VERSION_PREFIX, version, index), b"")
+        if layers and not has_imported_content(layers):
+            self.transaction.put(get_key(EXPIRY_PREFIX, index), b"", overwrite=False)
+        else:
+            self.transaction.delete(get_key(EXPIRY_PREFIX, index))
+        stored = None
+        if any(
+            item.change_id
+            or item.period_s
+            or (item.content is not chunk and has_tombstones(item.content))
+            for item in layers
+        ):
+            entries, contents = _encode_layers(layers, chunk)
+            stored = StoredLayers(entries, contents, index, version, self.metadata.stamp)
+        self._write_record(get_key(LAYERS_PREFIX, index), stored)
+        for key in self._list_legacy_keys(index):
+            self.transaction.delete(key)
+
+    def delete_chunk(self, index: int, chunk: Chunk | None) -> None:
+        """Delete all records of an expired chunk, which no follower of the version holds."""
+        keys = [get_key(prefix, index) for prefix in (CHUNK_PREFIX, EXPIRY_PREFIX, LAYERS_PREFIX)]
+        if chunk:
+            keys.append(get_key(VERSION_PREFIX, chunk.version, index))
+        for key in (*keys, *self._list_legacy_keys(index)):
+            self._write_record(key, None)
 
     def read_change(self, change_id: str) -> Change | None:
-        return self._read_record(CHANGE_PREFIX + change_id.encode(), Change)
+        change = self._read_record(CHANGE_PREFIX + change_id.encode(), Change)
+        return change and migration.convert_change(change)
 
-    def write_change(self, change_id: str, change: Change | None) -> None:
-        self._write_record(CHANGE_PREFIX + change_id.encode(), change)
+    def write_change(self, change: Change) -> None:
+        self._write_record(CHANGE_PREFIX + change.change_id.encode(), replace(change, stamp=self.metadata.stamp))
 
     def list_changes(self) -> list[Change]:
-        changes = (self.read_change(key.decode()) for key in self._scan_keys(CHANGE_PREFIX))
-        return sorted(filter(None, changes), key=lambda change: change.created_at)
+        """Return the changes, oldest first, including those that `is_listed` hides from users."""
+        changes = map(migration.convert_change, self._list_named(CHANGE_PREFIX, Change))
+        return sorted(changes, key=lambda change: change.created_at)
 
-    def list_parts(self, start: int | None, end: int | None) -> list[tuple[int, int]]:
-        """Return the chunk index and period_s of the records of parts that overlap a span."""
-        keys = self._scan_span(PARTS_PREFIX, start, end)
-        return [(_decode_integer(key), _decode_integer(key[INTEGER_SIZE:])) for key in keys]
+    def read_final_change(self, change_id: str) -> FinalChange | None:
+        return self._read_record(FINAL_CHANGE_PREFIX + change_id.encode(), FinalChange)
 
-    def read_parts(self, index: int, period_s: int) -> StoredParts | None:
-        return self._read_record(_get_key(PARTS_PREFIX, index, period_s), StoredParts)
+    def write_final_change(self, change: FinalChange) -> None:
+        self._write_record(CHANGE_PREFIX + change.change_id.encode(), None)
+        self._write_record(FINAL_CHANGE_PREFIX + change.change_id.encode(), change)
 
-    def write_parts(self, index: int, period_s: int, parts: StoredParts | None) -> None:
-        self._write_record(_get_key(PARTS_PREFIX, index, period_s), parts)
+    def list_final_changes(self) -> list[FinalChange]:
+        return list(self._list_named(FINAL_CHANGE_PREFIX, FinalChange))
 
-    def read_result(self, request_id: str) -> OperationResult | None:
-        return self._read_record(REQUEST_PREFIX + request_id.encode(), OperationResult)
+    def read_request(self, request_id: str) -> RequestRecord | None:
+        key = REQUEST_PREFIX + request_id.encode()
+        # Release 0.4.0 appended the number of each operation to the id of a large post.
+        return self._read_record(key, RequestRecord) or self._read_record(
+            key + b"-0", RequestRecord
+        )
 
-    def write_result(self, request_id: str, result: OperationResult) -> None:
-        self.metadata.request_count = number = self.metadata.request_count + 1
-        self._write_record(REQUEST_PREFIX + request_id.encode(), result)
-        self._write_record(_get_key(REQUEST_NUMBER_PREFIX, number), request_id)
-        oldest_key = _get_key(REQUEST_NUMBER_PREFIX, number - REQUEST_LIMIT)
-        if oldest_id := self._read_record(oldest_key, str):
-            self._write_record(oldest_key, None)
-            self._write_record(REQUEST_PREFIX + oldest_id.encode(), None)
+    def write_request(self, request_id: str, request: RequestRecord) -> None:
+        key = REQUEST_PREFIX + request_id.encode()
+        if not self.has_key(key):
+            self.metadata.request_count = number = self.metadata.request_count + 1
+            self._write_record(get_key(REQUEST_NUMBER_PREFIX, number), request_id)
+            oldest_key = get_key(REQUEST_NUMBER_PREFIX, number - REQUEST_LIMIT)
+            if oldest_id := self._read_record(oldest_key, str):
+                self._write_record(oldest_key, None)
+                self._write_record(REQUEST_PREFIX + oldest_id.encode(), None)
+        self._write_record(key, request)
+
+    def merge_requests(self, requests: Iterable[tuple[str, RequestRecord]]) -> None:
+        """Add another store's requests, newest first: as the oldest, or in place of older ones."""
+        for request_id, request in requests:
+            if self.has_key(key := REQUEST_PREFIX + request_id.encode()):
+                continue
+            newest = self.metadata.request_count
+            oldest = next(map(decode_integer, self._scan_keys(REQUEST_NUMBER_PREFIX)), newest + 1)
+            if newest - oldest + 1 < REQUEST_LIMIT:
+                self._write_record(get_key(REQUEST_NUMBER_PREFIX, oldest - 1), request_id)
+                self._write_record(key, request)
+            elif request.stamp > next(self.read_requests())[1].stamp:
+                self.write_request(request_id, request)
+
+    def read_requests(self) -> Iterator[tuple[str, RequestRecord]]:
+        """Yield each id with its record, oldest first."""
+        for key in self._scan_keys(REQUEST_NUMBER_PREFIX):
+            request_id = self._read_record(REQUEST_NUMBER_PREFIX + key, str) or ""
+            request = self.read_request(request_id)
+            self.require_consistency(request and decode_integer(key) <= self.metadata.request_count)
+            assert request
+            yield request_id, request
+
+    def has_key(self, key: bytes) -> bool:
+        return self.transaction.get(key) is not None
+
+    def count_keys(self, prefix: bytes) -> int:
+        return sum(1 for _ in self._scan_keys(prefix))
+
+    def _list_legacy_keys(self, index: int) -> list[bytes]:
+        prefix = get_key(PARTS_PREFIX, index)
+        return [prefix + key for key in self._scan_keys(prefix)]
+
+    def _list_named(self, prefix: bytes, record_type: type[Named]) -> Iterator[Named]:
+        for key in self._scan_keys(prefix):
+            record = self._read_record(prefix + key, record_type)
+            assert record
+            self.require_consistency(record.change_id.encode() == key)
+            yield record
 
     def _read_record(self, key: bytes, record_type: type[Record]) -> Record | None:
         value = self.transaction.get(key)
         return None if value is None else self._decode_record(value, record_type)
 
     def _decode_record(self, value: bytes | memoryview, record_type: type[Record]) -> Record:
-        return msgpack.decode(verify_checksum(value, self._directory), type=record_type)
+        try:
+            return msgpack.decode(verify_checksum(value, self._directory), type=record_type)
+        except ValidationError as error:  # a damaged key may have another record's prefix
+            raise CorruptStoreError(f"store {self._directory} is corrupt: {error}") from error
 
     def _write_record(self, key: bytes, record: object) -> None:
         """None deletes the record."""
@@ -267,7 +354,7 @@ class Records:
         first = MIN_INDEX if start is None else start // self.chunk_span_s
         last = MAX_INDEX if end is None else (end - 1) // self.chunk_span_s
         keys = self._scan_keys(prefix, _encode_integer(first))
-        return takewhile(lambda key: _decode_integer(key) <= last, keys)
+        return takewhile(lambda key: decode_integer(key) <= last, keys)
 
     def _scan_keys(self, prefix: bytes, first: bytes = b"") -> Iterator[bytes]:
         """Yield what follows `prefix` in each key, from the key `prefix + first`."""
@@ -279,11 +366,25 @@ class Records:
                 yield key[len(prefix) :]
 
 
-def _encode_content(chunk: Chunk) -> bytes:
-    return msgpack.encode(replace(chunk, version=0, imported=False))
+def _encode_layers(
+    layers: list[Layer], current: Chunk | None
+) -> tuple[list[_StoredLayer], list[bytes]]:
+    current_data = current and _encode_values(current)
+    indexes: dict[bytes, int] = {}
+    entries = []
+    for layer in layers:
+        content, data = layer.content, _encode_values(layer.content)
+        index = None if data == current_data else indexes.setdefault(data, len(indexes))
+        fields = layer.change_id, layer.is_undone, content.imported, index, layer.period_s
+        entries.append(_StoredLayer(*fields, content.stamps))
+    return entries, list(indexes)
 
 
-def _get_key(prefix: bytes, *integers: int) -> bytes:
+def _encode_values(chunk: Chunk) -> bytes:
+    return msgpack.encode(replace(chunk, version=0, imported=False, stamps=[]))
+
+
+def get_key(prefix: bytes, *integers: int) -> bytes:
     return prefix + b"".join(map(_encode_integer, integers))
 
 
@@ -292,5 +393,5 @@ def _encode_integer(value: int) -> bytes:
     return (int(value) - MIN_INDEX).to_bytes(INTEGER_SIZE, "big")
 
 
-def _decode_integer(data: bytes) -> int:
+def decode_integer(data: bytes) -> int:
     return int.from_bytes(data[:INTEGER_SIZE], "big") + MIN_INDEX

@@ -1,28 +1,35 @@
-"""Combines the readings of a backup with those of a site.
+"""Combines the readings of a backup with those of a site, by operations that can be repeated.
 
-By default the backup only fills gaps. With the operator's consent its values win, except over
-readings that were posted and acknowledged after it (P9).
+A merge gives the store the writes of both, in the order of their stamps. With the operator's
+consent the backup's values then win, except over readings that were posted after it (P9).
 """
 
 import time
-from collections.abc import Iterable, Iterator
-from contextlib import suppress
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
-from typing import NamedTuple
 
-from splitcast.errors import CorruptStoreError
-from splitcast.region.readings import ReadingBlock
+from msgspec import msgpack
+from msgspec.structs import replace
+
 from splitcast.storage.changes import (
     ChangePlanner,
     OperationWriter,
-    is_past_undo_period,
+    create_change_id,
+    limit_text,
     run_operations,
 )
-from splitcast.storage.chunks import remove_readings
-from splitcast.storage.operations import Operation, OperationResult
-from splitcast.storage.readings import ReadingStore
-from splitcast.storage.records import CHUNK_PREFIX, LAYERS_PREFIX, Change, Records
+from splitcast.storage.chunks import Chunk, count_differences
+from splitcast.storage.layers import Layer, compute_readings, has_imported_content
+from splitcast.storage.operations import Change, MergeRecords, OperationResult, RestoreValues
+from splitcast.storage.readings import MAX_CHUNKS_PER_TRANSACTION, ReadingStore
+from splitcast.storage.records import LAYERS_PREFIX
+
+MAX_BATCH_BYTES = 2 << 20
+MAX_BATCH_RECORD_COUNT = 1000
+
+_Content = tuple[Chunk | None, list[Layer]]
 
 
 @dataclass(frozen=True)
@@ -33,143 +40,157 @@ class RestoredReadings:
 
     @property
     def changes_stored_values(self) -> bool:
-        return bool(self.reverted_changes or self.result.overwritten)
+        return bool(self.reverted_changes or self.result.change_id)
 
 
-class IntactChunk(NamedTuple):
-    chunk_index: int
-    block: ReadingBlock
-    posted: list[ReadingBlock]  # see _read_posts
+class Restoration:
+    """Restores the planner's store through `writer`. Readings before `expiry_end` have expired."""
 
+    def __init__(
+        self, planner: ChangePlanner, writer: OperationWriter, backup: ReadingStore, expiry_end: int
+    ) -> None:
+        self._planner, self._store, self._writer = planner, planner.store, writer
+        self._backup, self._expiry_end = backup, expiry_end
+        with backup.open_records() as records:
+            self._create_merge = partial(MergeRecords, stamp=records.metadata.stamp)
+            self._changes = {item.change_id: item for item in records.list_changes()}
+            self._final_changes = {item.change_id: item for item in records.list_final_changes()}
 
-class IntactChunks:
-    """Iterates over the readable chunks of a store that may be corrupt."""
-
-    def __init__(self, store: ReadingStore) -> None:
-        self._store = store
-        self._post_ids: set[str] = set()
-        self.corrupt_indexes: set[int] = set()
-        self.version = 0
-        with suppress(CorruptStoreError), store.open_records() as records:
-            self.version = records.metadata.version
-            changes = records.list_changes()
-            self._post_ids = {change.change_id for change in changes if change.kind == "post"}
-
-    def __iter__(self) -> Iterator[IntactChunk]:
+    def merge_backup(self) -> OperationResult:
+        """Add the writes that the store lacks. They replace values only if those are older."""
+        result = OperationResult()
         with self._store.open_records() as records:
-            indexes = records.list_indexes(CHUNK_PREFIX, None, None)
-        for index in indexes:
-            try:
-                with self._store.open_records() as records:
-                    chunk = records.read_chunk(index)
-                    posted = _read_posts(records, index, self._post_ids)
-            except CorruptStoreError:
-                self.corrupt_indexes.add(index)
-                continue
-            if chunk:
-                yield IntactChunk(index, chunk.get_block(), posted)
-
-
-def has_all_changes(store: ReadingStore, backup: ReadingStore) -> bool:
-    """Return whether `store` continues the history of `backup`, rather than being an older copy."""
-    change_ids = {change.change_id for change in store.list_changes()}
-    return store.get_version() >= backup.get_version() and all(
-        change.change_id in change_ids or is_past_undo_period(change, time.time())
-        for change in backup.list_changes()
-    )
-
-
-def restore_readings(
-    planner: ChangePlanner, writer: OperationWriter, backup: ReadingStore, backup_path: Path
-) -> RestoredReadings:
-    """Give a store the values of `backup`, by changes that can be undone.
-
-    A later import that overwrote readings is undone as a whole, since its other rows are as
-    suspect. Later imports that only added readings stay.
-    """
-    saved_changes = {change.change_id: change for change in backup.list_changes()}
-    reverted = []
-    for change in reversed(planner.store.list_changes()):
-        if saved_change := saved_changes.get(change.change_id):
-            is_undone = saved_change.is_undone
-        else:
-            is_destructive = change.kind != "post" and bool(change.overwritten or change.deleted)
-            is_undone = change.is_undone or is_destructive
-        if is_undone != change.is_undone:
-            run_operations(writer, planner.plan_reversal(change, is_undone))
-            reverted.append(change)
-    posts = [change for change in planner.store.list_changes() if change.kind == "post"]
-    post_ids = {change.change_id for change in posts}
-
-    def read_restored_blocks() -> Iterator[ReadingBlock]:
-        for block in backup.read_blocks():
-            span = block.timestamps.item(0), block.timestamps.item(-1) + 1
-            with planner.store.open_records() as records:
-                indexes = records.list_indexes(LAYERS_PREFIX, *span)
-                posted = [
-                    item for index in indexes for item in _read_posts(records, index, post_ids)
-                ]
-            yield remove_readings(block, posted)
-
-    differing = _plan_differences(planner, read_restored_blocks(), f"restore {backup_path.name}")
-    kept = [item for item in posts if not (item.is_undone or item.change_id in saved_changes)]
-    return RestoredReadings(reverted, kept, run_operations(writer, differing))
-
-
-def fill_gaps(
-    planner: ChangePlanner, writer: OperationWriter, backup: ReadingStore, backup_path: Path
-) -> OperationResult:
-    """Import the readings of `backup` that the planner's store never held."""
-    blocks = (
-        remove_readings(chunk.block, _read_known_blocks(planner.store, chunk.chunk_index))
-        for chunk in IntactChunks(backup)
-    )
-    return run_operations(writer, planner.plan_import(blocks, f"restore {backup_path.name}"))
-
-
-def salvage_readings(
-    chunks: IntactChunks, planner: ChangePlanner, overwrite: bool
-) -> OperationResult:
-    """Add the `chunks` of a store that is being replaced to the planner's copy of a backup.
-
-    Their values win if their store is the newer one; with `overwrite`, only the posted ones do.
-    Return the counts of the readings that the copy still lacks, or has with another value.
-    """
-    store = planner.store
-    is_newer = chunks.version > store.get_version()
-
-    def read_new_blocks() -> Iterator[ReadingBlock]:
-        for index, block, posted in chunks:
-            known = [] if is_newer and not overwrite else _read_known_blocks(store, index)
-            yield remove_readings(
-                block, [remove_readings(item, posted if is_newer else []) for item in known]
+            changes = {item.change_id: item for item in records.list_changes()}
+            final_ids = {item.change_id for item in records.list_final_changes()}
+            request_ids = dict(records.read_requests()).keys()
+        for change_id, change in changes.items():
+            saved = self._changes.get(change_id)
+            newer = saved if saved and saved.reversal_stamp > change.reversal_stamp else None
+            state = newer or self._final_changes.get(change_id)
+            if state and state.is_undone != change.is_undone:
+                result += self._revert_change(change)
+        with self._backup.open_records() as records:
+            requests = [item for item in records.read_requests() if item[0] not in request_ids]
+        requests.reverse()
+        new_finals = [item for key, item in self._final_changes.items() if key not in final_ids]
+        new_changes = [
+            item
+            for key, item in self._changes.items()
+            if key not in final_ids
+            if key not in changes or replace(item, stamp=0) != replace(changes[key], stamp=0)
+        ]
+        record_count = max(len(requests), len(new_finals), len(new_changes))
+        for offset in range(0, record_count, MAX_BATCH_RECORD_COUNT):
+            batch = slice(offset, offset + MAX_BATCH_RECORD_COUNT)
+            self._writer(
+                self._create_merge(
+                    time=time.time(),
+                    changes=new_changes[batch],
+                    final_changes=new_finals[batch],
+                    requests=requests[batch],
+                )
             )
+        for layers in self._batch_layers(_has_other_layers):
+            result += self._writer(self._create_merge(time=time.time(), layers=layers))
+        return result
 
-    description = "readings of the replaced store"
-    run_operations(
-        store.apply_operation, _plan_differences(planner, read_new_blocks(), description)
-    )
-    operations = planner.plan_import((chunk.block for chunk in chunks), "")
-    return run_operations(store.preview_operation, operations)
+    def revert_to_backup(self, backup_path: Path) -> RestoredReadings:
+        """After a merge, give the store the backup's values, by changes that can be undone.
+
+        A later import that overwrote readings is undone as a whole, since its other rows are as
+        suspect. Later imports that only added readings stay.
+        """
+        reverted, kept, later_imports = [], [], []
+        for change in self._store.list_changes():
+            saved = self._changes.get(change.change_id)
+            if change.change_id in self._final_changes:
+                continue
+            if saved and (change.kind != "post" or change.updated_at == saved.updated_at):
+                reverted += [change] * (saved.is_undone != change.is_undone)
+            elif change.is_undone:
+                continue
+            elif change.kind == "post":
+                kept.append(change)
+            elif change.kind == "delete" or change.overwritten:
+                reverted.append(change)
+            else:
+                later_imports.append(change)
+        for change in reversed(reverted):
+            self._revert_change(change)
+        for position, change in enumerate(later_imports):
+            if self._covers_other_values(change, later_imports[position + 1 :]):
+                self._revert_change(change)
+                reverted.append(change)
+        create_operation = partial(
+            RestoreValues,
+            change_id=create_change_id(),
+            description=limit_text(f"restore {backup_path.name}"),
+        )
+        operations = (
+            create_operation(time=time.time(), layers=layers)
+            for layers in self._batch_layers(_has_other_values)
+        )
+        return RestoredReadings(reverted, kept, run_operations(self._writer, operations))
+
+    def _revert_change(self, change: Change) -> OperationResult:
+        operations = self._planner.plan_reversal(change, not change.is_undone)
+        return run_operations(self._writer, operations)
+
+    def _covers_other_values(self, change: Change, later_changes: list[Change]) -> bool:
+        """An import overwrote nothing if a deletion or an equal import had done so before it."""
+        ignored_ids, interval_s = {item.change_id for item in later_changes}, self._store.interval_s
+        with self._store.open_records() as records:
+            indexes = records.list_indexes(LAYERS_PREFIX, change.start, change.end)
+        for index in indexes:
+            _, layers = _read_content(self._store, index)
+            layers = [layer for layer in layers if layer.change_id not in ignored_ids]
+            others = [layer for layer in layers if layer.change_id != change.change_id]
+            if 0 < len(others) < len(layers):
+                before, after = (compute_readings(each, interval_s) for each in (others, layers))
+                if count_differences(before, after).overwritten:
+                    return True
+        return False
+
+    def _batch_layers(
+        self, is_selected: Callable[[_Content, _Content], bool]
+    ) -> Iterator[dict[int, bytes]]:
+        """Yield the backup's layers of the chunks for which is_selected(saved, stored) holds."""
+        with self._backup.open_records() as records:
+            indexes = records.list_chunk_indexes()
+        batch: dict[int, bytes] = {}
+        for index in indexes:
+            saved, stored = (_read_content(each, index) for each in (self._backup, self._store))
+            is_old = self._expiry_end and index * self._store.chunk_span_s < self._expiry_end
+            if is_old and not (stored[1] or has_imported_content(saved[1])):
+                continue
+            if is_selected(saved, stored):
+                data = msgpack.encode(saved[1])
+                byte_count = sum(map(len, batch.values())) + len(data)
+                if batch and (
+                    len(batch) == MAX_CHUNKS_PER_TRANSACTION or byte_count > MAX_BATCH_BYTES
+                ):
+                    yield batch
+                    batch = {}
+                batch[index] = data
+        if batch:
+            yield batch
 
 
-def _plan_differences(
-    planner: ChangePlanner, blocks: Iterable[ReadingBlock], description: str
-) -> Iterator[Operation]:
-    for operation in planner.plan_import(blocks, description):
-        if planner.store.preview_operation(operation) != OperationResult():
-            yield operation
-
-
-def _read_known_blocks(store: ReadingStore, index: int) -> list[ReadingBlock]:
+def _read_content(store: ReadingStore, index: int) -> _Content:
     with store.open_records() as records:
-        return records.read_known_blocks(index)
+        chunk = records.read_chunk(index)
+        return chunk, records.read_layers(index, chunk)
 
 
-def _read_posts(records: Records, index: int, post_ids: set[str]) -> list[ReadingBlock]:
-    """Return what was posted over a chunk's first layer, whose origin is not recorded."""
-    return [
-        layer.content.get_block()
-        for layer in records.read_layers(index, records.read_chunk(index))[1:]
-        if not layer.is_undone and (layer.change_id in post_ids or not layer.change_id)
-    ]
+def _has_other_layers(saved: _Content, stored: _Content) -> bool:
+    def encode_layers(layers: list[Layer]) -> set[bytes]:
+        return {
+            msgpack.encode((item.period_s, replace(item.content, version=0))) for item in layers
+        }
+
+    return not encode_layers(saved[1]) <= encode_layers(stored[1])
+
+
+def _has_other_values(saved: _Content, stored: _Content) -> bool:
+    differences = count_differences(stored[0], saved[0])
+    return bool(differences.added or differences.overwritten)

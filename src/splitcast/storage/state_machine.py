@@ -1,51 +1,37 @@
-"""Applies one operation to the records of a reading store. It reads no clock and refuses nothing.
+"""Applies one operation to the records of a reading store. It reads no clock and refuses nothing."""
 
-The current readings of a chunk always equal the merge, in order, of its layers that are not undone.
-So an undo gives what the store would hold had the change never been made, whatever came after it.
-See journal/reversible-data.md.
-"""
+from itertools import count
 
-from collections.abc import Iterator
-from typing import NamedTuple
-
-import numpy as np
 import xxhash
+from msgspec import msgpack
 from msgspec.structs import replace
 
-from splitcast.region.readings import ReadingBlock, ReadingParts
-from splitcast.storage.chunks import (
-    Chunk,
-    count_differences,
-    create_chunk,
-    create_tombstones,
-    expand_block,
-    merge_blocks,
-    merge_chunks,
-    remove_empty_rows,
-    remove_readings,
-    remove_tombstones,
-    split_block,
-    unite_axes,
-)
+from splitcast.storage.chunk_write import ChunkWrite, mark_layers, split_into_layers
+from splitcast.storage.chunks import Chunk, create_tombstones
+from splitcast.storage.layers import BARRIERS, Layer, can_expire
 from splitcast.storage.operations import (
+    Change,
     DeleteReadings,
     ExpireReadings,
+    FinalChange,
     FinalizeChange,
     ImportReadings,
+    MergeRecords,
     Operation,
     OperationResult,
+    RequestRecord,
+    RestoreValues,
     RevertChange,
     StoreReadings,
 )
-from splitcast.storage.parts import delete_parts, expire_parts, store_parts
-from splitcast.storage.records import (
-    CHUNK_PREFIX,
-    EXPIRY_PREFIX,
-    LAYERS_PREFIX,
-    Change,
-    Layer,
-    Records,
+from splitcast.storage.records import EXPIRY_PREFIX, LAYERS_PREFIX, Records
+from splitcast.storage.selection import (
+    have_common_cells,
+    remove_overwriting_cells,
+    remove_repeated_cells,
+    select_restored_cells,
 )
+from splitcast.storage.stamps import POST_BIT, compute_next_stamp, set_stamp
 
 # Overwriting posts form one change while they are this close, in arrival and in reading time.
 MAX_POST_GAP_INTERVALS = 15
@@ -53,28 +39,20 @@ MAX_POST_CHANGE_DURATION_S = 86_400
 MAX_OPEN_POST_CHANGE_COUNT = 8
 
 
-class _Write(NamedTuple):
-    chunk_index: int
-    content: Chunk
-    previous: Chunk | None
-    merged: Chunk | None
-
-
 class StateMachine:
     def __init__(self, records: Records) -> None:
         self._records = records
-        self._next_version = records.metadata.version + 1
-        self.posted_chunks: list[Chunk] = []  # what a StoreReadings wrote
+        self._metadata = records.metadata
+        self.posted_chunks: list[Chunk] = []  # the readings that a StoreReadings may have changed
 
     def apply_operation(self, operation: Operation) -> OperationResult:
-        request_id = operation.request_id
-        if request_id and (result := self._records.read_result(request_id)):
-            if isinstance(operation, StoreReadings):
-                self._store_readings(self._remove_known_readings(operation))
-            return result
+        self._metadata.stamp = compute_next_stamp(self._metadata.stamp, operation.time)
+        request = self._records.read_request(operation.request_id) if operation.request_id else None
+        if isinstance(operation, StoreReadings):
+            return self._store_readings(operation, request)
+        if request:
+            return request.get_result()
         match operation:
-            case StoreReadings():
-                result = self._store_readings(operation)
             case ImportReadings():
                 result = self._import_readings(operation)
             case DeleteReadings():
@@ -85,171 +63,208 @@ class StateMachine:
                 result = self._finalize_change(operation)
             case ExpireReadings():
                 result = self._expire_readings(operation)
-        if request_id:
-            self._records.write_result(request_id, result)
+            case MergeRecords():
+                result = self._merge_records(operation)
+            case RestoreValues():
+                result = self._restore_values(operation)
+        if result.overwritten or result.deleted:
+            self._metadata.rewrite_version = self._metadata.version
+        if operation.request_id:
+            self._records.write_request(operation.request_id, RequestRecord().add_result(result))
         return result
 
-    def _store_readings(self, operation: StoreReadings) -> OperationResult:
-        sums, pending_count = store_parts(self._records, operation.parts, operation.time)
-        writes = self._prepare_writes([*sums, operation.block], operation.imported)
-        result = sum(map(_count_write, writes), OperationResult(pending_intervals=pending_count))
-        self.posted_chunks = [write.content for write in writes]
-        change = self._select_post_change(operation, writes) if result.overwritten else None
-        return self._commit_writes(writes, change, result, operation.time)
-
-    def _remove_known_readings(self, operation: StoreReadings) -> StoreReadings:
-        """Keep what a repeated post adds, such as rows that were in the future the first time."""
+    def _store_readings(
+        self, operation: StoreReadings, earlier: RequestRecord | None
+    ) -> OperationResult:
+        """All operations and attempts of a request write with the stamp of the first."""
         records = self._records
-
-        def select_new_blocks(block: ReadingBlock, period_s: int = 0) -> Iterator[ReadingBlock]:
-            for part in split_block(block, records.chunk_span_s):
-                index = part.timestamps.item(0) // records.chunk_span_s
-                known = records.read_known_blocks(index)
-                if period_s:
-                    known = [_repeat_rows(each, records.interval_s, period_s) for each in known]
-                    if stored := records.read_parts(index, period_s):
-                        known.append(stored.content.get_block())
-                yield remove_readings(part, known)
-
-        blocks = list(select_new_blocks(operation.block))
-        parts = tuple(
-            ReadingParts(each.period_s, block)
-            for each in operation.parts
-            for block in select_new_blocks(each.block, each.period_s)
+        request = earlier or RequestRecord(
+            stamp=(operation.stamp or self._metadata.stamp) | POST_BIT
         )
-        block = merge_blocks(blocks) if blocks else operation.block
-        return replace(operation, block=block, parts=parts)
+        stamp, writes = request.stamp | POST_BIT, []
+        for index, new_layers in self._split_operation(operation, stamp).items():
+            write = ChunkWrite(records, index)
+            if earlier:
+                new_layers = remove_repeated_cells(
+                    new_layers, write.layers, earlier, records.interval_s
+                )
+            if new_layers:
+                write.set_new_layers(new_layers, stamp)
+                writes.append(write)
+        pending_count = sum(write.count_pending_intervals() for write in writes)
+        result = _count_writes(writes) + OperationResult(pending_intervals=pending_count)
+        if records.is_read_only:
+            return result
+        self.posted_chunks = list(filter(None, map(ChunkWrite.select_written_readings, writes)))
+        change = self._select_post_change(operation, request, writes, result) if writes else None
+        result = self._commit_writes(writes, change, result, operation.time)
+        if operation.request_id:
+            if change and change.change_id not in request.change_ids:
+                request = replace(request, change_ids=(*request.change_ids, change.change_id))
+            records.write_request(operation.request_id, request := request.add_result(result))
+            result = request.get_result()
+        return result if earlier or operation.stamp is None else replace(result, stamp=stamp)
 
     def _import_readings(self, operation: ImportReadings) -> OperationResult:
-        blocks = [operation.block]
-        if operation.expected:
-            parts = split_block(operation.block, self._records.chunk_span_s)
-            blocks = [self._select_unchanged(part, operation.expected) for part in parts]
-        return self._extend_change(operation, self._prepare_writes(blocks, operation.imported))
-
-    def _select_unchanged(self, block: ReadingBlock, expected: ReadingBlock) -> ReadingBlock:
-        """Return the cells of one chunk's `block` whose stored values are those of `expected`."""
-        stored = self._records.read_chunk(block.timestamps.item(0) // self._records.chunk_span_s)
-        blocks = [block, expected, *([stored.get_block()] if stored else [])]
-        axes = unite_axes(blocks)
-        new, old, *current = (expand_block(each, *axes).values for each in blocks)
-        values = {}
-        for quantity, array in new.items():
-            present = current[0].get(quantity, np.nan) if current else np.nan
-            is_unchanged = np.isclose(old[quantity], present, rtol=0, atol=0, equal_nan=True)
-            values[quantity] = np.where(is_unchanged, array, np.float32(np.nan))
-        return remove_empty_rows(ReadingBlock(*axes, values))
+        stamp, writes, kept_count = self._metadata.stamp, [], 0
+        for index, new_layers in self._split_operation(operation, stamp).items():
+            write = ChunkWrite(self._records, index)
+            write.set_new_layers(new_layers, stamp)
+            if not operation.overwrite and (conflict_count := write.count_readings().overwritten):
+                kept_count += conflict_count
+                new_layers = remove_overwriting_cells(
+                    new_layers, write.previous, write.merged, self._records.interval_s
+                )
+                write.set_new_layers(new_layers, stamp)
+            if new_layers:
+                writes.append(write)
+        return self._extend_change(operation, writes) + OperationResult(kept=kept_count)
 
     def _delete_readings(self, operation: DeleteReadings) -> OperationResult:
-        records, start, end = self._records, operation.start, operation.end
-        delete_parts(records, start, end, operation.detector_ids)
-        indexes = {
-            index
-            for prefix in (CHUNK_PREFIX, LAYERS_PREFIX)
-            for index in records.list_indexes(prefix, start, end)
-        }
+        records, span, stamp = self._records, (operation.start, operation.end), self._metadata.stamp
         writes = []
-        for index in sorted(indexes):
-            previous = records.read_chunk(index)
+        for index in records.list_chunk_indexes(*span):
+            write = ChunkWrite(records, index)
             # Hidden readings get tombstones too, or undoing another change would reveal them.
-            extent = merge_chunks([layer.content for layer in records.read_layers(index, previous)])
-            if content := create_tombstones(extent.get_block(), start, end, operation.detector_ids):
-                merged = previous and remove_tombstones(merge_chunks([previous, content]))
-                writes.append(_Write(index, content, previous, merged))
+            extent = mark_layers(write.layers, records.interval_s)
+            if content := create_tombstones(extent, *span, operation.detector_ids):
+                new_layers = [Layer("", set_stamp(content, stamp))]
+                if any(layer.period_s > 0 for layer in write.layers):
+                    new_layers.append(replace(new_layers[0], period_s=BARRIERS))
+                write.set_new_layers(new_layers, stamp)
+                writes.append(write)
         return self._extend_change(operation, writes)
 
     def _revert_change(self, operation: RevertChange) -> OperationResult:
-        records, result = self._records, OperationResult(change_id=operation.change_id)
-        for index, previous, layers, own_layers in self._read_change_layers(operation):
-            if all(layer.is_undone == operation.is_undone for layer in own_layers):
-                continue
-            for layer in own_layers:
-                layer.is_undone = operation.is_undone
-                block = layer.content.get_block()
-                end = layer.content.get_last_timestamp() + records.interval_s
-                delete_parts(records, block.timestamps.item(0), end, block.detector_ids)
-            merged = _merge_layers(layers)
-            result += count_differences(previous, merged)
-            self._write_chunk(index, previous, merged, layers)
-            records.metadata.rewrite_version = self._next_version
-        change = records.read_change(operation.change_id)
-        if change and operation.end >= change.end:  # the last operation of the sequence
-            records.write_change(change.change_id, replace(change, is_undone=operation.is_undone))
+        change_id, is_undone = operation.change_id, operation.is_undone
+        result = OperationResult(change_id=change_id)
+        for write in self._read_change_chunks(operation):
+            result += write.replace_layers(
+                replace(layer, is_undone=is_undone) if layer.change_id == change_id else layer
+                for layer in write.layers
+            )
+        if change := self._records.read_change(change_id):
+            change.reversal_stamp = self._metadata.stamp
+            if operation.end >= change.end:  # the last operation of the sequence
+                change.is_undone = is_undone
+            self._records.write_change(change)
         return result
 
     def _finalize_change(self, operation: FinalizeChange) -> OperationResult:
-        for index, current, layers, own_layers in self._read_change_layers(operation):
-            for layer in own_layers:
-                layer.change_id = ""
-            remaining: list[Layer] = []
-            for layer in layers:
-                if layer.change_id or not layer.is_undone:
-                    _append_layer(remaining, layer)
-            self._records.write_layers(index, remaining, current)
-        change = self._records.read_change(operation.change_id)
+        change_id = operation.change_id
+        for write in self._read_change_chunks(operation):
+            write.replace_layers(
+                replace(layer, change_id="") if layer.change_id == change_id else layer
+                for layer in write.layers
+                if not (layer.change_id == change_id and layer.is_undone)
+            )
+        change = self._records.read_change(change_id)
         if change and operation.end >= change.end:
-            self._records.write_change(change.change_id, None)
+            self._records.write_final_change(FinalChange(change_id, change.is_undone))
         return OperationResult()
 
     def _expire_readings(self, operation: ExpireReadings) -> OperationResult:
-        records, span = self._records, (operation.start, operation.end)
-        expire_parts(records, operation.time)
-        layered_indexes = set(records.list_indexes(LAYERS_PREFIX, *span))
-        for index in records.list_indexes(EXPIRY_PREFIX, *span):
-            if index not in layered_indexes:
-                records.replace_chunk(index, records.read_chunk(index), None)
+        self._metadata.expiry_end = operation.expiry_end
+        for index in self._records.list_indexes(EXPIRY_PREFIX, operation.start, operation.end):
+            chunk = self._records.read_chunk(index)
+            if can_expire(self._records.read_layers(index, chunk)):
+                self._records.delete_chunk(index, chunk)
         return OperationResult()
 
-    def _prepare_writes(self, blocks: list[ReadingBlock], imported: bool) -> list[_Write]:
-        span_s = self._records.chunk_span_s
-        contents: dict[int, Chunk] = {}
-        for block in blocks:
-            for part in split_block(block, span_s):
-                index, content = part.timestamps.item(0) // span_s, create_chunk(part, 0, imported)
-                earlier = contents.get(index)
-                contents[index] = merge_chunks([earlier, content]) if earlier else content
-        writes = []
-        for index, content in sorted(contents.items()):
-            previous = self._records.read_chunk(index)
-            merged = merge_chunks([previous, content]) if previous else content
-            writes.append(_Write(index, content, previous, merged))
-        return writes
+    def _merge_records(self, operation: MergeRecords) -> OperationResult:
+        records, result = self._records, OperationResult()
+        self._metadata.stamp = max(self._metadata.stamp, operation.stamp)
+        for final in operation.final_changes:
+            if not (records.read_change(final.change_id) or records.read_final_change(final.change_id)):
+                records.write_final_change(final)
+        for saved in operation.changes:
+            if not records.read_final_change(saved.change_id):
+                change = records.read_change(saved.change_id) or saved
+                records.write_change(
+                    replace(
+                        saved if saved.updated_at > change.updated_at else change,
+                        start=min(change.start, saved.start),
+                        end=max(change.end, saved.end),
+                        is_undone=change.is_undone,
+                        reversal_stamp=change.reversal_stamp,
+                    )
+                )
+        records.merge_requests(operation.requests)
+        for index, data in operation.layers.items():
+            write = ChunkWrite(records, index)
+            saved_layers = msgpack.decode(data, type=list[Layer])
+            adopted = (records.adopt_layer(layer, write.layers) for layer in saved_layers)
+            result += write.replace_layers([*write.layers, *filter(None, adopted)])
+        return result
+
+    def _restore_values(self, operation: RestoreValues) -> OperationResult:
+        stamp, writes, result = self._metadata.stamp, [], OperationResult()
+        for index, data in operation.layers.items():
+            write = ChunkWrite(self._records, index)
+            content, kept_count = select_restored_cells(
+                msgpack.decode(data, type=list[Layer]), write.previous, self._records.interval_s
+            )
+            result += OperationResult(kept=kept_count)
+            if content:
+                write.set_new_layers([Layer("", set_stamp(content, stamp))], stamp)
+                writes.append(write)
+        return result + self._extend_change(operation, writes)
+
+    def _split_operation(
+        self, operation: StoreReadings | ImportReadings, stamp: int
+    ) -> dict[int, list[Layer]]:
+        return split_into_layers(
+            operation.block, operation.parts, operation.imported, stamp, self._records.chunk_span_s
+        )
 
     def _extend_change(
-        self, operation: ImportReadings | DeleteReadings, writes: list[_Write]
+        self, operation: ImportReadings | DeleteReadings | RestoreValues, writes: list[ChunkWrite]
     ) -> OperationResult:
         if not writes:
             return OperationResult()
-        result = sum(map(_count_write, writes), OperationResult())
-        start, end = self._get_span(writes)
+        start, end = _get_span(writes)
         change = self._records.read_change(operation.change_id) or Change(
             change_id=operation.change_id,
-            kind="import" if isinstance(operation, ImportReadings) else "delete",
+            kind="delete" if isinstance(operation, DeleteReadings) else "import",
             description=operation.description,
             created_at=operation.time,
             updated_at=operation.time,
             start=start,
             end=end,
         )
-        if result.overwritten or result.deleted:
-            self._records.metadata.rewrite_version = self._next_version
-        return self._commit_writes(writes, change, result, operation.time)
+        return self._commit_writes(writes, change, _count_writes(writes), operation.time)
 
-    def _select_post_change(self, operation: StoreReadings, writes: list[_Write]) -> Change:
-        metadata, (start, end), now = self._records.metadata, self._get_span(writes), operation.time
-        max_gap_s = MAX_POST_GAP_INTERVALS * metadata.interval_s
-        for change in map(self._records.read_change, metadata.post_change_ids):
+    def _select_post_change(
+        self,
+        operation: StoreReadings,
+        request: RequestRecord,
+        writes: list[ChunkWrite],
+        result: OperationResult,
+    ) -> Change | None:
+        """A post joins no change that was ever reverted, since a reversal may be in progress."""
+        is_listed = bool(result.overwritten) or (
+            not (result.added or result.pending_intervals) and self._repeats_post_change(writes)
+        )
+        change = self._records.read_change(request.change_ids[-1]) if request.change_ids else None
+        if change and not change.reversal_stamp:
+            change.is_listed |= is_listed
+            return change
+        if not (is_listed or operation.is_split):
+            return None
+        (start, end), now = _get_span(writes), operation.time
+        open_ids = [] if operation.is_split else self._metadata.post_change_ids
+        max_gap_s = MAX_POST_GAP_INTERVALS * self._records.interval_s
+        for change in map(self._records.read_change, open_ids):
             if (
                 change
-                and not change.is_undone
+                and not (change.is_undone or change.reversal_stamp)
                 and abs(now - change.updated_at) <= max_gap_s
                 and now - change.created_at < MAX_POST_CHANGE_DURATION_S
                 and max(start - change.end, change.start - end) <= max_gap_s
             ):
                 return change
-        change_id = xxhash.xxh32_hexdigest(f"{self._next_version} {now:.6f}".encode())
-        metadata.post_change_ids.insert(0, change_id)
-        del metadata.post_change_ids[MAX_OPEN_POST_CHANGE_COUNT:]
+        open_ids.insert(0, change_id := self._create_change_id())
+        del open_ids[MAX_OPEN_POST_CHANGE_COUNT:]
         return Change(
             change_id=change_id,
             kind="post",
@@ -258,77 +273,57 @@ class StateMachine:
             updated_at=now,
             start=start,
             end=end,
+            is_listed=is_listed,
         )
 
+    def _repeats_post_change(self, writes: list[ChunkWrite]) -> bool:
+        """Unless the repetition of a wrong post is a change too, no undo removes its values."""
+        return any(
+            have_common_cells(layer, new_layer)
+            for write in writes
+            for layer in write.layers
+            if layer.change_id and not layer.is_undone
+            if (change := self._records.read_change(layer.change_id))
+            if change.kind == "post" and change.is_listed
+            for new_layer in write.new_layers
+        )
+
+    def _create_change_id(self) -> str:
+        records, seed = self._records, b"%d" % self._metadata.stamp
+        ids = (xxhash.xxh32_hexdigest(seed, number) for number in count())
+        return next(key for key in ids if not (records.read_change(key) or records.read_final_change(key)))
+
     def _commit_writes(
-        self, writes: list[_Write], change: Change | None, result: OperationResult, now: float
+        self, writes: list[ChunkWrite], change: Change | None, result: OperationResult, now: float
     ) -> OperationResult:
         if self._records.is_read_only:
             return result
-        for index, content, previous, merged in writes:
-            layers = self._records.read_layers(index, previous)
-            if change or any(layer.change_id for layer in layers):
-                _append_layer(layers, Layer(change.change_id if change else "", content))
-            self._write_chunk(index, previous, merged, layers)
+        for write in writes:
+            write.commit_layers(change.change_id if change else "")
         if change is None:
             return result
-        start, end = self._get_span(writes)
+        start, end = _get_span(writes)
         change.start, change.end = min(change.start, start), max(change.end, end)
         change.added += result.added
         change.overwritten += result.overwritten
         change.deleted += result.deleted
         change.updated_at, change.is_undone = now, False
-        self._records.write_change(change.change_id, change)
-        return replace(result, change_id=change.change_id)
+        self._records.write_change(change)
+        return replace(result, change_id=change.change_id) if change.is_listed else result
 
-    def _write_chunk(
-        self, index: int, previous: Chunk | None, merged: Chunk | None, layers: list[Layer]
-    ) -> None:
-        self._records.metadata.version = self._next_version
-        self._records.replace_chunk(index, previous, merged)
-        self._records.write_layers(index, layers, merged)
-
-    def _read_change_layers(
-        self, operation: RevertChange | FinalizeChange
-    ) -> list[tuple[int, Chunk | None, list[Layer], list[Layer]]]:
-        """Return, per chunk of the change: its index, readings, layers and the change's layers."""
-        entries = []
-        for index in self._records.list_indexes(LAYERS_PREFIX, operation.start, operation.end):
-            current = self._records.read_chunk(index)
-            layers = self._records.read_layers(index, current)
-            if own_layers := [item for item in layers if item.change_id == operation.change_id]:
-                entries.append((index, current, layers, own_layers))
-        return entries
-
-    def _get_span(self, writes: list[_Write]) -> tuple[int, int]:
-        end = writes[-1].content.get_last_timestamp() + self._records.interval_s
-        return writes[0].content.get_first_timestamp(), end
+    def _read_change_chunks(self, operation: RevertChange | FinalizeChange) -> list[ChunkWrite]:
+        indexes = self._records.list_indexes(LAYERS_PREFIX, operation.start, operation.end)
+        writes = (ChunkWrite(self._records, index) for index in indexes)
+        return [
+            write
+            for write in writes
+            if any(layer.change_id == operation.change_id for layer in write.layers)
+        ]
 
 
-def _repeat_rows(block: ReadingBlock, interval_s: int, period_s: int) -> ReadingBlock:
-    """Return `block` with a row for each part of its intervals."""
-    offsets = np.arange(0, interval_s, period_s)
-    values = {key: array.repeat(len(offsets), axis=0) for key, array in block.values.items()}
-    return ReadingBlock((block.timestamps[:, None] + offsets).ravel(), block.detector_ids, values)
+def _get_span(writes: list[ChunkWrite]) -> tuple[int, int]:
+    return writes[0].get_span()[0], writes[-1].get_span()[1]
 
 
-def _merge_layers(layers: list[Layer]) -> Chunk | None:
-    contents = [layer.content for layer in layers if not layer.is_undone]
-    return remove_tombstones(merge_chunks(contents)) if contents else None
-
-
-def _append_layer(layers: list[Layer], layer: Layer) -> None:
-    if layers and (layers[-1].change_id, layers[-1].is_undone) == (
-        layer.change_id,
-        layer.is_undone,
-    ):
-        layers[-1].content = merge_chunks([layers[-1].content, layer.content])
-    else:
-        layers.append(layer)
-
-
-def _count_write(write: _Write) -> OperationResult:
-    previous = write.previous
-    if previous and previous.get_last_timestamp() < write.content.get_first_timestamp():
-        return count_differences(None, write.content)  # the live feed's case needs no comparison
-    return count_differences(previous, write.merged)
+def _count_writes(writes: list[ChunkWrite]) -> OperationResult:
+    return sum(map(ChunkWrite.count_readings, writes), OperationResult())

@@ -5,6 +5,7 @@ LMDB can crash on a damaged page, miss keys behind it, or overwrite pages that a
 """
 
 import os
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -111,6 +112,30 @@ def verify_pages(descriptor: int, meta: np.void, value_limit: int | None) -> Non
         len(numbers) == int(meta["last_page"]) + 1 and numbers == np.arange(len(numbers)),
         "has pages that are lost or referenced twice",
     )
+
+
+def read_content_id(descriptor: int, meta: np.void) -> int:
+    """Return the commit id that the free list of `meta` shows, or else that of `meta` itself."""
+    with suppress(StructureError):
+        pages = _PageReader(descriptor, int(meta["free"]["page_size"]))
+        if meta["free"]["flags"] == INTEGER_KEYS and (leaves := pages.read_tree(meta["free"])):
+            return int(leaves.keys[-1])
+    return int(meta["commit_id"])
+
+
+def list_tree_pages(descriptor: int, meta: np.void) -> set[int]:
+    """Return the branches and leaves of the main tree, after checking them."""
+    pages = _PageReader(descriptor, int(meta["free"]["page_size"]))
+    pages.read_tree(meta["main"])
+    return set(np.concatenate(pages.used_numbers).tolist())
+
+
+def list_unused_pages(descriptor: int, meta: np.void, commit_id: int) -> set[int]:
+    """Return the pages that hold no record, according to the free list."""
+    _require(meta["free"]["flags"] == INTEGER_KEYS, "has an invalid meta page")
+    pages = _PageReader(descriptor, int(meta["free"]["page_size"]))
+    free_numbers = _read_free_list(pages, meta["free"], commit_id)
+    return set(np.concatenate([*pages.used_numbers, *free_numbers]).tolist())
 
 
 def _read_free_list(pages: "_PageReader", tree: np.void, commit_id: int) -> list[Array]:

@@ -1,0 +1,122 @@
+"""What one operation does to one chunk."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from splitcast.region.readings import ReadingBlock, ReadingParts
+from splitcast.storage.chunks import (
+    Chunk,
+    count_differences,
+    create_chunk,
+    find_readings,
+    merge_blocks,
+    split_block,
+)
+from splitcast.storage.layers import (
+    WHOLE_INTERVALS,
+    Layer,
+    combine_layers,
+    compute_readings,
+    compute_sums,
+    create_barriers,
+)
+from splitcast.storage.operations import OperationResult
+from splitcast.storage.parts import mark_intervals
+from splitcast.storage.records import Records
+from splitcast.storage.stamps import decode_chunk, encode_chunk, set_stamp
+
+
+class ChunkWrite:
+    def __init__(self, records: Records, index: int) -> None:
+        self._records, self._index = records, index
+        self.previous = self.merged = records.read_chunk(index)
+        self.layers = records.read_layers(index, self.previous)
+        self.new_layers: list[Layer] = []  # `commit_layers` gives them their change_id
+
+    def set_new_layers(self, new_layers: Sequence[Layer], stamp: int) -> None:
+        interval_s, self.new_layers = self._records.interval_s, list(new_layers)
+        if any(layer.period_s > 0 for layer in self.layers):
+            for layer in new_layers:
+                if layer.period_s == WHOLE_INTERVALS:
+                    block = layer.content.get_block()
+                    self.new_layers += create_barriers(self.layers, block, stamp, interval_s)
+        self.merged = compute_readings([*self.layers, *self.new_layers], interval_s)
+
+    def commit_layers(self, change_id: str) -> None:
+        is_plain = all(layer.content is self.previous for layer in self.layers) and not any(
+            layer.period_s for layer in self.new_layers
+        )
+        if is_plain and self.merged and not change_id:  # the live feed's case needs one merge only
+            layers = [Layer("", self.merged)]
+        else:
+            new_layers = (replace(layer, change_id=change_id) for layer in self.new_layers)
+            layers = combine_layers([*self.layers, *new_layers])
+        self._records.write_chunk(self._index, self.previous, self.merged, layers)
+
+    def replace_layers(self, layers: Iterable[Layer]) -> OperationResult:
+        combined = combine_layers(layers)
+        merged = compute_readings(combined, self._records.interval_s)
+        self._records.write_chunk(self._index, self.previous, merged, combined)
+        return count_differences(self.previous, merged)
+
+    def count_readings(self) -> OperationResult:
+        if appended := self._get_appended_rows():
+            return count_differences(None, appended)
+        return count_differences(self.previous, self.merged)
+
+    def count_pending_intervals(self) -> int:
+        """Count the readings that get a part, and lack another."""
+        if not (part_layers := [layer for layer in self.new_layers if layer.period_s > 0]):
+            return 0
+        count, interval_s = 0, self._records.interval_s
+        sums = compute_sums([*self.layers, *self.new_layers], interval_s)
+        for layer in part_layers:
+            marks = mark_intervals(layer.content.get_block(), interval_s)
+            is_complete = find_readings(sums[layer.period_s].align_cells(marks))
+            count += int(np.count_nonzero(find_readings(marks) & ~is_complete))
+        return count
+
+    def select_written_readings(self) -> Chunk | None:
+        """Return the resulting readings of the intervals and detectors that get a value."""
+        if appended := self._get_appended_rows():
+            return appended
+        marks = mark_layers(self.new_layers, self._records.interval_s)
+        block = decode_chunk(self.merged).align_cells(marks)
+        return encode_chunk(block.select_cells(dict.fromkeys(block.values, find_readings(marks))))
+
+    def get_span(self) -> tuple[int, int]:
+        interval_s = self._records.interval_s
+        first = min(layer.content.get_first_timestamp() for layer in self.new_layers)
+        last = max(layer.content.get_last_timestamp() for layer in self.new_layers)
+        return first - first % interval_s, last - last % interval_s + interval_s
+
+    def _get_appended_rows(self) -> Chunk | None:
+        """Return the new content if it is whole intervals after all others, as from a live feed."""
+        if len(self.new_layers) != 1 or self.new_layers[0].period_s != WHOLE_INTERVALS:
+            return None
+        content = self.new_layers[0].content
+        first = content.get_first_timestamp()
+        is_appended = all(layer.content.get_last_timestamp() < first for layer in self.layers)
+        return content if is_appended else None
+
+
+def split_into_layers(
+    block: ReadingBlock, parts: Iterable[ReadingParts], imported: bool, stamp: int, span_s: int
+) -> dict[int, list[Layer]]:
+    """Return the layers of a write by chunk index, in ascending order."""
+    layers: dict[int, list[Layer]] = defaultdict(list)
+    for item in (ReadingParts(WHOLE_INTERVALS, block), *parts):
+        for rows in split_block(item.block, span_s):
+            content = set_stamp(create_chunk(rows, 0, imported), stamp)
+            layers[rows.timestamps.item(0) // span_s].append(
+                Layer("", content, period_s=item.period_s)
+            )
+    return dict(sorted(layers.items()))
+
+
+def mark_layers(layers: Iterable[Layer], interval_s: int) -> ReadingBlock:
+    """Return the union of `mark_intervals`, whose axes cover all cells of `layers`."""
+    return merge_blocks([mark_intervals(item.content.get_block(), interval_s) for item in layers])

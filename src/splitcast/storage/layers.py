@@ -1,0 +1,112 @@
+"""The layers of a chunk hold what was written to it. Its readings are a function of them.
+
+So an undo gives what the store would hold had the change never been made, whatever came after it,
+and the union of two stores' layers has the writes of both. See journal/write-stamps.md.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from splitcast.region.readings import ReadingBlock
+from splitcast.storage.chunks import TOMBSTONE, Chunk
+from splitcast.storage.parts import sum_valid_parts
+from splitcast.storage.stamps import (
+    StampedBlock,
+    decode_chunk,
+    encode_chunk,
+    merge_newest,
+    remove_tombstones,
+)
+
+WHOLE_INTERVALS = 0
+BARRIERS = -1  # each cell invalidates the older parts of its interval
+
+
+class Layer(Struct, frozen=True, array_like=True):
+    change_id: str  # "" for writes that cannot be undone
+    content: Chunk
+    is_undone: bool = False
+    period_s: int = WHOLE_INTERVALS  # or that of parts, or BARRIERS
+
+
+def combine_layers(layers: Iterable[Layer]) -> list[Layer]:
+    """Merge the layers that differ only in their content."""
+    groups: dict[tuple[str, bool, int], list[Chunk]] = defaultdict(list)
+    for layer in layers:
+        groups[layer.change_id, layer.is_undone, layer.period_s].append(layer.content)
+    return [
+        Layer(change_id, merge_newest(contents), is_undone, period_s)
+        for (change_id, is_undone, period_s), contents in groups.items()
+    ]
+
+
+def compute_readings(layers: Sequence[Layer], interval_s: int) -> Chunk | None:
+    """Return the newest whole value or complete sum of each cell, unless it was deleted."""
+    contents = _list_contents(layers, WHOLE_INTERVALS)
+    for sums in compute_sums(layers, interval_s).values():
+        # Parts of format 2 have the stamp 0. Their sums were stored as whole values.
+        masks = {quantity: stamps > 0 for quantity, stamps in sums.stamps.items()}
+        if content := encode_chunk(sums.select_cells(masks)):
+            contents.append(content)
+    readings = remove_tombstones(merge_newest(contents)) if contents else None
+    return readings and replace(readings, imported=has_imported_content(layers))
+
+
+def compute_sums(layers: Sequence[Layer], interval_s: int) -> dict[int, StampedBlock]:
+    """Return the sums of the parts of each period_s."""
+    periods = sorted({item.period_s for item in layers if item.period_s > 0 and not item.is_undone})
+    return {
+        period_s: sum_valid_parts(
+            _merge_contents(layers, period_s),
+            period_s,
+            interval_s,
+            _merge_contents(layers, BARRIERS),
+        )
+        for period_s in periods
+    }
+
+
+def create_barriers(
+    layers: Sequence[Layer], block: ReadingBlock, stamp: int, interval_s: int
+) -> list[Layer]:
+    """Invalidate the complete parts whose sum the whole values of `block` contradict.
+
+    Otherwise one repeated part would bring the old sum back.
+    """
+    barriers = []
+    for sums in compute_sums([item for item in layers if item.period_s > 0], interval_s).values():
+        aligned = sums.align_cells(block)
+        masks = {
+            quantity: np.abs(aligned.get_values(quantity) - values) > 0
+            for quantity, values in block.values.items()
+        }
+        tombstones = StampedBlock(
+            block.timestamps,
+            block.detector_ids,
+            {key: np.full(mask.shape, TOMBSTONE, np.float32) for key, mask in masks.items()},
+            {key: np.full(mask.shape, stamp) for key, mask in masks.items()},
+        )
+        if content := encode_chunk(tombstones.select_cells(masks)):
+            barriers.append(Layer("", content, period_s=BARRIERS))
+    return barriers
+
+
+def has_imported_content(layers: Iterable[Layer]) -> bool:
+    return any(layer.content.imported and not layer.is_undone for layer in layers)
+
+
+def can_expire(layers: Sequence[Layer]) -> bool:
+    return not (has_imported_content(layers) or any(layer.change_id for layer in layers))
+
+
+def _list_contents(layers: Iterable[Layer], period_s: int) -> list[Chunk]:
+    return [item.content for item in layers if item.period_s == period_s and not item.is_undone]
+
+
+def _merge_contents(layers: Iterable[Layer], period_s: int) -> StampedBlock:
+    contents = _list_contents(layers, period_s)
+    return decode_chunk(merge_newest(contents) if contents else None)

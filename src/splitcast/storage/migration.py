@@ -1,0 +1,62 @@
+"""Reads the chunks of the formats 1 and 2, which have no stamps. The next write converts each.
+
+A stamp is derived from the chunk's version and the layer's position. It is below every stamp of
+format 3, and orders a store against its own backups.
+"""
+
+from collections.abc import Callable, Iterable
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import replace
+
+from splitcast.region.readings import ReadingBlock
+from splitcast.storage.chunks import TOMBSTONE, Chunk
+from splitcast.storage.layers import Layer, combine_layers, create_barriers
+from splitcast.storage.operations import Change
+from splitcast.storage.parts import mark_intervals
+from splitcast.storage.stamps import POST_BIT, STAMP_STEP, decode_chunk, set_stamp
+
+# Under these descriptions, a restore and a replica's merge stored acknowledged posts as an import.
+RECOVERY_DESCRIPTIONS = ("readings of the replaced store", "readings that a rollback had removed")
+
+
+class LegacyParts(Struct, array_like=True):
+    updated_at: float
+    content: Chunk
+
+
+def convert_chunk(chunk: Chunk) -> Chunk:
+    return chunk if chunk.stamps else set_stamp(chunk, _compute_stamp(chunk.version, 0, True))
+
+
+def convert_change(change: Change) -> Change:
+    return replace(change, kind="post") if change.description in RECOVERY_DESCRIPTIONS else change
+
+
+def convert_layers(
+    layers: Iterable[Layer], version: int, read_change: Callable[[str], Change | None]
+) -> list[Layer]:
+    """Values of unknown origin count as posted, so that no restore replaces them."""
+    converted = []
+    for position, layer in enumerate(layers):
+        change = read_change(layer.change_id) if layer.change_id else None
+        stamp = _compute_stamp(version, position, change is None or change.kind == "post")
+        converted.append(replace(layer, content=set_stamp(layer.content, stamp)))
+    return combine_layers(converted)
+
+
+def convert_parts(
+    parts: LegacyParts, period_s: int, current: Chunk | None, interval_s: int
+) -> list[Layer]:
+    """Return the parts, and barriers for the complete ones whose sum is not the current value."""
+    layer = Layer("", set_stamp(parts.content, 0), period_s=period_s)
+    marks = mark_intervals(parts.content.get_block(), interval_s)
+    stored = decode_chunk(current).align_cells(marks)
+    values = {key: np.fmax(stored.get_values(key), np.float32(TOMBSTONE)) for key in marks.values}
+    block = ReadingBlock(marks.timestamps, marks.detector_ids, values)
+    return [layer, *create_barriers([layer], block, POST_BIT, interval_s)]
+
+
+def _compute_stamp(version: int, position: int, is_post: bool) -> int:
+    return version * STAMP_STEP + 2 * (position + 1) + POST_BIT * is_post

@@ -1,0 +1,106 @@
+"""Selects the cells that a repeated post, a conditional import or a restore may write."""
+
+from collections.abc import Callable, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from splitcast.region.manifest import Quantity
+from splitcast.storage.chunks import Chunk, find_readings
+from splitcast.storage.layers import BARRIERS, WHOLE_INTERVALS, Layer, compute_readings
+from splitcast.storage.operations import RequestRecord
+from splitcast.storage.stamps import (
+    NO_STAMP,
+    POST_BIT,
+    Mask,
+    StampedBlock,
+    decode_chunk,
+    encode_chunk,
+)
+
+Masks = dict[Quantity, Mask]
+
+
+def remove_repeated_cells(
+    new_layers: Sequence[Layer], layers: Sequence[Layer], request: RequestRecord, interval_s: int
+) -> list[Layer]:
+    """Remove what an earlier attempt of `request` wrote, or a later write has replaced for good.
+
+    A request of format 2 has no stamp, and so only adds the readings that the chunk never held.
+    """
+
+    def compute_masks(block: StampedBlock, period_s: int) -> Masks:
+        masks = {quantity: stamps != NO_STAMP for quantity, stamps in block.stamps.items()}
+        for layer in layers:
+            is_same_period = layer.period_s == period_s
+            if (
+                is_same_period and layer.change_id in ("", *request.change_ids)
+                if request.stamp
+                else is_same_period or layer.period_s == WHOLE_INTERVALS
+            ):
+                stored = decode_chunk(layer.content)
+                stored = stored.align_cells(block, 1 if is_same_period else interval_s)
+                for quantity, mask in masks.items():
+                    mask &= stored.get_stamps(quantity) < request.stamp
+        return masks
+
+    return _select_layers(new_layers, compute_masks)
+
+
+def remove_overwriting_cells(
+    new_layers: Sequence[Layer], previous: Chunk | None, merged: Chunk | None, interval_s: int
+) -> list[Layer]:
+    """Remove the readings for which `merged` lacks a value of `previous`."""
+
+    def compute_masks(block: StampedBlock, _: int) -> Masks:
+        old, new = (decode_chunk(each).align_cells(block, interval_s) for each in (previous, merged))
+        is_kept = find_readings(block)
+        for quantity, values in old.values.items():
+            is_kept &= np.isnan(values) | (values == new.get_values(quantity))
+        return dict.fromkeys(block.values, is_kept)
+
+    return _select_layers(new_layers, compute_masks)
+
+
+def have_common_cells(first: Layer, second: Layer) -> bool:
+    if first.period_s != second.period_s:
+        return False
+    block = first.content.get_block()
+    other = decode_chunk(second.content).align_cells(block)
+    return bool((find_readings(block) & find_readings(other)).any())
+
+
+def select_restored_cells(
+    saved_layers: Sequence[Layer], current: Chunk | None, interval_s: int
+) -> tuple[Chunk | None, int]:
+    """Return a backup's values that `current` lacks, unless later posts have replaced them.
+
+    Also return the number of readings that such posts have replaced.
+    """
+    if (readings := compute_readings(saved_layers, interval_s)) is None:
+        return None, 0
+    saved = decode_chunk(readings)
+    stored = decode_chunk(current).align_cells(saved)
+    redone = [replace(item, is_undone=False) for item in saved_layers if item.period_s != BARRIERS]
+    newest = decode_chunk(compute_readings(redone, interval_s)).align_cells(saved)
+    masks, is_kept = {}, np.zeros_like(find_readings(saved))
+    for quantity, values in saved.values.items():
+        stamps = stored.get_stamps(quantity)
+        saved_stamps = np.maximum(saved.stamps[quantity], newest.get_stamps(quantity))
+        is_later_post = (stamps > saved_stamps) & (stamps & POST_BIT != 0)
+        is_different = np.isfinite(values) & (values != stored.get_values(quantity))
+        masks[quantity] = is_different & ~is_later_post
+        is_kept |= is_different & is_later_post
+    return encode_chunk(saved.select_cells(masks), readings.imported), int(is_kept.sum())
+
+
+def _select_layers(
+    layers: Sequence[Layer], compute_masks: Callable[[StampedBlock, int], Masks]
+) -> list[Layer]:
+    selected = []
+    for layer in layers:
+        block = decode_chunk(layer.content)
+        block = block.select_cells(compute_masks(block, layer.period_s))
+        if content := encode_chunk(block, layer.content.imported):
+            selected.append(replace(layer, content=content))
+    return selected
