@@ -11,6 +11,7 @@ from splitcast.api.request_parser import Request
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
 from splitcast.history.history import History
+from splitcast.region.readings import ReadingParts
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.storage.operations import Operation, OperationResult
 
@@ -86,5 +87,7 @@ class SiteBackend(Protocol):
     ) -> None:
         """Add the rows of one request to the status and the metrics."""
 
-    def apply_operation(self, operation: Operation) -> OperationResult:
-        """Block until the change of the reading store is durable, or raise StorageError."""
+    def store_post(
+        self, contents: list[ReadingParts], request_id: str, arrival_time: float
+    ) -> OperationResult:
+        """Block until a request's `split_contents` are durable, or raise StorageError."""

@@ -1,8 +1,6 @@
 """POST /v1/readings."""
 
-from collections.abc import Iterator
 from functools import partial
-from itertools import chain, starmap
 from time import time
 from typing import Annotated, Any
 
@@ -14,14 +12,12 @@ from msgspec.structs import replace
 
 from splitcast.api.endpoint import Call, Endpoint, describe
 from splitcast.api.responses import encode_response
-from splitcast.ingest.report import ParsedReadings
 from splitcast.ingest.request import ReadingsQuery, parse_readings_request
 from splitcast.region.readings import ReadingBlock, ReadingParts
-from splitcast.storage.changes import plan_post, run_operations
-from splitcast.storage.chunks import select_rows
+from splitcast.storage.changes import run_operations
 from splitcast.storage.operations import StoreReadings
+from splitcast.storage.posts import plan_request, split_contents
 
-MAX_OPERATION_ROW_COUNT = 2880  # between two operations, the live feed can write
 IMPOSSIBLE_VALUE = np.float32(1e15)  # absorbs any reading that is added to it
 
 
@@ -72,16 +68,14 @@ def post_readings(call: Call) -> bytes:
         call.backend.configuration,
         time(),
     )
-    operations = _plan_operations(readings)
     if readings.dry_run:
-        result = run_operations(call.backend.preview_operation, map(_hide_values, operations))
+        readings.summed_parts.clear()  # their sums are counted
+    contents = list(split_contents(readings.load_contents(), readings.interval_s))
+    if readings.dry_run:
+        operations = map(_hide_values, plan_request(contents))
+        result = run_operations(call.backend.preview_operation, operations)
     else:
-        if request_id:
-            operations = (
-                replace(operation, request_id=f"{request_id}-{index}" if index else request_id)
-                for index, operation in enumerate(operations)
-            )
-        result = run_operations(call.backend.apply_operation, operations)
+        result = call.backend.store_post(contents, request_id, call.request.arrival_time)
         call.backend.count_posted_rows(
             readings.accepted_count, readings.rejection_counts, readings.list_unknown_ids()
         )
@@ -94,27 +88,6 @@ def post_readings(call: Call) -> bytes:
     return encode_response(orjson.dumps(reply))
 
 
-def _plan_operations(readings: ParsedReadings) -> Iterator[StoreReadings]:
-    """Yield one operation for a live request, and several of bounded size for a long history."""
-    row_count = sum(entry.row_count for entry in readings.blocks)
-    if (
-        row_count + sum(len(parts.block.timestamps) for parts in readings.parts)
-        <= MAX_OPERATION_ROW_COUNT
-    ):
-        yield plan_post(readings.merge_blocks(), readings.parts)
-        return
-    empty_block = ReadingBlock(np.empty(0, np.int64), (), {})
-    contents = chain(
-        ((rows, []) for block in readings.blocks.load_blocks() for rows in _split_rows(block)),
-        (
-            (empty_block, [ReadingParts(parts.period_s, rows)])
-            for parts in readings.parts
-            for rows in _split_rows(parts.block)
-        ),
-    )
-    yield from starmap(plan_post, contents)
-
-
 def _hide_values(operation: StoreReadings) -> StoreReadings:
     """If a dry run compared values, a write token could find each stored reading by guessing."""
 
@@ -124,11 +97,6 @@ def _hide_values(operation: StoreReadings) -> StoreReadings:
 
     parts = [ReadingParts(item.period_s, hide_block(item.block)) for item in operation.parts]
     return replace(operation, block=hide_block(operation.block), parts=parts)
-
-
-def _split_rows(block: ReadingBlock) -> Iterator[ReadingBlock]:
-    for start in range(0, len(block.timestamps), MAX_OPERATION_ROW_COUNT):
-        yield select_rows(block, slice(start, start + MAX_OPERATION_ROW_COUNT))
 
 
 def _compute_request_id(call: Call) -> str:

@@ -29,6 +29,7 @@ _HOST_PATTERN = re.compile(rb"(\[[\w:.%~-]+\]|[\w.~%!$&'()*+,;=-]*)(:\d*)?")  # 
 
 class Request:
     __slots__ = (
+        "arrival_time",
         "body",
         "grant",
         "headers",
@@ -44,6 +45,7 @@ class Request:
     path: bytes
     query: bytes  # percent-encoded
     keep_alive: bool
+    arrival_time: float  # monotonic; set when it is queued for a thread
 
     def __init__(self) -> None:
         self.target = b""

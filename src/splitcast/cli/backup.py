@@ -1,6 +1,7 @@
 """`site backup` and `site restore`."""
 
 import shlex
+from collections.abc import Iterator
 from pathlib import Path
 
 import click
@@ -8,6 +9,7 @@ import click
 from splitcast.cli.changes import describe_counts, open_editor, require_consent
 from splitcast.cli.options import EXISTING_FILE, NEW_DIRECTORY, directory_argument
 from splitcast.cli.signals import interrupt_on_termination
+from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.site_configuration import SETTINGS_FILE, load_site_configuration
 from splitcast.site.priority import yield_to_site
 from splitcast.storage.backup import (
@@ -17,7 +19,9 @@ from splitcast.storage.backup import (
     preview_restore,
     restore_backup,
 )
-from splitcast.storage.restoration import RestoredReadings, restore_readings
+from splitcast.storage.restoration import RestoredReadings
+from splitcast.storage.salvage import Losses
+from splitcast.storage.store_restore import ReadingsResult, StoreRestore
 
 
 @click.command()
@@ -68,20 +72,13 @@ def restore_site(
         _restore_readings_only(directory, backup, dry_run, overwrite)
         return
     if dry_run:
-        result = preview_restore(backup, directory, overwrite)
+        result = preview_restore(backup, directory)
     else:
         result = restore_backup(backup, directory, overwrite, restore_access)
     click.echo(f"{'Verified' if dry_run else 'Restored'} {_describe_backup(result.index)}")
-    if result.readings:
-        _print_readings(result.readings, is_done=overwrite and not dry_run)
-    if result.filled.added:
-        click.echo(f"Gaps that the backup fills: {result.filled.added:,} readings.")
-    if result.replaced_count:
-        click.echo(f"With --overwrite, it replaces {result.replaced_count:,} stored readings.")
+    _print_readings(result.readings, is_overwritten=overwrite and not dry_run)
     if result.previous_state:
         click.echo(f"The previous state is in {result.previous_state}.")
-    if result.merge_problem:
-        click.echo(f"Not all stored readings can be merged: {result.merge_problem}")
     if result.restored_files:
         click.echo(f"Configuration from the backup: {', '.join(result.restored_files)}")
     quoted_directory = shlex.quote(str(directory))
@@ -103,23 +100,58 @@ def restore_site(
 def _restore_readings_only(directory: Path, backup: Path, dry_run: bool, overwrite: bool) -> None:
     configuration = load_site_configuration(directory)
     with open_backup(backup, directory) as (index, store), open_editor(configuration) as editor:
+        restore = StoreRestore(configuration, store, backup)
         if dry_run or not overwrite:
-            preview = restore_readings(
-                editor.planner, editor.store.preview_operation, store, backup
-            )
+            preview = restore.preview_open_store(editor.store)
             click.echo(f"Verified {_describe_backup(index)}")
-            _print_readings(preview, is_done=False)
+            _print_readings(preview, is_overwritten=False)
             if dry_run:
                 return
+            assert preview.reverted
+            overwrite = preview.reverted.changes_stored_values
             require_consent(
-                "change stored values", "--overwrite", not preview.changes_stored_values
+                "change stored values", "--overwrite", not (overwrite or preview.replaced_count)
             )
-        readings = restore_readings(editor.planner, editor.writer, store, backup)
+        readings = restore.restore_open_store(editor.store, editor.writer, overwrite)
     click.echo(f"Restored the readings of {_describe_backup(index)}")
-    _print_readings(readings, is_done=True)
+    _print_readings(readings, is_overwritten=True)
 
 
-def _print_readings(readings: RestoredReadings, is_done: bool) -> None:
+def _print_readings(readings: ReadingsResult, is_overwritten: bool) -> None:
+    if readings.losses:
+        click.echo(f"The intact records move to a new store, because {readings.corruption}.")
+        if losses := list(_describe_losses(readings.losses)):
+            click.echo("\n  ".join(["Not all writes since the backup can be kept:", *losses]))
+    if readings.merged.added:
+        click.echo(f"Gaps that the backup fills: {readings.merged.added:,} readings.")
+    if readings.replaced_count:
+        click.echo(
+            f"{'It' if is_overwritten else 'With --overwrite, it'} replaces "
+            f"{readings.replaced_count:,} stored readings, which it has corrected or deleted."
+        )
+    if readings.reverted:
+        _print_reversal(readings.reverted, is_overwritten)
+
+
+def _describe_losses(losses: Losses) -> Iterator[str]:
+    for spans, subject in (
+        (losses.reading_spans, "readings"),
+        (losses.history_spans, "undo history, deletions and pending parts"),
+    ):
+        for start, end in spans:
+            yield (
+                f"The {subject} from {format_timestamp(start)} to {format_timestamp(end)} are "
+                "corrupt; check that period, and send it again."
+            )
+    if losses.record_count:
+        yield f"{losses.record_count:,} records of changes or idempotency keys are corrupt."
+    if losses.commit_count:
+        yield f"The last {losses.commit_count:,} commits may be lost; repeat the last writes."
+    if not losses.is_complete:
+        yield "The store's index is corrupt, so others may be lost too; check `site export`."
+
+
+def _print_reversal(readings: RestoredReadings, is_done: bool) -> None:
     undo, redo = ("Undid", "Redid") if is_done else ("--overwrite undoes", "--overwrite redoes")
     for change in readings.reverted_changes:
         click.echo(
@@ -134,11 +166,13 @@ def _print_readings(readings: RestoredReadings, is_done: bool) -> None:
     result = readings.result
     if is_done and result.change_id:
         click.echo(f"From the backup, as change {result.change_id}: {describe_counts(result)}.")
-    elif result.overwritten:
+    elif result.change_id:
         click.echo(
-            f"{result.overwritten:,} stored readings differ from the backup, and stay unless you "
-            "pass --overwrite."
+            f"{result.added + result.overwritten:,} stored readings differ from the backup, and "
+            "stay unless you pass --overwrite."
         )
+    if result.kept:
+        click.echo(f"{result.kept:,} readings of the backup keep the values of later posts.")
 
 
 def _describe_backup(index: BackupIndex) -> str:

@@ -15,13 +15,12 @@ from splitcast.errors import InputError
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.detector_ids import split_detector_ids
 from splitcast.region.local_time import parse_local_time
-from splitcast.region.readings import ReadingBlock
+from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.region.site_configuration import SiteConfiguration, load_site_configuration
 from splitcast.site.replica.editing import ReadingWriter, update_replica_stores
 from splitcast.storage.changes import ChangePlanner, OperationWriter, run_operations
-from splitcast.storage.operations import Operation, OperationResult
+from splitcast.storage.operations import Change, Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
-from splitcast.storage.records import Change
 
 dry_run_option = click.option("--dry-run", is_flag=True, help="Print the counts; change nothing.")
 
@@ -47,9 +46,20 @@ class ReadingEditor:
     def count_import(self, blocks: Iterable[ReadingBlock]) -> OperationResult:
         return self.run_operations(self.planner.plan_import(blocks, ""), dry_run=True)
 
-    def store_import(self, blocks: Iterable[ReadingBlock], description: str) -> None:
-        result = self.run_operations(self.planner.plan_import(blocks, description), dry_run=False)
+    def store_import(
+        self,
+        contents: Iterable[ReadingBlock | ReadingParts],
+        description: str,
+        overwrite: bool = True,
+    ) -> None:
+        operations = self.planner.plan_import(contents, description, overwrite)
+        result = self.run_operations(operations, dry_run=False)
         click.echo(f"Stored: {self.describe_change(result)}", err=True)
+        if result.kept:
+            raise InputError(
+                f"{result.kept:,} readings were not stored, because other values were written for "
+                "them meanwhile; to replace those, repeat the import with --overwrite"
+            )
 
     def describe_change(self, result: OperationResult, reverse_command: str = "undo") -> str:
         if result.change_id is None:
@@ -97,6 +107,7 @@ def list_changes(directory: Path, as_json: bool) -> None:
     if as_json:
         entries = msgspec.to_builtins(changes)
         for entry in entries:
+            del entry["is_listed"], entry["reversal_stamp"], entry["stamp"]
             for name in ("created_at", "updated_at", "start", "end"):
                 entry[name] = format_timestamp(entry[name])
         click.echo(msgspec.json.encode({"changes": entries}))

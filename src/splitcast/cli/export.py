@@ -45,7 +45,8 @@ def export_readings(
             f"--quantities has {unknown_names[0]!r:.100}; expected some of {QUANTITIES}"
         )
     with closing(ReadingStore(configuration.state_directory, parameters.interval_s)) as store:
-        blocks = store.read_blocks(first, end=last)
+        expiry_end = store.compute_expiry_end(configuration.settings.retention_days)
+        blocks = store.read_blocks(first, end=last, expiry_end=expiry_end)
         if selected_ids := set(parse_detectors(detectors, configuration) or ()):
             blocks = (select_detectors(block, selected_ids) for block in blocks)
         write_csv(blocks, sys.stdout.buffer, [name for name in QUANTITIES if name in names])

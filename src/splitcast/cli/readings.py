@@ -84,8 +84,8 @@ def import_readings(
         require_consent(action, "--overwrite", overwrite)
     with open_editor(configuration) as editor:
         description = ", ".join(path.name for path in files)
-        blocks = (block for result in results for block in result.blocks.load_blocks())
-        editor.store_import(blocks, description)
+        contents = (content for result in results for content in result.load_contents())
+        editor.store_import(contents, description, overwrite or bool(overwritten_count))
 
 
 def _format_report(result: ParsedReadings) -> str:

@@ -1,7 +1,7 @@
 """The result of parsing one input: its readings, and what was left out and why."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import islice
 from typing import Any
@@ -26,6 +26,8 @@ class ParsedReadings:
     findings: Findings
     blocks: SpooledBlocks = field(default_factory=SpooledBlocks)
     parts: list[ReadingParts] = field(default_factory=list)  # for the store to sum
+    # By period_s, the parts that `blocks` has the sums of. A later post may correct one of them.
+    summed_parts: dict[int, SpooledBlocks] = field(default_factory=dict)
     accepted_count: int = 0
     duplicate_count: int = 0
     dry_run: bool = False
@@ -36,6 +38,13 @@ class ParsedReadings:
 
     def list_unknown_ids(self) -> list[str]:
         return _limit_texts(self.findings.unknown_detectors)
+
+    def load_contents(self) -> Iterator[ReadingBlock | ReadingParts]:
+        """Yield all that is to be stored."""
+        yield from self.blocks.load_blocks()
+        yield from self.parts
+        for period_s, blocks in self.summed_parts.items():
+            yield from (ReadingParts(period_s, block) for block in blocks.load_blocks())
 
     def merge_blocks(self) -> ReadingBlock:
         """Return all readings in one matrix."""

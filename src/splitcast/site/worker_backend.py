@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 from splitcast.api.request_parser import Request
 from splitcast.api.worker_endpoints import answer_worker_request
 from splitcast.history.history import History
+from splitcast.region.readings import ReadingParts
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.region.site_files import lock_site_files, transform_file
 from splitcast.site.channel import Channel
@@ -20,6 +21,7 @@ from splitcast.site.screening_monitor import ScreeningMonitor
 from splitcast.site.server_interface import ServerInterface
 from splitcast.site.tuning import SwitchInterval
 from splitcast.storage.operations import Operation, OperationResult
+from splitcast.storage.post_writer import PostWriter
 from splitcast.storage.readings import ReadingStore
 
 if TYPE_CHECKING:
@@ -47,6 +49,7 @@ class WorkerBackend:
         screening_file = ScreeningFile(configuration.state_directory, readings)
         self.screening = ScreeningMonitor(configuration.directory, screening_file, self.get_history)
         self._loading_thread = futures.ThreadPoolExecutor(1, "loading")
+        self._post_writer = PostWriter(self.apply_operation, readings.interval_s)
 
     def answer_request(self, request: Request) -> bytes:
         is_short = request.body and len(request.body) <= MAX_SHORT_POST_BYTES
@@ -79,6 +82,14 @@ class WorkerBackend:
         latest_reading = self.get_history().latest_timestamp
         self._channel.attach_notification(ServerInterface.report_latest_reading, latest_reading)
 
+    def store_post(
+        self, contents: list[ReadingParts], request_id: str, arrival_time: float
+    ) -> OperationResult:
+        result = self._post_writer.store_post(contents, request_id, arrival_time)
+        if result.overwritten:
+            self._channel.send_notification(PostMonitor.count_overwrites, result)
+        return result
+
     def apply_operation(self, operation: Operation) -> OperationResult:
         """Every change that this process makes to the reading store passes through here."""
         with self.write_lock:
@@ -90,6 +101,4 @@ class WorkerBackend:
         if not self._runtime.load_recent_write():
             # The loader may be busy with an import, and the readings are durable without it.
             futures.wait([self._loading_thread.submit(self._runtime.load_readings)], LOAD_TIMEOUT_S)
-        if result.overwritten:
-            self._channel.send_notification(PostMonitor.count_overwrites, result)
         return result

@@ -1,5 +1,6 @@
 """Online backup of a whole site directory into one ZIP file, and its verified restore."""
 
+import dataclasses
 import hashlib
 import os
 import re
@@ -9,7 +10,7 @@ import time
 import zipfile
 import zlib
 from collections.abc import Iterator
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from pathlib import Path
@@ -31,19 +32,10 @@ from splitcast.region.site_configuration import (
     reset_access,
     write_settings,
 )
-from splitcast.storage.changes import ChangePlanner
 from splitcast.storage.checkpoints import CheckpointStore, ReadingsMark
 from splitcast.storage.lock import lock_site_directory
-from splitcast.storage.operations import OperationResult
 from splitcast.storage.readings import ReadingStore
-from splitcast.storage.restoration import (
-    IntactChunks,
-    RestoredReadings,
-    fill_gaps,
-    has_all_changes,
-    restore_readings,
-    salvage_readings,
-)
+from splitcast.storage.store_restore import ReadingsResult, StoreRestore
 
 FORMAT_VERSION = 1
 INDEX_NAME = "backup.json"
@@ -71,13 +63,8 @@ class BackupIndex(msgspec.Struct):
 class RestoreResult:
     index: BackupIndex
     restored_files: list[str]  # the configuration files that the directory did not have
-    # For an intact store: what `overwrite` does or would do, and what is added without it.
-    readings: RestoredReadings | None = None
-    filled: OperationResult = field(default_factory=OperationResult)
-    # For a store that the backup's replaces:
-    previous_state: Path | None = None  # where it is now
-    replaced_count: int = 0  # its readings that the restored store lacks or has with another value
-    merge_problem: str | None = None  # why not all of its readings were merged
+    readings: ReadingsResult = field(default_factory=ReadingsResult)
+    previous_state: Path | None = None  # where the replaced stores are now
 
 
 def create_backup(site_directory: Path, destination: Path) -> tuple[Path, BackupIndex]:
@@ -135,11 +122,13 @@ def open_backup(
             yield index, store
 
 
-def preview_restore(backup_path: Path, site_directory: Path, overwrite: bool) -> RestoreResult:
+def preview_restore(backup_path: Path, site_directory: Path) -> RestoreResult:
     """Verify a backup and return what `restore_backup` would do. The site may be running."""
     with tempfile.TemporaryDirectory(prefix="splitcast-backup-") as temporary_name:
         staging = Path(temporary_name)
-        return _stage_restore(backup_path, site_directory, staging, overwrite, dry_run=True)
+        with _stage_restore(backup_path, site_directory, staging) as (result, readings):
+            result.readings = readings.preview_store()
+    return result
 
 
 def restore_backup(
@@ -165,22 +154,34 @@ def restore_backup(
         tempfile.TemporaryDirectory(prefix=".restore-", dir=staging_parent) as temporary_name,
     ):
         staging = Path(temporary_name)
-        result = _stage_restore(backup_path, site_directory, staging, overwrite, dry_run=False)
-        if result.replaced_count and not overwrite:
-            raise InputError(
-                f"nothing was changed, because the backup would replace {result.replaced_count:,} "
-                "stored readings that have other values; pass --overwrite to agree"
-            )
+        for parent in (site_directory, state_directory, state_directory / "readings"):
+            for path in parent.glob(".restore-*"):  # of a restore that was killed
+                if path.name != staging.name:
+                    shutil.rmtree(path)
+
+        def create_archive() -> Path:
+            if result.previous_state is None:
+                prefix = f"replaced-{datetime.now(UTC):%Y%m%dT%H%M%SZ}-"
+                result.previous_state = Path(tempfile.mkdtemp(prefix=prefix, dir=state_directory))
+            return result.previous_state
+
+        # The stores come first: until the configuration is complete, a new site cannot start.
+        owner = site_directory.stat()
+        with _stage_restore(backup_path, site_directory, staging) as (result, readings):
+            result.readings = readings.restore_store(overwrite, create_archive)
         if SETTINGS_FILE in result.restored_files and not restore_access:
             write_settings(staging, reset_access(load_site_configuration(staging).settings))
         with closing(CheckpointStore(staging / STATE_DIRECTORY)) as checkpoints:
-            checkpoints.readings_mark = ReadingsMark(0, time.time()) if result.readings else None
+            is_kept = result.readings.previous_version
+            checkpoints.readings_mark = ReadingsMark(0, time.time()) if is_kept else None
             checkpoints.mark_restored()
-        _sync_tree(staging, owner=site_directory.stat())
-
-        # The stores move first: until the configuration is complete, a new site cannot start.
-        names = ("checkpoints",) if result.readings else STORE_NAMES
-        result.previous_state = _replace_stores(staging / STATE_DIRECTORY, state_directory, names)
+        _sync_paths([state_directory], owner)
+        for directory in (state_directory / "readings", checkpoints.directory):
+            _sync_paths([directory, *directory.iterdir()], owner)
+        if (destination := state_directory / checkpoints.directory.name).exists():
+            destination.rename(create_archive() / destination.name)
+            sync_directory(create_archive())
+        checkpoints.directory.rename(destination)
         for name in result.restored_files:
             mode = result.index.members[name].mode & 0o666
             replace_file(site_directory / name, (staging / name).read_bytes(), mode)
@@ -274,10 +275,10 @@ def _check_same_site(staging: Path, site_directory: Path) -> SiteConfiguration:
     return configuration
 
 
+@contextmanager
 def _stage_restore(
-    backup_path: Path, site_directory: Path, staging: Path, overwrite: bool, dry_run: bool
-) -> RestoreResult:
-    """Extract a backup. Restore an intact store in place, or merge it into the backup's copy."""
+    backup_path: Path, site_directory: Path, staging: Path
+) -> Iterator[tuple[RestoreResult, StoreRestore]]:
     index = _extract_backup(backup_path, staging)
     restored = _check_same_site(staging, site_directory)
     store_files = {f"{STATE_DIRECTORY}/{name}/data.mdb" for name in STORE_NAMES}
@@ -285,57 +286,13 @@ def _stage_restore(
     if (site_directory / IDENTITY_FILE).exists() and NEXT_IDENTITY_FILE in names:
         names.remove(NEXT_IDENTITY_FILE)  # if it is absent, its rotation has ended
     result = RestoreResult(index, [name for name in names if not (site_directory / name).exists()])
-    state_directory = site_directory / STATE_DIRECTORY
-    if not (state_directory / "readings").exists():
-        return result
-    detector_count = len(restored.manifest.sites[restored.site_id].detectors)
-    try:
-        existing = ReadingStore(state_directory, restored.manifest.parameters.interval_s)
-    except CorruptStoreError as error:
-        result.merge_problem = str(error)
-        return result
-    with closing(existing), closing(_open_readings(restored)) as backup:
-        with suppress(CorruptStoreError):
-            existing.verify_content()
-            if has_all_changes(existing, backup):
-                planner, preview = (
-                    ChangePlanner(existing, detector_count),
-                    existing.preview_operation,
-                )
-                writer = preview if dry_run else existing.apply_operation
-                if not overwrite:
-                    result.filled = fill_gaps(planner, writer, backup, backup_path)
-                result.readings = restore_readings(
-                    planner, writer if overwrite else preview, backup, backup_path
-                )
-                return result
-        chunks = IntactChunks(existing)
-        replaced = salvage_readings(chunks, ChangePlanner(backup, detector_count), overwrite)
-    result.replaced_count = replaced.added + replaced.overwritten
-    if chunks.corrupt_indexes:
-        result.merge_problem = f"{len(chunks.corrupt_indexes)} chunks are corrupt"
-    return result
+    configuration = dataclasses.replace(restored, directory=site_directory)
+    with closing(_open_readings(restored)) as backup:
+        yield result, StoreRestore(configuration, backup, backup_path, staging)
 
 
-def _replace_stores(source: Path, state_directory: Path, names: tuple[str, ...]) -> Path | None:
-    """Move the stores of `source` into `state_directory`. Return where its own stores are now."""
-    if not state_directory.is_dir():
-        source.rename(state_directory)
-        return None
-    previous_state = None
-    if existing_names := [name for name in names if (state_directory / name).exists()]:
-        prefix = f"replaced-{datetime.now(UTC):%Y%m%dT%H%M%SZ}-"
-        previous_state = Path(tempfile.mkdtemp(prefix=prefix, dir=state_directory))
-        for name in existing_names:
-            (state_directory / name).rename(previous_state / name)
-        sync_directory(previous_state)
-    for name in names:
-        (source / name).rename(state_directory / name)
-    return previous_state
-
-
-def _sync_tree(directory: Path, owner: os.stat_result) -> None:
-    for path in directory.rglob("*"):
+def _sync_paths(paths: list[Path], owner: os.stat_result) -> None:
+    for path in paths:
         if os.geteuid() == 0:  # under sudo, the site's user must still be able to write its state
             os.chown(path, owner.st_uid, owner.st_gid)
         sync_directory(path)  # it syncs a regular file too

@@ -4,6 +4,7 @@ journal/lmdb-review.md and journal/store-integrity.md list the LMDB behavior beh
 """
 
 import errno
+import fcntl
 import os
 import tempfile
 import threading
@@ -15,7 +16,7 @@ import lmdb
 
 from splitcast.errors import CorruptStoreError, StorageError, StoreRemovedError
 from splitcast.region.files import sync_directory
-from splitcast.storage.commit_marker import CommitMarker
+from splitcast.storage.commit_marker import MARKER_FILE, CommitMarker
 from splitcast.storage.structure import StructureError, read_meta_page, verify_pages
 
 DATA_FILE = "data.mdb"
@@ -56,14 +57,16 @@ class Environment:
         self._needs_reopen = False
         self._marker = CommitMarker(directory)
         with _translate_errors(directory):
-            confirmed_id = self._marker.read_id()
-            if not self._data_path.exists():
-                self._check_commit_id(0, confirmed_id)
-            self._handle = _open_handle(directory, map_size)
-            self._data_stat = self._data_path.stat()
+            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            with lock_store(directory):
+                confirmed_id = self._marker.read_id()
+                if not self._data_path.exists():
+                    self._check_commit_id(0, confirmed_id)
+                self._handle = _open_handle(directory, map_size)
+                self._data_stat = self._data_path.stat()
         try:
             self.verify_structure(OPEN_VALUE_LIMIT)
-        except StorageError:
+        except (StorageError, StoreRemovedError):
             self.close()
             raise
 
@@ -72,6 +75,7 @@ class Environment:
         # The snapshot keeps writers from reusing the pages of its own and all later commits.
         with self._hold_handle() as handle, handle.begin(), self._data_path.open("rb") as file:
             confirmed_id = self._marker.read_id()
+            self.check_data_path()
             meta = read_meta_page(file.fileno(), self._map_size)
             self._check_commit_id(int(meta["commit_id"]), confirmed_id)
             verify_pages(file.fileno(), meta, value_limit)
@@ -92,7 +96,7 @@ class Environment:
     @contextmanager
     def begin_write(self) -> Iterator[lmdb.Transaction]:
         """The transaction is durable once the block has ended without an exception."""
-        with self._lock_handle() as handle:
+        with self._lock_handle() as handle, lock_store(self.directory):
             handle.reader_check()  # the snapshot of a killed reader would prevent page reuse
             with handle.begin(write=True) as transaction:
                 yield transaction
@@ -133,13 +137,11 @@ class Environment:
             self._handle.close()
             self._marker.close()
             self._needs_reopen = True
-            # Another process keeps the old files, and learns of it from `check_data_path`.
-            for path in (self._marker.path, self.directory / LOCK_FILE):
-                path.unlink(missing_ok=True)
-            sync_directory(self.directory)
-            data_path.chmod(0o600)
-            self._data_stat = data_path.replace(self._data_path).stat()
-            sync_directory(self.directory)
+            with lock_store(self.directory, is_exclusive=True):
+                try:
+                    replace_data_file(self.directory, data_path)
+                finally:
+                    self._data_stat = self._data_path.stat()
 
     def close(self) -> None:
         with self._copy_lock, self._write_lock, self._read_lock:
@@ -220,6 +222,33 @@ class Environment:
             except lmdb.PanicError:
                 self._handle.close()
                 self._needs_reopen = True
+
+
+@contextmanager
+def lock_store(directory: Path, is_exclusive: bool = False) -> Iterator[None]:
+    """Shared while a process opens the files or commits, and exclusive while one replaces them."""
+    try:
+        descriptor = os.open(directory, os.O_RDONLY)
+    except FileNotFoundError:
+        raise StoreRemovedError(directory) from None
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX if is_exclusive else fcntl.LOCK_SH)
+        yield
+    finally:
+        os.close(descriptor)
+
+
+def replace_data_file(directory: Path, data_path: Path) -> None:
+    """The caller holds the exclusive lock, since a lock file must never serve two data files.
+
+    Another process keeps the old files, and learns of it from `check_data_path`.
+    """
+    for name in (MARKER_FILE, LOCK_FILE):
+        (directory / name).unlink(missing_ok=True)
+    sync_directory(directory)
+    data_path.chmod(0o600)
+    data_path.replace(directory / DATA_FILE)
+    sync_directory(directory)
 
 
 @contextmanager

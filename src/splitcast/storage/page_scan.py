@@ -90,17 +90,23 @@ class PageScanner:
             if flags & structure.OVERFLOW_NODE:
                 first_page = min(struct.unpack("=Q", value)[0], self._page_count)
                 position = first_page * self._page_size + _HEADER.size
-                value = os.pread(self._descriptor, min(size, MAX_VALUE_SIZE), position)
+                value = os.pread(
+                    self._descriptor, min(size, self._page_count * self._page_size), position
+                )
             payload = value[CHECKSUM_SIZE:]
             is_valid = not size or compute_checksum(payload) == value[:CHECKSUM_SIZE]
             key, is_live = page[start - key_size : start], self._is_live(number)
-            yield ScannedValue(key, position + CHECKSUM_SIZE, payload if is_valid else None, is_live)
+            yield ScannedValue(
+                key, position + CHECKSUM_SIZE, payload if is_valid else None, is_live
+            )
 
     def _read_meta_pages(self) -> tuple[int, list[np.void]]:
         size = structure.META.itemsize
         content = os.pread(self._descriptor, max(structure.PAGE_SIZES) + size, 0)
         for page_size in (mmap.PAGESIZE, *structure.PAGE_SIZES):
-            pages = (content[offset : offset + size].ljust(size, b"\0") for offset in (0, page_size))
+            pages = (
+                content[offset : offset + size].ljust(size, b"\0") for offset in (0, page_size)
+            )
             metas = [
                 meta
                 for meta in np.frombuffer(b"".join(pages), structure.META)

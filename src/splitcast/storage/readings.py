@@ -12,9 +12,17 @@ from splitcast.errors import StorageError
 from splitcast.region.readings import ReadingBlock
 from splitcast.storage.chunks import CHUNK_INTERVALS, Chunk, merge_chunks, select_rows, split_block
 from splitcast.storage.environment import Environment
-from splitcast.storage.operations import Change, Operation, OperationResult, StoreReadings
-from splitcast.storage.records import CONTENT_PREFIXES, EXPIRY_PREFIX, METADATA_KEY, VERSION_PREFIX, Metadata, Records, get_key
 from splitcast.storage.layers import has_imported_content
+from splitcast.storage.operations import Change, Operation, OperationResult, StoreReadings
+from splitcast.storage.records import (
+    CONTENT_PREFIXES,
+    EXPIRY_PREFIX,
+    METADATA_KEY,
+    VERSION_PREFIX,
+    Metadata,
+    Records,
+    get_key,
+)
 from splitcast.storage.state_machine import StateMachine
 
 MAP_SIZE = 64 << 30

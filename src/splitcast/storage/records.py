@@ -188,7 +188,10 @@ class Records:
             layers = combine_layers([*layers, *converted])
         return layers
 
-    def decode_layers(self, stored: StoredLayers, current: Chunk | None) -> list[Layer]:
+    def decode_layers(
+        self, stored: StoredLayers, current: Chunk | None, version: int | None = None
+    ) -> list[Layer]:
+        """`version` is that of the current chunk, if that is lost."""
         contents = [msgpack.decode(content, type=Chunk) for content in stored.contents]
         layers = []
         for entry in stored.layers:
@@ -199,7 +202,7 @@ class Records:
             layers.append(Layer(entry.change_id, content, entry.is_undone, entry.period_s))
         if stored.chunk_index is not None:
             return layers
-        version = current.version if current else self.metadata.legacy_version
+        version = current.version if current else version or self.metadata.legacy_version
         return migration.convert_layers(layers, version, self.read_change)
 
     def adopt_layer(self, layer: Layer, own_layers: list[Layer]) -> Layer | None:
@@ -257,7 +260,9 @@ class Records:
         return change and migration.convert_change(change)
 
     def write_change(self, change: Change) -> None:
-        self._write_record(CHANGE_PREFIX + change.change_id.encode(), replace(change, stamp=self.metadata.stamp))
+        self._write_record(
+            CHANGE_PREFIX + change.change_id.encode(), replace(change, stamp=self.metadata.stamp)
+        )
 
     def list_changes(self) -> list[Change]:
         """Return the changes, oldest first, including those that `is_listed` hides from users."""

@@ -105,7 +105,9 @@ class _Salvage:
             records.write_metadata()
         legacy_parts = defaultdict(list)
         for key, parts in self._read_records(keys.PARTS_PREFIX, migration.LegacyParts):
-            legacy_parts[decode_integer(key[1:])].append((parts, decode_integer(key[INDEX_KEY_SIZE:])))
+            legacy_parts[decode_integer(key[1:])].append(
+                (parts, decode_integer(key[INDEX_KEY_SIZE:]))
+            )
         content_keys = (key for prefix in keys.CONTENT_PREFIXES for key in self._list_keys(prefix))
         indexes = sorted({*self.versions, *(decode_integer(key[1:]) for key in content_keys)})
         for offset in range(0, len(indexes), MAX_CHUNKS_PER_TRANSACTION):
@@ -114,7 +116,9 @@ class _Salvage:
                     layers = self._recover_layers(records, index)
                     chunk = compute_readings(layers, records.interval_s)
                     for parts, period_s in legacy_parts[index]:
-                        layers += migration.convert_parts(parts, period_s, chunk, records.interval_s)
+                        layers += migration.convert_parts(
+                            parts, period_s, chunk, records.interval_s
+                        )
                     for layer in layers:
                         _register_layer(records, layer)
                     records.write_chunk(index, None, chunk, combine_layers(layers))
@@ -132,19 +136,26 @@ class _Salvage:
         is_current = bool(candidates) and max(candidates).order[0] >= (version or 0)
         if is_expected and not candidates:
             copies = self._candidates[get_key(keys.CHUNK_PREFIX, index)]
-            candidates = [item for item in copies if item.order[0] >= self._metadata.rewrite_version]
+            candidates = [
+                item for item in copies if item.order[0] >= self._metadata.rewrite_version
+            ]
         chunk = self._read_newest(candidates, Chunk)
         chunk = chunk and migration.convert_chunk(chunk)
         stored = self._read_record(get_key(keys.LAYERS_PREFIX, index), StoredLayers)
         self.lost_indexes.discard(index)
-        if stored and is_current and (stored.chunk_index is None or stored.chunk_version == chunk.version):
+        current_version = chunk.version if chunk and is_current else -1
+        if (
+            stored
+            and is_current
+            and (stored.chunk_index is None or stored.chunk_version == current_version)
+        ):
             return records.decode_layers(stored, chunk)
         layers = []
         if stored:
             entries = [entry for entry in stored.layers if entry.content_index is not None]
-            decoded = records.decode_layers(replace(stored, layers=entries), None)
+            decoded = records.decode_layers(replace(stored, layers=entries), None, version)
             stored_version = stored.chunk_version or self._metadata.rewrite_version
-            if entries == stored.layers and not (is_current and chunk.version > stored_version):
+            if entries == stored.layers and current_version <= stored_version:
                 return decoded
             layers = [each for item in decoded if (each := records.adopt_layer(item, []))]
             self.history_indexes.add(index)
@@ -170,7 +181,9 @@ class _Salvage:
         elif key[1:2].isalnum():  # unlike the keys of LMDB's free list
             self.corrupt_record_count += value.payload is None and b"\0" not in key
 
-    def _identify_record(self, key: bytes, payload: bytes) -> tuple[bytes, tuple[float, ...]] | None:
+    def _identify_record(
+        self, key: bytes, payload: bytes
+    ) -> tuple[bytes, tuple[float, ...]] | None:
         """Return the record's right key, and its order among its copies."""
         record, interval_s = None, self._target.interval_s
         for record_type in (*_RECORD_TYPES, RequestRecord):
@@ -236,7 +249,9 @@ def _register_layer(records: Records, layer: Layer) -> None:
             end=end,
             is_undone=layer.is_undone,
         )
-        records.write_change(replace(change, start=min(change.start, start), end=max(change.end, end)))
+        records.write_change(
+            replace(change, start=min(change.start, start), end=max(change.end, end))
+        )
 
 
 def _list_spans(indexes: Iterable[int], span_s: int) -> list[tuple[int, int]]:

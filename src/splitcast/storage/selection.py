@@ -48,18 +48,24 @@ def remove_repeated_cells(
 
 
 def remove_overwriting_cells(
-    new_layers: Sequence[Layer], previous: Chunk | None, merged: Chunk | None, interval_s: int
-) -> list[Layer]:
-    """Remove the readings for which `merged` lacks a value of `previous`."""
+    new_layers: list[Layer], layers: Sequence[Layer], interval_s: int
+) -> tuple[list[Layer], int]:
+    """Remove the readings for which `layers` have another value, and count them."""
+    previous = compute_readings(layers, interval_s)
+    merged = previous and compute_readings([*layers, *new_layers], interval_s)
+    if not (conflict_count := count_differences(previous, merged).overwritten):
+        return new_layers, 0
 
     def compute_masks(block: StampedBlock, _: int) -> Masks:
-        old, new = (decode_chunk(each).align_cells(block, interval_s) for each in (previous, merged))
+        old, new = (
+            decode_chunk(each).align_cells(block, interval_s) for each in (previous, merged)
+        )
         is_kept = find_readings(block)
         for quantity, values in old.values.items():
             is_kept &= np.isnan(values) | (values == new.get_values(quantity))
         return dict.fromkeys(block.values, is_kept)
 
-    return _select_layers(new_layers, compute_masks)
+    return _select_layers(new_layers, compute_masks), conflict_count
 
 
 def have_common_cells(first: Layer, second: Layer) -> bool:

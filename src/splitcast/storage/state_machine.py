@@ -109,14 +109,14 @@ class StateMachine:
         stamp, writes, kept_count = self._metadata.stamp, [], 0
         for index, new_layers in self._split_operation(operation, stamp).items():
             write = ChunkWrite(self._records, index)
-            write.set_new_layers(new_layers, stamp)
-            if not operation.overwrite and (conflict_count := write.count_readings().overwritten):
-                kept_count += conflict_count
-                new_layers = remove_overwriting_cells(
-                    new_layers, write.previous, write.merged, self._records.interval_s
+            if not operation.overwrite:
+                others = [item for item in write.layers if item.change_id != operation.change_id]
+                new_layers, conflict_count = remove_overwriting_cells(
+                    new_layers, others, self._records.interval_s
                 )
-                write.set_new_layers(new_layers, stamp)
+                kept_count += 0 if operation.parts else conflict_count  # their sums are counted
             if new_layers:
+                write.set_new_layers(new_layers, stamp)
                 writes.append(write)
         return self._extend_change(operation, writes) + OperationResult(kept=kept_count)
 
@@ -175,7 +175,9 @@ class StateMachine:
         records, result = self._records, OperationResult()
         self._metadata.stamp = max(self._metadata.stamp, operation.stamp)
         for final in operation.final_changes:
-            if not (records.read_change(final.change_id) or records.read_final_change(final.change_id)):
+            if not (
+                records.read_change(final.change_id) or records.read_final_change(final.change_id)
+            ):
                 records.write_final_change(final)
         for saved in operation.changes:
             if not records.read_final_change(saved.change_id):
@@ -291,7 +293,9 @@ class StateMachine:
     def _create_change_id(self) -> str:
         records, seed = self._records, b"%d" % self._metadata.stamp
         ids = (xxhash.xxh32_hexdigest(seed, number) for number in count())
-        return next(key for key in ids if not (records.read_change(key) or records.read_final_change(key)))
+        return next(
+            key for key in ids if not (records.read_change(key) or records.read_final_change(key))
+        )
 
     def _commit_writes(
         self, writes: list[ChunkWrite], change: Change | None, result: OperationResult, now: float

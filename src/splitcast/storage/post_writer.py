@@ -14,8 +14,10 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from splitcast.errors import StorageError
+from splitcast.region.readings import ReadingParts
 from splitcast.storage.changes import OperationWriter
-from splitcast.storage.operations import OperationResult, StoreReadings
+from splitcast.storage.operations import OperationResult
+from splitcast.storage.posts import plan_request
 from splitcast.storage.stamps import POST_BIT, STAMP_STEP
 
 MAX_RECORDED_POST_COUNT = 16_384
@@ -34,23 +36,34 @@ class Post(NamedTuple):
         return has_common_time and not self.detector_ids.isdisjoint(other.detector_ids)
 
 
-class PostOrder:
+class PostWriter:
     """Thread-safe."""
 
-    def __init__(self, writer: OperationWriter) -> None:
-        self._writer = writer
+    def __init__(self, writer: OperationWriter, interval_s: int) -> None:
+        self._writer, self._interval_s = writer, interval_s
         self._condition = threading.Condition()
         self._committing_posts: list[Post] = []
         self._stored_posts: deque[tuple[float, int]] = deque()  # arrival time and stamp
         self._forgotten_time = -float("inf")
 
-    def apply_first_operation(self, post: Post, operation: StoreReadings) -> OperationResult:
-        """The later operations of its request get the same stamp."""
+    def store_post(
+        self, contents: list[ReadingParts], request_id: str, arrival_time: float
+    ) -> OperationResult:
+        blocks = [item.block for item in contents]
+        post = Post(
+            arrival_time,
+            min((block.timestamps.item(0) for block in blocks), default=0),
+            max((block.timestamps.item(-1) for block in blocks), default=0) + self._interval_s,
+            frozenset().union(*(block.detector_ids for block in blocks)),
+        )
+        first, *others = plan_request(contents, request_id)
         with self._exclude_overlapping_posts(post) as stamp:
-            result = self._writer(replace(operation, stamp=stamp))
+            result = self._writer(replace(first, stamp=stamp))
             if result.stamp:
                 self._record_stamp(post, result.stamp)
-            return result
+        for operation in others:  # they get the same stamp, and the sum of all results
+            result = self._writer(operation)
+        return result
 
     @contextmanager
     def _exclude_overlapping_posts(self, post: Post) -> Iterator[int]:

@@ -1,0 +1,171 @@
+"""Restores a site's reading store, whether it is intact, absent or corrupt.
+
+The store is changed by operations, or replaced by one rename. So an interrupted restore can be
+repeated, and a concurrent command either keeps its writes or fails.
+"""
+
+import os
+import shutil
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from contextlib import closing, contextmanager, suppress
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from splitcast.errors import CorruptStoreError, InputError
+from splitcast.region.files import sync_directory
+from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.storage.changes import ChangePlanner, OperationWriter
+from splitcast.storage.environment import DATA_FILE, lock_store, replace_data_file
+from splitcast.storage.operations import MergeRecords, OperationResult
+from splitcast.storage.readings import ReadingStore
+from splitcast.storage.restoration import Restoration, RestoredReadings
+from splitcast.storage.salvage import Losses, salvage_store
+
+
+@dataclass
+class ReadingsResult:
+    merged: OperationResult = field(default_factory=OperationResult)
+    reverted: RestoredReadings | None = None  # what `overwrite` does or would do after the merge
+    corruption: str | None = None  # why the store is replaced
+    losses: Losses | None = None
+    previous_version: int = 0
+
+    @property
+    def replaced_count(self) -> int:
+        """The stored readings that the backup has corrected or deleted."""
+        return self.merged.overwritten + self.merged.deleted
+
+
+class StoreRestore:
+    """Copies of the store are made in `temporary_directory`, or else in TMPDIR."""
+
+    def __init__(
+        self,
+        configuration: SiteConfiguration,
+        backup: ReadingStore,
+        backup_path: Path,
+        temporary_directory: Path | None = None,
+    ) -> None:
+        self._configuration, self._backup, self._backup_path = configuration, backup, backup_path
+        self._temporary_directory = temporary_directory
+        self._directory = configuration.state_directory / "readings"
+
+    def restore_open_store(
+        self, store: ReadingStore, writer: OperationWriter, overwrite: bool = True
+    ) -> ReadingsResult:
+        configuration, result = self._configuration, ReadingsResult()
+        result.previous_version = store.get_version()
+        restoration = Restoration(
+            ChangePlanner(
+                store, len(configuration.manifest.sites[configuration.site_id].detectors)
+            ),
+            writer,
+            self._backup,
+            store.compute_expiry_end(configuration.settings.retention_days),
+        )
+        result.merged = restoration.merge_backup()
+        result.reverted = restoration.revert_to_backup(self._backup_path) if overwrite else None
+        return result
+
+    def preview_open_store(self, store: ReadingStore) -> ReadingsResult:
+        with self._create_store(store) as copy:
+            return self.restore_open_store(copy, copy.apply_operation)
+
+    def preview_store(self) -> ReadingsResult:
+        if self._is_absent():
+            return ReadingsResult()
+        if corruption := self._find_corruption():
+            with self._create_store() as copy:
+                losses = salvage_store(self._directory, copy, self._backup)
+                result = self.restore_open_store(copy, copy.apply_operation)
+            return ReadingsResult(result.merged, result.reverted, corruption, losses)
+        with closing(self._open_store()) as store:
+            return self.preview_open_store(store)
+
+    def restore_store(self, overwrite: bool, create_archive: Callable[[], Path]) -> ReadingsResult:
+        """`create_archive` returns the directory for a store that is corrupt or loses values."""
+        if self._is_absent() and self._link_backup():
+            result = ReadingsResult()
+        elif corruption := self._find_corruption():
+            with lock_store(self._directory, is_exclusive=True), self._create_store() as copy:
+                losses = salvage_store(self._directory, copy, self._backup)
+                result = self._restore_with_consent(copy, overwrite)
+                self._replace_store(copy, create_archive() / self._directory.name)
+            result.corruption, result.losses = corruption, losses
+            result.previous_version = losses.version
+        else:
+            with closing(self._open_store()) as store:
+                result = self._restore_with_consent(store, overwrite, create_archive)
+        with closing(self._open_store()) as store:
+            store.apply_operation(MergeRecords(time=time.time(), stamp=0))  # writes the marker
+        return result
+
+    def _restore_with_consent(
+        self, store: ReadingStore, overwrite: bool, create_archive: Callable[[], Path] | None = None
+    ) -> ReadingsResult:
+        preview = self.preview_open_store(store)
+        if preview.replaced_count and not overwrite:
+            raise InputError(
+                f"nothing was changed, because the backup would replace {preview.replaced_count:,} "
+                "stored readings that it has corrected or deleted; pass --overwrite to agree"
+            )
+        if preview.replaced_count and create_archive:
+            store.environment.copy_snapshot(create_archive() / self._directory.name)
+        result = self.restore_open_store(store, store.apply_operation, overwrite)
+        result.reverted = result.reverted or preview.reverted
+        return result
+
+    def _is_absent(self) -> bool:
+        return not (self._directory.exists() and any(self._directory.iterdir()))
+
+    def _find_corruption(self) -> str | None:
+        """Any other failure says nothing about the content, and so ends the restore."""
+        try:
+            with closing(self._open_store()) as store:
+                store.verify_content()
+        except CorruptStoreError as error:
+            return str(error)
+        return None
+
+    def _link_backup(self) -> bool:
+        """Return False if another process has created the store first."""
+        for path in (self._directory.parent, self._directory):
+            path.mkdir(mode=0o700, exist_ok=True)
+        with self._copy_data(self._backup) as data_path, suppress(FileExistsError):
+            os.link(data_path, self._directory / DATA_FILE)
+            sync_directory(self._directory)
+            return True
+        return False
+
+    def _replace_store(self, source: ReadingStore, archive_directory: Path) -> None:
+        archive_directory.mkdir(mode=0o700)
+        for path in self._directory.glob("*.mdb"):
+            sync_directory(Path(shutil.copy(path, archive_directory)))  # it syncs a file too
+        for path in (archive_directory, *archive_directory.parents[:2]):
+            sync_directory(path)
+        with self._copy_data(source) as data_path:
+            replace_data_file(self._directory, data_path)
+
+    @contextmanager
+    def _copy_data(self, source: ReadingStore) -> Iterator[Path]:
+        """Yield a durable copy on the store's own volume."""
+        with tempfile.TemporaryDirectory(prefix=".restore-", dir=self._directory) as name:
+            source.environment.copy_snapshot(directory := Path(name, "copy"))
+            sync_directory(directory / DATA_FILE)
+            (directory / DATA_FILE).chmod(0o600)
+            yield directory / DATA_FILE
+
+    @contextmanager
+    def _create_store(self, source: ReadingStore | None = None) -> Iterator[ReadingStore]:
+        with tempfile.TemporaryDirectory(
+            prefix="splitcast-", dir=self._temporary_directory
+        ) as name:
+            if source:
+                source.environment.copy_snapshot(Path(name, self._directory.name))
+            with closing(ReadingStore(Path(name), self._backup.interval_s)) as store:
+                yield store
+
+    def _open_store(self) -> ReadingStore:
+        return ReadingStore(self._directory.parent, self._backup.interval_s)
