@@ -1,17 +1,29 @@
 """The reply to POST /v1/readings agrees with what a real store then holds."""
 
 import json
+import time
 from contextlib import closing
 from io import BytesIO
+from itertools import permutations
 from types import SimpleNamespace
 from urllib.parse import urlencode
 
+import numpy as np
 import pytest
 
 from splitcast.api import readings_endpoint
+from splitcast.storage import posts
 from splitcast.storage.changes import ChangePlanner, run_operations
+from splitcast.storage.operations import encode_operation
+from splitcast.storage.post_writer import PostWriter
 from splitcast.storage.readings import ReadingStore
-from tests.support.readings import START, create_configuration, create_parameters, get_cells
+from tests.support.readings import (
+    START,
+    create_block,
+    create_configuration,
+    create_parameters,
+    get_cells,
+)
 
 
 class Feed:
@@ -21,18 +33,20 @@ class Feed:
         self.store, self.now = store, START + 3600
         self.backend = SimpleNamespace(
             configuration=create_configuration(create_parameters(interval_s=300)),
-            apply_operation=store.apply_operation,
+            store_post=PostWriter(store.apply_operation, 300).store_post,
             count_posted_rows=lambda *_: None,
         )
 
-    def post_rows(self, rows, key=None, **query):
+    def post_rows(self, rows, key=None, arrival_time=None, **query):
         """Each row is (minutes after START, flow)."""
         body = "timestamp,detector_id,flow\n"
         body += "".join(f"{START + 60 * minute},a,{flow}\n" for minute, flow in rows)
         call = SimpleNamespace(
             backend=self.backend,
             request=SimpleNamespace(
-                headers={b"idempotency-key": key}, query=urlencode(query).encode()
+                headers={b"idempotency-key": key},
+                query=urlencode(query).encode(),
+                arrival_time=arrival_time or time.monotonic(),
             ),
             open_body=lambda: BytesIO(body.encode()),
             get_parameters=lambda: query,
@@ -68,7 +82,7 @@ def test_repeated_request_does_not_overwrite_a_correction(feed):
 
 @pytest.mark.parametrize("max_row_count", [1, 2880])
 def test_repeated_request_with_more_rows_keeps_later_changes(feed, monkeypatch, max_row_count):
-    monkeypatch.setattr(readings_endpoint, "MAX_OPERATION_ROW_COUNT", max_row_count)
+    monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", max_row_count)
     rows = [(45, 1), (50, 1), (55, 1), (65, 1)]
     assert feed.post_rows(rows, b"key")["accepted"] == 3
     feed.post_rows([(55, 7)])
@@ -105,3 +119,68 @@ def test_parts_with_a_stated_period_are_summed_across_requests(feed):
     for minute in range(10, 15):
         assert feed.post_rows([(minute, 20)], source_interval="60")["accepted"] == 1
     assert feed.read_flows() == {10: 100}
+
+
+def undo_change(store, change_id):
+    planner = ChangePlanner(store, 1)
+    run_operations(
+        store.apply_operation, planner.plan_reversal(planner.find_change(change_id), True)
+    )
+
+
+def test_repetition_that_is_split_differently_keeps_a_correction(feed, monkeypatch):
+    monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 2)
+    rows = [(50, 1), (55, 1), (65, 1)]
+    assert feed.post_rows(rows, b"key")["accepted"] == 2
+    feed.post_rows([(50, 7), (55, 7)])
+    feed.now += 600
+    assert feed.post_rows(rows, b"key")["overwritten"] == 0
+    assert feed.read_flows() == {50: 7, 55: 7, 65: 1}
+
+
+def test_repetition_overwrites_an_older_value_with_a_row_that_was_rejected(feed):
+    feed.store.write_block(create_block([65], flow=10), imported=False)
+    assert feed.post_rows([(65, 25)], b"key")["accepted"] == 0
+    feed.now += 600
+    assert feed.post_rows([(65, 25)], b"key")["overwritten"] == 1
+    assert feed.read_flows() == {65: 25}
+
+
+def test_split_post_is_one_change_if_it_overwrites_and_else_none(feed, monkeypatch):
+    monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 1)
+    assert feed.post_rows([(-5000, 1), (5, 1)], source_interval="300")["change_id"] is None
+    rows = [(minute, 2) for minute in (-5005, -5000, 0, 5, 10)]
+    reply = feed.post_rows(rows, b"key")
+    assert feed.post_rows(rows, b"key") == reply
+    (change,) = feed.store.list_changes()
+    assert (change.change_id, change.overwritten, reply["overwritten"]) == (
+        reply["change_id"],
+        2,
+        2,
+    )
+    undo_change(feed.store, reply["change_id"])
+    assert feed.read_flows() == {-5000: 1, 5: 1}
+
+
+@pytest.mark.parametrize("order", list(permutations(range(4))))
+def test_posts_take_effect_in_the_order_of_their_arrival(feed, order):
+    feed.post_rows([(5 * index, 99) for index in range(4)], arrival_time=1)
+    for number in order:
+        rows = [(5 * index, number) for index in range(number, 4)]
+        feed.post_rows(rows, arrival_time=2 + number)
+    assert feed.read_flows() == {0: 0, 5: 1, 10: 2, 15: 3}
+
+
+def test_wrong_post_that_is_repeated_without_a_key_can_be_undone(feed):
+    feed.post_rows([(0, 1)])
+    (change_id,) = {feed.post_rows([(0, 99)])["change_id"] for _ in range(2)}
+    undo_change(feed.store, change_id)
+    assert feed.read_flows() == {0: 1}
+
+
+def test_sparse_post_has_small_operations():
+    flows = np.where(np.eye(1500), 1, np.nan)
+    block = create_block(range(1500), list(map(str, range(1500))), flow=flows)
+    operations = posts.plan_request(list(posts.split_contents([block], 60)))
+    assert max(len(encode_operation(operation)) for operation in operations) < 1 << 20
+    assert sum(np.nansum(operation.block.values["flow"]) for operation in operations) == 1500

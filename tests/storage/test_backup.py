@@ -23,7 +23,7 @@ from splitcast.storage.changes import ChangePlanner, run_operations
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
-from tests.support.readings import create_block, create_sites, get_cells
+from tests.support.readings import START, create_block, create_sites, get_cells
 
 
 @pytest.fixture(scope="module")
@@ -112,7 +112,7 @@ def test_restore_keeps_newer_readings_and_configuration(site, backup_path):
     write_settings(site, replace(read_settings(site), blocked_neighbors=("south",)))
     result = restore_backup(backup_path, site)
     assert read_flows(site / "state") == {0: 5, 1: 7, 100: 7}
-    assert [change.overwritten for change in result.readings.kept_changes] == [1]
+    assert [change.overwritten for change in result.readings.reverted.kept_changes] == [1]
     assert read_settings(site).blocked_neighbors == ("south",)
 
 
@@ -131,7 +131,8 @@ def test_restore_salvages_the_intact_chunks_of_a_corrupt_store(site, backup_path
     write_flow(site, [1], 123.456)
     write_flow(site, [100], 7)
     corrupt_flow(site, 123.456)
-    assert restore_backup(backup_path, site).merge_problem == "1 chunks are corrupt"
+    ((start, end),) = restore_backup(backup_path, site).readings.losses.reading_spans
+    assert start <= START + 60 < end == start + 1920
     assert read_flows(site / "state") == {0: 5, 1: 5, 100: 7}
 
 
@@ -143,19 +144,21 @@ def test_restore_keeps_a_correction_in_an_intact_chunk_of_a_corrupt_store(site, 
     assert read_flows(site / "state") == {0: 5, 1: 7}
 
 
-def test_backup_wins_over_an_overwrite_that_is_no_longer_listed(site, backup_path):
+def test_backup_wins_over_a_finalized_import_but_not_over_a_finalized_post(site, backup_path):
     write_flow(site, [1, 2], 7)
     with closing(ReadingStore(site / "state", 60)) as store:
-        operations = ChangePlanner(store, 1).plan_retention(0, time.time() + 100 * 86_400)
-        run_operations(store.apply_operation, operations)
-    assert restore_backup(backup_path, site, overwrite=True).readings.result.overwritten == 1
-    assert read_flows(site / "state") == {0: 5, 1: 5, 2: 7}
+        planner = ChangePlanner(store, 1)
+        run_operations(store.apply_operation, planner.plan_import([create_block([0], flow=9)], ""))
+        run_operations(store.apply_operation, planner.plan_retention(0, time.time() + 100 * 86_400))
+    result = restore_backup(backup_path, site, overwrite=True).readings.reverted.result
+    assert (result.overwritten, result.kept) == (1, 1)
+    assert read_flows(site / "state") == {0: 5, 1: 7, 2: 7}
 
 
 def test_restore_keeps_an_unreadable_store(site, backup_path):
     (site / "state/readings/data.mdb").write_bytes(b"damaged")
     result = restore_backup(backup_path, site)
-    assert "corrupt" in result.merge_problem
+    assert "corrupt" in result.readings.corruption and not result.readings.losses.is_complete
     assert (result.previous_state / "readings/data.mdb").read_bytes() == b"damaged"
     assert read_flows(site / "state") == {0: 5, 1: 5}
 

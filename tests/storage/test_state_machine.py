@@ -119,7 +119,17 @@ def test_store_equals_a_replay_without_the_undone_changes_on_every_replica(store
     now = store.list_changes()[-1].updated_at + (UNDO_PERIOD_DAYS + 1) * 86_400
     run_operations(store.apply_operation, planner.plan_retention(0, now))
     assert (read_cells(store), store.list_changes()) == (after, [])
-    assert not any(key.startswith(records.LAYERS_PREFIX) for key in read_records(store))
+    with store.open_records() as stored:  # only tombstones remain of what was replaced or deleted
+        layers = [
+            layer
+            for index in stored.list_chunk_indexes()
+            for layer in stored.read_layers(index, stored.read_chunk(index))
+        ]
+    assert not any(layer.change_id for layer in layers)
+    assert get_cells(*(layer.content.get_block() for layer in layers)).items() >= after.items()
+    assert sum(
+        np.isfinite(each.content.get_block().values["flow"]).sum() for each in layers
+    ) == len(after)
 
 
 def test_first_and_repeated_imports_store_one_copy(store):

@@ -24,6 +24,7 @@ from splitcast.region.certificates import generate_api_identity
 from splitcast.region.manifest import Manifest, RegionParameters, SiteEntry
 from splitcast.region.site_configuration import SiteConfiguration, SiteSettings
 from splitcast.storage.operations import OperationResult
+from splitcast.storage.posts import plan_request
 
 READ_TOKEN = "read-token-0123456789"
 WRITE_TOKEN = "write-token-0123456789"
@@ -195,12 +196,12 @@ class FakeBackend:
     def count_posted_rows(self, accepted_count, rejection_counts, unknown_ids):
         pass
 
-    def apply_operation(self, operation):
+    def store_post(self, contents, request_id, arrival_time):
         self.store_call_count += 1
         self.disk_ready.wait()
         if self.storage_error is not None:
             raise self.storage_error
-        self.stored_blocks.append(operation.block)
+        self.stored_blocks += [operation.block for operation in plan_request(contents)]
         return OperationResult()
 
 

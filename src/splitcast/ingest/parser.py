@@ -23,7 +23,7 @@ from splitcast.ingest.report import ParsedReadings
 from splitcast.ingest.sample_set import ReadContext, SampleSet
 from splitcast.ingest.samples import Samples
 from splitcast.ingest.source import SourceDescription, format_option
-from splitcast.ingest.spool import Spool
+from splitcast.ingest.spool import Spool, SpooledBlocks
 from splitcast.region.readings import ReadingParts, sum_parts
 from splitcast.region.site_configuration import SiteConfiguration
 
@@ -164,7 +164,7 @@ class ReadingsParser:
                     result.parts.append(ReadingParts(period_s, block))
                     continue
                 if period_s < interval_s:
-                    block = sum_parts(ReadingParts(period_s, block), interval_s)
+                    part_block, block = block, sum_parts(ReadingParts(period_s, block), interval_s)
                     rows = np.searchsorted(block.timestamps, parts["timestamp"], "right") - 1
                     is_incomplete = np.ones(len(parts), np.bool_)
                     if result.target in block.values:
@@ -173,7 +173,13 @@ class ReadingsParser:
                         self._incomplete.append((result, parts[is_incomplete]))
                         for values in block.values.values():
                             values[rows[is_incomplete], cells[1][is_incomplete]] = np.nan
+                        for values in part_block.values.values():
+                            values[cells[0][is_incomplete], cells[1][is_incomplete]] = np.nan
                     block = aggregation.remove_empty_cells(block)
+                    if block.values:
+                        result.summed_parts.setdefault(period_s, SpooledBlocks()).append_block(
+                            self._spool, aggregation.remove_empty_cells(part_block)
+                        )
                 if block.values:
                     result.blocks.append_block(self._spool, block)
 

@@ -71,7 +71,7 @@ class RequestRecord(OperationResult, frozen=True):
     change_ids: tuple[str, ...] = ()  # that hold its values
 
     def add_result(self, result: OperationResult) -> "RequestRecord":
-        fields = asdict(self + result) | {"stamp": self.stamp}
+        fields: dict[str, Any] = asdict(self + result) | {"stamp": self.stamp}
         return RequestRecord(**fields, change_ids=self.change_ids)
 
     def get_result(self) -> OperationResult:

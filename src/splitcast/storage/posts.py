@@ -4,6 +4,7 @@ import secrets
 from collections.abc import Iterable, Iterator
 from itertools import compress
 
+import numpy as np
 from msgspec.structs import replace
 
 from splitcast.region.readings import ReadingBlock, ReadingParts, select_detectors
@@ -32,7 +33,7 @@ def split_contents(
                 first_row = int(times.searchsorted(times[end] - times[end] % interval_s))
                 end = first_row if first_row > start else end
             rows, start = select_rows(block, slice(start, end)), end
-            if not (is_present := find_readings(rows).any(axis=0)).all():
+            if not all(is_present := np.count_nonzero(find_readings(rows), axis=0).tolist()):
                 rows = select_detectors(rows, set(compress(rows.detector_ids, is_present)))
             yield ReadingParts(content.period_s, rows)
 

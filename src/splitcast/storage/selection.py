@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from splitcast.region.manifest import Quantity
-from splitcast.storage.chunks import Chunk, find_readings
+from splitcast.storage.chunks import Chunk, count_differences, find_readings
 from splitcast.storage.layers import BARRIERS, WHOLE_INTERVALS, Layer, compute_readings
 from splitcast.storage.operations import RequestRecord
 from splitcast.storage.stamps import (

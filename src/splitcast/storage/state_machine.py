@@ -1,4 +1,4 @@
-"""Applies one operation to the records of a reading store. It reads no clock and refuses nothing."""
+"""Applies one operation to a reading store's records. It reads no clock and refuses nothing."""
 
 from itertools import count
 

@@ -1,0 +1,294 @@
+"""A reading store as a list of writes, and random operations on it and on a real site."""
+
+import copy
+import random
+import shutil
+from contextlib import closing
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+import numpy as np
+
+from splitcast.errors import InputError
+from splitcast.region.readings import ReadingBlock, ReadingParts
+from splitcast.storage.backup import create_backup, restore_backup
+from splitcast.storage.changes import ChangePlanner, run_operations
+from splitcast.storage.operations import StoreReadings
+from splitcast.storage.readings import ReadingStore
+from tests.support.readings import START, create_block, get_cells
+
+MINUTES = (0, 1, 2, 40, 41, 100)  # in three chunks
+DETECTOR_IDS = ("a", "b")
+MANY_DETECTORS = 10**6  # makes the planner use one chunk per operation
+
+
+class Write(NamedTuple):
+    order: int
+    kind: str
+    change_id: str | None
+    cell: tuple[int, str]  # minute and detector
+    offset_s: int | None  # of a part
+    value: float | None  # None deletes
+    is_barrier: bool = False  # invalidates the earlier parts
+
+
+@dataclass
+class Model:
+    writes: set[Write] = field(default_factory=set)
+    reversals: dict[str, tuple[int, bool]] = field(default_factory=dict)  # order, is_undone
+    final_ids: set[str] = field(default_factory=set)
+    request_orders: dict[str, int] = field(default_factory=dict)
+
+    def is_undone(self, change_id):
+        return self.reversals.get(change_id, (0, False))[1]
+
+    def list_active_writes(self):
+        writes = (write for write in self.writes if not self.is_undone(write.change_id))
+        return sorted(writes, key=lambda write: write.order)
+
+    def replay_writes(self):
+        """Return the value of each cell, with the write that set it."""
+        cells, parts = {}, {}
+        for write in self.list_active_writes():
+            if write.is_barrier:
+                parts.pop(write.cell, None)
+            if write.offset_s is None:
+                cells[write.cell] = write.value, write
+            else:
+                parts.setdefault(write.cell, {})[write.offset_s] = write.value
+                if len(parts[write.cell]) == 2:
+                    cells[write.cell] = sum(parts[write.cell].values()), write
+        return {cell: entry for cell, entry in cells.items() if entry[0] is not None}
+
+    def get_values(self):
+        return {cell: value for cell, (value, _) in self.replay_writes().items()}
+
+    def add_writes(self, order, kind, change_id, values):
+        parts = {(item.cell, item.offset_s): item.value for item in self.list_active_writes()}
+        for (cell, offset_s), value in values.items():
+            total = parts.get((cell, 0), np.nan) + parts.get((cell, 30), np.nan)
+            is_barrier = offset_s is None and abs(total - value) > 0
+            self.writes.add(Write(order, kind, change_id, cell, offset_s, value, is_barrier))
+
+    def merge_model(self, other):
+        self.writes |= other.writes
+        self.request_orders = other.request_orders | self.request_orders
+        for change_id, reversal in other.reversals.items():
+            if change_id not in self.final_ids:
+                self.reversals[change_id] = max(reversal, self.reversals.get(change_id, reversal))
+        for change_id in other.final_ids - self.final_ids:
+            self.reversals[change_id] = other.reversals.get(change_id, (0, False))
+
+
+class Scenario:
+    def __init__(self, site, seed):
+        self.now = START + 86_400.0  # the test makes it the wall clock
+        self.history = []  # for the message of a failure
+        self._site, self._random, self._model = site, random.Random(seed), Model()
+        self._backups, self._requests = [], []
+
+    def run_step(self):
+        self.now += self._random.choice([1, 1, 1, 3600, 50 * 86_400])
+        weights = {
+            self.post_readings: 8,
+            self.repeat_post: 3,
+            self.import_readings: 3,
+            self.delete_readings: 2,
+            self.revert_change: 4,
+            self.run_retention: 1,
+            self.back_up_site: 1,
+            self.restore_site: 3,
+        }
+        (action,) = self._random.choices(list(weights), weights.values())
+        self.history.append([action.__name__])
+        action()
+        with self._open_store() as store:
+            store.verify_content()
+            assert get_cells(*store.read_blocks()) == self._model.get_values(), self.history
+
+    def post_readings(self):
+        values = self._create_values(self._random.choice([[None], [None], [0], [30], [0, 30]]))
+        request_id = self._random.choice(["", f"key{len(self.history)}"])
+        self._requests += [(request_id, values)] * bool(request_id)
+        self._post_values(self._sample_items(values) if request_id else values, request_id)
+
+    def repeat_post(self):
+        known = [item for item in self._requests if item[0] in self._model.request_orders]
+        if known:
+            request_id, values = self._random.choice(known[-4:])
+            self._post_values(self._sample_items(values), request_id)
+
+    def import_readings(self):
+        values = self._create_values([None])
+        result = self._run_plan(lambda planner: planner.plan_import([build_block(values)], "file"))
+        self.history[-1] += [values, result.change_id]
+        self._model.add_writes(len(self.history), "import", result.change_id, values)
+
+    def delete_readings(self):
+        first, last = sorted(self._random.choices(MINUTES, k=2))
+        names = self._random.choice([("a",), DETECTOR_IDS])
+        span = START + 60 * first, START + 60 * last + 60
+        result = self._run_plan(lambda planner: planner.plan_deletion(*span, names))
+        self.history[-1] += [first, last, names, result.change_id]
+        self._model.writes |= {
+            Write(len(self.history), "delete", result.change_id, (minute, name), None, None, True)
+            for minute in {write.cell[0] for write in self._model.writes}
+            for name in names
+            if first <= minute <= last
+        }
+
+    def revert_change(self):
+        if changes := self._list_changes():
+            change = self._random.choice(changes)
+            self.history[-1] += [change.change_id, not change.is_undone]
+            self._run_plan(lambda planner: planner.plan_reversal(change, not change.is_undone))
+            self._model.reversals[change.change_id] = len(self.history), not change.is_undone
+
+    def run_retention(self):
+        changes, model = self._list_changes(), self._model
+        self._run_plan(lambda planner: planner.plan_retention(0, self.now))
+        final_ids = {item.change_id for item in changes if self.now - item.updated_at > 90 * 86_400}
+        assert len(self._list_changes()) == len(changes) - len(final_ids)
+        self.history[-1] += [final_ids]
+        model.final_ids |= final_ids
+        self._discard_final_writes()
+
+    def back_up_site(self):
+        path = self._site.with_name(f"{len(self.history)}.zip")
+        create_backup(self._site, path)
+        shutil.copytree(self._site / "state/readings", path.with_suffix(""))
+        self._backups.append((path, copy.deepcopy(self._model)))
+
+    def restore_site(self):
+        if not self._backups:
+            return
+        path, saved = self._random.choice(self._backups)
+        fault = self._random.choice(["none", "none", "damage", "loss", "rollback"])
+        overwrite = self._random.random() < 0.5
+        self.history[-1] += [path.name, fault, overwrite]
+        self._apply_fault(fault, path)
+        before = self._model.get_values()
+        self._model.merge_model(saved)
+        try:
+            restore_backup(path, self._site, overwrite)
+        except InputError:
+            assert fault == "rollback" and not overwrite, self.history
+            with self._open_store() as store:
+                assert get_cells(*store.read_blocks()) == before
+            restore_backup(path, self._site, overwrite := True)
+        assert overwrite or before.items() <= self._model.get_values().items(), self.history
+        live_ids = {change.change_id for change in self._list_changes()}
+        self._model.final_ids |= saved.final_ids - live_ids
+        self._discard_final_writes()
+        if overwrite:
+            self._revert_model(saved)
+
+    def _apply_fault(self, fault, backup_path):
+        directory = self._site / "state/readings"
+        if fault == "damage":  # of a record that the others make redundant
+            with self._open_store() as store, store.environment.begin_write() as transaction:
+                keys = [key for key, _ in transaction.cursor() if key[:1] in (b"m", b"q", b"v")]
+                if keys:
+                    transaction.delete(self._random.choice(keys))
+        elif fault != "none":
+            shutil.rmtree(directory)
+            self._model = Model()
+            # The history after the backup is abandoned, with its backups.
+            count = [path for path, _ in self._backups].index(backup_path) + 1
+            del self._backups[count:]
+            if fault == "rollback":
+                path, model = self._random.choice(self._backups)
+                self.history[-1] += [path.name]
+                shutil.copytree(path.with_suffix(""), directory)
+                self._model = copy.deepcopy(model)
+            if self._random.random() < 0.7:
+                self._post_values(self._create_values([None]), "")
+
+    def _revert_model(self, saved):
+        """Copy the reversals of a restore, and check that they affect no later post."""
+        model, order = self._model, len(self.history)
+        later_writes = model.writes - saved.writes
+        later_posts = {write for write in later_writes if write.kind == "post"}
+        known_ids, restore_id = {write.change_id for write in model.writes}, None
+        for change in self._list_changes():
+            if change.is_undone != model.is_undone(change.change_id):
+                assert change.change_id not in {write.change_id for write in later_posts}
+                model.reversals[change.change_id] = order, change.is_undone
+            if change.change_id not in known_ids and change.created_at == self.now:
+                restore_id = change.change_id
+        current = model.replay_writes()
+        posted = {write.cell for write in later_posts if not model.is_undone(write.change_id)}
+        with self._open_store() as store:
+            stored = get_cells(*store.read_blocks())
+        restored = {}
+        for cell, value in saved.get_values().items():
+            own_value, write = current.get(cell, (None, None))
+            # An import that repeats a later post's value may stay.
+            is_kept = write in later_posts or (cell in posted and stored.get(cell, -1) == own_value)
+            if own_value != value and not is_kept:
+                restored[cell, None] = value
+        self.history[-1] += [restored, restore_id]
+        model.add_writes(order + 0.5, "import", restore_id, restored)
+
+    def _discard_final_writes(self):
+        model = self._model
+        discarded_ids = set(filter(model.is_undone, model.final_ids))
+        discarded = {write for write in model.writes if write.change_id in discarded_ids}
+        model.writes -= discarded
+        if discarded:  # no client repeats a post after 90 days
+            self._requests.clear()
+
+    def _post_values(self, values, request_id):
+        block, model, order = build_block(values), self._model, len(self.history)
+        content = {"block": block}
+        if next(iter(values))[1] is not None:
+            content = {"block": create_block([]), "parts": (ReadingParts(30, block),)}
+        operation = StoreReadings(time=self.now, request_id=request_id, **content)
+        if request_id:
+            order = model.request_orders.setdefault(request_id, order)
+        update_times = {item.change_id: item.updated_at for item in self._list_changes()}
+        self._run_plan(lambda _: [operation])
+        changes = [
+            item
+            for item in self._list_changes()
+            if update_times.get(item.change_id) != item.updated_at
+        ]
+        change_id = changes[0].change_id if changes else None
+        self.history[-1] += [values, request_id, change_id]
+        written = {(write.cell, write.offset_s) for write in model.writes if write.order == order}
+        new_values = {key: value for key, value in values.items() if key not in written}
+        model.add_writes(order, "post", change_id, new_values)
+
+    def _create_values(self, offsets):
+        cells = [(minute, name) for minute in MINUTES for name in DETECTOR_IDS]
+        return {
+            (cell, offset_s): self._random.randrange(4)
+            for cell in self._random.sample(cells, self._random.choice([1, 3, 12]))
+            for offset_s in offsets
+        }
+
+    def _sample_items(self, values):
+        """The other rows stand for rejected ones."""
+        return dict(self._random.sample(list(values.items()), self._random.randint(1, len(values))))
+
+    def _run_plan(self, create_plan):
+        with self._open_store() as store:
+            operations = create_plan(ChangePlanner(store, MANY_DETECTORS))
+            return run_operations(store.apply_operation, operations)
+
+    def _list_changes(self):
+        with self._open_store() as store:
+            return store.list_changes()
+
+    def _open_store(self):
+        return closing(ReadingStore(self._site / "state", 60))
+
+
+def build_block(values):
+    flows = {
+        (START + 60 * minute + (offset_s or 0), name): value
+        for ((minute, name), offset_s), value in values.items()
+    }
+    times = sorted({time for time, _ in flows})
+    rows = [[flows.get((time, name), np.nan) for name in DETECTOR_IDS] for time in times]
+    return ReadingBlock(np.array(times), DETECTOR_IDS, {"flow": np.float32(rows)})
