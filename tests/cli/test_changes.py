@@ -11,12 +11,15 @@ import numpy as np
 import pytest
 from click.testing import CliRunner
 
+from splitcast.cli.changes import ReadingEditor
 from splitcast.cli.main import SITE_COMMANDS
 from splitcast.errors import InputError
 from splitcast.ingest.timestamps import format_timestamp
+from splitcast.region.readings import ReadingParts
+from splitcast.storage.changes import plan_post
 from splitcast.storage.readings import ReadingStore
 from tests.support.cluster import COMMAND, start_command, wait_until
-from tests.support.readings import START, create_block, create_sites
+from tests.support.readings import START, create_block, create_sites, get_cells
 
 WRONG_ZONE = ("--time-zone", "Europe/Amsterdam")
 
@@ -138,3 +141,28 @@ def test_terminated_backup_leaves_no_file(site, tmp_path, signal_number):
         process.send_signal(signal_number)
         assert process.wait(60) == 1
     assert [*temporary_directory.iterdir(), *destination.iterdir()] == []
+
+
+def test_import_without_consent_keeps_a_concurrent_post(site, tmp_path, monkeypatch):
+    path, count_import = tmp_path / "later.csv", ReadingEditor.count_import
+    path.write_text("timestamp,a,b\n2024-03-14T11:20:00Z,8,8\n")
+
+    def count_and_post(editor, blocks):
+        counts = count_import(editor, blocks)
+        editor.store.write_block(create_block([200], flow=7), imported=False)
+        return counts
+
+    monkeypatch.setattr(ReadingEditor, "count_import", count_and_post)
+    with pytest.raises(InputError, match=r"1 readings were not stored.*--overwrite"):
+        invoke_command("import", site, path)
+    with closing(ReadingStore(site / "state", 60)) as store:
+        assert get_cells(*store.read_blocks(START + 12_000)) == {(200, "a"): 7, (200, "b"): 8}
+
+
+def test_posted_part_corrects_an_interval_that_was_imported_in_parts(site, tmp_path):
+    (path := tmp_path / "parts.csv").write_text(f"timestamp,a\n{START},20\n{START + 30},24\n")
+    invoke_command("import", site, path, "--source-interval", 30, "--overwrite")
+    with closing(ReadingStore(site / "state", 60)) as store:
+        part = ReadingParts(30, create_block([0], flow=21))
+        store.apply_operation(plan_post(create_block([]), [part]))
+        assert get_cells(*store.read_blocks())[0, "a"] == 45

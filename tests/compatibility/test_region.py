@@ -22,8 +22,12 @@ from tests.support.replicas import export_readings
 
 def list_parts(directory):
     with closing(ReadingStore(directory / "state", 60)) as store, store.open_records() as records:
-        parts = [records.read_parts(*key) for key in records.list_parts(None, None)]
-        return [item.content.get_block().values["flow"].tolist() for item in parts]
+        return [
+            layer.content.get_block().values["flow"].tolist()
+            for index in records.list_chunk_indexes()
+            for layer in records.read_layers(index, records.read_chunk(index))
+            if layer.period_s > 0
+        ]
 
 
 def list_change_ids(listing):

@@ -188,7 +188,7 @@ class Scenario:
         if fault == "damage":  # of a record that the others make redundant
             with self._open_store() as store, store.environment.begin_write() as transaction:
                 keys = [key for key, _ in transaction.cursor() if key[:1] in (b"m", b"q", b"v")]
-                if keys:
+                if len(keys) > 1:
                     transaction.delete(self._random.choice(keys))
         elif fault != "none":
             shutil.rmtree(directory)
@@ -255,7 +255,12 @@ class Scenario:
         ]
         change_id = changes[0].change_id if changes else None
         self.history[-1] += [values, request_id, change_id]
-        written = {(write.cell, write.offset_s) for write in model.writes if write.order == order}
+        own_ids = {write.change_id for write in model.writes if write.order == order}
+        written = {  # or replaced by a write that can only be undone with this one
+            (write.cell, write.offset_s)
+            for write in model.writes
+            if write.order >= order and write.change_id in {None, *own_ids, *model.final_ids}
+        }
         new_values = {key: value for key, value in values.items() if key not in written}
         model.add_writes(order, "post", change_id, new_values)
 

@@ -1,9 +1,12 @@
 import errno
+import itertools
 import os
 import shutil
+import subprocess
+import sys
 import time
 import zipfile
-from contextlib import closing
+from contextlib import closing, suppress
 
 import numpy as np
 import pytest
@@ -221,3 +224,94 @@ def test_key_of_a_finished_rotation_is_neither_restored_nor_reused(site, tmp_pat
     assert "identity-next.pem" in restore_backup(backup_path, tmp_path / "new").restored_files
     shutil.copy(site / "identity.pem", site / "identity-next.pem")
     assert start_certificate_rotation(site) != certificate
+
+
+def run_plan(site, create_plan):
+    with closing(ReadingStore(site / "state", 60)) as store:
+        return run_operations(store.apply_operation, create_plan(ChangePlanner(store, 1)))
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_overwrite_undoes_an_import_that_covers_what_it_uncovers(site, backup_path, is_deleted):
+    write_flow(site, [2], 7)
+    wrong = [create_block(range(4), flow=99)]
+    if is_deleted:
+        run_plan(site, lambda planner: planner.plan_deletion(None, None, None))
+    for _ in range(1 if is_deleted else 3):
+        run_plan(site, lambda planner: planner.plan_import(wrong, ""))
+    restore_backup(backup_path, site, overwrite=True)
+    assert read_flows(site / "state") == {0: 5, 1: 5, 2: 7}
+
+
+def test_restore_names_a_later_post_that_extended_a_change_of_the_backup(site, tmp_path):
+    write_flow(site, [1], 6)
+    backup_path = create_backup(site, tmp_path)[0]
+    write_flow(site, [0, 1], 99)
+    (change,) = restore_backup(backup_path, site, overwrite=True).readings.reverted.kept_changes
+    run_plan(site, lambda planner: planner.plan_reversal(change, True))
+    restore_backup(backup_path, site, overwrite=True)
+    assert read_flows(site / "state") == {0: 5, 1: 6}
+
+
+def test_restore_brings_expired_readings_back_only_for_a_longer_retention(site, backup_path):
+    run_plan(site, lambda planner: planner.plan_retention(START + 86_400, START))
+    restore_backup(backup_path, site, overwrite=True)
+    assert read_flows(site / "state") == {}
+    write_settings(site, replace(read_settings(site), retention_days=36_500))
+    restore_backup(backup_path, site)
+    assert read_flows(site / "state") == {0: 5, 1: 5}
+
+
+def test_restore_can_be_repeated_after_an_interruption_at_any_sync(site, backup_path, monkeypatch):
+    write_flow(site, [100], 7), write_flow(site, [200], 123.456)
+    corrupt_flow(site, 123.456)
+    image = shutil.copytree(site / "state", site.parent / "image")
+    for limit in itertools.count():
+        counter = itertools.count()
+
+        def interrupt_sync(_, counter=counter, limit=limit):
+            if next(counter) == limit:
+                raise KeyboardInterrupt
+
+        with monkeypatch.context() as patch, suppress(KeyboardInterrupt):
+            patch.setattr(os, "fsync", interrupt_sync)
+            restore_backup(backup_path, site)
+            break
+        restore_backup(backup_path, site)
+        assert read_flows(site / "state") == {0: 5, 1: 5, 100: 7}
+        shutil.rmtree(site / "state")
+        shutil.copytree(image, site / "state")
+    assert limit > 5
+
+
+WRITE_UNTIL_FAILURE = """
+import itertools, pathlib, sys
+from splitcast.storage.readings import ReadingStore
+from tests.support.readings import create_block
+store = ReadingStore(pathlib.Path(sys.argv[1]), 60)
+for minute in itertools.count(1000):
+    store.write_block(create_block([minute], flow=1), imported=True)
+    print(minute, flush=True)
+"""
+
+
+def test_concurrent_writer_keeps_its_writes_or_fails(site, backup_path):
+    write_flow(site, [200], 123.456)
+    corrupt_flow(site, 123.456)
+    command = [sys.executable, "-c", WRITE_UNTIL_FAILURE, site / "state"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        try:
+            process.stdout.peek(1)
+            restore_backup(backup_path, site)
+            assert process.wait(60) == 1 and b"replaced while in use" in process.stderr.read()
+        finally:
+            process.kill()
+        assert set(map(int, process.stdout)) <= read_flows(site / "state").keys()
+
+
+def test_restore_repairs_a_store_behind_a_symbolic_link(site, backup_path, tmp_path):
+    write_flow(site, [100], 7), write_flow(site, [200], 123.456)
+    corrupt_flow(site, 123.456)
+    (site / "state/readings").symlink_to((site / "state/readings").rename(tmp_path / "readings"))
+    restore_backup(backup_path, site)
+    assert read_flows(tmp_path) == read_flows(site / "state") == {0: 5, 1: 5, 100: 7}

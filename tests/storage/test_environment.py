@@ -1,5 +1,6 @@
 import os
 import resource
+import select
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -132,3 +133,38 @@ def test_commit_to_an_unlinked_file_is_not_confirmed(environment, tmp_path, is_r
         data_path.write_bytes(content)
     with pytest.raises(StoreRemovedError):
         put_value(environment, b"lost")
+
+
+OPEN_AND_WAIT = """
+import pathlib, sys
+from splitcast.storage.environment import Environment
+print(flush=True)
+sys.stdin.readline()
+environment = Environment(pathlib.Path(sys.argv[1]), 1 << 26)
+print(flush=True)
+sys.stdin.read()
+"""
+
+
+def test_process_that_opens_a_store_during_its_replacement_does_not_empty_it(tmp_path, monkeypatch):
+    command = [sys.executable, "-c", OPEN_AND_WAIT, tmp_path / "store"]
+    with (
+        closing(Environment(tmp_path / "store", 1 << 26)) as store,
+        subprocess.Popen(
+            command, bufsize=0, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        ) as other,
+    ):
+        for value in (b"1", b"2"):
+            with store.begin_write() as transaction:
+                transaction.put(b"key", value)
+        store.copy_snapshot(tmp_path / "copy")
+        other.stdout.readline()
+
+        def let_other_process_open(_):
+            other.stdin.write(b"\n")
+            select.select([other.stdout], [], [], 0.2)  # it times out while the store is locked
+
+        monkeypatch.setattr("splitcast.storage.environment.sync_directory", let_other_process_open)
+        store.replace_data(tmp_path / "copy/data.mdb")
+        with store.begin_read() as transaction:
+            assert transaction.get(b"key") == b"2"

@@ -215,3 +215,59 @@ def test_history_that_is_posted_as_parts_never_expires(store):
     store.apply_operation(plan_post(create_block([]), [ReadingParts(30, parts)]))
     run_operations(store.apply_operation, ChangePlanner(store, 1).plan_retention(2 * START, START))
     assert read_cells(store) == {(0, "a"): 3}
+
+
+def test_undo_keeps_later_parts_and_removes_only_its_own(store):
+    change_id = import_block(store, create_block([-1, 1], flow=7)).change_id
+    post_part(store, 0, 10)
+    revert_change(store, change_id)
+    deletion = ChangePlanner(store, 1).plan_deletion(None, None, None)
+    revert_change(store, run_operations(store.apply_operation, deletion).change_id)
+    assert post_part(store, 30, 12).added == 1
+    change_id = post_part(store, 0, 99).change_id
+    assert read_cells(store) == {(0, "a"): 111}
+    revert_change(store, change_id)
+    post_part(store, 30, 13)
+    assert read_cells(store) == {(0, "a"): 23}
+
+
+def test_parts_stay_as_long_as_their_readings(store):
+    post_part(store, 0, 10)
+    planner = ChangePlanner(store, 1)
+    run_operations(store.apply_operation, planner.plan_retention(0, START))
+    post_part(store, 30, 12)
+    assert read_cells(store) == {(0, "a"): 22}
+    run_operations(store.apply_operation, planner.plan_retention(2 * START, START))
+    assert list(read_records(store)) == [records.METADATA_KEY]
+
+
+def test_parts_do_not_revert_a_correction_of_their_sum(store):
+    post_part(store, 0, 10), post_part(store, 30, 12)
+    post_block(store, create_block([0], flow=50))
+    speeds = ReadingBlock(START + np.array([0, 30]), ("a",), {"speed": np.float32([[80], [80]])})
+    post_block(store, create_block([]), parts=(ReadingParts(30, speeds),))
+    post_part(store, 0, 21)
+    assert read_cells(store) == {(0, "a"): 50}
+    assert get_cells(*store.read_blocks(), quantity="speed") == {(0, "a"): 80}
+    post_part(store, 30, 30)
+    assert read_cells(store) == {(0, "a"): 51}
+
+
+def test_post_joins_no_change_that_is_being_undone(store):
+    post_block(store, create_block(range(100), flow=1))
+    planner = ChangePlanner(store, MANY_DETECTORS)
+    change = planner.find_change(post_block(store, create_block(range(60), flow=2)).change_id)
+    operations = planner.plan_reversal(change, True)
+    assert post_block(store, create_block(range(60, 100), flow=2)).change_id == change.change_id
+    store.apply_operation(next(operations))
+    post_block(store, create_block([50], flow=3))
+    run_operations(store.apply_operation, operations)
+    assert read_cells(store) == get_cells(create_block(range(100), flow=1)) | {(50, "a"): 3}
+
+
+def test_expiry_key_deletes_no_imported_reading(store):
+    post_block(store, create_block([0], flow=1), imported=True)
+    with store.environment.begin_write() as transaction:
+        transaction.put(b"e" + next(iter(transaction.cursor()))[0][1:], b"")
+    run_operations(store.apply_operation, ChangePlanner(store, 1).plan_retention(2 * START, START))
+    assert read_cells(store) == {(0, "a"): 1}

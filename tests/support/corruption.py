@@ -79,7 +79,7 @@ class StoreSample:
             path.write_bytes(content)
 
     def run_trial(self, kind, seed):
-        data = self._damage_data(kind, random.Random(f"{kind}:{seed}"))
+        data = damage_data(self.versions, kind, random.Random(f"{kind}:{seed}"))
         self.replace_data(data)
         try:
             is_intact = self.read_content() == self.expected_content
@@ -94,28 +94,27 @@ class StoreSample:
                 self.write_commit(store, number)
         return self.read_content()
 
-    def _damage_data(self, kind, generator):
-        data = bytearray(self.versions[-1])
-        pages = [slice(start, start + PAGE_SIZE) for start in range(0, len(data), PAGE_SIZE)]
-        bit = 1 << generator.randrange(8)
-        if kind == "truncation":
-            del data[generator.randrange(len(data)) :]
-        elif kind == "zeroed":
-            data[generator.choice(pages)] = bytes(PAGE_SIZE)
-        elif kind == "random":
-            data[generator.choice(pages)] = generator.randbytes(PAGE_SIZE)
-        elif kind == "stale":  # a write that the disk confirmed and lost
-            old = generator.choice(self.versions[:-1]).ljust(len(data), b"\0")
-            page = generator.choice([page for page in pages if old[page] != data[page]])
-            data[page] = old[page]
-        elif kind == "tree_bit":
-            page = generator.choice(
-                [p for p in pages if data[p][8:12] in (b"\0\0\1\0", b"\0\0\2\0")]
-            )
-            lower, upper = np.frombuffer(data[page], "u2", 2, 12).clip(max=PAGE_SIZE)
-            data[page.start + generator.choice([*range(lower), *range(upper, PAGE_SIZE)])] ^= bit
-        elif kind == "header_bit":
-            data[generator.choice(pages).start + generator.randrange(16)] ^= bit
-        else:
-            data[generator.choice(pages[:2]).start + generator.randrange(META_SIZE)] ^= bit
-        return data
+
+def damage_data(versions, kind, generator):
+    data = bytearray(versions[-1])
+    pages = [slice(start, start + PAGE_SIZE) for start in range(0, len(data), PAGE_SIZE)]
+    bit = 1 << generator.randrange(8)
+    if kind == "truncation":
+        del data[generator.randrange(len(data)) :]
+    elif kind == "zeroed":
+        data[generator.choice(pages)] = bytes(PAGE_SIZE)
+    elif kind == "random":
+        data[generator.choice(pages)] = generator.randbytes(PAGE_SIZE)
+    elif kind == "stale":  # a write that the disk confirmed and lost
+        old = generator.choice(versions[:-1]).ljust(len(data), b"\0")
+        page = generator.choice([page for page in pages if old[page] != data[page]])
+        data[page] = old[page]
+    elif kind == "tree_bit":
+        page = generator.choice([p for p in pages if data[p][8:12] in (b"\0\0\1\0", b"\0\0\2\0")])
+        lower, upper = np.frombuffer(data[page], "u2", 2, 12).clip(max=PAGE_SIZE)
+        data[page.start + generator.choice([*range(lower), *range(upper, PAGE_SIZE)])] ^= bit
+    elif kind == "header_bit":
+        data[generator.choice(pages).start + generator.randrange(16)] ^= bit
+    else:
+        data[generator.choice(pages[:2]).start + generator.randrange(META_SIZE)] ^= bit
+    return data
