@@ -12,7 +12,7 @@ from splitcast.errors import InputError
 from splitcast.ingest.csv_export import write_csv
 from splitcast.ingest.samples import QUANTITIES
 from splitcast.ingest.source import split_list
-from splitcast.region.readings import select_detectors
+from splitcast.region.readings import resolve_aliases, select_detectors
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site.priority import yield_to_site
 from splitcast.storage.readings import ReadingStore
@@ -47,6 +47,8 @@ def export_readings(
     with closing(ReadingStore(configuration.state_directory, parameters.interval_s)) as store:
         expiry_end = store.compute_expiry_end(configuration.settings.retention_days)
         blocks = store.read_blocks(first, end=last, expiry_end=expiry_end)
+        aliases = configuration.detector_aliases
+        blocks = (resolve_aliases(block, aliases) for block in blocks)
         if selected_ids := set(parse_detectors(detectors, configuration) or ()):
             blocks = (select_detectors(block, selected_ids) for block in blocks)
         write_csv(blocks, sys.stdout.buffer, [name for name in QUANTITIES if name in names])

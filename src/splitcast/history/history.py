@@ -16,7 +16,7 @@ from splitcast.history.screening.snapshot import decode_snapshot, encode_snapsho
 from splitcast.history.time_grid import DAY_S, TimeGrid
 from splitcast.region.annotations import Annotation
 from splitcast.region.manifest import Link, Quantity, RegionParameters
-from splitcast.region.readings import ReadingBlock
+from splitcast.region.readings import ReadingBlock, resolve_aliases
 
 SHIFT_FLAGS = ("implausible", "undecided", "disrupted")
 READING_FLAGS = ("stale", "stuck", "closed", *SHIFT_FLAGS)
@@ -30,7 +30,11 @@ class History:
     """
 
     def __init__(
-        self, parameters: RegionParameters, detector_ids: Sequence[str], links: Iterable[Link] = ()
+        self,
+        parameters: RegionParameters,
+        detector_ids: Sequence[str],
+        links: Iterable[Link] = (),
+        aliases: dict[str, str] | None = None,
     ) -> None:
         """links are the region's road graph, which tells a closure from a dead detector."""
         self.parameters = parameters
@@ -39,6 +43,8 @@ class History:
         self.version = 0
         self.latest_timestamp: int | None = None
         self._columns = {detector_id: index for index, detector_id in enumerate(detector_ids)}
+        self._aliases = aliases or {}
+        self._columns |= {alias: self._columns[key] for alias, key in self._aliases.items()}
         nearby = find_nearby_detectors(detector_ids, links)
         self._readings = ScreenedReadings(parameters, self.grid, nearby)
         self._health: tuple[object, FeedHealth] | None = None
@@ -105,13 +111,13 @@ class History:
         """Return the results of screening, if a complete day has changed since the last call."""
         with self._write_lock:
             screener = self._readings.screener
-            return (
-                encode_snapshot(screener.create_snapshot()) if screener.has_unsaved_days else None
-            )
+            if not screener.has_unsaved_days:
+                return None
+            return encode_snapshot(screener.create_snapshot(self.detector_ids))
 
     def import_snapshot(self, content: bytes) -> None:
-        """Reuse an export_snapshot of the same detectors in the first add_blocks."""
-        self._readings.snapshot = decode_snapshot(content)
+        """Use an export_snapshot in the first add_blocks, as far as it fits the readings."""
+        self._readings.snapshot = decode_snapshot(content, self.detector_ids)
 
     def has_quantity(self, quantity: Quantity) -> bool:
         """Return whether any reading of quantity was added."""
@@ -163,12 +169,14 @@ class History:
     def find_unlearned_bins(self, end_times: Integers) -> Booleans:
         """Return [*end_times.shape, D]: the bins that read_means shows, but that are no labels.
 
-        They end in a declared event, or in a shift of any quantity.
+        They end in a declared event, or in a followed shift of any quantity.
         """
         screener, rows = self._readings.screener, end_times // self.grid.interval_s - 1
         is_unlearned = mark_periods(screener.periods, "event", rows, len(self.detector_ids))
         for shift in self._readings.get_shifts().values():
-            is_unlearned[rows >= shift.first_row] = True
+            if not shift.is_wrong:  # whose readings are masked, unlike the other quantities
+                is_shifted = shift.mark_columns(len(self.detector_ids))
+                is_unlearned |= (rows >= shift.first_row)[..., None] & is_shifted
         return is_unlearned
 
     def get_observed_days(self) -> float:
@@ -224,6 +232,7 @@ class History:
 
     def _align_block(self, block: ReadingBlock) -> tuple[Integers, dict[Quantity, Floats]]:
         """Return the rows of block that have a reading, and their values in this site's columns."""
+        block = resolve_aliases(block, self._aliases)
         aligned = dict(block.values)
         if block.detector_ids != self.detector_ids:
             sources = [i for i, name in enumerate(block.detector_ids) if name in self._columns]

@@ -67,7 +67,7 @@ class PageScanner:
             offset = number * self._page_size + _HEADER.size + CHECKSUM_SIZE
             if offset not in live_offsets and 0 < page_count * self._page_size <= MAX_VALUE_SIZE:
                 content = self._read_pages(number, page_count)[_HEADER.size :]
-                if payload := _remove_padding(content):
+                if payload := _remove_padding(content, self._page_size):
                     yield ScannedValue(b"", offset, payload, self._is_live(number))
 
     def _read_leaf(self, number: int, page: bytes) -> Iterator[ScannedValue]:
@@ -124,12 +124,12 @@ class PageScanner:
         return self.live_numbers is None or number in self.live_numbers
 
 
-def _remove_padding(content: bytes) -> bytes | None:
-    """Only its leaf has a large value's size, but LMDB fills the last page with zeros."""
-    payload = content[CHECKSUM_SIZE:].rstrip(b"\0")
-    digest = xxhash.xxh3_64(payload)
-    for end in range(CHECKSUM_SIZE + len(payload), len(content) + 1):
-        if digest.digest() == content[:CHECKSUM_SIZE]:
+def _remove_padding(content: bytes, page_size: int) -> bytes | None:
+    """Only its leaf has a large value's size, so each end within its last page is tried."""
+    checksum, first_end = content[:CHECKSUM_SIZE], max(len(content) - page_size, CHECKSUM_SIZE)
+    digest = xxhash.xxh3_64(content[CHECKSUM_SIZE:first_end])
+    for end in range(first_end, len(content) + 1):
+        if digest.digest() == checksum:
             return content[CHECKSUM_SIZE:end]
-        digest.update(b"\0")
+        digest.update(content[end : end + 1])
     return None

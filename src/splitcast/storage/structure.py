@@ -155,6 +155,9 @@ def _read_free_list(pages: "_PageReader", tree: np.void, commit_id: int) -> list
         record = np.frombuffer(data, "i8", size // 8)  # a count, then page numbers
         _require(len(record) and 0 <= record[0] < len(record), "has an invalid free list")
         free_numbers.append(record[1 : 1 + record[0]])
+    _require(
+        sum(map(len, pages.used_numbers[1:])) == tree["page_counts"].sum(), "has wrong counters"
+    )
     return free_numbers
 
 
