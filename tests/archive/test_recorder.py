@@ -174,6 +174,16 @@ def test_running_errors_cover_a_bounded_number_of_origins(site):
     assert (origins[0], len(origins)) == (START + 1500, RECENT_ORIGIN_COUNT)
 
 
+def test_running_errors_have_every_horizon_at_the_shortest_interval(tmp_path, monkeypatch):
+    monkeypatch.setattr(scoring, "MIN_LABEL_COUNT", 1)
+    site = ArchivingSite(build_configuration(tmp_path, interval_s=10))
+    for index, flow in enumerate(np.random.default_rng(0).poisson(9, 391)):
+        site.add_readings(START + 10 * index, [flow])
+        site.record_forecast(START + 10 * index + 10, write=index % 30 == 0)
+    site.recorder.close_store()
+    assert None not in site.recorder.running_errors["served"]
+
+
 def test_failing_disk_is_reported_and_the_newest_forecasts_are_written_later(site, tmp_path):
     obstacle = tmp_path / "state/archive"
     obstacle.touch()

@@ -372,15 +372,30 @@ def test_jam_at_most_detectors_is_followed_only_where_it_is():
 
 
 def test_detected_closure_with_a_few_vehicles_discloses_none_of_them():
-    region, bounds = Region(mean=60), []
+    region, empty = Region(mean=60), Region(mean=60)
     for _ in range(6):
         region.feed(300, is_shared=False, columns=slice(4), flow=0.015)
+        empty.feed(300, is_shared=False, columns=slice(4), flow=0)
         served = region.predict()
         assert served.detector_flags == {"closed": list(region.site.ids[:4])}
         assert_array_equal([served.values[:4], served.lower[:4]], 0)
-        bounds.append(served.upper[:4])
-    assert np.min(bounds) > 15
-    assert_array_equal(np.ptp(bounds, axis=0), 0)
+        assert_array_equal(served.upper[:4], empty.predict().upper[:4])
+
+
+def test_interval_of_a_detected_closure_includes_the_usual_flow():
+    region = Region()
+    region.feed(900, is_shared=False, columns=slice(4), flow=0)
+    assert_allclose(region.predict().upper[:4], 225, rtol=0.1)
+
+
+@pytest.mark.parametrize("unit", [0.5, 1, 2])
+def test_outage_beside_a_changed_neighbor_is_undecided_and_covered(unit):
+    region = Region()
+    region.neighbor.feed(2 * HOUR_S, unit=unit)
+    region.site.now += 2 * HOUR_S
+    served, labels = region.predict(), region.site.generate_labels("flow")
+    assert ("undecided" in served.detector_flags) == (unit != 1)
+    assert ((served.lower[:, 0] <= labels) & (labels <= served.upper[:, 0])).mean() >= 0.7
 
 
 def test_followed_event_discloses_no_exact_typical_value():

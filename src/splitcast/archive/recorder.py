@@ -29,8 +29,8 @@ from splitcast.problems import Problem
 from splitcast.region.manifest import HORIZONS_MIN
 from splitcast.region.site_configuration import SiteConfiguration
 
-# At 1-minute intervals, a 60-minute forecast is still scored if its label arrives 2 hours late.
-RECENT_ORIGIN_COUNT = 180
+# The running errors cover both. A 60-minute forecast is still scored if its label is 2 hours late.
+RECENT_ORIGIN_COUNT, RECENT_S = 180, 3 * HOUR_S
 MAX_PENDING_ORIGINS = 32  # while the disk is stalled or full; the oldest are dropped
 TOTALS_RETENTION_S = 400 * DAY_S
 LOSS_REPORT_DURATION_S = DAY_S
@@ -174,7 +174,8 @@ class ForecastRecorder:
                 store.put_record(RECENT_COMPARISONS, forecast.origin, layout, comparison)
                 if forecast.origin % bin_s == 0:  # the labels of these origins do not overlap
                     store.put_record(SAMPLED_COMPARISONS, forecast.origin, layout, comparison)
-            if oldest := store.find_time(RECENT_COMPARISONS, end, RECENT_ORIGIN_COUNT - 1):
+            origin_count = max(RECENT_ORIGIN_COUNT, RECENT_S // history.grid.interval_s)
+            if oldest := store.find_time(RECENT_COMPARISONS, end, origin_count - 1):
                 store.delete_records(RECENT_COMPARISONS, oldest)
         self.running_errors = compute_running_errors(store, history, end)
         if self._scored_bin != newest.origin // bin_s:

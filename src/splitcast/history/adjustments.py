@@ -4,6 +4,7 @@ The model has seen few disruptions, and expects a return to the usual level. Whi
 forecast is the typical course of the day at the level of the newest readings.
 """
 
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -19,6 +20,7 @@ POOLING_COUNT = 15.0  # vehicles, at which a detector's own factor weighs as muc
 MIN_EVENT_DEVIATIONS = 2.0  # of noise; a declared event that shows less is left to the model
 SPEED_ROOT_STEP = 0.1  # resolution of the root of a followed speed beside flow
 RECOVERY_WIDENING = 0.15  # of the interval, in the hour after a disruption
+MAX_OUTAGE_FACTOR = 1.25  # by which the neighbors may move a whole site in an outage without a flag
 MIN_CHANGE_COUNT = 10  # between consecutive bins, to measure a disruption's noise
 MIN_NOISE_SHARE = 0.15  # of the usual noise
 # The resolutions of bounds, as factors. Exact ones would reveal readings to a read token.
@@ -45,14 +47,26 @@ class Adjusted(NamedTuple):
     overridden: list[Quantity]  # of which the whole site's values are not the model's
 
 
-def adjust_forecasts(history: History, origin: int, model: Estimates, is_shared: bool) -> Adjusted:
+def adjust_forecasts(
+    history: History, origin: int, model: Estimates, is_shared: bool, local: Estimates | None = None
+) -> Adjusted:
     """Return what to serve at origin. is_shared: the neighbors' traffic has moved like the site's.
 
     A disruption is followed, a closed road has no flow and no speed, an undecided detector's
     interval includes both explanations, and a detector without a usable reading is NaN.
+    local is the model's forecast without the neighbors, which is needed only in an outage.
     """
     health, target = history.get_health(origin), history.parameters.target
     values, lower, upper, speed = model
+    flags = history.get_detector_flags(origin, is_shared)
+    if local and (is_stale := health.outage_mask) is not None:
+        totals = values[is_stale, 0].sum(), local.values[is_stale, 0].sum()
+        if max(totals) > MAX_OUTAGE_FACTOR * min(totals):
+            # No own reading tells whether the neighbors' traffic or their unit has changed.
+            lower = np.where(is_stale[:, None], np.minimum(lower, local.lower), lower)
+            upper = np.where(is_stale[:, None], np.maximum(upper, local.upper), upper)
+            is_undecided = is_stale | np.isin(history.detector_ids, flags.get("undecided", []))
+            flags = flags | {"undecided": list(compress(history.detector_ids, is_undecided))}
     if health.is_recovering is not None:
         widening = health.is_recovering[:, None] * np.float32(RECOVERY_WIDENING)
         lower = np.maximum(lower - widening * (values - lower), 0)
@@ -66,22 +80,28 @@ def adjust_forecasts(history: History, origin: int, model: Estimates, is_shared:
             followed, noise, DRIFTS * (SPEED_DRIFT if target == "speed" else 1)
         )
         is_open = disruption.may_have_ended | (disruption.may_be_wrong & (not is_shared))
-        typical = np.full_like(values, np.nan)
-        if is_open.any():
-            typical = compute_typical(history, origin + history.grid.label_ends_s).T
-            typical = round_geometrically(typical, TYPICAL_RESOLUTION)
+        typical = _compute_typical_bounds(history, origin) if is_open.any() else np.float32(np.nan)
         values = np.where(is_followed, followed, values)
         lower = np.where(is_followed, np.fmin(bounds[0], np.where(is_open, typical, np.nan)), lower)
         upper = np.where(is_followed, np.fmax(bounds[1], np.where(is_open, typical, np.nan)), upper)
     if (shares := health.open_shares) is not None:
         speed_factors = np.where(shares > 0, np.float32(1), np.float32(np.nan))
         shares = speed_factors if target == "speed" else shares
-        values, upper = values * shares, np.maximum(upper * shares, health.closed_limits[:, None])
+        values, upper = values * shares, upper * shares
+        if health.is_closed.any():  # the road may reopen, or its detectors may have failed together
+            typical = np.fmax(_compute_typical_bounds(history, origin), 0)
+            upper = np.maximum(upper, typical * health.is_closed[:, None])
         lower = lower * shares * ~health.may_be_closed[:, None]
         speed = None if speed is None else speed * speed_factors
     estimates = Estimates(values, lower, upper, values if target == "speed" else speed)
     overridden = [name for name, item in health.disruptions.items() if item.is_site_wide]
-    return Adjusted(estimates, history.get_detector_flags(origin, is_shared), overridden)
+    return Adjusted(estimates, flags, overridden)
+
+
+def _compute_typical_bounds(history: History, origin: int) -> Floats:
+    """Return [D, 3]: the typical values, coarse enough to serve even where they are one reading."""
+    typical = compute_typical(history, origin + history.grid.label_ends_s).T
+    return round_geometrically(np.ascontiguousarray(typical), TYPICAL_RESOLUTION)
 
 
 def _follow_readings(

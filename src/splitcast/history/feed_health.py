@@ -11,7 +11,7 @@ from splitcast.history.periods import find_period_starts, mark_periods
 from splitcast.history.reports import ScreeningReport, build_report
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import Cause, Causes
-from splitcast.history.screening.rules import STOPPED_FRACTION, UNKNOWN_NOISE
+from splitcast.history.screening.rules import UNKNOWN_NOISE
 from splitcast.history.screening.shifts import Shift
 from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.region.manifest import Quantity
@@ -85,21 +85,18 @@ class FeedHealth:
         shifts = self._readings.get_shifts() if is_present.any() else {}
         if screener.periods or shifts:
             self._add_disruptions(shifts, self._stop_row + np.arange(hour_rows))
-        self._is_closed = is_closed
+        self.is_closed: Booleans = is_closed  # [D] by the readings, and without a declaration
         is_restricted = is_closed | self.may_be_closed | self._flags["no_readings"]
         if is_restricted.any() or self.open_shares is not None:
             shares = np.where(observed_days > 0, ~is_closed, np.float32(np.nan))[:, None]
             self.open_shares = shares * (1 if self.open_shares is None else self.open_shares)
 
-    @property
-    def closed_limits(self) -> Floats:
-        """[D]: the few vehicles that a road may count in a detected closure, and otherwise 0."""
-        reference = self._readings.screener.state.reference
-        if reference is None or self._readings.target != "flow":
-            return np.zeros(len(self._is_closed), np.float32)
-        low = reference.low[self.origin % DAY_S // HOUR_S]
-        limits: Floats = np.fmax(np.floor(STOPPED_FRACTION * low), 0) * self._is_closed
-        return limits
+    @cached_property
+    def outage_mask(self) -> Booleans | None:
+        """[D]: the stale detectors that have forecasts, if they are the majority of those."""
+        has_forecast = ~self._flags["no_readings"]
+        is_stale = self._flags["stale"] & has_forecast
+        return is_stale if 2 * is_stale.sum() > has_forecast.sum() else None
 
     @property
     def needs_neighbors(self) -> bool:

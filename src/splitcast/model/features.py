@@ -253,6 +253,18 @@ def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
     )
 
 
+def compute_interval_factors(inputs: Inputs) -> Floats:
+    """Return [D] of the first row: up to 2 without recent readings and earlier days, else near 1.
+
+    Pretraining has no long outage at a new site, so the network's interval is too narrow there.
+    """
+    features = inputs.features[0]
+    missing_share = features[FEATURES["missing"]][2]
+    log_coverage = np.maximum(2.2 - features[FEATURES["coverage"]][1:].mean(axis=0), 0)
+    factors: Floats = 1 + missing_share * np.exp(-2 * log_coverage)
+    return factors
+
+
 def compress_values(values: Floats) -> Floats:
     """Bound `values` smoothly by FEATURE_LIMIT."""
     return np.tanh(values * (1 / FEATURE_LIMIT)) * FEATURE_LIMIT

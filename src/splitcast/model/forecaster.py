@@ -80,8 +80,14 @@ class Forecaster:
             speed = np.where(is_known, forecasts["speed"].values, np.float32("nan"))
             congestion = forecasts["speed"].congestion
         values, lower, upper, *_ = forecasts[history.parameters.target]
+        local = None
+        if mask.any() and health.outage_mask is not None:
+            forecast = self.parts[history.parameters.target].get_forecast(
+                live, np.zeros_like(slots)
+            )
+            local = Estimates(forecast.values, forecast.lower, forecast.upper, None)
         estimates, detector_flags, overridden = adjust_forecasts(
-            history, live.origin, Estimates(values, lower, upper, speed), is_shared
+            history, live.origin, Estimates(values, lower, upper, speed), is_shared, local
         )
         if estimates.speed is not None and congestion is not None:
             congestion = np.where(np.isnan(estimates.speed), np.float32("nan"), congestion)

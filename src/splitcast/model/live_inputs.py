@@ -8,6 +8,7 @@ from splitcast.history.arrays import Booleans, Floats
 from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.history import History
 from splitcast.model.disclosure import Pooling
+from splitcast.model.features import compute_interval_factors
 from splitcast.model.network import MemberInputs
 from splitcast.model.samples import SampleReader
 from splitcast.model.split_network import SplitNetwork
@@ -20,6 +21,7 @@ class QuantityInputs:
     profile: Floats  # [3, D]
     unit: Floats  # [1, D]
     is_known: Booleans  # [detector] there are recent readings, or some of earlier days
+    interval_factors: Floats  # [detector] which widen the interval
     member_inputs: MemberInputs
     pooling: Pooling
 
@@ -62,6 +64,7 @@ class LiveInputCache:
                 inputs.profile[0],
                 inputs.unit[0],
                 (inputs.has_reading[0, 0] | inputs.day_priors[0].any(axis=0))[columns],
+                compute_interval_factors(inputs)[columns],
                 site.run_trunk(inputs),
                 site.compute_pooling(inputs, reader.get_mean_counts()),
             )

@@ -90,10 +90,11 @@ class QuantityForecaster:
             blended = logits[0] + blend.congestion_share * (logits[1] - logits[0])
             congestion = network.compute_probabilities(blended.T)
         values = np.ascontiguousarray(values.T)
+        below, above = sides * inputs.interval_factors
         return QuantityForecast(
             values,
-            np.maximum(values - sides[0].T, 0),
-            values + sides[1].T,
+            np.maximum(values - below.T, 0),
+            values + above.T,
             congestion,
             MemberForecasts(
                 live.origin, members, sides, live.is_congested, logits, live.congested_speeds
