@@ -15,6 +15,17 @@ class InputError(SplitcastError):
     """A file, request or setting is invalid or ambiguous."""
 
 
+class OutdatedSiteError(InputError):
+    """The directory is an image from before its site got replicas."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(
+            f"{directory} is from before the site got replicas, and lacks their changes; replace "
+            "it by `replica remove` and `replica add` at one of them or, if all are lost for good, "
+            "run `replica recover --accept-loss` here"
+        )
+
+
 class StorageError(SplitcastError):
     """A store could not be opened, read or durably written."""
 

@@ -6,10 +6,17 @@ from pathlib import Path
 import click
 
 from splitcast.cli.changes import describe_counts, open_editor, require_consent
-from splitcast.cli.options import EXISTING_FILE, NEW_DIRECTORY, directory_argument
+from splitcast.cli.options import (
+    EXISTING_FILE,
+    NEW_DIRECTORY,
+    allow_outdated_option,
+    directory_argument,
+)
 from splitcast.cli.signals import interrupt_on_termination
+from splitcast.region.replica_settings import start_generation
 from splitcast.region.site_configuration import SETTINGS_FILE, load_site_configuration
 from splitcast.site.priority import yield_to_site
+from splitcast.site.replica.editing import update_replica_stores
 from splitcast.storage.backup import (
     BackupIndex,
     create_backup,
@@ -23,13 +30,16 @@ from splitcast.storage.restoration import RestoredReadings, restore_readings
 @click.command()
 @directory_argument
 @click.argument("destination", type=click.Path(path_type=Path))
+@allow_outdated_option
 @interrupt_on_termination()
-def back_up_site(directory: Path, destination: Path) -> None:
-    """Back up a site, whether or not it is running.
+def back_up_site(directory: Path, destination: Path, allow_outdated: bool) -> None:
+    """Back up a site, whether or not it is running. A replica must be running.
 
     DESTINATION is a new file, or a directory in which a dated file is created.
     """
     yield_to_site(directory)
+    if not allow_outdated:
+        update_replica_stores(directory, is_read_only=True)
     path, index = create_backup(directory, destination)
     click.echo(f"Wrote {path}: {_describe_backup(index)}")
     click.echo("It holds the site's private keys, tokens and readings. Store it privately.")
@@ -71,6 +81,8 @@ def restore_site(
         result = preview_restore(backup, directory, overwrite)
     else:
         result = restore_backup(backup, directory, overwrite, restore_access)
+        if SETTINGS_FILE in result.restored_files:
+            start_generation(directory)
     click.echo(f"{'Verified' if dry_run else 'Restored'} {_describe_backup(result.index)}")
     if result.readings:
         _print_readings(result.readings, is_done=overwrite and not dry_run)

@@ -148,15 +148,17 @@ def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **ad
 @click.option("--yes", is_flag=True, help="Approve every new certificate without a prompt.")
 def join_region(directory: Path, manifest_path: Path, approve: tuple[str, ...], yes: bool) -> None:
     """Review a manifest and approve the neighbors that get embeddings."""
-    excerpt = review_manifest(directory, read_manifest(manifest_path))
-    if (directory / MANIFEST_FILE).exists():
-        joined_revision = read_manifest(directory / MANIFEST_FILE).revision
-        if excerpt.revision < joined_revision:
-            click.echo(
-                f"Note: revision {excerpt.revision} is older than the joined {joined_revision}.",
-                err=True,
-            )
-    recipients = list_recipients(read_settings(directory), excerpt)
+    manifest = read_manifest(manifest_path)
+
+    def review_files(files: Path) -> tuple[int, list[Recipient]]:
+        path = files / MANIFEST_FILE
+        recipients = list_recipients(read_settings(files), review_manifest(files, manifest))
+        return read_manifest(path).revision if path.exists() else 0, recipients
+
+    joined_revision, recipients = edit_site(directory, review_files)
+    if manifest.revision < joined_revision:
+        message = f"Note: revision {manifest.revision} is older than the joined {joined_revision}."
+        click.echo(message, err=True)
     click.echo(f"Recipients of embeddings and gradients:{'' if recipients else ' none'}")
     for recipient in recipients:
         click.echo(f"  {recipient.state:<8}  {recipient.site_id} at {recipient.address}")
@@ -174,7 +176,9 @@ def join_region(directory: Path, manifest_path: Path, approve: tuple[str, ...], 
             )
         if yes or click.confirm(f"Approve {recipient.site_id} ({recipient.fingerprint})?"):
             selected.add(recipient.fingerprint)
-    _change_peers(directory, lambda files: install_manifest(files, excerpt, selected))
+    _change_peers(
+        directory, lambda files: install_manifest(files, review_manifest(files, manifest), selected)
+    )
 
 
 @click.command()

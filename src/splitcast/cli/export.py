@@ -7,7 +7,7 @@ from pathlib import Path
 import click
 
 from splitcast.cli.changes import parse_detectors, parse_time_range
-from splitcast.cli.options import directory_argument
+from splitcast.cli.options import allow_outdated_option, directory_argument
 from splitcast.errors import InputError
 from splitcast.ingest.csv_export import write_csv
 from splitcast.ingest.samples import QUANTITIES
@@ -15,6 +15,7 @@ from splitcast.ingest.source import split_list
 from splitcast.region.readings import resolve_aliases, select_detectors
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site.priority import yield_to_site
+from splitcast.site.replica.editing import update_replica_stores
 from splitcast.storage.readings import ReadingStore
 
 
@@ -24,12 +25,14 @@ from splitcast.storage.readings import ReadingStore
 @click.option("--end", metavar="TIME", help="First interval to omit.  [default: none]")
 @click.option("--detectors", metavar="A,B", help="Only these detectors.")
 @click.option("--quantities", metavar="A,B", help="Only these of flow, speed and occupancy.")
+@allow_outdated_option
 def export_readings(
     directory: Path,
     start: str | None,
     end: str | None,
     detectors: str | None,
     quantities: str | None,
+    allow_outdated: bool,
 ) -> None:
     """Print the site's stored readings as CSV, which `site import` reads back exactly.
 
@@ -44,6 +47,8 @@ def export_readings(
         raise InputError(
             f"--quantities has {unknown_names[0]!r:.100}; expected some of {QUANTITIES}"
         )
+    if not allow_outdated:
+        update_replica_stores(directory, is_read_only=True)
     with closing(ReadingStore(configuration.state_directory, parameters.interval_s)) as store:
         aliases = configuration.detector_aliases
         blocks = (resolve_aliases(block, aliases) for block in store.read_blocks(first, end=last))

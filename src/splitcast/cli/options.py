@@ -41,3 +41,10 @@ def select_https_mode(https: bool, plain_http: bool) -> HttpsMode:
     if https and plain_http:
         raise click.UsageError("--https and --plain-http are mutually exclusive")
     return "always" if https else "never" if plain_http else "auto"
+
+
+allow_outdated_option = click.option(
+    "--allow-outdated",
+    is_flag=True,
+    help="Read a replica that is stopped or behind, and so may lack confirmed changes.",
+)

@@ -2,6 +2,7 @@
 
 import shlex
 import shutil
+import socket
 from functools import partial
 from pathlib import Path
 
@@ -11,16 +12,18 @@ import msgspec
 from splitcast.cli.options import NEW_DIRECTORY, PORT, directory_argument
 from splitcast.cluster.replica_directory import convert_site, copy_replica, recover_replica
 from splitcast.cluster.site_directory import update_card, write_api_identity
-from splitcast.errors import InputError, SplitcastError
+from splitcast.errors import InputError, OutdatedSiteError, SplitcastError
 from splitcast.region.manifest_file import validate_host
 from splitcast.region.membership import CARD_FILE, read_card
 from splitcast.region.replica_settings import (
     FIRST_REPLICA_NAME,
     ReplicaSettings,
     read_replica_settings,
+    start_generation,
 )
 from splitcast.region.site_configuration import is_loopback, load_site_configuration
-from splitcast.replication.messages import Member, MemberChange
+from splitcast.region.site_files import lock_site_files
+from splitcast.replication.messages import STORAGE_FAULTS, Member, MemberChange
 from splitcast.replication.status import MemberStatus
 from splitcast.site.replica.control import (
     ChangeConfiguration,
@@ -29,8 +32,10 @@ from splitcast.site.replica.control import (
     send_when_started,
 )
 from splitcast.site.replica.editing import edit_site
-from splitcast.site.replica.link import open_replication_listener
+from splitcast.site.replica.link import CONNECT_TIMEOUT_S, open_replication_listener
 from splitcast.storage.lock import is_site_running
+
+MAX_LAG_ENTRY_COUNT = 4  # 2 s of steps
 
 
 @click.command()
@@ -68,12 +73,13 @@ def add_replica(
     configuration = load_site_configuration(directory)
     if is_loopback(configuration.settings.peer_host) and not is_loopback(host):
         raise InputError(f"{host} cannot reach this site, whose peer_host is a loopback address")
-    if (settings := read_replica_settings(directory)) is None:
-        first_host = configuration.manifest.sites[configuration.site_id].host
-        port = first_port or base_port + 3
-        _check_port(configuration.settings.peer_host, port)
-        settings = ReplicaSettings(name=FIRST_REPLICA_NAME, host=first_host, port=port)
-        convert_site(directory, settings)
+    with lock_site_files(directory):
+        if (settings := read_replica_settings(directory)) is None:
+            first_host = configuration.manifest.sites[configuration.site_id].host
+            port = first_port or base_port + 3
+            _check_port(configuration.settings.peer_host, first_host, port)
+            settings = ReplicaSettings(name=FIRST_REPLICA_NAME, host=first_host, port=port)
+            convert_site(directory, settings)
     # Its reply follows the first election, and has the newest removals.
     status = send_when_started(directory, settings, ChangeConfiguration()).status
     members, used_names = status.replicas, [*status.replicas, *status.removed]
@@ -118,11 +124,11 @@ def remove_replica(directory: Path, name: str) -> None:
     if name not in members:
         raise InputError(f"the site has no replica {name!r:.100}; it has {', '.join(members)}")
     voters = {key: member for key, member in members.items() if member.has_vote and key != name}
-    running = [key for key, member in voters.items() if member.role in ("trainer", "follower")]
+    running = [key for key, member in voters.items() if _can_commit(member)]
     if 2 * len(running) <= len(voters):
         raise InputError(
-            f"without {name}, {len(running)} of {len(voters)} voters would be running, which is no "
-            "majority; remove an unreachable replica first, or add one"
+            f"without {name}, {len(running)} of {len(voters)} voters would be running with a "
+            "working disk, which is no majority; remove a failed replica first, or add one"
         )
     if settings.name not in running:  # only a remaining voter can confirm the removal
         other = members[running[0]]
@@ -147,28 +153,45 @@ def list_replicas(directory: Path, as_json: bool) -> None:
 @click.command()
 @directory_argument
 @click.option("--yes", is_flag=True, help="Confirm that the other replicas will never run again.")
-def recover_site(directory: Path, yes: bool) -> None:
+@click.option(
+    "--accept-loss", is_flag=True, help="Continue even if this replica is known to be outdated."
+)
+def recover_site(directory: Path, yes: bool, accept_loss: bool) -> None:
     """Continue from one stopped replica, after a majority is lost for good.
 
     Readings and steps that had not reached this replica are lost. It becomes the only replica, with
     a new replication key; add others afterwards.
     """
-    settings = _read_settings(directory)
+    try:
+        settings = _read_settings(directory)
+    except OutdatedSiteError:
+        if not accept_loss:
+            raise
+        start_generation(directory)
+        click.echo("The site has no replicas now. Start it, and send recent readings again.")
+        return
     if not yes:
         raise InputError(
             "nothing was changed: this discards whatever only the other replicas hold. "
             "Stop them for good, and pass --yes"
         )
-    recover_replica(directory, settings)
+    recover_replica(directory, settings, accept_loss)
     click.echo(
         f"{settings.name} is now the only replica. Start it, send recent readings again, "
-        "and run `splitcast replica add`."
+        f"run `splitcast replica add`, and publish the changed {CARD_FILE}."
     )
+
+
+def _can_commit(member: MemberStatus) -> bool:
+    is_stalled = member.fault == "slow_disk" and (member.lag_entries or 0) > MAX_LAG_ENTRY_COUNT
+    is_failed = member.fault in STORAGE_FAULTS or is_stalled
+    return member.role in ("trainer", "follower") and not is_failed
 
 
 def _add_address(address: tuple[str, int], files: Path) -> None:
     addresses = read_card(files / CARD_FILE).replica_addresses
-    update_card(files, replica_addresses=tuple(dict.fromkeys((*addresses, address))))
+    addresses = tuple(dict.fromkeys((*addresses, address)))
+    update_card(files, replica_addresses=addresses[-MAX_REPLICA_ADDRESSES:])
 
 
 def _remove_address(name: str, member: MemberStatus, files: Path) -> bool:
@@ -188,8 +211,14 @@ def _read_settings(directory: Path) -> ReplicaSettings:
     return settings
 
 
-def _check_port(host: str, port: int) -> None:
+def _check_port(listen_host: str, advertised_host: str, port: int) -> None:
     try:
-        open_replication_listener(host, port).close()
+        with open_replication_listener(listen_host, port):
+            socket.create_connection((advertised_host, port), CONNECT_TIMEOUT_S).close()
     except InputError as error:
         raise InputError(f"{error}; choose another --first-port") from error
+    except OSError as error:
+        raise InputError(
+            f"nothing was changed, because replicas could not reach this site at "
+            f"{advertised_host}, port {port}: {error}; open that port, or choose --first-port"
+        ) from error

@@ -13,6 +13,7 @@ from splitcast.region.membership import get_detector_owners
 from splitcast.region.readings import ReadingBlock, select_detectors
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.simulation.traffic import generate_site_readings
+from splitcast.site.replica.editing import can_write_directly
 from splitcast.storage.readings import ReadingStore
 
 
@@ -47,6 +48,11 @@ def generate_site_history(site_directory: Path, end_time: int | None = None) -> 
         raise InputError(
             f"{site_directory} is not part of a region created with --sites; "
             "synthetic history would overwrite real readings"
+        )
+    if not can_write_directly(site_directory):
+        raise InputError(
+            f"the replicas of {site_directory} have started, and would no longer have the same "
+            "readings; generate the history before their first start"
         )
     end = (end_time or int(time.time())) // parameters.interval_s * parameters.interval_s
     start = end - parameters.history_days * 86_400

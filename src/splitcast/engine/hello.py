@@ -38,9 +38,8 @@ def accept_hello(engine: Engine, neighbor_id: str, hello: Hello) -> None:
     neighbor = engine.neighbors[neighbor_id]
     if neighbor.frame is None:  # a later record may stem from a duplicate that runs concurrently
         engine.recovery.compare_record(hello.receiver_record, engine.incarnation)
-    engine.recovery.remembered_epoch = max(
-        engine.recovery.remembered_epoch, hello.receiver_record.epoch
-    )
+    if hello.receiver_record.epoch > engine.recovery.remembered_record.epoch:
+        engine.recovery.remembered_record = hello.receiver_record
     for subject, epoch, newest_epoch in (
         ("the neighbor", hello.epoch, neighbor.record.epoch),
         ("this site", engine.options.epoch, hello.receiver_record.epoch),

@@ -51,7 +51,7 @@ class Recovery:
         self._answered_ids: set[str] = set()  # neighbors whose time was adopted
         self._has_serving_answer = False
         self.remembered_step = 0  # the highest that a neighbor remembers of this site
-        self.remembered_epoch = 0  # likewise
+        self.remembered_record = PeerRecord()  # of this site, with the highest epoch
         self.lost_span: LostSpan | None = None
         self.is_complete = False
         self.has_saved_step = False
@@ -61,7 +61,7 @@ class Recovery:
         self._deadline, self._initial_deadline = previous._deadline, previous._initial_deadline
         self._poll_time = previous._poll_time
         self.remembered_step = previous.remembered_step
-        self.remembered_epoch, self.lost_span = previous.remembered_epoch, previous.lost_span
+        self.remembered_record, self.lost_span = previous.remembered_record, previous.lost_span
         self._saved_step, self._saved_wall_time = previous._saved_step, previous._saved_wall_time
         self._saved_region_time = previous._saved_region_time
         self.is_complete, self.has_saved_step = previous.is_complete, previous.has_saved_step

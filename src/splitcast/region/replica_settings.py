@@ -1,17 +1,22 @@
 """What distinguishes one replica's directory from the others of its site."""
 
+import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
-from splitcast.errors import InputError
+from splitcast.errors import InputError, OutdatedSiteError
 from splitcast.region.files import read_toml, write_toml
 from splitcast.region.site_configuration import REPLICA_FILE, Port
 
 REPLICA_VERSION = 1
+GENERATION_VERSION = 1
 REPLICATION_IDENTITY_FILE = "replication.pem"  # the same on all of a site's replicas
 ORIGINS_FILE = ".shared-files.json"  # the state from which each shared file was last written
+GENERATION_FILE = ".generation.toml"
 LOG_DIRECTORY = "replication"  # in state/
 FIRST_REPLICA_NAME = "r1"
 
@@ -25,6 +30,14 @@ class ReplicaSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     port: Port
 
 
+class _Generation(Struct, frozen=True):
+    """Unix seconds that tell whether a directory without replicas is the site's newest."""
+
+    format_version: int = GENERATION_VERSION
+    restored_at: int = 0
+    replicated_at: int = 0  # as a neighbor has shown
+
+
 def read_replica_settings(directory: Path) -> ReplicaSettings | None:
     """Return None for a site without replicas."""
     path = directory / REPLICA_FILE
@@ -34,7 +47,30 @@ def read_replica_settings(directory: Path) -> ReplicaSettings | None:
         raise InputError(
             f"{path} is missing; write it again, with this replica's name, host and port"
         )
+    if _read_generation(directory).replicated_at:
+        raise OutdatedSiteError(directory)
     return None
+
+
+def start_generation(directory: Path) -> None:
+    """Make a directory without replicas the successor of all replicas that its site has had."""
+    restored_at = max(int(time.time()), _read_generation(directory).replicated_at)
+    write_toml(directory / GENERATION_FILE, _Generation(restored_at=restored_at))
+
+
+def record_replica_generation(directory: Path, replicated_at: int) -> None:
+    """Unless `directory` is newer, raise OutdatedSiteError, now and at each later use."""
+    if replicated_at > (generation := _read_generation(directory)).restored_at:
+        with suppress(OSError):
+            write_toml(
+                directory / GENERATION_FILE, replace(generation, replicated_at=replicated_at)
+            )
+        raise OutdatedSiteError(directory)
+
+
+def _read_generation(directory: Path) -> _Generation:
+    path = directory / GENERATION_FILE
+    return read_toml(path, _Generation, GENERATION_VERSION) if path.exists() else _Generation()
 
 
 def write_replica_settings(directory: Path, settings: ReplicaSettings) -> None:

@@ -20,6 +20,7 @@ class Health:
         self.needs_repair = False  # a store is corrupt, lost or older than the log
         self.write_time = math.inf  # at which the log write in progress began
         self.apply_time = math.inf  # likewise for the entries that the worker is applying
+        self.file_update_time = math.inf  # since which the shared files lack a committed change
         self._timeout_s = timing.progress_timeout_s
         self._worker_time = self._starvation_time = -math.inf
         self._slow_write_time = self._stall_end_time = -math.inf
@@ -49,7 +50,7 @@ class Health:
         """Return why a leader must hand over now."""
         if self.has_disk_error:
             return "disk_failed"
-        if now - self.write_time > self._timeout_s:
+        if now - min(self.write_time, self.file_update_time) > self._timeout_s:
             return "slow_disk"
         if self.needs_repair:
             return "store_corrupt"

@@ -28,6 +28,9 @@ class StoreMark(Struct, frozen=True):
     readings_version: int = 0
     step: int = 0
 
+    def includes_mark(self, other: "StoreMark") -> bool:
+        return self.readings_version >= other.readings_version and self.step >= other.step
+
 
 class Base(Struct, frozen=True):
     """The last entry that the log has dropped. Its effect is in the site's stores."""

@@ -428,6 +428,9 @@ class Node:
         log.vote = replace(log.vote, standing=Standing.VERIFIED)
         is_recent = now - self._step_time < timing.max_forecast_age_s
         step = log.find_last_step() if is_recent else None
+        served = self._previous_lease.publication if self._previous_lease else None
+        if step and served and served.step == step.number:  # its origin may be a later one
+            step = replace(step, forecast=served.forecast)
         configuration, change = log.find_configuration(log.last_index), None
         if not configuration.items:
             change = Change("initial", configuration.version, dict(self._initial_values))

@@ -11,6 +11,7 @@ import uvloop
 
 from splitcast.api.server import ApiServer
 from splitcast.errors import SplitcastError
+from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import (
     SiteConfiguration,
     get_configuration_version,
@@ -39,6 +40,10 @@ def run_site_process(directory: Path, colocated_count: int | None = None) -> Non
     with lock_site_directory(directory, LOCK_TIMEOUT_S) as lock_descriptor:
         start_time, version = read_monotonic(), get_configuration_version(directory)
         configuration = load_documents(load_site_configuration(directory), errors=[])
+        if read_replica_settings(directory):
+            from splitcast.site.replica.repair import restore_intact_store
+
+            restore_intact_store(configuration)
         gc.freeze()  # a full collection would pause serving, and copy the shared pages
         priority = select_worker_priority(colocated_count)
         supervisor = WorkerSupervisor(directory, priority, lock_descriptor)

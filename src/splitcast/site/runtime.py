@@ -1,7 +1,6 @@
 """Connects the engine to the stores and the network, and replaces it when its settings change."""
 
 import logging
-import secrets
 import socket
 import time
 from collections.abc import Callable
@@ -17,6 +16,7 @@ from splitcast.engine.status import SiteStatus
 from splitcast.errors import StorageError
 from splitcast.protocol.clock import compute_phase
 from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.site.fencing import create_incarnation
 from splitcast.site.history_loader import create_history_loader
 from splitcast.storage.readings import ReadingStore
 from splitcast.transport.network import PeerNetwork, open_listener
@@ -188,7 +188,7 @@ class SiteRuntime:
             self.loader.history,
             _build_engine_options(configuration, epoch),
             self._checkpoints.load(),
-            secrets.randbits(63) + 1,
+            create_incarnation(configuration.directory, epoch),
             read_instant(),
         )
         logger.info("engine started", extra={"saved_step": engine.checkpoint.step})

@@ -12,7 +12,13 @@ from splitcast.api.backend import Tags
 from splitcast.api.request_parser import Request
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
-from splitcast.errors import InputError, SplitcastError, StoreRemovedError
+from splitcast.errors import (
+    CorruptStoreError,
+    InputError,
+    OutdatedSiteError,
+    SplitcastError,
+    StoreRemovedError,
+)
 from splitcast.problems import Problem, ProblemClock
 from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import (
@@ -162,6 +168,14 @@ class SiteServer(ServerInterface):
             self.replica.start_threads(partial(start_thread, self._stop_after_failure))
         self.replica.attach_worker(stores)
 
+    async def discard_corrupt_store(self, error: CorruptStoreError) -> None:
+        """Raise `error` unless the other replicas can replace the store that it names."""
+        if read_replica_settings(self.configuration.directory) is None:
+            raise error
+        from splitcast.site.replica.repair import discard_corrupt_store
+
+        await asyncio.to_thread(discard_corrupt_store, self.configuration, error)
+
     def get_store_ids(self) -> list[tuple[int, int]] | None:
         """Return the files that a new worker must find. A replica's stores may be replaced."""
         return None if self.replica else self._store_ids
@@ -185,7 +199,7 @@ class SiteServer(ServerInterface):
         self.worker_error = error
         if self.worker_started.is_set():
             logger.error("the worker failed", extra={"cause": str(error)})
-        if isinstance(error, StoreRemovedError) and not self.replica:
+        if isinstance(error, StoreRemovedError | OutdatedSiteError) and not self.replica:
             self._stop_after_failure(error)
 
     async def reload_configuration(self) -> None:

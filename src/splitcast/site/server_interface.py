@@ -2,7 +2,7 @@
 
 from typing import Protocol
 
-from splitcast.errors import SplitcastError
+from splitcast.errors import CorruptStoreError, SplitcastError
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.replication.log import StoreMark
 
@@ -11,6 +11,8 @@ class ServerInterface(Protocol):
     def get_configuration(self) -> SiteConfiguration: ...
 
     def start_replica(self, stores: StoreMark) -> None: ...
+
+    async def discard_corrupt_store(self, error: CorruptStoreError) -> None: ...
 
     def get_store_ids(self) -> list[tuple[int, int]] | None: ...
 

@@ -11,6 +11,7 @@ from splitcast.problems import Problem
 from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.site.channel import Channel
+from splitcast.site.fencing import Fence
 from splitcast.site.maintenance import Maintenance, request_maintenance
 from splitcast.site.monitor import SiteMonitor
 from splitcast.site.publisher import RecordPublisher
@@ -59,11 +60,14 @@ class Worker:
         self._publisher = RecordPublisher(publication_record, self._runtime, self._build_status)
         self.recorder = self._runtime.recorder
         self.is_stopping = False
+        self._fence = Fence(configuration.directory)
         if is_replica:
             self._start_replica()
         self._publish_forecast()
 
     def answer_request(self, request: Request) -> bytes:
+        if self._backend.training is None:
+            self._fence.wait_for_neighbors()
         return self._backend.answer_request(request)
 
     def request_reconfiguration(self) -> None:
@@ -88,6 +92,8 @@ class Worker:
             self._runtime.network.poll_connections(
                 min(step_time, deadline, self._publisher.refresh_time)
             )
+            if self._backend.training is None:
+                self._fence.observe_recovery(self._runtime.engine.recovery)
             if (now := read_monotonic()) >= step_time:
                 self._follow_configuration()
                 if self._backend.training is None or self._backend.training.is_trainer:

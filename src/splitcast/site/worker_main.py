@@ -92,10 +92,7 @@ def _run_worker(channel: Channel, arguments: WorkerArguments) -> None:
     try:
         worker = Worker(configuration, channel, *records)
     except CorruptStoreError as error:
-        from splitcast.site.replica.stores import discard_corrupt_store
-
-        if not discard_corrupt_store(configuration.state_directory, error):
-            raise
+        channel.call_method(ServerInterface.discard_corrupt_store, error)
         return  # the server starts another worker
     store_ids = store_ids or _read_store_ids(configuration.state_directory)
     channel.call_method(ServerInterface.set_store_ids, store_ids)

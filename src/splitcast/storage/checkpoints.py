@@ -29,7 +29,7 @@ from splitcast.engine.checkpoint import (
 from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.storage.checksums import add_checksum, compute_checksum, verify_checksum
 from splitcast.storage.deltas import DeltaCoder, has_delta
-from splitcast.storage.environment import Environment
+from splitcast.storage.environment import DATA_FILE, Environment
 from splitcast.storage.step_log import BASE_SIZE, FORMAT_VERSION, MAX_ENTRY_COUNT, LogEntry, StepLog
 
 CHECKPOINT_FORMAT_VERSION = 2  # version 1 has no steps without an update
@@ -102,6 +102,19 @@ class CheckpointStore:
     def save(self, pending: PendingStep, earlier_audit_records: Iterable[AuditRecord] = ()) -> None:
         audit_records = (*earlier_audit_records, pending.audit_record)
         self._commit_state(SavedState(Provenance.SAVED, pending.checkpoint), audit_records)
+
+    def add_audit_records(self, records: Iterable[AuditRecord]) -> None:
+        """For steps that a replica's log has saved, and whose checkpoints are outdated."""
+        self._commit_state(self.load(), records)
+
+    def replace_content(
+        self, state: SavedState, records: list[AuditRecord], scratch_directory: Path
+    ) -> None:
+        """It reads nothing of the present content, which may be corrupt."""
+        with closing(CheckpointStore(scratch_directory)) as store:
+            store._commit_state(state, records)
+        self._saved = None
+        self.environment.replace_data(store.directory / DATA_FILE)
 
     def get_commit_time_s(self) -> float:
         """Return the wall time spent in commits, the running one included. Thread-safe."""

@@ -169,3 +169,8 @@ class ReplicaLogStore:
     def _read_indexes(self, records: LogRecords) -> range:
         first_index = self._read_header(records)[1].index + 1
         return range(first_index, first_index + len(records.list_keys(ENTRY_PREFIX)))
+
+
+def read_log(state_directory: Path) -> Log:
+    with closing(ReplicaLogStore(state_directory)) as store:
+        return store.load_log()

@@ -15,16 +15,20 @@ class Resolver:
         self._thread: threading.Thread | None = None
 
     def get_address(self) -> Address:
-        """Return the next known address. A host name is resolved again in the background."""
+        """Return the next known address."""
+        self._attempt_count += 1
+        if not (addresses := self.list_addresses()):
+            raise OSError(f"host name {self._host!r} is not resolved")
+        return addresses[self._attempt_count % len(addresses)]
+
+    def list_addresses(self) -> tuple[Address, ...]:
+        """Return the known addresses. A host name is resolved again in the background."""
         if not self._resolve_host(socket.AI_NUMERICHOST) and not (
             self._thread and self._thread.is_alive()
         ):
             self._thread = threading.Thread(target=self._resolve_host, args=(0,), daemon=True)
             self._thread.start()
-        self._attempt_count += 1
-        if not (addresses := self._addresses):  # the thread replaces the attribute
-            raise OSError(f"host name {self._host!r} is not resolved")
-        return addresses[self._attempt_count % len(addresses)]
+        return self._addresses
 
     def _resolve_host(self, flags: int) -> bool:
         try:

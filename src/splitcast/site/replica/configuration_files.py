@@ -12,15 +12,30 @@ from contextlib import suppress
 from pathlib import Path
 
 from msgspec import MsgspecError, Struct, json
+from msgspec.structs import replace
 
 from splitcast.engine.model_settings import parse_model_settings
 from splitcast.errors import InputError
 from splitcast.region.files import PRIVATE_MODE, PUBLIC_MODE, replace_file, sync_directory
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.membership import CARD_FILE
+from splitcast.region.parameters import validate_parameter_change
 from splitcast.region.replica_settings import ORIGINS_FILE
-from splitcast.region.site_configuration import SETTINGS_FILE, SiteSettings, read_settings
-from splitcast.replication.configuration import Configuration, Edits, Item, Values, rebase_edits
+from splitcast.region.site_configuration import (
+    SETTINGS_FILE,
+    SiteSettings,
+    read_recorded_parameters,
+    read_settings,
+    select_peers,
+)
+from splitcast.replication.configuration import (
+    Configuration,
+    Edits,
+    Item,
+    Values,
+    compute_edits,
+    rebase_edits,
+)
 from splitcast.site.replica import documents
 
 ORIGINS_VERSION = 2
@@ -37,6 +52,15 @@ class Origin(Struct, frozen=True):
 
     values: Values = {}
     history: dict[int, int] | None = None  # of that configuration; None before the first
+    successor: "Origin | None" = None  # recorded before the file is written, which may then fail
+
+    def select_base(self, values: Values) -> "Origin":
+        """Return the origin of a file that has `values`, so that no own write counts as an edit."""
+        if self.successor:
+            edits = compute_edits(self.values, self.successor.values)
+            if any(values.get(key) == value for key, value in edits.items()):
+                return self.successor
+        return replace(self, successor=None)
 
 
 class _Origins(Struct, frozen=True):
@@ -136,6 +160,7 @@ class ConfigurationFiles:
         self.errors.pop(name, None)
         try:
             edited = documents.read_values(directory, name)
+            origin = origin.select_base(edited)
         except InputError as error:
             self.errors[name] = str(error)
         is_restored = content is None and name in documents.REQUIRED_FILES
@@ -165,14 +190,20 @@ class ConfigurationFiles:
             self.errors.pop(name, None)
         if name == SETTINGS_FILE and edited:
             self._settings = read_settings(directory)
+        new_origin = Origin(values, configuration.history)
         if edited != values:
+            previous = origin if edited is None else Origin(edited, origin.history)
+            self._record_origin(name, replace(previous, successor=new_origin))
             write_values(directory, name, values, self._settings)
             content = documents.encode_file(name, values, self._settings) if values else None
-        if (new_origin := Origin(values, configuration.history)) != origin:
-            write_origins(directory, self._origins | {name: new_origin})
-            self._origins[name] = new_origin
+        self._record_origin(name, new_origin)
         self._checked[name] = content, items
         return configuration
+
+    def _record_origin(self, name: str, origin: Origin) -> None:
+        if origin != self._origins.get(name, Origin()):
+            write_origins(self._directory, self._origins | {name: origin})
+            self._origins[name] = origin
 
     def _find_error(self, key: str, value: bytes | None) -> str | None:
         """Return why no replica could start with this edit of a file that is valid by itself."""
@@ -182,9 +213,12 @@ class ConfigurationFiles:
             if key == f"{documents.SETTING_PREFIX}model":
                 parse_model_settings(json.decode(value or b"{}"))
             elif key == documents.FILE_PREFIX + MANIFEST_FILE:
-                site_ids = read_manifest(self._directory / MANIFEST_FILE).sites
-                if self._site_id not in site_ids:
+                manifest = read_manifest(self._directory / MANIFEST_FILE)
+                if self._site_id not in manifest.sites:
                     return f"{MANIFEST_FILE} does not list site {self._site_id!r}"
+                recorded = read_recorded_parameters(self._directory) or manifest.parameters
+                validate_parameter_change(recorded, manifest.parameters)
+                select_peers(manifest, self._settings)
         except InputError as error:
             return str(error)
         return None

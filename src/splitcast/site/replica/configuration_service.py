@@ -1,6 +1,7 @@
 """Commits changes of the replicated configuration, and updates the files."""
 
 import asyncio
+import math
 import secrets
 import threading
 from collections.abc import Callable
@@ -43,6 +44,12 @@ class ConfigurationService:
     def has_current_files(self) -> bool:
         return self._written is self.service.access.configuration
 
+    def request_update(self) -> None:
+        """The configuration has changed. A trainer whose files do not follow hands over."""
+        health = self.service.node.health
+        health.file_update_time = min(health.file_update_time, read_monotonic())
+        self.service.loop.call_soon(self.update_needed.set)
+
     async def commit_change(self, change: Change) -> bool:
         """Return False if it was planned on another version, and has no effect."""
         outcome = await self.service.submit_request(change.change_id, change)
@@ -78,18 +85,27 @@ class ConfigurationService:
             self.update_needed.wait(timeout_s)
             self.update_needed.clear()
             waiters = [self._file_waiters.pop() for _ in range(len(self._file_waiters))]
-            access, timeout_s = self.service.access, RETRY_DELAY_S
+            access, timeout_s, has_failed = self.service.access, RETRY_DELAY_S, False
             try:
                 if read_monotonic() < access.expiry:
                     self.files.update_files(access.configuration)
                     self._written, self.error, timeout_s = access.configuration, None, SCAN_PERIOD_S
             except (SplitcastError, OSError) as error:
-                self.error = str(error)
+                self.error, has_failed = str(error), isinstance(error, OSError)
+            with suppress(RuntimeError):  # the loop was closed meanwhile
+                self.service.loop.call_soon_threadsafe(self._finish_update, has_failed)
             paths = self._directory.glob(f"*{REJECTED_SUFFIX}")
             self.rejected_names = sorted(path.name for path in paths)
             self.diverged_names = sorted(path.name for path in self._diverged_directory.glob("*"))
             for event in waiters:
                 self.service.loop.call_soon_threadsafe(event.set)
+
+    def _finish_update(self, has_failed: bool) -> None:
+        self.service.has_file_error = has_failed and not self.has_current_files
+        if self.has_current_files:
+            self.service.node.health.file_update_time = math.inf
+        elif self.error is None:  # the files have made progress
+            self.service.node.health.file_update_time = read_monotonic()
 
     def _plan_transformation(
         self, name: str, transform: Callable[[bytes], bytes], current: Configuration

@@ -10,7 +10,8 @@ from pathlib import Path
 from msgspec import Struct, msgpack
 
 from splitcast.errors import StorageError
-from splitcast.region.replica_settings import ReplicaSettings
+from splitcast.region.replica_settings import ReplicaSettings, read_replica_settings
+from splitcast.region.site_configuration import read_settings
 from splitcast.replication.configuration import Change, Configuration
 from splitcast.replication.messages import Group, MemberChange
 from splitcast.replication.status import ReplicationStatus
@@ -20,10 +21,15 @@ from splitcast.site.replica.link import LINK_ERRORS, Greeting, create_tls_contex
 REQUEST_TIMEOUT_S = 30.0
 START_TIMEOUT_S = 10.0
 POLL_PERIOD_S = 0.1
+LOOPBACK_HOSTS = {"0.0.0.0": "127.0.0.1", "::": "::1"}
 
 
 class GetStatus(Struct, frozen=True, array_like=True, tag=True):
     pass
+
+
+class VerifyStores(Struct, frozen=True, array_like=True, tag=True):
+    """It fails unless the replica's stores are complete and intact."""
 
 
 class ChangeConfiguration(Struct, frozen=True, array_like=True, tag=True):
@@ -32,7 +38,7 @@ class ChangeConfiguration(Struct, frozen=True, array_like=True, tag=True):
     change: Change | None = None
 
 
-Request = ChangeReadings | Barrier | MemberChange | ChangeConfiguration | GetStatus
+Request = ChangeReadings | Barrier | MemberChange | ChangeConfiguration | GetStatus | VerifyStores
 
 
 class Reply(Struct, frozen=True):
@@ -50,11 +56,15 @@ def send_request(directory: Path, replica: ReplicaSettings, request: Request) ->
     """Ask `replica`, with the key in `directory`."""
     context = create_tls_context(directory, ssl.PROTOCOL_TLS_CLIENT)
     subject = f"replica {replica.name} at {replica.host}, port {replica.port}"
+    hosts = [replica.host]
+    if replica == read_replica_settings(directory):  # behind NAT, its own host may not reach it
+        listen_host = read_settings(directory).peer_host
+        hosts.append(LOOPBACK_HOSTS.get(listen_host, listen_host))
 
     async def exchange_messages() -> Reply:
         try:
             greeting = Greeting("request", replica, replica.name)
-            link = await open_link(context, replica.host, replica.port, greeting)
+            link = await open_link(context, hosts, replica.port, greeting)
         except LINK_ERRORS as error:
             raise ReplicaUnreachableError(f"{subject} does not answer: {error!r}") from error
         try:
@@ -81,12 +91,16 @@ def send_when_started(directory: Path, replica: ReplicaSettings, request: Reques
     return send_request(directory, replica, request)
 
 
-def find_running_replicas(directory: Path, group: Group) -> list[ReplicaSettings]:
-    """Return the members that accept a connection, those with a majority first."""
-    replicas = [
+def list_members(group: Group) -> list[ReplicaSettings]:
+    return [
         ReplicaSettings(name=name, host=member.host, port=member.port)
         for name, member in group.members.items()
     ]
+
+
+def find_running_replicas(directory: Path, group: Group) -> list[ReplicaSettings]:
+    """Return the members that accept a connection, those with a majority first."""
+    replicas = list_members(group)
 
     def request_role(replica: ReplicaSettings) -> str | None:
         try:

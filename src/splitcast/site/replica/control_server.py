@@ -17,6 +17,7 @@ from splitcast.site.replica.control import (
     ChangeConfiguration,
     Reply,
     Request,
+    VerifyStores,
 )
 from splitcast.site.replica.link import Link
 
@@ -30,6 +31,10 @@ async def answer_request(
     service, result, current, cause = configuration.service, b"", None, None
     try:
         match request := _REQUEST_DECODER.decode(await link.read_frame()):
+            case VerifyStores():
+                await service.verify_stores()
+            case Barrier() if service.log_writer.error:
+                raise ReplicaUnavailableError(service.log_writer.error)
             case ChangeReadings() | Barrier():
                 data = msgpack.encode(request)
                 result = (await service.submit_request(request.command_id, data, *_TIMEOUTS)).result

@@ -3,11 +3,10 @@
 import tempfile
 import time
 from collections.abc import Callable
-from contextlib import closing
 from pathlib import Path
 from typing import TypeVar
 
-from splitcast.errors import InputError, ReplicaUnavailableError
+from splitcast.errors import InputError, ReplicaUnavailableError, StorageError
 from splitcast.region.replica_settings import ReplicaSettings, read_replica_settings
 from splitcast.region.site_configuration import (
     STATE_DIRECTORY,
@@ -34,7 +33,7 @@ from splitcast.site.replica.control import (
 from splitcast.storage.lock import is_site_running, lock_site_directory
 from splitcast.storage.operations import Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
-from splitcast.storage.replica_log import ReplicaLogStore
+from splitcast.storage.replica_log import read_log
 
 Result = TypeVar("Result")
 
@@ -75,19 +74,37 @@ def edit_settings(
     return edit_site(directory, replace_settings)
 
 
-def update_replica_stores(directory: Path) -> None:
-    """Commands plan on the local reading store, so a replica's must have every committed change."""
+def update_replica_stores(directory: Path, is_read_only: bool = False) -> None:
+    """Commands use the local reading store, so a replica's must have every committed change."""
     if (replica := read_replica_settings(directory)) is None:
         return
     if is_site_running(directory):
-        send_when_started(directory, replica, Barrier(create_command_id()))
-    elif not _is_unstarted(log := _read_log(directory)) or find_running_replicas(
-        directory, log.group
-    ):
-        raise InputError(
-            f"nothing was changed, because replica {replica.name} is stopped and its readings "
-            "may be outdated; start it, or run the command on a running replica"
-        )
+        try:
+            send_when_started(directory, replica, Barrier(create_command_id()))
+            return
+        except StorageError as error:
+            cause = f"cannot catch up ({str(error).partition(';')[0]})"
+    else:
+        cause, log = "is stopped", _read_log(directory)
+        if _is_unstarted(log) and not find_running_replicas(directory, log.group):
+            return
+        if is_read_only and log.mark and log.group.list_voters() == [replica.name]:
+            unapplied = log.list_entries(log.mark.index + 1, log.last_index)
+            if not any(entry.is_awaited for entry in unapplied):
+                return
+    remedy = "run the command on a replica that is running and current"
+    raise InputError(
+        f"nothing was {'read' if is_read_only else 'changed'}, because replica {replica.name} "
+        f"{cause} and its readings may be outdated; {remedy}"
+        + (", or pass --allow-outdated" if is_read_only else "")
+    )
+
+
+def can_write_directly(directory: Path) -> bool:
+    """Return whether the site has no replicas, or they have yet to copy this one's stores."""
+    return read_replica_settings(directory) is None or (
+        not is_site_running(directory) and _is_unstarted(_read_log(directory))
+    )
 
 
 class ReadingWriter:
@@ -124,8 +141,7 @@ def _find_replica(directory: Path) -> ReplicaSettings | None:
 
 
 def _read_log(directory: Path) -> Log:
-    with closing(ReplicaLogStore(directory / STATE_DIRECTORY)) as log_store:
-        return log_store.load_log()
+    return read_log(directory / STATE_DIRECTORY)
 
 
 def _is_unstarted(log: Log) -> bool:

@@ -3,8 +3,11 @@
 import asyncio
 import socket
 import ssl
+from asyncio import FIRST_COMPLETED
 from collections import deque
 from collections.abc import Callable, Iterable
+from functools import cache
+from itertools import chain
 from pathlib import Path
 from typing import Literal, TypeVar, cast
 
@@ -16,18 +19,23 @@ from splitcast.region.replica_settings import REPLICATION_IDENTITY_FILE, Replica
 from splitcast.replication.messages import Append, Entry, Message
 from splitcast.storage.deltas import PartsCoder
 from splitcast.transport.identity import VERIFY_NO_CHECK_TIME
+from splitcast.transport.resolver import Resolver
 
 WIRE_VERSION = 3
 CONNECT_TIMEOUT_S = 2.0
 DELIVERY_TIMEOUT_S = 3.0  # a new connection recovers from an outage sooner than TCP's backoff
 MAX_BUFFERED_BYTES = 4 << 20
 LENGTH_SIZE = 4
+RESOLVER_POLL_PERIOD_S = 0.05
+NUMERIC_FLAGS = socket.NI_NUMERICHOST | socket.NI_NUMERICSERV
 LINK_ERRORS = (OSError, MsgspecError)
 
 Purpose = Literal["control", "bulk", "snapshot", "request"]
 Record = TypeVar("Record")
 
 _MESSAGE_DECODER: msgpack.Decoder[Message] = msgpack.Decoder(Message)
+# The event loop's resolver has a shared thread pool, which one name that times out would fill.
+_get_resolver = cache(Resolver)
 
 
 class Greeting(Struct, frozen=True):
@@ -186,8 +194,33 @@ def create_tls_context(directory: Path, protocol: int) -> ssl.SSLContext:
     return context
 
 
-async def open_link(context: ssl.SSLContext, host: str, port: int, greeting: Greeting) -> Link:
-    async with asyncio.timeout(CONNECT_TIMEOUT_S):
-        _, link = await asyncio.get_running_loop().create_connection(Link, host, port, ssl=context)
-    link.write_frame(msgpack.encode(greeting))
-    return link
+async def open_link(
+    context: ssl.SSLContext, hosts: list[str], port: int, greeting: Greeting
+) -> Link:
+    """Dial all addresses of `hosts` at once, since any of them may drop packets."""
+    loop = asyncio.get_running_loop()
+    attempts: dict[str, asyncio.Task[tuple[asyncio.Transport, Link]]] = {}
+    try:
+        async with asyncio.timeout(CONNECT_TIMEOUT_S):
+            while True:
+                resolved = [_get_resolver(host, port).list_addresses() for host in hosts]
+                for _, address in chain(*resolved):
+                    if (host := socket.getnameinfo(address, NUMERIC_FLAGS)[0]) not in attempts:
+                        connection = loop.create_connection(Link, host, port, ssl=context)
+                        attempts[host] = loop.create_task(connection)
+                if pending := [each for each in attempts.values() if not each.done()]:
+                    timeout_s = None if all(resolved) else RESOLVER_POLL_PERIOD_S
+                    await asyncio.wait(pending, timeout=timeout_s, return_when=FIRST_COMPLETED)
+                elif all(resolved):
+                    next(iter(attempts.values())).result()  # all have failed
+                else:
+                    await asyncio.sleep(RESOLVER_POLL_PERIOD_S)
+                for host, attempt in attempts.items():
+                    if attempt.done() and not attempt.exception():
+                        link = attempts.pop(host).result()[1]
+                        link.write_frame(msgpack.encode(greeting))
+                        return link
+    finally:
+        for attempt in attempts.values():
+            if not (attempt.cancel() or attempt.exception()):
+                attempt.result()[1].abort()

@@ -87,7 +87,7 @@ class ReplicaLinks:
 
     async def open_snapshot_link(self, leader: str) -> Link:
         sender, greeting = self._senders[leader], Greeting("snapshot", self._settings, leader)
-        return await open_link(self._client_context, sender.host, sender.port, greeting)
+        return await open_link(self._client_context, [sender.host], sender.port, greeting)
 
     def _find_route(self, recipient: str, message: Message) -> Link | deque[Message] | None:
         is_bulk = isinstance(message, Proposal) or (
@@ -116,7 +116,9 @@ class ReplicaLinks:
         name, host, port, purpose = key
         try:
             greeting = Greeting(purpose, self._settings, name)
-            link = self._outbound[key] = await open_link(self._client_context, host, port, greeting)
+            link = self._outbound[key] = await open_link(
+                self._client_context, [host], port, greeting
+            )
             self.bytes_sent += link.write_messages(queue)
             queue.clear()
             await link.deliver_messages(partial(self.receive_message, name))

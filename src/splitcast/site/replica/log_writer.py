@@ -9,7 +9,7 @@ from pathlib import Path
 from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.region.replica_settings import LOG_DIRECTORY
 from splitcast.replication.log import Log, Write
-from splitcast.site.replica.stores import set_store_aside
+from splitcast.site.replica.repair import set_store_aside
 from splitcast.storage.replica_log import ReplicaLogStore
 from splitcast.storage.witness import Witness
 

@@ -125,9 +125,7 @@ class Replica:
 
     def attach_worker(self, stores: StoreMark) -> None:
         """`stores` says what a starting worker has found in them."""
-        mark = self._service.node.log.mark or stores
-        is_valid = stores.readings_version >= mark.readings_version and stores.step >= mark.step
-        self._service.attach_worker(is_valid)
+        self._service.attach_worker(stores.includes_mark(self._service.node.log.mark or stores))
 
     async def stop_replica(self) -> None:
         """Bring the checkpoint store up to date for commands that read a stopped replica."""
@@ -283,7 +281,7 @@ class Replica:
             values = access.configuration.get_values()
             self.site_settings = join_settings(values, self._local_settings)
             self._on_settings()
-            self._service.loop.call_soon(self.configuration.update_needed.set)
+            self.configuration.request_update()
         if isinstance(ready.job, InstallSnapshot):  # a diverged state may have been set aside
             self.configuration.update_needed.set()
         recent = self._recent_publications

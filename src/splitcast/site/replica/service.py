@@ -99,6 +99,7 @@ class ReplicaService:
         self.access = self.node.access
         self.lease: ReadLease | None = None  # it ends no later than the access lease
         self.store_error: str | None = None  # of the worker's last job
+        self.has_file_error = False  # the shared files are outdated, and cannot be written
         now = read_monotonic()
         self.serving_gap = LeaseGap(self.loop, now if is_serving else -math.inf)
         self.access_gap = LeaseGap(self.loop, now + Timing.lease_s)  # a start begins with silence
@@ -196,15 +197,24 @@ class ReplicaService:
 
     async def propose_step(self, epoch: int, step: Step, command: bytes) -> int | None:
         """Return the entry's index, or None unless this replica is the trainer of `epoch`."""
+        self.run_core()  # which hands over if the step has used a wrong wall clock
         await self.wait_until(lambda: not self.node.is_handing_over, COMMAND_TIMEOUT_S)
         index = self.node.propose_step(epoch, step, command, read_monotonic())
         self.run_core()
         return index
 
+    async def verify_stores(self) -> None:
+        """Raise StorageError unless this replica could be the source of a snapshot."""
+        if self.core.applier.applied_index is None:
+            raise ReplicaUnavailableError(f"replica {self.node.name} has no valid stores")
+        await self._channel.start_call(StoreAccess.verify_stores)
+
     def _observe_health(self, now: float) -> None:
         health = self.node.health
         health.wall_offset = time.time() - now
-        health.has_disk_error = self._has_disk_error or self.log_writer.error is not None
+        health.has_disk_error = (
+            self._has_disk_error or self.has_file_error or self.log_writer.error is not None
+        )
         if (version := self._worker_record.version[0]) != self._worker_version:
             self._worker_version = version
             health.observe_worker(now)

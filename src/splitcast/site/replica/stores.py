@@ -16,7 +16,6 @@ from msgspec import Struct, msgpack
 from splitcast.engine.checkpoint import AuditRecord, PendingStep, SavedState
 from splitcast.errors import CorruptStoreError, StorageError, StoreRemovedError
 from splitcast.region.files import PRIVATE_MODE, replace_file, sync_directory
-from splitcast.region.replica_settings import LOG_DIRECTORY
 from splitcast.region.site_configuration import STATE_DIRECTORY, read_settings
 from splitcast.replication.applier import (
     ApplyEntries,
@@ -27,6 +26,7 @@ from splitcast.replication.applier import (
 )
 from splitcast.replication.log import StoreMark
 from splitcast.replication.messages import Entry, Step
+from splitcast.site.loss_monitor import LOSS_FILE
 from splitcast.site.replica.commands import (
     COMMAND_DECODER,
     Barrier,
@@ -36,18 +36,19 @@ from splitcast.site.replica.commands import (
 )
 from splitcast.site.replica.configuration_files import write_values
 from splitcast.site.replica.documents import group_by_file
+from splitcast.site.screening_file import SCREENING_FILE
 from splitcast.storage.checkpoints import AUDIT_RECORD_LIMIT, CheckpointStore
 from splitcast.storage.checksums import add_checksum, verify_checksum
 from splitcast.storage.environment import DATA_FILE
 from splitcast.storage.operations import decode_operation
 from splitcast.storage.readings import ReadingStore
-from splitcast.storage.replica_log import ReplicaLogStore
 
 TRANSFER_DIRECTORY = "transfers"
 PRESERVED_DIRECTORY = "diverged"
 HEADER_FILE = "header"
 READINGS_FILE = f"readings/{DATA_FILE}"
 SNAPSHOT_FILES = (HEADER_FILE, READINGS_FILE)
+STATE_FILES = (SCREENING_FILE, LOSS_FILE)  # what a replica cannot derive from the stores
 
 logger = logging.getLogger(__name__)
 
@@ -58,6 +59,7 @@ class _SnapshotHeader(Struct, frozen=True):
     mark: StoreMark
     saved_state: SavedState
     audit_records: list[AuditRecord]
+    files: dict[str, bytes]  # those of STATE_FILES that exist
 
 
 class StoreAccess:
@@ -76,7 +78,7 @@ class StoreAccess:
         self._lock = threading.Lock()
         self._applied_index = 0
         self._audit_records: dict[int, AuditRecord] = {}  # by index; not flushed yet
-        self._unflushed_step: tuple[int, Step] | None = None
+        self._unflushed_step: Step | None = None
         checkpoint = checkpoints.load().checkpoint
         self._saved_step = checkpoint.step if checkpoint else 0
 
@@ -100,6 +102,10 @@ class StoreAccess:
                     finally:
                         shutil.rmtree(directory, ignore_errors=True)
 
+    def verify_stores(self) -> None:
+        self._checkpoints.verify_content()
+        self._readings.verify_content()
+
     def create_snapshot(self, name: str, applied_index: int) -> int:
         """Write a verified copy to the transfer directory. Return its index in the log."""
         directory, checkpoints = (
@@ -109,7 +115,10 @@ class StoreAccess:
         with self._lock:
             self._applied_index = max(self._applied_index, applied_index)
             mark = self._flush_step()
-            header = _SnapshotHeader(mark, checkpoints.load(), checkpoints.read_audit_records())
+            header = _SnapshotHeader(mark, checkpoints.load(), checkpoints.read_audit_records(), {})
+        for file_name in STATE_FILES:
+            with suppress(FileNotFoundError):
+                header.files[file_name] = (self._state_directory / file_name).read_bytes()
         self._readings.environment.copy_snapshot((directory / READINGS_FILE).parent)
         self._verify_readings(directory)
         replace_file(directory / HEADER_FILE, add_checksum(msgpack.encode(header)), PRIVATE_MODE)
@@ -122,8 +131,7 @@ class StoreAccess:
             match COMMAND_DECODER.decode(entry.command) if entry.command else None:
                 case RecordAudit(record):
                     self._audit_records[index] = record
-                    if entry.step:
-                        self._unflushed_step = index, entry.step
+                    self._unflushed_step = entry.step or self._unflushed_step
                 case ChangeReadings(command_id, data) if index > self._readings.get_applied_index():
                     results.setdefault(command_id, _apply_operation(self._readings, data, index))
                     self._on_changed()
@@ -133,15 +141,14 @@ class StoreAccess:
         return results
 
     def _flush_step(self) -> StoreMark:
-        if self._unflushed_step:
-            step_index, step = self._unflushed_step
-            indexes = [index for index in self._audit_records if index <= step_index]
-            *earlier_records, record = (self._audit_records[index] for index in indexes)
-            pending = PendingStep(decode_checkpoint(step), record)
-            self._checkpoints.save(pending, earlier_records[-AUDIT_RECORD_LIMIT:])
-            self._saved_step, self._unflushed_step = step.number, None
-            for index in indexes:
-                del self._audit_records[index]
+        """The last entries may have lost their steps to a later one, which is not applied yet."""
+        records = list(self._audit_records.values())[-AUDIT_RECORD_LIMIT:]
+        if step := self._unflushed_step:
+            self._checkpoints.save(PendingStep(decode_checkpoint(step), records[-1]), records[:-1])
+            self._saved_step = step.number
+        elif records:
+            self._checkpoints.add_audit_records(records)
+        self._audit_records, self._unflushed_step = {}, None
         return self.build_mark()
 
     def _preserve_state(self, job: PreserveState) -> None:
@@ -175,11 +182,13 @@ class StoreAccess:
         header = msgpack.decode(content, type=_SnapshotHeader)
         self._verify_readings(directory)
         self._readings.install_snapshot(directory / READINGS_FILE)
-        if (checkpoint := header.saved_state.checkpoint) and header.audit_records:
-            *earlier_records, record = header.audit_records
-            self._checkpoints.save(PendingStep(checkpoint, record), earlier_records)
-            self._saved_step = checkpoint.step
-        self._checkpoints.set_provenance(header.saved_state.provenance)
+        self._checkpoints.replace_content(header.saved_state, header.audit_records, directory)
+        self._saved_step = header.mark.step
+        for file_name in STATE_FILES:
+            if content := header.files.get(file_name):
+                replace_file(self._state_directory / file_name, content, PRIVATE_MODE)
+            else:
+                (self._state_directory / file_name).unlink(missing_ok=True)
         self._applied_index, self._audit_records, self._unflushed_step = header.mark.index, {}, None
         self._on_replaced()
         logger.info("snapshot installed", extra={"index": header.mark.index})
@@ -188,25 +197,6 @@ class StoreAccess:
     def _verify_readings(self, directory: Path) -> None:
         with closing(ReadingStore(directory, self._readings.interval_s)) as copy:
             copy.verify_content()
-
-
-def discard_corrupt_store(state_directory: Path, error: CorruptStoreError) -> bool:
-    """Set the store that `error` names aside, if the site has another replica. Return whether."""
-    if not (state_directory / LOG_DIRECTORY).exists():
-        return False
-    with closing(ReplicaLogStore(state_directory)) as log_store:
-        if len(log_store.load_log().group.members) == 1:
-            return False
-    stores = (state_directory / name for name in ("readings", "checkpoints"))
-    if directory := next((each for each in stores if str(each) in str(error)), None):
-        set_store_aside(directory, error)
-    return directory is not None
-
-
-def set_store_aside(directory: Path, error: CorruptStoreError) -> None:
-    """Rename a corrupt store, so that the other replicas replace it."""
-    path = directory.rename(directory.with_name(f"{directory.name}.corrupt-{time.time_ns()}"))
-    logger.error("a corrupt store is set aside", extra={"path": str(path), "cause": str(error)})
 
 
 def _apply_operation(readings: ReadingStore, data: bytes, index: int) -> bytes:

@@ -109,7 +109,7 @@ class Training(RoleListener):
                 self._runtime.engine.recovery.shorten_listening(read_monotonic())
             self.epoch = epoch
             logger.info("elected as trainer", extra={"epoch": epoch})
-        if (remembered_epoch := self._runtime.engine.recovery.remembered_epoch) > epoch:
+        if (remembered_epoch := self._runtime.engine.recovery.remembered_record.epoch) > epoch:
             self._channel.send_notification(Replica.report_epoch, remembered_epoch)
         return expiry
 

@@ -1,0 +1,69 @@
+"""Sets a replica's corrupt store aside, and brings an intact one back."""
+
+import logging
+import tempfile
+import time
+from contextlib import closing, suppress
+from pathlib import Path
+
+from splitcast.errors import CorruptStoreError, StorageError
+from splitcast.region.files import sync_directory
+from splitcast.region.replica_settings import ReplicaSettings
+from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.site.replica.control import START_TIMEOUT_S, VerifyStores, list_members, send_request
+from splitcast.storage.readings import ReadingStore
+from splitcast.storage.replica_log import read_log
+
+RETRY_DELAY_S = 0.5
+
+logger = logging.getLogger(__name__)
+
+
+def set_store_aside(directory: Path, error: CorruptStoreError) -> None:
+    """Rename a corrupt store, so that the other replicas replace it."""
+    path = directory.rename(directory.with_name(f"{directory.name}.corrupt-{time.time_ns()}"))
+    logger.error("a corrupt store is set aside", extra={"path": str(path), "cause": str(error)})
+
+
+def discard_corrupt_store(configuration: SiteConfiguration, error: CorruptStoreError) -> None:
+    """Set the store that `error` names aside. Raise unless another replica verifies its own."""
+    directory, state_directory = configuration.directory, configuration.state_directory
+    stores = (state_directory / name for name in ("readings", "checkpoints"))
+    store = next((each for each in stores if str(each) in str(error)), None)
+    if store is None or len(members := list_members(read_log(state_directory).group)) == 1:
+        raise error
+    deadline = time.monotonic() + START_TIMEOUT_S
+    while members and not any(_has_intact_stores(directory, each) for each in members):
+        if time.monotonic() > deadline:
+            raise CorruptStoreError(f"{error}, and no running replica has an intact copy")
+        time.sleep(RETRY_DELAY_S)
+    set_store_aside(store, error)
+
+
+def restore_intact_store(configuration: SiteConfiguration) -> None:
+    """Replace a stopped replica's outdated reading store by an intact one that was set aside."""
+    state_directory = configuration.state_directory
+    store, interval_s = state_directory / "readings", configuration.manifest.parameters.interval_s
+    for path in sorted(state_directory.glob("readings.corrupt-*"), reverse=True):
+        with suppress(StorageError, OSError), tempfile.TemporaryDirectory() as name:
+            mark = read_log(state_directory).mark
+            with closing(ReadingStore(state_directory, interval_s)) as current:
+                if mark is None or current.get_version() >= mark.readings_version:
+                    return
+            Path(name, store.name).symlink_to(path.absolute())
+            with closing(ReadingStore(Path(name), interval_s)) as candidate:
+                if candidate.get_version() < mark.readings_version:
+                    continue
+                candidate.verify_content()
+            store.rename(store.with_name(f"readings.outdated-{time.time_ns()}"))
+            path.rename(store)
+            sync_directory(state_directory)
+            logger.warning("an intact store is brought back", extra={"path": str(path)})
+
+
+def _has_intact_stores(directory: Path, replica: ReplicaSettings) -> bool:
+    try:
+        send_request(directory, replica, VerifyStores())
+    except StorageError:
+        return False
+    return True
