@@ -40,7 +40,7 @@ def read_saved_steps(site: Site) -> list[SavedStep]:
 
 def export_readings(site: Site, timestamps: range) -> list[tuple[str, int, float]]:
     by_text = {f"{datetime.fromtimestamp(value, UTC):%FT%TZ}": value for value in timestamps}
-    command = [*SITE_COMMAND, "export", site.directory, "--start", min(by_text)]
+    command = [*SITE_COMMAND, "export", site.directory, "--allow-outdated", "--start", min(by_text)]
     command += ["--end", f"{datetime.fromtimestamp(max(timestamps) + 1, UTC):%FT%TZ}"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         lines = [line for line in process.stdout if line.partition(",")[0] in by_text]

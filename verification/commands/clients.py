@@ -157,7 +157,8 @@ class Clients:
             return replica.send_request("/v1/actuals", token=replica.operator_token)[0] == 200
 
         start, end = get_time(), _format_time(self._first_timestamp + 60)
-        if is_answering() and (export := replica.run_command("site", "export", "--end", end)):
+        options = "--allow-outdated", "--end", end  # the store as it is, without a barrier
+        if is_answering() and (export := replica.run_command("site", "export", *options)):
             rows = {"reading/" + ",".join(line.split(",")[:3]) for line in export.splitlines()}
             if is_answering():
                 self._add_keys(replica, start, "reading", rows, key_count)

@@ -9,7 +9,7 @@ from pathlib import Path
 import click
 import msgspec
 
-from splitcast.cli.options import directory_argument
+from splitcast.cli.options import allow_outdated_option, directory_argument
 from splitcast.cli.progress import create_progress
 from splitcast.errors import InputError
 from splitcast.ingest.timestamps import format_timestamp
@@ -92,8 +92,11 @@ def require_consent(action: str, option: str, is_given: bool) -> None:
 @click.command()
 @directory_argument
 @click.option("--json", "as_json", is_flag=True, help="Print JSON.")
-def list_changes(directory: Path, as_json: bool) -> None:
+@allow_outdated_option
+def list_changes(directory: Path, as_json: bool, allow_outdated: bool) -> None:
     """List the imports, deletions and overwriting posts that can be undone."""
+    if not allow_outdated:
+        update_replica_stores(directory, is_read_only=True)
     with open_editor(load_site_configuration(directory), is_read_only=True) as editor:
         changes = editor.store.list_changes()
     if as_json:

@@ -19,7 +19,7 @@ from splitcast.cli.options import (
 from splitcast.cluster.provisioning import DEFAULT_BASE_PORT
 from splitcast.cluster.site_directory import create_settings, initialize_site_directory, update_card
 from splitcast.errors import InputError
-from splitcast.region.approval import install_manifest, list_recipients, review_manifest
+from splitcast.region.approval import Recipient, install_manifest, list_recipients, review_manifest
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.membership import CARD_FILE, SiteCard, read_card

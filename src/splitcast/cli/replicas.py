@@ -13,7 +13,7 @@ from splitcast.cli.options import NEW_DIRECTORY, PORT, directory_argument
 from splitcast.cluster.replica_directory import convert_site, copy_replica, recover_replica
 from splitcast.cluster.site_directory import update_card, write_api_identity
 from splitcast.errors import InputError, OutdatedSiteError, SplitcastError
-from splitcast.region.manifest_file import validate_host
+from splitcast.region.manifest_file import MAX_REPLICA_ADDRESSES, validate_host
 from splitcast.region.membership import CARD_FILE, read_card
 from splitcast.region.replica_settings import (
     FIRST_REPLICA_NAME,

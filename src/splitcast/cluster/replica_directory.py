@@ -2,15 +2,19 @@
 
 import ipaddress
 import time
-from contextlib import closing
+from contextlib import ExitStack, closing
 from pathlib import Path
 
+from msgspec import json
 from msgspec.structs import replace
 
+from splitcast.cluster.site_directory import update_card
 from splitcast.errors import InputError
 from splitcast.region.certificates import generate_peer_identity
 from splitcast.region.files import PRIVATE_MODE, replace_file, sync_directory
+from splitcast.region.membership import CARD_FILE, read_card
 from splitcast.region.replica_settings import (
+    FIRST_REPLICA_NAME,
     REPLICATION_IDENTITY_FILE,
     ReplicaSettings,
     write_replica_settings,
@@ -28,10 +32,12 @@ from splitcast.replication.applier import ApplyEntries
 from splitcast.replication.election import compute_recovery_epoch
 from splitcast.replication.log import Base, Log, StoreMark, VoteRecord, build_first_base
 from splitcast.replication.messages import Group, Member, Standing
+from splitcast.site.loss_monitor import LOSS_FILE, Loss
 from splitcast.site.replica.configuration_files import read_unedited_origins, write_origins
-from splitcast.site.replica.control import find_running_replicas
+from splitcast.site.replica.control import find_running_replicas, is_port_in_use, list_members
 from splitcast.site.replica.documents import list_shared_files
 from splitcast.site.replica.migration import migrate_files
+from splitcast.site.replica.repair import restore_intact_store
 from splitcast.site.replica.stores import StoreAccess
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.lock import lock_site_directory
@@ -98,27 +104,56 @@ def copy_replica(
     sync_directory(directory.parent)
 
 
-def recover_replica(directory: Path, settings: ReplicaSettings) -> None:
+def recover_replica(directory: Path, settings: ReplicaSettings, accept_loss: bool) -> None:
     """Make a stopped replica the site's only one, with all of its log, committed or not."""
     configuration = load_site_configuration(directory)
     state_directory = configuration.state_directory
     interval_s = configuration.manifest.parameters.interval_s
-    with (
-        lock_site_directory(directory),
-        closing(CheckpointStore(state_directory)) as checkpoints,
-        closing(ReadingStore(state_directory, interval_s)) as readings,
-        closing(ReplicaLogStore(state_directory)) as log_store,
-    ):
+    with lock_site_directory(directory), ExitStack() as stack:
+        restore_intact_store(configuration)
+        checkpoints = stack.enter_context(closing(CheckpointStore(state_directory)))
+        readings = stack.enter_context(closing(ReadingStore(state_directory, interval_s)))
+        log_store = stack.enter_context(closing(ReplicaLogStore(state_directory)))
         log = log_store.load_log()
         _check_recovery(directory, settings, log)
+        is_current = log.mark is not None and readings.get_version() >= log.mark.readings_version
+        is_complete = is_current or (log.mark and readings.get_applied_index() >= log.base.index)
+        if not accept_loss and (cause := _find_loss(directory, log, bool(is_complete))):
+            raise InputError(
+                f"nothing was changed, because {settings.name} may be outdated: {cause}; "
+                "continue from another replica or, if none is left, pass --accept-loss"
+            )
+        if not is_complete:
+            latest = readings.get_latest_timestamp()
+            loss = Loss(latest or 0, int(time.time()), latest and latest + interval_s)
+            replace_file(state_directory / LOSS_FILE, json.encode(loss))
         migrate_files(directory, log_store, log)
-        first_index = (log.mark or log.base).index + 1
+        first_index = (log.mark if log.mark and is_current else log.base).index + 1
         job = ApplyEntries(first_index, log.list_entries(first_index, log.last_index), True)
         mark = StoreAccess(checkpoints, readings).run_job(job).mark
         assert mark
         mark = replace(mark, index=max(log.last_index, readings.get_applied_index()))
         _write_replication_identity(directory)  # which excludes the former replicas
         _start_sole_group(log_store, settings, mark, log)
+        card, peer_port = read_card(directory / CARD_FILE), configuration.settings.peer_port
+        if (settings.name, settings.host) == (FIRST_REPLICA_NAME, card.host):
+            peer_port = card.peer_port  # which NAT may forward to another
+        update_card(directory, host=settings.host, peer_port=peer_port, replica_addresses=())
+
+
+def _find_loss(directory: Path, log: Log, has_readings: bool) -> str | None:
+    """Return why the replica is known to have less than another, or than it has had."""
+    if not log.group.members:
+        return "its log is empty, so it cannot even tell whether the others run"
+    if not has_readings:
+        return "its reading store is older than its log"
+    if name := log.get_newer_replica():
+        return f"replica {name} has a newer log"
+    for replica in list_members(log.group):
+        if is_port_in_use(directory, replica):
+            address = f"{replica.host}, port {replica.port}"
+            return f"replica {replica.name} at {address}, is paused, or was recovered and runs"
+    return None
 
 
 def _check_recovery(directory: Path, settings: ReplicaSettings, log: Log) -> None:

@@ -55,6 +55,8 @@ class LossMonitor:
             self._add_loss(self._first_missing or 0, int(time.time()))
 
     def check_stores(self, span: LostSpan | None) -> None:
+        if self.loss == self._saved_loss:  # another replica's trainer may have changed the file
+            self.loss = self._saved_loss = read_loss(self._path.parent)
         if span and span != self._seen_span:
             self._seen_span = span
             start = max(span.start, self._complete_until)

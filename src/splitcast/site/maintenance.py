@@ -64,8 +64,11 @@ class Maintenance:
         runtime.load_readings()
         runtime.loader.rebuild_if_outdated()
         backend.screening.observe_history(backend.get_origin())
+        self._monitor.observe_disk()
         if runtime.network:
             self._monitor.observe_site()
+            if backend.training:
+                backend.training.share_loss()
             if time.monotonic() >= self._retention_time:
                 self._retention_time = time.monotonic() + RETENTION_PERIOD_S
                 retention_days = backend.configuration.settings.retention_days

@@ -54,10 +54,12 @@ class SiteMonitor:
             self._samples.append(sample := self._take_sample())
             while sample.monotonic - self._samples[0].monotonic > MAX_WINDOW_S:
                 self._samples.popleft()
+        self._losses.check_stores(engine.recovery.lost_span)
+
+    def observe_disk(self) -> None:
         if time.monotonic() >= self._space_check_time:
             self._space_check_time = time.monotonic() + SPACE_CHECK_INTERVAL_S
             self._space_problems = list_space_problems(self._checkpoints.directory)
-        self._losses.check_stores(engine.recovery.lost_span)
 
     def extend_status(self, status: SiteStatus) -> None:
         """Add counters and problems, without blocking."""

@@ -12,6 +12,7 @@ had a record `o` and no write number. The first write migrates either.
 """
 
 import secrets
+from contextlib import closing
 from itertools import chain
 from pathlib import Path
 from typing import NamedTuple, cast

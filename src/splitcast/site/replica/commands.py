@@ -30,6 +30,13 @@ class Barrier(_Command, frozen=True):
     command_id: str
 
 
+class RecordLoss(_Command, frozen=True):
+    """The trainer's record of lost readings, which its successors must report too."""
+
+    command_id: str
+    content: bytes  # empty without a loss
+
+
 class ConfirmMerge(_Command, frozen=True):
     """Only in the entries of log format 2. It has no effect."""
 
@@ -46,7 +53,7 @@ class ChangeFile(_Command, frozen=True):
     content: bytes
 
 
-Command = RecordAudit | ChangeReadings | Barrier | ConfirmMerge | ChangeFile
+Command = RecordAudit | ChangeReadings | Barrier | RecordLoss | ConfirmMerge | ChangeFile
 COMMAND_DECODER: msgpack.Decoder[Command] = msgpack.Decoder(Command)
 _RESULT_DECODER: msgpack.Decoder[OperationResult | str] = msgpack.Decoder(OperationResult | str)
 

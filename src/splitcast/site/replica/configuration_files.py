@@ -56,11 +56,12 @@ class Origin(Struct, frozen=True):
 
     def select_base(self, values: Values) -> "Origin":
         """Return the origin of a file that has `values`, so that no own write counts as an edit."""
-        if self.successor:
-            edits = compute_edits(self.values, self.successor.values)
-            if any(values.get(key) == value for key, value in edits.items()):
-                return self.successor
-        return replace(self, successor=None)
+        if self.successor is None:
+            return self
+        edits = compute_edits(self.values, self.successor.values)
+        written = {key: value for key, value in edits.items() if values.get(key) == value}
+        base = {key: value for key, value in (self.values | written).items() if value is not None}
+        return self.successor if written == edits else Origin(base, self.history)
 
 
 class _Origins(Struct, frozen=True):

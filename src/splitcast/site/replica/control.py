@@ -1,6 +1,7 @@
 """Requests of the command line to a running replica, over its replication port."""
 
 import asyncio
+import socket
 import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -16,7 +17,13 @@ from splitcast.replication.configuration import Change, Configuration
 from splitcast.replication.messages import Group, MemberChange
 from splitcast.replication.status import ReplicationStatus
 from splitcast.site.replica.commands import Barrier, ChangeReadings
-from splitcast.site.replica.link import LINK_ERRORS, Greeting, create_tls_context, open_link
+from splitcast.site.replica.link import (
+    CONNECT_TIMEOUT_S,
+    LINK_ERRORS,
+    Greeting,
+    create_tls_context,
+    open_link,
+)
 
 REQUEST_TIMEOUT_S = 30.0
 START_TIMEOUT_S = 10.0
@@ -89,6 +96,17 @@ def send_when_started(directory: Path, replica: ReplicaSettings, request: Reques
             return send_request(directory, replica, request)
         time.sleep(POLL_PERIOD_S)
     return send_request(directory, replica, request)
+
+
+def is_port_in_use(directory: Path, replica: ReplicaSettings) -> bool:
+    """Return whether a paused process, or one with another key, has the replica's address."""
+    context = create_tls_context(directory, ssl.PROTOCOL_TLS_CLIENT)
+    address = replica.host, replica.port
+    with suppress(OSError), socket.create_connection(address, CONNECT_TIMEOUT_S) as connection:
+        with suppress(TimeoutError, ssl.SSLCertVerificationError):
+            context.wrap_socket(connection).close()
+        return True
+    return False  # also for a port forwarder, which accepts the connection and closes it
 
 
 def list_members(group: Group) -> list[ReplicaSettings]:

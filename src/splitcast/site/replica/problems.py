@@ -20,6 +20,13 @@ from splitcast.site.replica.stores import PRESERVED_DIRECTORY
 from splitcast.transport.system_clock import read_monotonic
 
 TRANSFER_PROBLEM_DURATION_S = 60.0
+# Problems of one replica's worker, which the trainer's status does not have.
+WORKER_PROBLEM_CODES = (
+    "disk_nearly_full",
+    "archive_failed",
+    "archive_lost",
+    "reading_store_failed",
+)
 
 # The problem's code, severity, message and remedy.
 _FAULTS: dict[Fault, tuple[str, Severity, str, str]] = {
@@ -146,6 +153,12 @@ def _describe_missing_quorum(service: ReplicaService) -> Problem:
     )
     message = "; ".join(filter(None, [message, service.links.version_error]))
     return Problem("replica_no_majority", "critical", message, remedy)
+
+
+def select_worker_problems(name: str, problems: list[Problem]) -> Iterator[Problem]:
+    for problem in problems:
+        if problem.code in WORKER_PROBLEM_CODES:
+            yield replace(problem, message=f"at replica {name}, {problem.message}", subject=name)
 
 
 def list_local_problems(

@@ -27,7 +27,7 @@ from splitcast.replication.status import ReplicationStatus
 from splitcast.site.channel import Channel
 from splitcast.site.publication import ForecastDecoder, Publication, decode_publication
 from splitcast.site.replica import problems
-from splitcast.site.replica.commands import Barrier, ChangeReadings
+from splitcast.site.replica.commands import ChangeReadings, RecordLoss
 from splitcast.site.replica.configuration_service import ConfigurationService
 from splitcast.site.replica.control_server import answer_request
 from splitcast.site.replica.documents import join_settings
@@ -204,10 +204,16 @@ class Replica:
     def build_status(self, local_status: SiteStatus) -> SiteStatus:
         """Return the trainer's status, with this replica's role and problems."""
         status, lease = local_status, self._trainer_lease
+        local_problems = local_status.problem_details
         if not (lease and read_monotonic() < lease.expiry):
             status = self._decode_trainer_status() or local_status
             if self.get_forecast() is None or status is local_status:
                 status.problem_details = []
+            status.add_problems(
+                problems.select_worker_problems(self._settings.name, local_problems)
+            )
+        elif (served := self.get_forecast()) and served.step < status.step:
+            status = self._decode_trainer_status() or status  # the others still serve that step
         if data := self._recent_publications[0]:
             decode_publication(data).update_counters(status)
         status.replication = replication = self._describe_replicas()
@@ -257,7 +263,7 @@ class Replica:
     def report_corruption(self) -> None:
         self._service.core.applier.is_corrupt = True
 
-    async def commit_command(self, command: ChangeReadings | Barrier) -> bytes:
+    async def commit_command(self, command: ChangeReadings | RecordLoss) -> bytes:
         """If the worker ends, its client gets an error, and the command is cancelled."""
 
         async def cancel_with_worker() -> None:

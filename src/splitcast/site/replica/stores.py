@@ -32,6 +32,7 @@ from splitcast.site.replica.commands import (
     Barrier,
     ChangeReadings,
     RecordAudit,
+    RecordLoss,
     decode_checkpoint,
 )
 from splitcast.site.replica.configuration_files import write_values
@@ -135,6 +136,9 @@ class StoreAccess:
                 case ChangeReadings(command_id, data) if index > self._readings.get_applied_index():
                     results.setdefault(command_id, _apply_operation(self._readings, data, index))
                     self._on_changed()
+                case RecordLoss(command_id, content):
+                    self._write_state_file(LOSS_FILE, content)
+                    results[command_id] = b""
                 case Barrier(command_id):
                     results[command_id] = b""
         self._applied_index = first_index + len(entries) - 1
@@ -185,14 +189,17 @@ class StoreAccess:
         self._checkpoints.replace_content(header.saved_state, header.audit_records, directory)
         self._saved_step = header.mark.step
         for file_name in STATE_FILES:
-            if content := header.files.get(file_name):
-                replace_file(self._state_directory / file_name, content, PRIVATE_MODE)
-            else:
-                (self._state_directory / file_name).unlink(missing_ok=True)
+            self._write_state_file(file_name, header.files.get(file_name, b""))
         self._applied_index, self._audit_records, self._unflushed_step = header.mark.index, {}, None
         self._on_replaced()
         logger.info("snapshot installed", extra={"index": header.mark.index})
         return header.mark
+
+    def _write_state_file(self, name: str, content: bytes) -> None:
+        if content:
+            replace_file(self._state_directory / name, content, PRIVATE_MODE)
+        else:
+            (self._state_directory / name).unlink(missing_ok=True)
 
     def _verify_readings(self, directory: Path) -> None:
         with closing(ReadingStore(directory, self._readings.interval_s)) as copy:

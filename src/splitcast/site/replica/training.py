@@ -9,10 +9,12 @@ from msgspec import msgpack
 
 from splitcast.engine.checkpoint import PendingStep, Provenance, SavedState
 from splitcast.engine.forecast import Forecast
-from splitcast.errors import SplitcastError
+from splitcast.errors import ReplicaUnavailableError, SplitcastError
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.replication.messages import Step
 from splitcast.site.channel import Channel
+from splitcast.site.loss_monitor import LOSS_FILE
+from splitcast.site.maintenance import request_maintenance
 from splitcast.site.publication import (
     ForecastDecoder,
     Publication,
@@ -21,7 +23,9 @@ from splitcast.site.publication import (
 )
 from splitcast.site.replica.commands import (
     RecordAudit,
+    RecordLoss,
     build_readings_command,
+    create_command_id,
     decode_checkpoint,
     decode_result,
     encode_checkpoint,
@@ -41,7 +45,7 @@ logger = logging.getLogger(__name__)
 
 
 class Training(RoleListener):
-    """It is the runtime's store of steps. Other threads may call only the first four methods."""
+    """It is the runtime's store of steps. Other threads may call only the first five methods."""
 
     def __init__(
         self,
@@ -60,6 +64,7 @@ class Training(RoleListener):
         self._checkpoints = checkpoints
         self._refresh_publication = refresh_publication
         self._recorded_key: tuple[float, int | None] | None = None  # origin and latest reading
+        self._shared_loss: tuple[int, bytes] | None = None  # with the epoch of its commit
         self._encoder = PublicationEncoder()
         self._decoders = ForecastDecoder(), ForecastDecoder()
 
@@ -78,6 +83,16 @@ class Training(RoleListener):
 
     def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
         self._channel.call_method(Replica.update_file, name, transform)
+
+    def share_loss(self) -> None:
+        """Commit the trainer's record of lost readings, or its deletion, once per epoch."""
+        path = self._checkpoints.directory.parent / LOSS_FILE
+        with suppress(ReplicaUnavailableError):  # the next call repeats it
+            loss = (self.epoch, path.read_bytes()) if path.exists() else None
+            if loss != self._shared_loss:
+                command = RecordLoss(create_command_id(), loss[1] if loss else b"")
+                self._channel.call_method(Replica.commit_command, command)
+                self._shared_loss = loss
 
     def report_corruption(self) -> None:
         self._channel.send_notification(Replica.report_corruption)
@@ -108,6 +123,7 @@ class Training(RoleListener):
             if self._channel.call_method(Replica.is_takeover):
                 self._runtime.engine.recovery.shorten_listening(read_monotonic())
             self.epoch = epoch
+            request_maintenance()  # which finds the problems that only a trainer reports
             logger.info("elected as trainer", extra={"epoch": epoch})
         if (remembered_epoch := self._runtime.engine.recovery.remembered_record.epoch) > epoch:
             self._channel.send_notification(Replica.report_epoch, remembered_epoch)
