@@ -189,6 +189,21 @@ def test_request_waits_for_a_forecast_that_is_about_to_change(api):
         assert client.read_response().status == expected_status
 
 
+def test_held_request_counts_once_and_a_status_is_held_too(api, monkeypatch):
+    monkeypatch.setattr("splitcast.api.authentication.monotonic", lambda: 1.0)
+    add_partner(api, requests_per_s=2)  # which allows four requests
+    client = api.connect()
+    assert client.send_request(encode_request(token=PARTNER_TOKEN)).status == 200
+    for path in ("/v1/forecast", "/v1/forecast", "/v1/status"):
+        future = api.loop.create_future()
+        api.backend.forecast, api.backend.forecast_future = None, future
+        client.socket.sendall(encode_request(path, token=PARTNER_TOKEN))
+        wait_until(lambda future=future: future._callbacks, 10)
+        api.backend.forecast, api.backend.forecast_future = build_forecast(), None
+        api.loop.call_soon_threadsafe(future.set_result, None)
+        assert client.read_response().status == 200
+
+
 def test_browser_reads_forecasts_only_from_an_allowed_origin(start_api):
     api, other = start_api(), start_api()
     url, origin = (

@@ -11,6 +11,7 @@ from splitcast.cluster.history import generate_site_history
 from splitcast.cluster.inventory import build_inventory
 from splitcast.errors import InputError
 from splitcast.region.site_configuration import load_site_configuration
+from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
 from tests.support.cluster import start_command, wait_until
 
@@ -97,6 +98,15 @@ def test_each_host_generates_only_its_own_history():
         "http://127.0.0.1:7105",
     ]
     assert [bool(read_blocks(site.directory)) for site in sites] == [False, True, False]
+
+
+def test_history_is_not_generated_at_a_replica_that_has_started():
+    invoke(create_region, "--sites 1 --replicas 3 --history-days 1 --no-history")
+    directory = Path(build_inventory(REGION)[0].directory)
+    with lock_site_directory(directory), pytest.raises(InputError, match="have started"):
+        invoke(generate_history, "")
+    invoke(generate_history, "")
+    assert read_blocks(directory)
 
 
 def test_existing_region_is_not_overwritten():

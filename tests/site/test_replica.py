@@ -12,18 +12,21 @@ from types import SimpleNamespace
 
 import pytest
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from splitcast.cluster.inventory import build_inventory
 from splitcast.engine.checkpoint import AuditRecord, Checkpoint, PendingStep
 from splitcast.errors import InputError, StorageError
+from splitcast.problems import Problem
 from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.replication import applier
 from splitcast.replication.leader import Leader
+from splitcast.replication.messages import Step
 from splitcast.site.channel import Channel
 from splitcast.site.publication import Publication, PublicationEncoder
 from splitcast.site.replica import replica as replica_module
-from splitcast.site.replica.commands import build_readings_command
+from splitcast.site.replica.commands import ChangeReadings, build_readings_command
 from splitcast.site.replica.replica import Replica
 from splitcast.site.replica.snapshots import SnapshotTransfer
 from splitcast.site.replica.stores import StoreAccess
@@ -35,7 +38,7 @@ from splitcast.storage.readings import ReadingStore
 from splitcast.storage.replica_log import ReplicaLogStore
 from splitcast.storage.state_machine import StateMachine
 from splitcast.transport.system_clock import read_monotonic
-from tests.support.api import build_forecast
+from tests.support.api import build_forecast, build_status
 from tests.support.cluster import create_two_site_region, wait_until
 from tests.support.readings import START, create_flows
 
@@ -222,3 +225,59 @@ def test_follower_that_waits_for_a_snapshot_does_not_answer_from_its_stores(
     monkeypatch.undo()
     wait_until(has_current_stores)
     assert read_flow(follower, timestamp) == 7
+
+
+def test_follower_with_a_stalled_disk_does_not_answer_from_its_stores(
+    replicas, trainer, monkeypatch
+):
+    follower = next(each for each in replicas if each is not trainer)
+    store, disk_ready = follower.replica._service.log_writer.store, threading.Event()
+    has_current_stores = partial(follower.channel.call_method, Replica.wait_for_stores)
+    write_log, node = store.write_log, follower.replica._service.node
+    wait_until(has_current_stores)
+    monkeypatch.setattr(store, "write_log", lambda write: disk_ready.wait() and write_log(write))
+    try:
+        trainer.training.apply_operation(post_flow(9))
+        wait_until(lambda: node.log.commit_index > node.log.durable_index)
+        assert not has_current_stores()
+    finally:
+        disk_ready.set()
+    wait_until(has_current_stores)
+    assert read_flow(follower) == 9
+
+
+def test_oversized_command_is_refused(trainer):
+    with pytest.raises(InputError, match="send fewer readings"):
+        trainer.channel.call_method(Replica.commit_command, ChangeReadings("id", bytes(17 << 20)))
+
+
+def test_status_has_the_served_step_and_the_problems_of_its_own_worker(replicas, trainer):
+    contents = PublicationEncoder().encode_contents(FALLBACK, build_forecast())
+    status = replace(build_status(), step=200, problem_details=[])
+    publication = Publication(*contents, msgpack.encode(status), step=200)
+    trainer.training.publish_forecast(trainer.training.epoch, msgpack.encode(publication))
+    problem = Problem("archive_lost", "warning", "", "")
+    for each in replicas:
+        wait_until(lambda each=each: getattr(each.replica.get_forecast(), "step", 0) == 200)
+        reported = each.replica.build_status(replace(status, step=201, problem_details=[problem]))
+        assert reported.step == 200
+        assert each is trainer or problem.code in [item.code for item in reported.problem_details]
+
+
+def test_step_of_a_wrong_wall_clock_does_not_enter_the_log(replicas, trainer, monkeypatch):
+    service = trainer.replica._service
+    for each in replicas:
+        monkeypatch.setattr(each.replica._service.node.health, "get_recent_fault", lambda _: None)
+    followers = service.node.leader.followers.values()
+    wait_until(lambda: all(each.acknowledgment.fault is None for each in followers))
+    observe_health = service._observe_health
+
+    def observe_jumped_clock(now):
+        observe_health(now)
+        service.node.health.wall_offset += 3600
+
+    async def propose_after_jump():
+        monkeypatch.setattr(service, "_observe_health", observe_jumped_clock)
+        return await service.propose_step(trainer.training.epoch, Step(300, b"", ()), b"")
+
+    assert asyncio.run_coroutine_threadsafe(propose_after_jump(), service.loop).result() is None

@@ -12,7 +12,6 @@ from time import CLOCK_BOOTTIME, clock_gettime
 import orjson
 
 from splitcast.api.backend import ServingBackend
-from splitcast.api.endpoint import Retry
 from splitcast.api.forecast_encoding import ResponseParts
 from splitcast.api.forecast_endpoint import ForecastService
 from splitcast.api.limits import ApiCounters
@@ -154,8 +153,10 @@ class Head:
         try:
             response = self._forecasts.answer_query(query, self._known_tags)
         except Exception:
-            return None  # the router reports the error
-        if isinstance(response, Retry):
+            response = None  # the router reports the error
+        if not isinstance(response, bytes):
+            if self._named_grant:
+                self._named_grant.return_request()
             return None
         if response[9] == 0x32:  # the first digit of 200
             self._counters.cached_request_count += 1

@@ -50,8 +50,10 @@ def export_readings(
     if not allow_outdated:
         update_replica_stores(directory, is_read_only=True)
     with closing(ReadingStore(configuration.state_directory, parameters.interval_s)) as store:
+        expiry_end = store.compute_expiry_end(configuration.settings.retention_days)
+        blocks = store.read_blocks(first, end=last, expiry_end=expiry_end)
         aliases = configuration.detector_aliases
-        blocks = (resolve_aliases(block, aliases) for block in store.read_blocks(first, end=last))
+        blocks = (resolve_aliases(block, aliases) for block in blocks)
         if selected_ids := set(parse_detectors(detectors, configuration) or ()):
             blocks = (select_detectors(block, selected_ids) for block in blocks)
         write_csv(blocks, sys.stdout.buffer, [name for name in QUANTITIES if name in names])

@@ -153,6 +153,11 @@ class ConfigurationFiles:
                 configuration = self._update_file(name, configuration)
                 committed = documents.group_by_file(configuration.items)
 
+    def write_file(self, name: str, origin: Origin) -> None:
+        self._record_origin(name, replace(self._origins.get(name, Origin()), successor=origin))
+        write_values(self._directory, name, origin.values, self._settings)
+        self._record_origin(name, origin)
+
     def _update_file(self, name: str, configuration: Configuration) -> Configuration:
         """Return the configuration with the file's edits."""
         directory, origin = self._directory, self._origins.get(name, Origin())
@@ -193,9 +198,8 @@ class ConfigurationFiles:
             self._settings = read_settings(directory)
         new_origin = Origin(values, configuration.history)
         if edited != values:
-            previous = origin if edited is None else Origin(edited, origin.history)
-            self._record_origin(name, replace(previous, successor=new_origin))
-            write_values(directory, name, values, self._settings)
+            self._origins[name] = origin if edited is None else Origin(edited, origin.history)
+            self.write_file(name, new_origin)
             content = documents.encode_file(name, values, self._settings) if values else None
         self._record_origin(name, new_origin)
         self._checked[name] = content, items

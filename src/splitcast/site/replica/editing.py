@@ -3,10 +3,12 @@
 import tempfile
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
 from splitcast.errors import InputError, ReplicaUnavailableError, StorageError
+from splitcast.region.membership import CARD_FILE
 from splitcast.region.replica_settings import ReplicaSettings, read_replica_settings
 from splitcast.region.site_configuration import (
     STATE_DIRECTORY,
@@ -24,6 +26,7 @@ from splitcast.site.replica.commands import (
     create_command_id,
     decode_result,
 )
+from splitcast.site.replica.configuration_files import ConfigurationFiles, Origin
 from splitcast.site.replica.control import (
     REQUEST_TIMEOUT_S,
     ChangeConfiguration,
@@ -58,6 +61,10 @@ def edit_site(
             return result
         request = ChangeConfiguration(Change(create_command_id(), current.version, edits))
         if (current := send_when_started(directory, replica, request).configuration) is None:
+            if card := edits.get(documents.FILE_PREFIX + CARD_FILE):  # the operator sends it on
+                with suppress(StorageError), lock_site_directory(directory):  # if it is stopped
+                    files = ConfigurationFiles(directory, settings, lambda _: Configuration())
+                    files.write_file(CARD_FILE, Origin(documents.decode_file(CARD_FILE, card)))
             return result
     raise ReplicaUnavailableError("nothing was changed, because other changes kept coming first")
 
