@@ -80,7 +80,7 @@ def test_commands_at_a_replica_that_is_behind(site, tmp_path):
         run_command("site", command, outdated.directory, *arguments, "--allow-outdated")
     (tmp_path / "own.csv").write_text("detector_id\n" + "".join(f"a{n}\n" for n in range(7)))
     run_command("site", "update", outdated.directory, "--detectors", tmp_path / "own.csv")
-    manifest_path = tmp_path / "region" / "region.toml"
+    manifest_path = tmp_path / "region.toml"
     run_command("region", "add", manifest_path, Path(outdated.directory) / "card.toml")
     assert "a6" in manifest_path.read_text().split('"')
     run_command("site", "join", outdated.directory, manifest_path, "--yes")
