@@ -1,11 +1,24 @@
 """Helpers for running sites that have replicas."""
 
 import http.client
+import signal
 import threading
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
+from pathlib import Path
+from types import SimpleNamespace
 
-from tests.support.cluster import get_json, run_command, send_request, wait_until
+from splitcast.cluster.inventory import build_inventory
+from splitcast.region.replica_settings import read_replica_settings
+from tests.support.cluster import (
+    create_two_site_region,
+    get_json,
+    run_command,
+    send_request,
+    start_command,
+    wait_until,
+)
+from verification.signals import signal_site
 
 
 def list_replicas(cluster, site_id):
@@ -77,3 +90,43 @@ def observe_steps(replicas):
         assert is_receipt or step >= highest_step
         highest_step = max(highest_step, step) if is_receipt else highest_step
     assert answers
+
+
+@contextmanager
+def run_site(directory, replica_count):
+    region, servers = create_two_site_region(directory, "--site-replicas", "a", replica_count), {}
+    site, neighbor = build_inventory(region)
+    with ExitStack() as stack:
+
+        def start_replicas(*replicas):
+            for each in replicas:
+                servers[each.url] = stack.enter_context(
+                    start_command("site", "run", each.directory)
+                )
+
+        def kill_replicas(*replicas):
+            for each in replicas:
+                signal_site(servers[each.url].pid, signal.SIGKILL)
+                servers[each.url].wait()
+
+        start_replicas(neighbor, *site.list_replicas())
+        yield SimpleNamespace(
+            neighbor=neighbor,
+            replicas=site.list_replicas(),
+            start_replicas=start_replicas,
+            kill_replicas=kill_replicas,
+            wait_for_exit=lambda replica: servers[replica.url].wait(60),
+            get_pid=lambda replica: servers[replica.url].pid,
+        )
+
+
+def get_name(replica):
+    return read_replica_settings(Path(replica.directory)).name
+
+
+def wait_for_problem(replica, code, subject):
+    def list_problems():
+        details = get_json(replica, "/v1/status").get("problem_details", [])
+        return [(problem["code"], problem["subject"]) for problem in details]
+
+    wait_until(lambda: (code, get_name(subject)) in list_problems(), description=code)

@@ -44,6 +44,10 @@ class Grant:
         self.request_balance, self.refill_time = balance - 1, now
         return True
 
+    def return_request(self) -> None:
+        """Reverse `take_request` for a request that will be counted again."""
+        self.request_balance += 1
+
     def build_rate_error(self) -> HttpError:
         message = f"the token {self.name!r} exceeds its {self.requests_per_s:g} requests per second"
         header = b"Retry-After: %d\r\n" % ceil(1 / self.requests_per_s)
