@@ -1,6 +1,8 @@
 import csv
 import io
 import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -8,7 +10,7 @@ import pytest
 from splitcast.api import archive_csv, archive_endpoints
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
 from tests.support.api import DETECTOR_IDS, OPERATOR_TOKEN, READ_TOKEN, encode_request
-from tests.support.archive import ArchivingSite
+from tests.support.archive import ArchivingSite, build_configuration
 from tests.support.dashboard import set_parameters
 
 ORIGIN = 1_704_699_060  # 07:31 UTC, the backend's current origin
@@ -206,3 +208,51 @@ def test_extreme_date_is_no_server_error(api, target, query):
     set_parameters(api.backend)
     response = api.send_request(encode_request(target + query, token=OPERATOR_TOKEN))
     assert response.status in (200, 400)
+
+
+def test_archive_selects_the_detectors_that_the_forecast_would(api, site):
+    directory = api.backend.configuration.directory
+    other = ArchivingSite(build_configuration(directory, ("K7", "2", "K7,2", "b")))
+    other.record_forecast(ORIGIN)
+    other.recorder.close_store()
+    for text, expected in [
+        ("K7%2C2,b", ["K7,2", "b"]),
+        ("K7,2", ["K7", "2"]),
+        ("K7%2Cb", ["K7", "b"]),
+        ("2&detectors=b", ["2", "b"]),
+    ]:
+        entry = get_json(api, f"/v1/archive?detectors={text}")["entries"][-1]
+        assert list(entry["forecasts"]) == expected
+
+
+def test_csv_that_the_server_would_cut_off_is_refused(api, site):
+    neighbor_steps = {f"{index:x>60}": 99 for index in range(1000)}
+    for minute in range(-190, -2):
+        site.record_forecast(ORIGIN + 60 * minute, neighbor_steps=neighbor_steps)
+    error = get_json(api, "/v1/archive?start=2024-01-08&format=csv", status=400)["error"]
+    assert "request the range in parts" in error
+
+
+def test_long_csv_export_delays_no_other_query(api, monkeypatch):
+    started, released = threading.Event(), threading.Event()
+
+    def encode_slowly(*arguments):
+        started.set()
+        return released.wait(60)
+
+    monkeypatch.setattr(archive_csv.CsvEncoder, "encode_archive", encode_slowly)
+    with ThreadPoolExecutor() as executor:
+        export = executor.submit(get_json, api, "/v1/archive?format=csv")
+        assert started.wait(60)
+        try:
+            assert get_json(api, "/v1/actuals", OPERATOR_TOKEN)["actuals"]["a"] == 3.2
+        finally:
+            released.set()
+        assert export.result() is True
+
+
+def test_gap_before_an_archived_origin_is_missing_at_once(api, site):
+    api.backend.status.origin += 120
+    site.record_forecast(ORIGIN + 120)
+    page = get_json(api, f"/v1/archive?start={ORIGIN + 60}&end={ORIGIN + 120}")
+    assert page["missing_periods"] == [["2024-01-08T07:32:00Z", "2024-01-08T07:33:00Z"]]

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import datetime
 from zoneinfo import ZoneInfo
 
+from splitcast.api.limits import MAX_BUFFERED_BYTES
 from splitcast.api.responses import encode_response
 from splitcast.archive.queries import ArchivedForecast
 from splitcast.errors import InputError
@@ -20,6 +21,7 @@ from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.region.table import escape_formula
 
 MAX_ARCHIVE_ROW_COUNT = 100_000  # a day of minutes at 50 detectors has 72,000
+MAX_FILE_BYTES = MAX_BUFFERED_BYTES * 7 // 8  # the server would abort a larger response
 TARGET_FIELDS = ("forecasts", "typical", "lower", "upper")  # in the unit of the target
 
 
@@ -128,4 +130,9 @@ def _encode_table(header: Sequence[str], rows: Iterable[Sequence[str]]) -> bytes
     writer = csv.writer(output)
     writer.writerow(header)
     writer.writerows(rows)
-    return encode_response(output.getvalue().encode(), content_type=b"text/csv; charset=utf-8")
+    if len(content := output.getvalue().encode()) > MAX_FILE_BYTES:
+        raise InputError(
+            f"the file would have {len(content):,} bytes, and the limit is {MAX_FILE_BYTES:,}; "
+            "select fewer detectors or fields, or request the range in parts"
+        )
+    return encode_response(content, content_type=b"text/csv; charset=utf-8")

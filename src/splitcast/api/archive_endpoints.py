@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from contextlib import closing
 from datetime import UTC, datetime
 from typing import Annotated, Literal
+from urllib.parse import quote
 from zoneinfo import ZoneInfo
 
 import msgspec
@@ -14,6 +15,7 @@ from msgspec import Struct
 
 from splitcast.api.archive_csv import CsvEncoder
 from splitcast.api.endpoint import Call, Endpoint, describe
+from splitcast.api.forecast_query import parse_forecast_query, resolve_detectors
 from splitcast.api.forecast_schema import INCLUDED_FIELDS, Inclusion
 from splitcast.api.responses import encode_response
 from splitcast.archive.gain import GainReport, build_gain_report, format_gain_report
@@ -24,7 +26,6 @@ from splitcast.errors import InputError
 from splitcast.history.history import History
 from splitcast.history.time_grid import HOUR_S
 from splitcast.ingest.timestamps import parse_timestamp
-from splitcast.region.detector_ids import split_detector_ids
 from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN
 
 MAX_ORIGIN_COUNT = 1600
@@ -101,7 +102,8 @@ def get_archive_page(call: Call) -> ArchivePage | bytes:
     entries: dict[int, msgspec.Raw] = {}  # by origin
     byte_count, next_start = 0, None
     with _open_archive(call) as store:
-        detector_ids = _parse_detector_ids(call, store, query.detectors)
+        newest = store.find_time(FORECASTS, call.backend.get_origin() + 1) or 0
+        detector_ids = _parse_detector_ids(call, store) if query.detectors else None
         forecasts = read_forecasts(store, start, end, detector_ids, field_names)
         if query.format == "csv":
             encoder = CsvEncoder(configuration, query.units == "display")
@@ -116,7 +118,7 @@ def get_archive_page(call: Call) -> ArchivePage | bytes:
         oldest = store.find_oldest_time(FORECASTS)
     # The newest origins may still be waiting for the archive's next write.
     written_end = call.backend.get_origin() - parameters.interval_s - int(LIVE_WRITE_PERIOD_S)
-    end = min(end, max([written_end, *entries]))
+    end = min(end, max(written_end, newest))
     periods = find_missing_periods(entries, max(start, 0), end, parameters.interval_s)
     return ArchivePage(
         configuration.site_id,
@@ -195,14 +197,13 @@ def _parse_time(call: Call, name: str, text: str) -> int:
         raise InputError(f"invalid {name} {text!r:.100}: {error}") from error
 
 
-def _parse_detector_ids(call: Call, store: ArchiveStore, text: str) -> set[str] | None:
-    if not text:
-        return None
+def _parse_detector_ids(call: Call, store: ArchiveStore) -> set[str]:
+    """Read the list as /v1/forecast does, in which a comma within an id is percent-encoded."""
     known_ids = {*call.backend.get_history().detector_ids, *store.read_detector_ids()}
-    detector_ids = set(split_detector_ids(text, known_ids))
-    if unknown_ids := detector_ids - known_ids:
-        raise InputError(f"unknown detector {min(unknown_ids)!r:.100} in detectors")
-    return detector_ids
+    ids_by_quoted = {quote(detector_id).encode(): detector_id for detector_id in known_ids}
+    parameters = [x for x in call.request.query.split(b"&") if x.startswith(b"detectors=")]
+    components = (parse_forecast_query(b"&".join(parameters))[0] or b"").split(b",")
+    return {ids_by_quoted[quoted] for quoted in resolve_detectors(components, ids_by_quoted)}
 
 
 def _read_points(call: Call, detector_id: str, start: int, end: int) -> dict[str, Points]:

@@ -50,6 +50,7 @@ class Router:
         self._queues = {
             "server": JobQueue("server", job_timeout_s),
             "query": JobQueue("query", job_timeout_s),
+            "export": JobQueue("export", BULK_TIMEOUT_FACTOR * job_timeout_s),
             "ingest": JobQueue("ingest", job_timeout_s, MAX_CONCURRENT_POSTS),
             "bulk": JobQueue("bulk ingest", BULK_TIMEOUT_FACTOR * job_timeout_s),
         }
@@ -167,7 +168,8 @@ class Router:
             start_job = cast(StartJob, partial(endpoint.handler, ServerCall(request)))
         request.raw_bytes, request.arrival_time = b"", read_monotonic()
         is_bulk = len(request.body or b"") > MAX_LIVE_BODY_BYTES
-        queue = self._queues["bulk" if is_bulk else endpoint.thread]
+        is_export = request.path == b"/v1/archive" and b"format=csv" in request.query.split(b"&")
+        queue = self._queues["export" if is_export else "bulk" if is_bulk else endpoint.thread]
         client = request.headers.get(b"authorization") if request.grant else None
         return queue.submit_job(start_job, request.get_memory_bytes(), client)
 

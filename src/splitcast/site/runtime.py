@@ -92,8 +92,9 @@ class SiteRuntime:
         self.loader.load_changes(
             lambda: network.poll_connections(read_monotonic()) if network else None
         )
-        # A live site scores mid-interval: its readings have arrived, and the ingest peak is over.
-        self._scoring_phase = 0.2 + 0.5 * compute_phase(configuration.site_id)
+        # A live site scores mid-minute: its readings have arrived, and the ingest peak is over.
+        period_s = min(configuration.manifest.parameters.interval_s, 60)
+        self.recording_delay_s = period_s * (0.2 + 0.5 * compute_phase(configuration.site_id))
 
     def start_training(
         self, configuration: SiteConfiguration, steps: StepStore, epoch: int
@@ -177,7 +178,7 @@ class SiteRuntime:
     ) -> None:
         parameters = self.engine.parameters
         interval_s = parameters.interval_s
-        delay_s = min(self._scoring_phase * interval_s, interval_s - MIN_RECORDING_WINDOW_S)
+        delay_s = min(self.recording_delay_s, interval_s - MIN_RECORDING_WINDOW_S)
         is_due = parameters.replay or time.time() % interval_s >= delay_s
         if (is_due or not self.recorder.has_recorded) and (forecast := get_forecast()):
             self.recorder.record_forecast(forecast, self.loader.history, get_fallback)

@@ -101,6 +101,8 @@ class Worker:
                         self._runtime.run_step()
             if now >= min(step_time, self._publisher.refresh_time):
                 self._publish_forecast()
+        self._runtime.recording_delay_s = 0  # the current origin has been served
+        self._publisher.publish_state()
 
     def maintain_readings(self) -> None:
         maintenance = Maintenance(self._backend, self._runtime, self._readings, self._monitor)
