@@ -2,26 +2,77 @@
 
 import csv
 import io
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import IO
 
 import numpy as np
 from numpy.typing import NDArray
 
-from splitcast.ingest.samples import QUANTITIES
+from splitcast.ingest.cells import TextIndex
+from splitcast.ingest.coarse_spans import find_coarse_spans
+from splitcast.ingest.periods import Periods
+from splitcast.ingest.samples import LITERAL_TEXTS, QUANTITIES, Samples, create_samples
 from splitcast.ingest.timestamps import format_timestamp
-from splitcast.region.manifest import Quantity
+from splitcast.ingest.validation import infer_small_occupancy_unit
+from splitcast.region.manifest import Quantity, RegionParameters
 from splitcast.region.readings import ReadingBlock
 from splitcast.region.table import escape_formula
 
 BATCH_CELL_COUNT = 1 << 17
 
 
+def find_required_columns(
+    read_blocks: Callable[[], Iterable[ReadingBlock]],
+    quantities: Sequence[Quantity],
+    parameters: RegionParameters,
+) -> dict[str, str]:
+    """Return the constant columns without which the parser would infer another period or unit."""
+    detectors, interval_s, columns = TextIndex(), parameters.interval_s, {}
+    target = parameters.target if parameters.target in quantities else quantities[0]
+    has_occupancy = False
+    for block in read_blocks():
+        has_occupancy |= "occupancy" in block.values and "occupancy" in quantities
+        for key in block.detector_ids:
+            detectors.setdefault(key, len(detectors))
+    periods = Periods(len(detectors), interval_s)
+
+    def iterate_windows() -> Iterator[Samples]:
+        for block in read_blocks():
+            row_count, indexes = (
+                len(block.timestamps),
+                [detectors[key] for key in block.detector_ids],
+            )
+            samples = create_samples(np.arange(row_count * len(indexes)))
+            samples["timestamp"] = block.timestamps.repeat(len(indexes))
+            samples["detector"] = np.tile(indexes, row_count)
+            for quantity in block.values.keys() & quantities:
+                samples[quantity] = block.values[quantity].ravel()
+            yield samples
+
+    windows = (samples[~np.isnan(samples[target])] for samples in iterate_windows())
+    if find_coarse_spans(windows, periods.by_detector, interval_s, is_end_time=False).size:
+        columns["period_s"] = str(interval_s)
+    is_fraction = has_occupancy and (
+        parameters.target != "occupancy" or parameters.unit == "fraction"
+    )
+    if (
+        is_fraction
+        and infer_small_occupancy_unit(iterate_windows(), periods, "fraction") != "fraction"
+    ):
+        columns["occupancy_unit"] = "fraction"
+    return columns
+
+
 def write_csv(
-    blocks: Iterable[ReadingBlock], stream: IO[bytes], quantities: Sequence[Quantity] = QUANTITIES
+    blocks: Iterable[ReadingBlock],
+    stream: IO[bytes],
+    quantities: Sequence[Quantity] = QUANTITIES,
+    constant_columns: Mapping[str, str] | None = None,
 ) -> None:
     """Format each distinct cell once, and assemble the lines as fields padded with NUL bytes."""
-    _write_all(stream, f"timestamp,detector_id,{','.join(quantities)}\n".encode())
+    constants = constant_columns or {}
+    _write_all(stream, f"timestamp,detector_id,{','.join([*quantities, *constants])}\n".encode())
+    line_end = f"{','.join(['', *constants.values()])}\n".encode()
     for block in blocks:
         arrays = {name: block.values[name] for name in quantities if name in block.values}
         if not arrays or not block.detector_ids:
@@ -40,7 +91,7 @@ def write_csv(
                     if is_stored
                     else np.full(len(rows), b",")
                 )
-            lines = np.rec.fromarrays([*fields, np.full(len(rows), b"\n")])
+            lines = np.rec.fromarrays([*fields, np.full(len(rows), line_end)])
             _write_all(stream, lines.tobytes().translate(None, b"\0"))
     stream.flush()
 
@@ -65,4 +116,5 @@ def _format_values(values: NDArray[np.float32]) -> NDArray[np.bytes_]:
     """Return a comma and the shortest text that parses to the same float32, which NaN lacks."""
     distinct, indexes = np.unique(values, return_inverse=True)
     texts = ("" if text == "nan" else text.removesuffix(".0") for text in map(str, distinct))
-    return _encode_texts(f",{text}" for text in texts).take(indexes)
+    cells = (f",{text}e0" if f"{text}e0" in LITERAL_TEXTS else f",{text}" for text in texts)
+    return _encode_texts(cells).take(indexes)

@@ -19,6 +19,7 @@ from splitcast.ingest.csv_format import read_csv
 from splitcast.ingest.detector_index import DetectorIndex
 from splitcast.ingest.json_format import read_json
 from splitcast.ingest.periods import Periods, check_labeled_period, infer_interval, infer_periods
+from splitcast.ingest.recent_rows import RecentRows
 from splitcast.ingest.report import ParsedReadings
 from splitcast.ingest.sample_set import ReadContext, SampleSet
 from splitcast.ingest.samples import REJECTED, Samples
@@ -50,6 +51,7 @@ class ReadingsParser:
 
     def __init__(self, context: ReadContext) -> None:
         self._context = context
+        self.recent_rows: RecentRows | None = None  # of the earlier requests to a running site
         self._site_table: SiteTable = {}
         self._spool = Spool()
         self._incomplete: list[tuple[ParsedReadings, Samples]] = []
@@ -131,6 +133,10 @@ class ReadingsParser:
         )
         duplicates, interval_count = aggregation.Duplicates(target, len(periods.by_detector)), 0
         for samples in sample_set.iterate_windows():
+            if self.recent_rows and not stated_period_s:
+                samples = self.recent_rows.reject_other_periods(
+                    samples, result.findings, context.now
+                )
             if stated_count := np.count_nonzero(samples["period_s"]):
                 samples = samples[samples["period_s"] != REJECTED]
                 stated_count = np.count_nonzero(samples["period_s"])

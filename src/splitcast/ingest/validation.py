@@ -1,6 +1,7 @@
 """Checks samples against the clock and the interval, and converts them to the stored units."""
 
 import math
+from collections.abc import Iterable
 from functools import partial
 
 import numpy as np
@@ -103,15 +104,24 @@ def infer_occupancy_unit(sample_set: SampleSet, periods: Periods) -> None:
 def _infer_unit_from_traffic(
     sample_set: SampleSet, periods: Periods, default: str | None
 ) -> str | None:
+    flow_unit = sample_set.facts.units.get("flow") or sample_set.context.description.flow_unit
+    denominator_s = get_flow_denominator(flow_unit) if flow_unit else None
+    return infer_small_occupancy_unit(sample_set.iterate_windows(), periods, default, denominator_s)
+
+
+def infer_small_occupancy_unit(
+    windows: Iterable[Samples],
+    periods: Periods,
+    default: str | None,
+    denominator_s: int | None = None,
+) -> str | None:
     """Return the unit of occupancies up to 1, or None if the flows and speeds leave it open.
 
     Read as a fraction, a percentage means that each vehicle stood on its detector. `default` is
-    the unit of an input without vehicles.
+    the unit of an input without vehicles. Flows that are rates count per `denominator_s`.
     """
-    flow_unit = sample_set.facts.units.get("flow") or sample_set.context.description.flow_unit
-    denominator_s = flow_unit and get_flow_denominator(flow_unit)
     counts = np.zeros(4, np.int64)
-    for samples in sample_set.iterate_windows():
+    for samples in windows:
         flows, speeds, occupancies = samples["flow"], samples["speed"], samples["occupancy"]
         periods_s = denominator_s or periods.get_periods(samples)
         has_vehicles = (flows > 0) & (occupancies > 0) & (samples["period_s"] >= 0)

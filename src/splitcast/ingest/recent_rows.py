@@ -1,0 +1,60 @@
+"""The spacing of a feed that sends one row per detector and request, and states no period."""
+
+import math
+from collections import Counter
+from itertools import pairwise
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitcast.ingest.coarse_spans import MIN_COARSE_ROW_COUNT
+from splitcast.ingest.periods import MIN_FINE_GAP_COUNT
+from splitcast.ingest.samples import Findings, Samples
+from splitcast.ingest.source import format_option
+
+ROW_COUNT = 12  # remembered per detector
+MAX_LIVE_DELAY_S = 1800  # from the end of a period to its arrival; older rows may be corrections
+
+
+class RecentRows:
+    """The newest timestamps of each detector. They only reject rows, and never change a value."""
+
+    def __init__(self, detector_count: int, interval_s: int) -> None:
+        self._interval_s = interval_s
+        self._timestamps = np.zeros((detector_count, ROW_COUNT), np.int64)  # ascending; 0 is none
+
+    def reject_other_periods(self, samples: Samples, findings: Findings, now: float) -> Samples:
+        """Remember the detectors' single rows, and return those that may be whole intervals."""
+        is_single = np.bincount(samples["detector"])[samples["detector"]] == 1
+        indexes = np.flatnonzero(is_single & (samples["period_s"] <= 0))
+        detectors, timestamps = samples["detector"][indexes], samples["timestamp"][indexes]
+        history = np.column_stack([self._timestamps[detectors], timestamps])
+        is_new = timestamps > history[:, -2]
+        self._timestamps[detectors[is_new]] = history[is_new, 1:]
+        periods = np.zeros(len(samples), np.int64)
+        for row in np.flatnonzero((np.diff(history[:, -3:]) != self._interval_s).any(axis=1)):
+            periods[indexes[row]] = self._infer_period(history[row], now)
+        return findings.reject_samples(
+            samples,
+            periods > 0,
+            "wrong_interval",
+            lambda index: (
+                f"this detector's recent rows are {periods[index]} s apart, but the region's "
+                f"interval is {self._interval_s} s; set {format_option('source_interval')} to the "
+                "seconds that a row covers"
+            ),
+        )
+
+    def _infer_period(self, history: NDArray[np.int64], now: float) -> int:
+        """Return the period of the last row of `history`, or 0 if it may be the interval."""
+        timestamp, interval_s = int(history[-1]), self._interval_s
+        times: list[int] = [*history[(history > 0) & (history < timestamp)].tolist(), timestamp]
+        counts = Counter(later - earlier for earlier, later in pairwise(times))
+        for gap_s, count in counts.items():
+            if gap_s < interval_s and count >= MIN_FINE_GAP_COUNT:
+                recent = (time for time in times[:-1] if time > timestamp - 2 * interval_s)
+                if any(time % interval_s for time in recent):
+                    return gap_s
+        gap_s = math.gcd(*counts)
+        is_coarse = gap_s > interval_s and counts[gap_s] >= MIN_COARSE_ROW_COUNT - 1
+        return gap_s if is_coarse and now - timestamp - gap_s < MAX_LIVE_DELAY_S else 0
