@@ -20,6 +20,7 @@ def post_row(cells, **query):
         ("2,100,0.8", {}, 0.008),
         ("120,100,0.8", {"flow_unit": "veh/h"}, 0.008),
         ("2,100,0.008", {}, 0.008),
+        ("2,120,0.3", {}, 0.003),  # as a fraction, each vehicle would be 300 m long
         ("2,100,0.8", {"occupancy_unit": "fraction"}, 0.8),
         ("2,2,0.8", {}, 0.8),  # a queue
         ("12,,0.8", {}, 0.8),

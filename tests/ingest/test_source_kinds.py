@@ -17,16 +17,9 @@ from tests.support.readings import (
     parse_body,
     parse_paths,
 )
+from tests.support.tables import DAY, QUARTER_HOURS, parse_table
 
-QUARTER_HOURS = create_parameters(interval_s=900)
 EXPECTED = {(0, "a"): 90, (15, "a"): 45}
-DAY = "2024-03-14"
-
-
-def parse_table(text, **options):
-    """Lines are separated by " / ", and "@" is the date."""
-    body = text.replace(" / ", "\n").replace("@", DAY)
-    return parse_body(body, parameters=QUARTER_HOURS, **options)
 
 
 def join_cells(cells):

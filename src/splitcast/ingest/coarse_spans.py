@@ -95,11 +95,13 @@ def _infer_periods(gaps: Gaps, all_counts: Counter[int], interval_s: int) -> NDA
         return periods + int(mode)
     for period_s in sorted(candidates):
         if all_counts[period_s] > 1:
-            periods[_find_series(gaps, all_counts, period_s)] = period_s
+            periods[_find_series(gaps, all_counts, period_s, interval_s)] = period_s
     return periods
 
 
-def _find_series(gaps: Gaps, all_counts: Counter[int], period_s: int) -> NDArray[np.intp]:
+def _find_series(
+    gaps: Gaps, all_counts: Counter[int], period_s: int, interval_s: int
+) -> NDArray[np.intp]:
     """Return the indexes of the series of multiples of `period_s` that chance does not explain."""
     indexes = np.flatnonzero(gaps["seconds"] % period_s == 0)
     gaps = gaps[indexes]
@@ -118,10 +120,12 @@ def _find_series(gaps: Gaps, all_counts: Counter[int], period_s: int) -> NDArray
         (lengths[~is_regular] - 1).sum() / (multiple_count + 1),
     )
     is_regular &= other_count * probability**exact_counts < MAX_CHANCE
-    # An outage at either end of a series does not show which period the row beyond it has.
+    # An outage at either end of a series is no reason to accept the row beyond it.
     previous = np.maximum.accumulate(np.where(is_exact, series, -1))
     following = np.minimum.accumulate(np.where(is_exact, series, len(gaps))[::-1])[::-1]
-    return np.asarray(indexes[is_regular[series] & (previous == following)])
+    return np.asarray(
+        indexes[is_regular[series] & ((previous == following) | (period_s > interval_s))]
+    )
 
 
 def _get_minimum_counts(starts: NDArray[np.int64], period_s: int) -> NDArray[np.int64]:

@@ -95,9 +95,12 @@ def _find_first_reading(table: Table, context: ReadContext) -> int | None:
     times = [index for role in TIME_ROLES for index in header.match_role(role)]
     values = [index for index in range(len(table.header)) if index not in times]
     for line_number, row in islice(table.iterate_rows(), MAX_HEADER_LINE_NUMBER):
-        has_time = not times or any(re.search(r"\d", row[index]) for index in times)
-        has_value = any(NUMBER_CELL_PATTERN.fullmatch(row[index]) for index in values)
-        if has_time and has_value and (times or not is_other_header(row, (), context)):
+        value_count = sum(bool(NUMBER_CELL_PATTERN.fullmatch(row[index])) for index in values)
+        is_placed = any(re.search(r"\d", row[index]) for index in times)
+        if not times:  # a daily table, or an unnamed time column
+            is_placed = value_count > 1 or row[0] in header.known_ids or row[0][:1].isdigit()
+            is_placed = is_placed and not is_other_header(row, (), context)
+        if is_placed and value_count:
             return line_number
     return None
 

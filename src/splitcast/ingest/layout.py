@@ -231,6 +231,8 @@ def _find_unit(layout: Layout, header: Header, quantity: Quantity) -> None:
         names = [
             name[len(labels.remove_brackets(name)) :] * (name not in key) for name, key in pairs
         ]
+        words = "|".join(word for word, name in QUANTITY_WORDS.items() if name == quantity)
+        names = [re.sub(rf"(?i)\b(?!veh|vph)({words})\b(?!/)", "", name) for name in set(names)]
     statements = {labels.parse_unit(name, quantity, facts.is_matrix): name for name in set(names)}
     stated, name = min(statements.items(), key=lambda item: (item[0].is_understood, item[1]))
     if len(statements) > 1:

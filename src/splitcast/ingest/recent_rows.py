@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 
 from splitcast.ingest.coarse_spans import MIN_COARSE_ROW_COUNT
 from splitcast.ingest.periods import MIN_FINE_GAP_COUNT
-from splitcast.ingest.samples import Findings, Samples
+from splitcast.ingest.sample_set import SampleSet
+from splitcast.ingest.samples import Samples
 from splitcast.ingest.source import format_option
 
 ROW_COUNT = 12  # remembered per detector
@@ -19,12 +20,19 @@ MAX_LIVE_DELAY_S = 1800  # from the end of a period to its arrival; older rows m
 class RecentRows:
     """The newest timestamps of each detector. They only reject rows, and never change a value."""
 
-    def __init__(self, detector_count: int, interval_s: int) -> None:
-        self._interval_s = interval_s
-        self._timestamps = np.zeros((detector_count, ROW_COUNT), np.int64)  # ascending; 0 is none
+    def __init__(self) -> None:
+        self._detector_ids: tuple[str, ...] = ()
+        self._interval_s = 0
+        self._timestamps = np.zeros((0, ROW_COUNT), np.int64)  # ascending; 0 is none
 
-    def reject_other_periods(self, samples: Samples, findings: Findings, now: float) -> Samples:
+    def reject_other_periods(
+        self, samples: Samples, sample_set: SampleSet, interval_s: int
+    ) -> Samples:
         """Remember the detectors' single rows, and return those that may be whole intervals."""
+        detector_ids, now = sample_set.context.detectors.known_ids, sample_set.context.now
+        if (detector_ids, interval_s) != (self._detector_ids, self._interval_s):
+            self._detector_ids, self._interval_s = detector_ids, interval_s
+            self._timestamps = np.zeros((len(detector_ids), ROW_COUNT), np.int64)
         is_single = np.bincount(samples["detector"])[samples["detector"]] == 1
         indexes = np.flatnonzero(is_single & (samples["period_s"] <= 0))
         detectors, timestamps = samples["detector"][indexes], samples["timestamp"][indexes]
@@ -34,7 +42,7 @@ class RecentRows:
         periods = np.zeros(len(samples), np.int64)
         for row in np.flatnonzero((np.diff(history[:, -3:]) != self._interval_s).any(axis=1)):
             periods[indexes[row]] = self._infer_period(history[row], now)
-        return findings.reject_samples(
+        return sample_set.findings.reject_samples(
             samples,
             periods > 0,
             "wrong_interval",

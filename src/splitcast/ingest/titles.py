@@ -8,7 +8,9 @@ from splitcast.ingest.labels import StatedUnit, parse_unit
 from splitcast.ingest.time_zones import parse_time_zone, parse_zone_name
 from splitcast.ingest.timestamps import MONTHS
 from splitcast.region.manifest import Quantity
+from splitcast.region.table import DELIMITERS
 
+DELIMITER_PATTERN = re.compile(f"[{DELIMITERS}]")
 VEHICLES = r"(v[eé]h\w*|kfz|fz|pcu|cars|counts?)"
 UNIT_PATTERNS: dict[Quantity, str] = {
     "flow": rf"\b(vph|{VEHICLES}\s?(/|per )\s?\d*\s?(h|hr|hour|std|min\w*|s|sec\w*|d|day|lane"
@@ -60,7 +62,9 @@ def parse_title_unit(title: str, quantity: Quantity) -> StatedUnit:
             may_be_year = all(re.fullmatch(r"20\d\d,*", item) for item in figures)
             if CONSTANT_PATTERN.search(before) or (figures and not (may_be_year and is_about_rows)):
                 continue
-            has_figure_below = re.search(r"(^|[,;|\t])\d[\d.]*([,;|\t]|$)", next_line)
+            column = len(DELIMITER_PATTERN.findall(line[: match.start()]))
+            cell_below = "".join(DELIMITER_PATTERN.split(next_line)[column : column + 1])
+            has_figure_below = re.fullmatch(r"\W*\d[\d.]*\W*", cell_below)
             has_later_figure = re.search(r"\d", DATE_PATTERN.sub("", line[match.end() :]))
             if (
                 figures

@@ -41,6 +41,7 @@ class UnitColumns:
             return texts
         numbers = [text.removesuffix("%") if text[:1].isdigit() else text for text in texts]
         if numbers != texts:
+            self._facts.has_hidden_formats = False
             self._adopt_unit("occupancy", StatedUnit("percent"), "%")
         return numbers
 

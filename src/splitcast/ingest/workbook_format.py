@@ -54,7 +54,7 @@ def read_workbook(stream: IO[bytes], context: ReadContext) -> SampleSet:
     except (CalamineError, zipfile.BadZipFile) as error:
         raise InputError(f"{source} is not a readable workbook: {error}") from error
     # A worksheet that cannot be read is skipped only if its rows do not look like readings.
-    known_shapes = {row_shapes[name].most_common(1)[0][0] for name in sample_sets}
+    known_shapes = {shape.replace("d", "t") for name in sample_sets for shape in row_shapes[name]}
     data_names = [
         name
         for name, shapes in row_shapes.items()
@@ -71,7 +71,7 @@ def read_workbook(stream: IO[bytes], context: ReadContext) -> SampleSet:
 
 
 def _may_be_reading(shape: str, known_shapes: set[str]) -> bool:
-    is_known = shape.replace("d", "t") in {item.replace("d", "t") for item in known_shapes}
+    is_known = "d" in shape and shape.replace("d", "t") in known_shapes
     return shape.count("n") >= (1 if "t" in shape or is_known else MIN_DAILY_VALUE_COUNT)
 
 
@@ -80,7 +80,7 @@ def _write_sheet(
 ) -> tuple[ReadContext, Counter[str]]:
     """Write a worksheet as CSV. Return its context, and the cell kinds of its first rows."""
     sheet = workbook.get_sheet_by_name(name, load_merged_cells=False)
-    writer, shapes = csv.writer(text), Counter({"": 0})
+    writer, shapes = csv.writer(text), Counter[str]()
     marks: set[str] = set()
     for index, row in enumerate(sheet.iter_rows() if sheet.height else ()):
         writer.writerow(cells := [_format_cell(cell, context) for cell in row])

@@ -186,7 +186,7 @@ def _visit_rows(
         if not all(match_columns(columns, role) for role in required_roles):
             return 0
         names = [columns[index] for role in patterns for index in match_columns(columns, role)]
-        return sum(1 + (name in patterns or name.endswith("id")) for name in names)
+        return sum(1 + (name in patterns or name[1:].endswith("id")) for name in names)
 
     text = decode_text(path.read_bytes(), str(path))
     table = parse_table(text, str(path), score_header, " and ".join(required_roles))
@@ -205,7 +205,7 @@ def _visit_rows(
     rows = list(table.iterate_rows())
     number_indexes = [indexes[role] for role in indexes.keys() - {*required_roles, "name", "note"}]
     marks = find_decimal_marks(cells[index] for _, cells in rows for index in number_indexes)
-    errors = []
+    errors, header_score = [], min(score_header(table.columns), 2)
     for line_number, cells in rows:
         row = _Row(
             {}, min(marks) if len(marks) == 1 else None, table.delimiter == "," and not marks
@@ -213,7 +213,7 @@ def _visit_rows(
         names = tuple(map(normalize_column_name, cells))
         if names == table.columns:
             continue
-        if table.columns[indexes[required_roles[0]]] in names and score_header(names) > 1:
+        if score_header(names) >= header_score:
             row.errors.append(SECOND_HEADER_MESSAGE)
         for role, index in indexes.items():
             is_id = role in required_roles or role == "site_id"

@@ -1,0 +1,166 @@
+"""Periods that only the spacing of the rows shows."""
+
+import io
+import json
+import random
+
+import pytest
+
+from splitcast.errors import InputError
+from splitcast.ingest import sample_set
+from splitcast.ingest.recent_rows import RecentRows
+from splitcast.ingest.request import parse_readings_request
+from tests.support.readings import (
+    NOW,
+    START,
+    create_configuration,
+    create_parameters,
+    get_cells,
+    parse_body,
+)
+
+
+def parse_seconds(seconds, interval_s=60, is_json=False):
+    """Parse a row of detector "a" with the flow 10 at each of `seconds` after START."""
+    rows = [{"timestamp": START + item, "detector_id": "a", "flow": 10} for item in seconds]
+    lines = ["time,id,flow", *(",".join(map(str, row.values())) for row in rows)]
+    body = json.dumps({"readings": rows}) if is_json else "\n".join(lines)
+    return parse_body(body, parameters=create_parameters(interval_s=interval_s))
+
+
+def list_flows(parsed):
+    return {
+        round(minute * 60): flow for (minute, _), flow in get_cells(parsed.merge_blocks()).items()
+    }
+
+
+def post_singly(seconds, delay_s=60, **query):
+    """Post each row when it is `delay_s` old, and return the flows that are stored."""
+    recent_rows, flows = RecentRows(), {}
+    for item in seconds:
+        body = io.BytesIO(f"time,id,flow\n{START + item},a,10\n".encode())
+        arguments = create_configuration(), START + item + delay_s, recent_rows
+        flows |= list_flows(parse_readings_request(body, "text/csv", query, *arguments))
+    return flows
+
+
+@pytest.mark.parametrize(
+    "row", ["{},b,0,fault", "{},b,0,what", "{},b,1,ok,extra", "{},,1,ok", "{}x,b,1,ok"]
+)
+def test_bad_row_turns_no_part_into_a_whole_interval(row):
+    rows = [f"{START},a,10,ok", f"{START},b,10,ok", f"{START + 30},a,12,ok", row.format(START + 30)]
+    parsed = parse_body("\n".join(["time,id,flow,status", *rows]))
+    assert get_cells(parsed.merge_blocks()) == {(0, "a"): 22}
+    assert (parsed.accepted_count, sum(parsed.rejection_counts.values())) == (2, 2)
+
+
+def test_future_row_still_shows_the_spacing():
+    parsed = parse_seconds([NOW - START, NOW - START + 30])
+    assert parsed.rejection_counts == {"future": 1, "incomplete": 1}
+
+
+@pytest.mark.parametrize("is_json", [False, True])
+@pytest.mark.parametrize("window_size", [7, 1 << 16])
+@pytest.mark.parametrize(
+    ("interval_s", "seconds", "expected"),
+    [
+        (60, [0, 30], {0: 20}),
+        (900, [0, 300], {}),
+        (900, [0, 300, 600, 900], {0: 30}),
+        (60, range(0, 900, 300), {}),
+        (60, range(0, 720, 120), {}),
+        (60, range(0, 900, 45), {}),
+        (60, [*range(0, 86400, 900), 43260], {}),
+        (60, [900 * n + 60 * (n % 3 == 1) for n in range(24)], {}),
+        (60, [900 * n for n in range(60) if n % 6 in (0, 1, 3)], {}),
+        (900, [60 * n for n in range(240) if n % 6 in (0, 1, 3)], {}),
+        (900, [0, 1020, 2700, 3840, 5160, 6420, 8100, 9060], {}),
+        (
+            300,
+            [*range(0, 7200, 300), *range(7200, 14400, 900)],
+            dict.fromkeys(range(0, 7200, 300), 10),
+        ),
+        (
+            900,
+            [*range(0, 18000, 900), *range(18000, 19800, 300)],
+            dict.fromkeys(range(0, 18000, 900), 10) | {18000: 30, 18900: 30},
+        ),
+        (
+            900,
+            [*range(0, 18000, 300), *range(18000, 18900, 60)],
+            dict.fromkeys(range(0, 18000, 900), 30) | {18000: 150},
+        ),
+        (60, [0, 420, 900, 3600], dict.fromkeys([0, 420, 900, 3600], 10)),
+    ],
+)
+def test_spacing_decides_the_period(
+    monkeypatch, interval_s, seconds, expected, is_json, window_size
+):
+    monkeypatch.setattr(sample_set, "WINDOW_SAMPLE_COUNT", window_size)
+    parsed = parse_seconds(seconds, interval_s, is_json)
+    assert list_flows(parsed) == expected
+    assert parsed.accepted_count + sum(parsed.rejection_counts.values()) == len(seconds)
+
+
+@pytest.mark.parametrize("share", [0.05, 0.3, 0.6, 0.9])
+def test_missing_rows_are_no_coarser_period(share):
+    generator = random.Random(0)
+    seconds = [60 * minute for minute in range(20_000) if generator.random() > share]
+    assert parse_seconds(seconds).rejection_counts == {}
+
+
+def test_coarser_column_of_a_wide_table_is_rejected():
+    rows = (f"{START + 60 * index},1,{'' if index % 5 else 5}" for index in range(30))
+    parsed = parse_body("\n".join(["time,a,b", *rows]))
+    assert (parsed.accepted_count, parsed.rejection_counts) == (30, {"wrong_interval": 6})
+
+
+@pytest.mark.parametrize(("column", "interval_s"), [("interval=60", 60), ("duration_s=240", 300)])
+def test_period_column_is_not_rounded_to_the_interval(column, interval_s):
+    name, value = column.split("=")
+    rows = (f"{START + 3600 * index},a,9,{value}" for index in range(6))
+    parameters = create_parameters(interval_s=interval_s)
+    parsed = parse_body("\n".join([f"time,id,flow,{name}", *rows]), parameters=parameters)
+    assert parsed.rejection_counts == {"wrong_interval": 6}
+
+
+def test_period_of_a_unit_that_the_spacing_contradicts_is_refused():
+    rows = (f"{START + 60 * index},a,9" for index in range(6))
+    with pytest.raises(InputError, match="--source-interval"):
+        parse_body("\n".join(["time,id,Flow (veh/30 s)", *rows]))
+
+
+@pytest.mark.parametrize("is_json", [False, True])
+def test_two_lanes_of_one_detector_among_many_are_refused(is_json):
+    rows = [(START + 60 * minute, "b", 1) for minute in range(40)]
+    rows += [(START + 60 * minute, "a", flow) for minute in range(3) for flow in (20, 5)]
+    records = [dict(zip(("time", "id", "flow"), row, strict=True)) for row in rows]
+    lines = ["time,id,flow", *(",".join(map(str, row)) for row in rows)]
+    with pytest.raises(InputError, match="if they are lanes"):
+        parse_body(json.dumps({"readings": records}) if is_json else "\n".join(lines))
+
+
+def test_single_rows_are_rejected_once_they_show_another_period():
+    assert list(post_singly(range(0, 3600, 30))) == [0, 60]
+    assert list(post_singly(range(0, 7200, 300), delay_s=310)) == [0, 300, 600, 900, 1200]
+
+
+def test_single_rows_are_accepted_again_once_the_feed_is_corrected():
+    whole = range(600, 1200, 60)
+    assert list(post_singly([*range(0, 600, 30), *whole]))[2:] == list(whole)[2:]
+    assert len(post_singly(range(0, 7200, 300), source_interval="60")) == 24
+
+
+def test_single_bad_row_or_old_corrections_reject_no_later_row():
+    assert len(post_singly([0, 60, 90, 120, 180, 240])) == 5
+    assert len(post_singly(range(0, 7200, 300), delay_s=86400)) == 24
+
+
+@pytest.mark.xfail(strict=True, reason="IN14: the first rows of a feed cannot show their period")
+def test_first_part_without_a_stated_period_is_not_stored_as_an_interval():
+    assert post_singly([0, 30]) in ({}, {0: 20})
+
+
+@pytest.mark.xfail(strict=True, reason="IN14: evenly spaced corrections look like coarser totals")
+def test_evenly_spaced_corrections_need_no_option():
+    assert parse_seconds(range(0, 720, 120)).accepted_count == 6
