@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from splitcast.errors import InputError
 from splitcast.region.files import read_toml
@@ -33,19 +34,32 @@ class AnnotationList(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
     annotations: Annotated[tuple[Annotation, ...], Meta(description="Ordered by start")] = ()
 
 
-def read_annotations(directory: Path) -> tuple[Annotation, ...]:
+def read_annotations(
+    directory: Path, aliases: dict[str, str] | None = None
+) -> tuple[Annotation, ...]:
     path = directory / ANNOTATIONS_FILE
     if not path.exists():
         return ()
-    return read_toml(path, AnnotationList, ANNOTATIONS_VERSION).annotations
+    annotations = read_toml(path, AnnotationList, ANNOTATIONS_VERSION).annotations
+    if not aliases:
+        return annotations
+    return tuple(
+        replace(item, detectors=tuple(aliases.get(key, key) for key in item.detectors))
+        for item in annotations
+    )
 
 
 def insert_annotation(
-    content: bytes, annotation: Annotation, expiry: datetime, replaced_id: str = ""
+    content: bytes,
+    annotation: Annotation,
+    expiry: datetime,
+    level_expiry: datetime,
+    replaced_id: str = "",
 ) -> bytes:
-    """Return the file's content with annotation, and without those that ended before expiry.
+    """Return the file's content with annotation.
 
-    It must contain `replaced_id`, or else `annotation`, as it does when a request is repeated.
+    Periods that ended before expiry, and levels that started before level_expiry, are removed.
+    content must have `replaced_id`, or else `annotation`, as it does when a request is repeated.
     """
     ids = {item.id for item in decode_annotations(content)}
     if replaced_id and (replaced_id in ids or annotation.id not in ids):
@@ -53,7 +67,8 @@ def insert_annotation(
     kept = [
         item
         for item in decode_annotations(content)
-        if item.id != annotation.id and (item.end or item.start) >= expiry
+        if item.id != annotation.id
+        and (item.end >= expiry if item.end else item.start >= level_expiry)
     ]
     if len(kept) >= MAX_ANNOTATIONS:
         raise InputError(f"the site has the maximum of {MAX_ANNOTATIONS} annotations; remove some")
