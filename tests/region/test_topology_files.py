@@ -56,4 +56,4 @@ def test_detectors_are_complete(tmp_path, text):
 def test_doubtful_detector_list_is_refused(tmp_path, text, message):
     (tmp_path / "detectors.csv").write_text(text)
     with pytest.raises(InputError, match=message):
-        read_detectors(tmp_path / "detectors.csv")
+        read_detectors(tmp_path / "detectors.csv", "s")
