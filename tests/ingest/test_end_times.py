@@ -65,6 +65,7 @@ def test_one_pass_of_end_times_keeps_only_the_unambiguous_periods():
     rows = [f"{AUTUMN},{format_quarter(index)},a,{index}" for index in range(7, 14)]
     expected = {"01:30+0200": 7, "01:45+0200": 8, "03:00+0100": 13}
     assert read_flows(["date,end time,id,flow", *rows]) == expected
+    assert read_flows(["date,end time,id,flow", *rows[-2:]]) == {"02:45+0100": 12, "03:00+0100": 13}
 
 
 @pytest.mark.parametrize("interval_s", [900, 3600])

@@ -34,11 +34,12 @@ def list_flows(parsed):
     }
 
 
-def post_singly(seconds, delay_s=60, **query):
+def post_singly(seconds, delay_s=60, row_count=1, **query):
     """Post each row when it is `delay_s` old, and return the flows that are stored."""
     recent_rows, flows = RecentRows(), {}
-    for item in seconds:
-        body = io.BytesIO(f"time,id,flow\n{START + item},a,10\n".encode())
+    for index, item in enumerate(seconds, 1):
+        rows = (f"{START + each},a,10\n" for each in seconds[:index][-row_count:])
+        body = io.BytesIO(f"time,id,flow\n{''.join(rows)}".encode())
         arguments = create_configuration(), START + item + delay_s, recent_rows
         flows |= list_flows(parse_readings_request(body, "text/csv", query, *arguments))
     return flows
@@ -143,6 +144,7 @@ def test_two_lanes_of_one_detector_among_many_are_refused(is_json):
 def test_single_rows_are_rejected_once_they_show_another_period():
     assert list(post_singly(range(0, 3600, 30))) == [0, 60]
     assert list(post_singly(range(0, 7200, 300), delay_s=310)) == [0, 300, 600, 900, 1200]
+    assert max(post_singly(range(0, 7200, 300), delay_s=310, row_count=2)) == 1200
 
 
 def test_single_rows_are_accepted_again_once_the_feed_is_corrected():

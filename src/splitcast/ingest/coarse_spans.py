@@ -87,15 +87,19 @@ def _infer_periods(gaps: Gaps, all_counts: Counter[int], interval_s: int) -> NDA
     candidates = distinct[np.argsort(-counts, kind="stable")[:MAX_CANDIDATE_COUNT]].tolist()
     periods, mode = np.zeros(len(gaps), np.int64), candidates[0]
     # A few extra rows and late timestamps do not hide a series that is coarse as a whole.
-    similar = gaps[np.abs(gaps["seconds"] - mode) <= min(MAX_JITTER * mode, 120)]
+    is_similar = np.abs(gaps["seconds"] - mode) <= min(MAX_JITTER * mode, 120)
+    is_multiple = is_similar | (gaps["seconds"] % mode == 0)
     dense_count = sum(count for gap_s, count in all_counts.items() if gap_s <= interval_s)
-    minimum = max(_get_minimum_counts(similar["start"], mode).max(), all_counts.total() / 2)
-    is_coarse = mode > interval_s * (1 + MAX_JITTER) and similar["count"].sum() >= minimum
+    is_coarse = (
+        mode > interval_s * (1 + MAX_JITTER)
+        and gaps["count"][is_similar].sum()
+        >= _get_minimum_counts(gaps["start"][is_similar], mode).max()
+        and (gaps["count"] @ is_similar + gaps["count"] @ is_multiple) >= all_counts.total()
+    )
     if is_coarse and dense_count <= max(1, all_counts.total() / 10):
         return periods + int(mode)
     for period_s in sorted(candidates):
-        if all_counts[period_s] > 1:
-            periods[_find_series(gaps, all_counts, period_s, interval_s)] = period_s
+        periods[_find_series(gaps, all_counts, period_s, interval_s)] = period_s
     return periods
 
 
@@ -111,6 +115,9 @@ def _find_series(
     exact_counts = np.bincount(series, gaps["count"] * is_exact)
     is_regular = exact_counts >= _get_minimum_counts(gaps["start"][is_first], period_s)
     is_regular |= (exact_counts > 1) & (lengths >= MIN_SPARSE_GAP_COUNT)
+    is_regular |= (exact_counts > 0) & (
+        lengths >= max(all_counts.total(), MIN_COARSE_ROW_COUNT - 1)
+    )
     # The detector's other gaps show how often missing rows begin or extend such a series.
     other_count = all_counts.total() - lengths[is_regular].sum()
     multiple_count = sum(count for gap_s, count in all_counts.items() if gap_s % period_s == 0)

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from splitcast.errors import InputError
 from splitcast.ingest.coarse_spans import MIN_COARSE_ROW_COUNT, find_coarse_spans
-from splitcast.ingest.gaps import GapCounts, count_gaps, encode_keys, iterate_gaps
+from splitcast.ingest.gaps import GapCounts, count_gaps, encode_keys, iterate_gaps, merge_equal_gaps
 from splitcast.ingest.sample_set import SampleSet
 from splitcast.ingest.samples import Samples
 from splitcast.ingest.source import MAX_PERIOD_S, format_option
@@ -22,6 +22,7 @@ from splitcast.region.manifest import Quantity
 
 DEFAULT_INTERVAL_S = 60
 MIN_FINE_GAP_COUNT = 3  # one misaligned row between two whole intervals makes two short gaps
+LONG_RUN_GAP_COUNT = 8
 # Readings at half the interval have half of their timestamps between interval starts.
 MIN_FINE_SAMPLE_SHARE = 0.4
 
@@ -81,11 +82,7 @@ def infer_periods(sample_set: SampleSet, interval_s: int, target: Quantity) -> P
     if len(fine_periods) and spacing.misaligned_counts.sum() + unplaced_count >= minimum:
         bases[is_undecided] = fine_periods[len(fine_periods) // 2]
     if spacing.has_empty_rows or any(max(item) > bases[key] for key, item in gap_counts.items()):
-        # An empty part is still a part, but empty cells may also separate coarser readings.
-        windows = (
-            samples[(bases[samples["detector"]] < interval_s) | ~np.isnan(samples[target])]
-            for samples in _iterate_unstated(sample_set)
-        )
+        windows = spacing.select_regular_rows(bases < interval_s)
         periods.spans = find_coarse_spans(windows, bases, interval_s, sample_set.is_end_time)
     return periods
 
@@ -100,6 +97,8 @@ class _Spacing:
         self.has_empty_rows = False
         self.gap_counts: GapCounts = defaultdict(Counter)
         self._series_counts: GapCounts = defaultdict(Counter)  # of consecutive short gaps
+        self._run_counts: GapCounts = defaultdict(Counter)  # of those that are also equal
+        self._longest_runs: Counter[tuple[int, int]] = Counter()  # by detector and gap
         self._grids = np.full(detector_count, interval_s, np.int64)  # divides every timestamp
         self._first_start = 0
         for gaps in iterate_gaps(self._count_rows()):
@@ -110,13 +109,33 @@ class _Spacing:
                 series = is_boundary.cumsum()
                 is_long_series = np.bincount(series, is_short)[series] >= MIN_FINE_GAP_COUNT
                 count_gaps(self._series_counts, gaps[is_short & is_long_series])
+                runs = merge_equal_gaps(gaps[is_short])
+                for key, _, gap_s, count in runs[runs["count"] >= MIN_FINE_GAP_COUNT].tolist():
+                    self._run_counts[key][gap_s] += count
+                    self._longest_runs[key, gap_s] = max(self._longest_runs[key, gap_s], count)
+
+    def select_regular_rows(self, is_fine: NDArray[np.bool_]) -> Iterator[Samples]:
+        """Omit the empty rows and the few misaligned ones, which may hide a coarser spacing.
+
+        For a detector that `is_fine`, they are parts.
+        """
+        has_few = 3 * self.misaligned_counts < self.row_counts
+        for samples in _iterate_unstated(self._sample_set):
+            detectors, is_omitted = samples["detector"], np.isnan(samples[self._target])
+            if self.misaligned_counts.any():
+                is_omitted |= has_few[detectors] & (self._compute_remainders(samples) > 0)
+            yield samples[is_fine[detectors] | ~is_omitted]
+
+    def _compute_remainders(self, samples: Samples) -> NDArray[np.int64]:
+        remainders: NDArray[np.int64] = -samples["timestamp"] % self._interval_s
+        if self._sample_set.is_end_time:  # the last second or minute stands for the end
+            remainders[(remainders == 1) | ((remainders == 60) & (self._interval_s > 120))] = 0
+        return remainders
 
     def _count_rows(self) -> Iterator[Samples]:
-        interval_s, size = self._interval_s, len(self.row_counts)
+        size = len(self.row_counts)
         for samples in _iterate_unstated(self._sample_set):
-            detectors, remainders = samples["detector"], -samples["timestamp"] % interval_s
-            if self._sample_set.is_end_time:  # the last second or minute stands for the end
-                remainders[(remainders == 1) | ((remainders == 60) & (interval_s > 120))] = 0
+            detectors, remainders = samples["detector"], self._compute_remainders(samples)
             self.row_counts += np.bincount(detectors, minlength=size)
             self.has_empty_rows |= bool(np.isnan(samples[self._target]).any())
             if len(indexes := np.flatnonzero(remainders)):
@@ -133,7 +152,7 @@ class _Spacing:
             MIN_FINE_GAP_COUNT, 0.6 * counts.total()
         ):
             return mode  # which cannot be summed to the interval
-        if proved := [gap for gap in part_counts if series_counts[gap] >= MIN_FINE_GAP_COUNT]:
+        if proved := [gap for gap in part_counts if self._is_proved(detector, gap)]:
             return math.gcd(*proved)
         if self._is_one_bad_row(counts):
             return interval_s
@@ -143,6 +162,16 @@ class _Spacing:
         row_count, misaligned_count = self.row_counts[detector], self.misaligned_counts[detector]
         is_sparse = row_count / 2 < misaligned_count < row_count and mode != interval_s
         return int(self._grids[detector]) if is_sparse else interval_s
+
+    def _is_proved(self, detector: int, gap_s: int) -> bool:
+        """Return whether the short gap `gap_s` forms series more often than bad rows would."""
+        minimum = max(MIN_FINE_GAP_COUNT, self.gap_counts[detector][gap_s] // 2 + 1)
+        series_counts = self._series_counts[detector]
+        return (
+            self._longest_runs[detector, gap_s] >= LONG_RUN_GAP_COUNT
+            or self._run_counts[detector][gap_s] >= minimum
+            or series_counts[gap_s] >= max(minimum, series_counts.total() / 4)
+        )
 
     def _is_one_bad_row(self, counts: Counter[int]) -> bool:
         """One misaligned row is a part only in evenly spaced minutes or an interval's halves."""

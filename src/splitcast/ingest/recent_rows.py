@@ -1,4 +1,4 @@
-"""The spacing of a feed that sends one row per detector and request, and states no period."""
+"""The spacing of a feed that sends few rows per detector and request, and states no period."""
 
 import math
 from collections import Counter
@@ -26,22 +26,30 @@ class RecentRows:
         self._timestamps = np.zeros((0, ROW_COUNT), np.int64)  # ascending; 0 is none
 
     def reject_other_periods(
-        self, samples: Samples, sample_set: SampleSet, interval_s: int
+        self, samples: Samples, is_whole: NDArray[np.bool_], sample_set: SampleSet, interval_s: int
     ) -> Samples:
-        """Remember the detectors' single rows, and return those that may be whole intervals."""
+        """Remember the rows, and reject those that pass for whole intervals but are none."""
         detector_ids, now = sample_set.context.detectors.known_ids, sample_set.context.now
         if (detector_ids, interval_s) != (self._detector_ids, self._interval_s):
             self._detector_ids, self._interval_s = detector_ids, interval_s
             self._timestamps = np.zeros((len(detector_ids), ROW_COUNT), np.int64)
-        is_single = np.bincount(samples["detector"])[samples["detector"]] == 1
-        indexes = np.flatnonzero(is_single & (samples["period_s"] <= 0))
-        detectors, timestamps = samples["detector"][indexes], samples["timestamp"][indexes]
-        history = np.column_stack([self._timestamps[detectors], timestamps])
-        is_new = timestamps > history[:, -2]
-        self._timestamps[detectors[is_new]] = history[is_new, 1:]
+        # A longer series shows its own spacing.
+        has_series = (
+            np.bincount(samples["detector"], minlength=len(detector_ids)) >= MIN_COARSE_ROW_COUNT
+        )
+        self._timestamps[has_series] = 0
+        remaining = np.flatnonzero(~has_series[samples["detector"]] & (samples["period_s"] <= 0))
+        remaining = remaining[np.argsort(samples["timestamp"][remaining], kind="stable")]
         periods = np.zeros(len(samples), np.int64)
-        for row in np.flatnonzero((np.diff(history[:, -3:]) != self._interval_s).any(axis=1)):
-            periods[indexes[row]] = self._infer_period(history[row], now)
+        while len(remaining):
+            detectors, firsts = np.unique(samples["detector"][remaining], return_index=True)
+            indexes, remaining = remaining[firsts], np.delete(remaining, firsts)
+            history = np.column_stack([self._timestamps[detectors], samples["timestamp"][indexes]])
+            is_new = history[:, -1] > history[:, -2]
+            self._timestamps[detectors[is_new]] = history[is_new, 1:]
+            is_irregular = (np.diff(history[:, -3:]) != interval_s).any(axis=1)
+            for row in np.flatnonzero(is_irregular & is_whole[indexes]):
+                periods[indexes[row]] = self._infer_period(history[row], now)
         return sample_set.findings.reject_samples(
             samples,
             periods > 0,

@@ -248,8 +248,12 @@ class SampleSet:
             # The only end time 02:00 after earlier rows ends the period before the repeated hour.
             is_start = (samples["timestamp"] == start) & (passes == UNDETERMINED)
             if is_start.any() and self._has_times_between(start - HOUR_S, start):
-                counts = np.bincount(samples["detector"], is_start)
-                passes[is_start & (counts[samples["detector"]] == 1)] = 0
+                passes[is_start & _is_single(samples, is_start)] = 0
+        for end in self.time_parser.repeated_hour_ends:
+            # A first end time 03:00 before later rows ends the second pass.
+            is_end = (second_times == end) & (passes == UNDETERMINED)
+            if is_end.any() and self._has_times_between(end + 1, end + HOUR_S + 1):
+                passes[is_end & _is_single(samples, abs(second_times - end) <= HOUR_S)] = 1
         samples["timestamp"] = np.where(passes == 1, second_times, samples["timestamp"])
         transition = self.time_parser.describe_transition(is_repeated=True)
         message = f"the rows do not hold both passes in order, and {transition}"
@@ -293,3 +297,8 @@ class SampleSet:
         bounds = np.concatenate([[0], np.flatnonzero(hours[1:] != hours[:-1]) + 1, [len(hours)]])
         offset = self._spool.append_bytes(samples.view(np.uint8).data)
         self._runs.append(_Run(offset, hours[bounds[:-1]], bounds))
+
+
+def _is_single(samples: Samples, mask: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Return whether the detector of each sample has exactly one sample in `mask`."""
+    return np.asarray(np.bincount(samples["detector"], mask)[samples["detector"]] == 1)

@@ -78,6 +78,7 @@ class TimeParser:
         # The instants at which a skipped hour and the first pass of a repeated hour begin.
         self.skipped_hour_starts: set[int] = set()
         self.repeated_hour_starts: set[int] = set()
+        self.repeated_hour_ends: set[int] = set()  # of the second pass
         self._indexes, self._times = TextIndex(), array("q")
         self._get_day = lru_cache(MAX_CACHED_PARTS)(self._parse_day)
         self._get_clock = lru_cache(MAX_CACHED_PARTS)(self._parse_clock)
@@ -173,6 +174,8 @@ class TimeParser:
             self.skipped_hour_starts.add(result.first)
         elif before.first == before.second < time.second:
             self.repeated_hour_starts.add(result.first)
+        elif before.first < time.first == time.second:
+            self.repeated_hour_ends.add(result.second)
         return result
 
     def _localize_time(self, local_s: int, zone: tzinfo) -> Time:
