@@ -11,7 +11,11 @@ from msgspec.structs import replace
 from splitcast.cluster.inventory import build_inventory
 from splitcast.region.annotations import read_annotations
 from splitcast.region.manifest_file import read_manifest
-from splitcast.region.site_configuration import read_settings, write_settings
+from splitcast.region.site_configuration import (
+    load_site_configuration,
+    read_settings,
+    write_settings,
+)
 from splitcast.replication.configuration import Change, Configuration, apply_change
 from splitcast.site.replica import configuration_files
 from splitcast.site.replica.configuration_files import ConfigurationFiles
@@ -170,3 +174,40 @@ def test_file_whose_name_is_not_utf8_stays_local(site):
     version = site.configuration.version
     site.update_files()
     assert site.configuration.version == version
+
+
+@pytest.mark.parametrize(
+    ("pattern", "replacement"),
+    [(r"interval_s = 60", "interval_s = 300"), (r"(BEGIN CERTIFICATE-----(\\n|\n))M", r"\1")],
+)
+def test_manifest_with_which_no_replica_starts_is_rejected(site, pattern, replacement):
+    load_site_configuration(site.directories[0]).record_parameters()
+    paths = [directory / "region.toml" for directory in site.directories]
+    content = paths[0].read_text()
+    paths[0].write_text(re.sub(pattern, replacement, content))
+    site.update_files()
+    assert paths[1].read_text() == content
+    assert site.list_rejected_files() or site.replicas[0].errors
+
+
+@pytest.mark.parametrize("is_file_written", [False, True])
+def test_crash_while_a_file_is_written_is_no_hand_edit(site, monkeypatch, is_file_written):
+    approved = read_settings(site.directories[0]).approved_fingerprints
+    edit_settings(site.directories[0], approved_fingerprints={})
+    site.replicas[0].update_files(site.configuration)
+    write_values = configuration_files.write_values
+
+    def write_and_crash(*arguments):
+        if is_file_written:
+            write_values(*arguments)
+        raise SystemExit
+
+    with monkeypatch.context() as crash, pytest.raises(SystemExit):
+        crash.setattr(configuration_files, "write_values", write_and_crash)
+        site.replicas[1].update_files(site.configuration)
+    edit_settings(site.directories[0], approved_fingerprints=approved)
+    site.restart_replicas()
+    site.update_files()
+    for directory in site.directories:
+        assert read_settings(directory).approved_fingerprints == approved
+    assert not site.list_rejected_files()

@@ -29,6 +29,7 @@ from splitcast.api.responses import (
 from splitcast.api.site_endpoints import build_site_endpoints
 from splitcast.api.static_files import build_not_found_error, read_static_response
 from splitcast.api.worker_endpoints import WORKER_ENDPOINTS
+from splitcast.transport.system_clock import read_monotonic
 
 MAX_LIVE_BODY_BYTES = 1 << 20  # a larger body has its own queue, so that the live feed never waits
 BULK_TIMEOUT_FACTOR = 12
@@ -100,6 +101,9 @@ class Router:
                     return Retry(future)
                 self._require_diagnostic(request)
             endpoint = self._authorize_request(request)
+            is_held = request.path in DIAGNOSTIC_PATHS and self._backend.get_forecast() is None
+            if is_held and (future := self._backend.wait_for_forecast()):  # the step is changing
+                return Retry(future)
             if request.grant and not request.grant.take_request():
                 return _delay_response(encode_error_response(request.grant.build_rate_error()))
             if request.path == b"/v1/forecast" and not hold:
@@ -107,6 +111,8 @@ class Router:
             if endpoint.thread != "loop":
                 return self._submit_job(endpoint, request)
             result = endpoint.handler(ServerCall(request))
+            if isinstance(result, Retry) and request.grant:
+                request.grant.return_request()
             return result if isinstance(result, Retry | EventStream) else encode_result(result)
         except Exception as error:
             return encode_error_response(error)
@@ -159,7 +165,7 @@ class Router:
         start_job: StartJob = partial(self._backend.forward_request, request)
         if endpoint.thread == "server":
             start_job = cast(StartJob, partial(endpoint.handler, ServerCall(request)))
-        request.raw_bytes = b""
+        request.raw_bytes, request.arrival_time = b"", read_monotonic()
         is_bulk = len(request.body or b"") > MAX_LIVE_BODY_BYTES
         queue = self._queues["bulk" if is_bulk else endpoint.thread]
         client = request.headers.get(b"authorization") if request.grant else None

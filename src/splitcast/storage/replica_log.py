@@ -12,6 +12,7 @@ had a record `o` and no write number. The first write migrates either.
 """
 
 import secrets
+from contextlib import closing
 from itertools import chain
 from pathlib import Path
 from typing import NamedTuple, cast
@@ -169,3 +170,8 @@ class ReplicaLogStore:
     def _read_indexes(self, records: LogRecords) -> range:
         first_index = self._read_header(records)[1].index + 1
         return range(first_index, first_index + len(records.list_keys(ENTRY_PREFIX)))
+
+
+def read_log(state_directory: Path) -> Log:
+    with closing(ReplicaLogStore(state_directory)) as store:
+        return store.load_log()

@@ -27,7 +27,7 @@ from splitcast.replication.status import ReplicationStatus
 from splitcast.site.channel import Channel
 from splitcast.site.publication import ForecastDecoder, Publication, decode_publication
 from splitcast.site.replica import problems
-from splitcast.site.replica.commands import Barrier, ChangeReadings
+from splitcast.site.replica.commands import ChangeReadings, RecordLoss
 from splitcast.site.replica.configuration_service import ConfigurationService
 from splitcast.site.replica.control_server import answer_request
 from splitcast.site.replica.documents import join_settings
@@ -125,9 +125,7 @@ class Replica:
 
     def attach_worker(self, stores: StoreMark) -> None:
         """`stores` says what a starting worker has found in them."""
-        mark = self._service.node.log.mark or stores
-        is_valid = stores.readings_version >= mark.readings_version and stores.step >= mark.step
-        self._service.attach_worker(is_valid)
+        self._service.attach_worker(stores.includes_mark(self._service.node.log.mark or stores))
 
     async def stop_replica(self) -> None:
         """Bring the checkpoint store up to date for commands that read a stopped replica."""
@@ -206,10 +204,16 @@ class Replica:
     def build_status(self, local_status: SiteStatus) -> SiteStatus:
         """Return the trainer's status, with this replica's role and problems."""
         status, lease = local_status, self._trainer_lease
+        local_problems = local_status.problem_details
         if not (lease and read_monotonic() < lease.expiry):
             status = self._decode_trainer_status() or local_status
             if self.get_forecast() is None or status is local_status:
                 status.problem_details = []
+            status.add_problems(
+                problems.select_worker_problems(self._settings.name, local_problems)
+            )
+        elif (served := self.get_forecast()) and served.step < status.step:
+            status = self._decode_trainer_status() or status  # the others still serve that step
         if data := self._recent_publications[0]:
             decode_publication(data).update_counters(status)
         status.replication = replication = self._describe_replicas()
@@ -259,7 +263,7 @@ class Replica:
     def report_corruption(self) -> None:
         self._service.core.applier.is_corrupt = True
 
-    async def commit_command(self, command: ChangeReadings | Barrier) -> bytes:
+    async def commit_command(self, command: ChangeReadings | RecordLoss) -> bytes:
         """If the worker ends, its client gets an error, and the command is cancelled."""
 
         async def cancel_with_worker() -> None:
@@ -283,7 +287,7 @@ class Replica:
             values = access.configuration.get_values()
             self.site_settings = join_settings(values, self._local_settings)
             self._on_settings()
-            self._service.loop.call_soon(self.configuration.update_needed.set)
+            self.configuration.request_update()
         if isinstance(ready.job, InstallSnapshot):  # a diverged state may have been set aside
             self.configuration.update_needed.set()
         recent = self._recent_publications

@@ -1,0 +1,31 @@
+"""A sole voter whose disk may be an image from before other voters joined."""
+
+import pytest
+
+from splitcast.replication.log import Log, StoreMark, VoteRecord, build_first_base
+from splitcast.replication.messages import Group, Member, Standing, VoteRequest
+from splitcast.replication.node import Node
+from splitcast.replication.timing import Timing
+
+
+@pytest.mark.parametrize(
+    ("standing", "pending_names", "campaigner", "expected_time"),
+    [
+        (Standing.VERIFIED, ["r2"], None, 1),
+        (Standing.ADMITTED, [], None, 3),
+        (Standing.ADMITTED, [], "r2", None),
+        (Standing.ADMITTED, ["r2"], None, None),
+    ],
+)
+def test_election_of_a_sole_voter(standing, pending_names, campaigner, expected_time):
+    members = {key: Member(host="", port=0, has_vote=key == "r1") for key in ("r1", *pending_names)}
+    log = Log(VoteRecord(1, None, standing), build_first_base(Group(members)), [], 1, StoreMark(1))
+    node, election_time = Node("r1", log, Timing(), 1, 0.0, {}), None
+    for now in (index / 100 for index in range(1000)):
+        if campaigner and now == 2:
+            node.receive_message(campaigner, VoteRequest(9, True, now, (8, 50)), now)
+        node.advance_state(now)
+        if node.take_write(now):
+            node.confirm_write(now)
+        election_time = election_time or (round(now) if node.leader else None)
+    assert election_time == expected_time
