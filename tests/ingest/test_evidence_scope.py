@@ -121,6 +121,7 @@ def test_title_does_not_change_the_readings(title):
         ("Time,a,a / ,Flow,Speed / @ 08:00,90,1 / @ 08:15,45,1", {}),
         ("time,a,b / @ 08:00,90, / time,b,a / @ 08:15,,45", {}),
         ("time,id,flow,speed / @ 08:00,a,90,1 / \ufeffid,time,speed,flow / a,@ 08:15,1,45", {}),
+        ("Counts of @ / 08:00,08:15,Name / 90,45,a", {}),
         ("Counts of 14 March 2024 / Printed 2024-04-01 / id,08:00,08:15 / a,90,45", {}),
         ("date,time,id,flow / @,1970-01-01 08:00:00,a,90 / @,30.12.1899 08:15,a,45", {}),
         ("date,time,id,flow / @,08:00-08:15,a,90 / @,08:15-08:30,a,45", {"time_position": "end"}),

@@ -205,7 +205,9 @@ def _find_id_columns(layout: Layout, header: Header) -> None:
         layout.column_ids = [detector] * (len(layout.column_times) or 1)
         return
     if layout.time.stated_date and not layout.id_columns:
-        layout.id_columns = [0]
+        unused = sorted(header.list_available().difference(layout.list_columns()))
+        known = [key for key in unused if any(row[key] in header.known_ids for row in header.rows)]
+        layout.id_columns = (known or unused)[:1]
     cells = (row[index] for index in layout.id_columns for row in header.rows)
     if len(layout.id_columns) < 2 and not any(cell in header.known_ids for cell in cells):
         used_indexes = {*layout.list_columns(), *header.ignored_indexes} - {*layout.id_columns}
