@@ -1,0 +1,76 @@
+"""The spacing of a feed that sends few rows per detector and request, and states no period."""
+
+import math
+from collections import Counter
+from itertools import pairwise
+
+import numpy as np
+from numpy.typing import NDArray
+
+from splitcast.ingest.coarse_spans import MIN_COARSE_ROW_COUNT
+from splitcast.ingest.periods import MIN_FINE_GAP_COUNT
+from splitcast.ingest.sample_set import SampleSet
+from splitcast.ingest.samples import Samples
+from splitcast.ingest.source import format_option
+
+ROW_COUNT = 12  # remembered per detector
+MAX_LIVE_DELAY_S = 1800  # from the end of a period to its arrival; older rows may be corrections
+
+
+class RecentRows:
+    """The newest timestamps of each detector. They only reject rows, and never change a value."""
+
+    def __init__(self) -> None:
+        self._detector_ids: tuple[str, ...] = ()
+        self._interval_s = 0
+        self._timestamps = np.zeros((0, ROW_COUNT), np.int64)  # ascending; 0 is none
+
+    def reject_other_periods(
+        self, samples: Samples, is_whole: NDArray[np.bool_], sample_set: SampleSet, interval_s: int
+    ) -> Samples:
+        """Remember the rows, and reject those that pass for whole intervals but are none."""
+        detector_ids, now = sample_set.context.detectors.known_ids, sample_set.context.now
+        if (detector_ids, interval_s) != (self._detector_ids, self._interval_s):
+            self._detector_ids, self._interval_s = detector_ids, interval_s
+            self._timestamps = np.zeros((len(detector_ids), ROW_COUNT), np.int64)
+        # A longer series shows its own spacing.
+        has_series = (
+            np.bincount(samples["detector"], minlength=len(detector_ids)) >= MIN_COARSE_ROW_COUNT
+        )
+        self._timestamps[has_series] = 0
+        remaining = np.flatnonzero(~has_series[samples["detector"]] & (samples["period_s"] <= 0))
+        remaining = remaining[np.argsort(samples["timestamp"][remaining], kind="stable")]
+        periods = np.zeros(len(samples), np.int64)
+        while len(remaining):
+            detectors, firsts = np.unique(samples["detector"][remaining], return_index=True)
+            indexes, remaining = remaining[firsts], np.delete(remaining, firsts)
+            history = np.column_stack([self._timestamps[detectors], samples["timestamp"][indexes]])
+            is_new = history[:, -1] > history[:, -2]
+            self._timestamps[detectors[is_new]] = history[is_new, 1:]
+            is_irregular = (np.diff(history[:, -3:]) != interval_s).any(axis=1)
+            for row in np.flatnonzero(is_irregular & is_whole[indexes]):
+                periods[indexes[row]] = self._infer_period(history[row], now)
+        return sample_set.findings.reject_samples(
+            samples,
+            periods > 0,
+            "wrong_interval",
+            lambda index: (
+                f"this detector's recent rows are {periods[index]} s apart, but the region's "
+                f"interval is {self._interval_s} s; set {format_option('source_interval')} to the "
+                "seconds that a row covers"
+            ),
+        )
+
+    def _infer_period(self, history: NDArray[np.int64], now: float) -> int:
+        """Return the period of the last row of `history`, or 0 if it may be the interval."""
+        timestamp, interval_s = int(history[-1]), self._interval_s
+        times: list[int] = [*history[(history > 0) & (history < timestamp)].tolist(), timestamp]
+        counts = Counter(later - earlier for earlier, later in pairwise(times))
+        for gap_s, count in counts.items():
+            if gap_s < interval_s and count >= MIN_FINE_GAP_COUNT:
+                recent = (time for time in times[:-1] if time > timestamp - 2 * interval_s)
+                if any(time % interval_s for time in recent):
+                    return gap_s
+        gap_s = math.gcd(*counts)
+        is_coarse = gap_s > interval_s and counts[gap_s] >= MIN_COARSE_ROW_COUNT - 1
+        return gap_s if is_coarse and now - timestamp - gap_s < MAX_LIVE_DELAY_S else 0
