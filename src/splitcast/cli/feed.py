@@ -58,6 +58,7 @@ def feed_readings(
             pop_description(options),
             list(get_detector_owners(manifest)),
             interval_s,
+            parameters.speed_unit,
         )
         if unknown_ids := find_unknown_detectors(manifest, block):
             logging.warning("skipping %d unknown detectors: %s", len(unknown_ids), unknown_ids[:5])

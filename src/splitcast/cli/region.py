@@ -152,6 +152,7 @@ def create_region(directory: Path, **options: Any) -> None:
         )
     block = None
     if options["readings"]:
+        stated_units: dict[Quantity, str] = {}
         block, interval_s = read_readings_file(
             options["readings"],
             parameters.time_zone,
@@ -160,8 +161,9 @@ def create_region(directory: Path, **options: Any) -> None:
             description,
             topology.list_detectors(),
             options["interval_s"],
+            report_units=stated_units.update,
         )
-        if "speed" in block.values and not description.speed_unit:
+        if "speed" in block.values and not (description.speed_unit or "speed" in stated_units):
             fields["speed_unit"] = UNSPECIFIED_UNIT
         parameters = create_parameters(**fields | {"interval_s": interval_s})
     manifest = build_manifest(topology, parameters)

@@ -58,18 +58,22 @@ def read_readings_file(
     description: SourceDescription | None = None,
     detector_ids: Sequence[str] = (),
     interval_s: int | None = None,
+    speed_unit: str = "km/h",
+    report_units: Callable[[dict[Quantity, str]], None] | None = None,
 ) -> tuple[ReadingBlock, int]:
     """Return the readings of every detector and their interval, and log what is rejected.
 
     `target` is the quantity whose invalid values reject a row. It is converted to `unit`.
     `detector_ids` only help to tell the columns apart. Finer readings are summed to `interval_s`.
+    Speeds beside the target are converted to `speed_unit`. `report_units` gets the file's units.
     """
     description = description or SourceDescription()
     description = replace(description, quantity=description.quantity or target)
 
     def parse_file(seconds: int | None) -> ParsedReadings:
         detectors = DetectorIndex(detector_ids, accepts_any=True)
-        units = {target: unit} if target and unit else {}
+        units: dict[Quantity, str] = {"speed": speed_unit}
+        units |= {target: unit} if target and unit else {}
         context = ReadContext(description, time_zone, detectors, time.time(), units, seconds)
         return parse_files(ReadingsParser(context), [path])[0]
 
@@ -89,6 +93,8 @@ def read_readings_file(
         logger.warning("%s: ignored columns: %.500s", path, parsed.facts.ignored_columns)
     for problem in parsed.describe_rejections():
         logger.warning("%s: %s", path, problem)
+    if report_units:
+        report_units(parsed.facts.units)
     return parsed.merge_blocks(), parsed.interval_s
 
 

@@ -203,7 +203,11 @@ def create_site_parser(
     parameters, site_id = configuration.manifest.parameters, configuration.site_id
     description = structs.replace(description, quantity=description.quantity or parameters.target)
     detectors = _get_detector_index(configuration.manifest.sites[site_id].detectors, site_id)
-    zone, units = parameters.time_zone, {parameters.target: parameters.unit}
+    zone = parameters.time_zone
+    units: dict[Quantity, str] = {
+        "speed": parameters.speed_unit,
+        parameters.target: parameters.unit,
+    }
     return ReadingsParser(
         ReadContext(description, zone, detectors, now, units, parameters.interval_s, max_cell_count)
     )

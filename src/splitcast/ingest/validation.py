@@ -155,12 +155,21 @@ def clean_values(samples: Samples, sample_set: SampleSet, target: Quantity) -> S
         unit = facts.units.get(quantity) or getattr(context.description, f"{quantity}_unit")
         raw_values, periods = np.ascontiguousarray(samples[quantity]), samples["period_s"]
         stored_unit = context.stored_units.get(quantity, UNITS[quantity][0])
+        is_ambiguous = quantity == facts.ambiguous_quantity
+        if quantity == "speed" != target and stored_unit == UNSPECIFIED_UNIT:
+            # A conversion may put these speeds into another unit than the stored ones.
+            is_ambiguous, stored_unit = unit not in (None, "km/h"), "km/h"
+            if is_ambiguous and not context.max_cell_count:
+                raise InputError(
+                    f"cannot convert {unit} to the region's speed_unit, which is "
+                    f"{UNSPECIFIED_UNIT}; set it in region.toml to that of the stored speeds"
+                )
         values = _convert_unit(raw_values, unit, stored_unit, periods)
         is_error_code = np.zeros(len(samples), np.bool_)
         for code in () if facts.has_combined_lanes else codes:
             is_error_code |= raw_values == code
         maximum = 1 if stored_unit == "fraction" else MAXIMUM_VALUES[quantity]
-        maximum *= quantity != facts.ambiguous_quantity  # only 0 is the same in each unit
+        maximum *= not is_ambiguous  # only 0 is the same in each unit
         factor, rate = (periods, " vehicles per second") if quantity == "flow" else (1, "")
         checks = {
             "non_finite": (np.isinf(raw_values), "is not a finite number"),

@@ -31,7 +31,7 @@ class RegionParameters(Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     holidays: tuple[str, ...] = ()  # ISO dates in time_zone
     target: Quantity = "flow"
     unit: str = ""  # of the target, as stored and served; "" selects its default
-    speed_unit: Literal["km/h", "unspecified"] = "km/h"  # unless speed is the target
+    speed_unit: Literal["km/h", "mph", "m/s", "unspecified"] = "km/h"  # unless it is the target
     replay: bool = False
     synthetic: bool = False  # generated topology and readings
     step_period_s: float = 0.5
