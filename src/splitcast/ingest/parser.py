@@ -25,6 +25,7 @@ from splitcast.ingest.sample_set import ReadContext, SampleSet
 from splitcast.ingest.samples import REJECTED, Samples
 from splitcast.ingest.source import SourceDescription, format_option
 from splitcast.ingest.spool import Spool, SpooledBlocks
+from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingParts, sum_parts
 from splitcast.region.site_configuration import SiteConfiguration
 
