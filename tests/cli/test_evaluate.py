@@ -81,6 +81,15 @@ def test_leakage_prints_each_case_in_each_table(tmp_path):
     assert result.stdout.count("whole site") == 4
 
 
+def test_leakage_of_an_occupancy_is_not_exact_without_any_message(tmp_path):
+    path = write_inputs(tmp_path, hours=72)
+    arrays = dict(np.load(path))
+    np.savez(path, **arrays, occupancy=arrays["flow"] / 200)
+    result = invoke_command(report_leakage, path, "--site=b", "--target=occupancy", "--json")
+    for case in json.loads(result.stdout)["cases"].values():
+        assert 0 < case["no_known_readings"]["unaided"]["exact_percent"] < 50
+
+
 @pytest.mark.parametrize(
     ("argument", "expected"),
     [

@@ -1,4 +1,5 @@
 from datetime import UTC, datetime
+from functools import partial
 
 import msgspec
 import pytest
@@ -69,14 +70,31 @@ def test_confirmation_of_a_shift_does_not_accept_an_earlier_fault():
     assert (annotation.detectors, annotation.start.timestamp()) == (tuple(road.ids), start)
 
 
-def test_later_annotation_keeps_a_confirmation_that_the_reference_depends_on():
-    road = Road(300, day_count=21, history_days=3)
-    road.feed(HOUR_S, factor=4)
-    confirmation, transform = plan_annotation(
-        AnnotationRequest(kind="confirmed_level"), road.history
-    )
-    content = transform(b"")
-    road.history.set_annotations([confirmation])
-    road.feed(6 * DAY_S, factor=4)
-    request = AnnotationRequest(kind="event", detectors=("d0",), end="9000-01-01T00:00")
-    assert confirmation in decode_annotations(plan_annotation(request, road.history)[1](content))
+def test_past_annotations_are_removed_only_above_the_maximum(monkeypatch):
+    monkeypatch.setattr("splitcast.region.annotations.MAX_ANNOTATIONS", 3)
+    road = Road(300, day_count=1, history_days=3)
+    content = plan_request({"kind": "confirmed_level", "detectors": ["d0"]}, road.history)[1](b"")
+    road.feed(9 * DAY_S)
+    for year in (2020, 2021, 2022):
+        period = {"detectors": ["d0"], "start": f"{year}-01-01T00:00", "end": f"{year}-01-02T00:00"}
+        content = plan_request(EVENT | period, road.history)[1](content)
+    assert [item.start.year for item in decode_annotations(content)] == [2021, 2022, 2024]
+
+
+def test_repeated_closure_from_now_is_stored_once(monkeypatch):
+    content, request = b"", {"kind": "closure", "detectors": ["a"], "end": "2030-07-01T18:00"}
+    for now in (1_800_000_000, 1_800_000_007):
+        monkeypatch.setattr("time.time", partial(float, now))
+        content = plan_request(request)[1](content)
+    assert [item.start.timestamp() for item in decode_annotations(content)] == [1_800_000_000]
+
+
+def test_each_detector_is_confirmed_from_its_own_change_and_only_once():
+    road = Road(300)
+    road.feed(3 * DAY_S, columns=[5], factor=8.3)
+    road.feed(6 * HOUR_S, columns=[0, 5], factor=8.3)
+    content = plan_request({"kind": "confirmed_level"}, road.history)[1](b"")
+    road.history.set_annotations(decode_annotations(content))
+    assert road.get_flags() == {}
+    request = {"kind": "confirmed_level", "detectors": ["d0", "d5"]}
+    assert plan_request(request, road.history)[1](content) == content

@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 from numpy.testing import assert_allclose
 
+from splitcast.history.adjustments import Estimates, adjust_forecasts
 from splitcast.history.baselines import predict_persistence, predict_profile, predict_typical
 from splitcast.history.history import History
 from splitcast.region.readings import ReadingBlock
@@ -96,10 +97,16 @@ def test_one_day_has_a_bounded_influence_on_the_profile():
 
 @pytest.mark.parametrize(
     ("target", "mean", "resolution"),
-    [("speed", 95, 0.1), ("speed", 95, 1), ("occupancy", 0.12, 0.001), ("flow", 900, 12)],
+    [
+        ("speed", 95, 0.1),
+        ("speed", 95, 1),
+        ("occupancy", 0.12, 0.001),
+        ("occupancy", 40, 1),
+        ("flow", 900, 12),
+    ],
 )
 def test_typical_values_of_any_target_cannot_be_inverted(target, mean, resolution):
-    history = History(create_parameters(target=target), "a")
+    history = History(create_parameters(target=target, unit="unspecified"), "a")
     units = np.rint(np.random.default_rng(0).normal(mean, mean / 20, 288) / resolution)
     values = {target: (resolution * units[:, None]).astype(np.float32)}
     history.add_readings(ReadingBlock(NOON + 300 * np.arange(-288, 0), ("a",), values))
@@ -122,3 +129,17 @@ def test_typical_flow_of_long_intervals_keeps_the_morning_rise(interval_s):
     origins = NOON + np.arange(15 * 3600, 22 * 3600, interval_s)
     typical = [predict_typical(history, origin)[0, 0] for origin in origins]
     assert_allclose(typical, compute_rates(origins), rtol=0.1)
+
+
+@pytest.mark.parametrize(
+    ("unit", "limit"), [("fraction", 1), ("percent", 100), ("unspecified", 100)]
+)
+def test_served_occupancy_is_at_most_full(unit, limit):
+    history = History(create_parameters(target="occupancy", unit=unit), "a")
+    values = np.random.default_rng(0).uniform(0.9 * limit, limit, (288, 1)).astype(np.float32)
+    history.add_readings(
+        ReadingBlock(NOON + 300 * np.arange(-288, 0), ("a",), {"occupancy": values})
+    )
+    model = Estimates(*(np.full((1, 3), x * limit, np.float32) for x in (1.01, 0.9, 1.1)), None)
+    served = adjust_forecasts(history, NOON, model, is_shared=False).estimates
+    assert_allclose([item[0, 0] for item in served[:3]], [limit, 0.9 * limit, limit], rtol=1e-6)

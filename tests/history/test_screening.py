@@ -372,3 +372,34 @@ def test_result_does_not_depend_on_the_order_or_size_of_blocks(seed, interval_s)
         assert_array_equal(road.read_all_means(), bulk.read_all_means())
         assert_array_equal(*(item.history.read_hour_means(times) for item in (road, bulk)))
         assert (road.get_flags(), road.get_report()) == (bulk.get_flags(), bulk.get_report())
+
+
+@pytest.mark.parametrize("gap_s", [0, 2 * HOUR_S])
+def test_wrong_unit_soon_after_a_confirmation_is_masked(gap_s):
+    road = Road()
+    road.feed(2 * HOUR_S, factor=2)
+    road.annotate("confirmed_level", slice(None), NOON)
+    road.now += gap_s
+    for duration_s in (60, 2 * DAY_S):
+        road.feed(duration_s, factor=120)
+        assert road.get_flags() == {"implausible": road.ids}
+    assert np.isnan(road.read_all_means()[: 2 * 1440 - 5]).all()
+    road.feed(60, factor=2)
+    assert road.get_flags() == {}
+
+
+def test_closure_lowers_an_interval_by_its_share_of_it():
+    road = Road(3600)
+    road.annotate("closure", [0, 1], NOON, NOON + 360)
+    road.annotate("closure", [1], NOON + 180, NOON + 2700)
+    served = road.adjust_constant(100)
+    assert_allclose(served.values[:3, 0], [90, 25, 100], rtol=1e-5)
+    assert not np.isnan(served.speed).any()
+    assert road.get_flags() == {"closed": ["d1"], "planned": ["d0", "d1"]}
+
+
+def test_closure_that_outlasts_the_window_has_no_flow():
+    road = Road(300, history_days=3)
+    road.annotate("closure", [0], NOON, NOON + 9 * DAY_S)
+    road.feed(6 * DAY_S, columns=[0], value=0)
+    assert_array_equal(road.adjust_constant(50).values[0], 0)

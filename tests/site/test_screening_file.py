@@ -1,18 +1,19 @@
 import gzip
 from contextlib import closing
+from datetime import UTC, datetime
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 from splitcast.history.history import History
+from splitcast.region.annotations import ANNOTATIONS_FILE, Annotation, encode_annotations
 from splitcast.site.screening_file import SCREENING_FILE, ScreeningFile
+from splitcast.site.screening_monitor import ScreeningMonitor
 from splitcast.storage.readings import ReadingStore
 from tests.history.support import NOON, add_flows, create_parameters
 
 PARAMETERS = create_parameters(history_days=2)
-# What save_screening_file wrote in release 0.5.0.
-VERSION_5_PATH = Path(__file__).with_name("screening-version-5.msgpack.gz")
 
 
 def generate_flows():
@@ -46,8 +47,11 @@ def test_file_outlasts_a_rewrite_and_a_change_of_detectors(tmp_path, monkeypatch
     assert load_masked_ids(tmp_path, detector_ids) == detector_ids
 
 
-def test_version_5_is_migrated(tmp_path):
-    (tmp_path / SCREENING_FILE).write_bytes(gzip.decompress(VERSION_5_PATH.read_bytes()))
+@pytest.mark.parametrize("version", [4, 5])
+def test_former_version_is_migrated(tmp_path, version):
+    # What save_screening_file wrote in releases 0.4.0 and 0.5.0.
+    path = Path(__file__).with_name(f"screening-version-{version}.msgpack.gz")
+    (tmp_path / SCREENING_FILE).write_bytes(gzip.decompress(path.read_bytes()))
     assert load_masked_ids(tmp_path) == list("abcd")
     assert load_masked_ids(tmp_path, "abc") == list("abc")
 
@@ -57,3 +61,18 @@ def test_damaged_file_is_ignored(tmp_path):
     path = tmp_path / SCREENING_FILE
     path.write_bytes(path.read_bytes()[:-1])
     assert load_masked_ids(tmp_path) == []
+
+
+def test_new_history_gets_the_annotations_from_before_an_invalid_edit(tmp_path):
+    start, end = (datetime.fromtimestamp(x, UTC) for x in (NOON, NOON + 7200))
+    closure = Annotation(id="1", kind="closure", detectors=("a",), start=start, end=end)
+    history, restarted = (History(PARAMETERS, "ab") for _ in range(2))
+    with closing(ReadingStore(tmp_path / "state", PARAMETERS.interval_s)) as store:
+        monitor = ScreeningMonitor(
+            tmp_path, ScreeningFile(tmp_path / "state", store), lambda: history
+        )
+        for content in (encode_annotations([closure]), b"note = no string"):
+            (tmp_path / ANNOTATIONS_FILE).write_bytes(content)
+            monitor.observe_history(NOON)
+        ScreeningFile(tmp_path / "state", store).restore_history(restarted)
+    assert restarted.get_detector_flags(NOON)["closed"] == ["a"]

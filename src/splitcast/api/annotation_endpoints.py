@@ -32,7 +32,8 @@ def add_annotation(call: Call) -> Annotation:
     request = call.parse_body(AnnotationRequest)
     annotation, transform = plan_annotation(request, call.backend.get_history())
     call.backend.update_file(ANNOTATIONS_FILE, transform)
-    return annotation
+    stored = list_annotations(call).annotations  # a repeated request keeps its first start
+    return next((item for item in stored if item.id == annotation.id), annotation)
 
 
 def delete_annotation(call: Call) -> AnnotationList:

@@ -14,6 +14,7 @@ from splitcast.history.annotation_request import AnnotationRequest, plan_annotat
 from splitcast.region.annotations import (
     ANNOTATIONS_FILE,
     Annotation,
+    decode_annotations,
     read_annotations,
     remove_annotation,
 )
@@ -87,9 +88,10 @@ def _add_annotation(directory: Path, detectors: str | None, **fields: Any) -> No
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
         loader = create_history_loader(configuration, store)
         loader.load_changes()
-    annotation, transform = plan_annotation(request, loader.history)
+    _, transform = plan_annotation(request, loader.history)
     edit_site(directory, partial(transform_file, name=ANNOTATIONS_FILE, transform=transform))
-    click.echo(f"Added {_format_annotation(annotation)}")
+    for annotation in decode_annotations(transform(b"")):
+        click.echo(f"Added {_format_annotation(annotation)}")
 
 
 def _format_annotation(item: Annotation) -> str:

@@ -212,7 +212,10 @@ def _attack_with_known_day(
 
 def _score_estimates(estimates: Float64s, readings: Float64s) -> dict[str, float]:
     errors = np.abs(np.maximum(estimates, 0) - readings)
-    exact_counts, known_counts = (errors < 0.5).sum(axis=0), np.isfinite(errors).sum(axis=0)
+    # Half a vehicle or unit of speed, or half a percent of an occupancy that is a fraction.
+    is_fraction = np.nanmax(readings, initial=0) <= 1 and (readings % 1 > 0).any()
+    tolerance = 0.005 if is_fraction else 0.5
+    exact_counts, known_counts = (errors < tolerance).sum(axis=0), np.isfinite(errors).sum(axis=0)
     return {
         "mae": float(np.nanmean(errors)),
         "exact_percent": float(100 * exact_counts.sum() / known_counts.sum()),

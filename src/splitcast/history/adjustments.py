@@ -10,7 +10,12 @@ from typing import NamedTuple
 import numpy as np
 
 from splitcast.history.arrays import Booleans, Floats, replace_nan, round_geometrically
-from splitcast.history.baselines import MAX_SERVED_BIN_SHARE, compute_typical, round_served_values
+from splitcast.history.baselines import (
+    MAX_SERVED_BIN_SHARE,
+    compute_typical,
+    get_full_occupancy,
+    round_served_values,
+)
 from splitcast.history.feed_health import Disruption, FeedHealth
 from splitcast.history.history import History
 from splitcast.region.manifest import Quantity
@@ -93,6 +98,8 @@ def adjust_forecasts(
             upper = np.maximum(upper, typical * health.is_closed[:, None])
         lower = lower * shares * ~health.may_be_closed[:, None]
         speed = None if speed is None else speed * speed_factors
+    if target == "occupancy":
+        values, lower, upper = np.minimum([values, lower, upper], get_full_occupancy(history))
     estimates = Estimates(values, lower, upper, values if target == "speed" else speed)
     overridden = [name for name, item in health.disruptions.items() if item.is_site_wide]
     return Adjusted(estimates, flags, overridden)
@@ -153,7 +160,7 @@ def _follow_readings(
     # The differences between the horizons are those of the typical values, times the factor.
     step_factors = np.ceil(np.sqrt(np.fmax(factors, 1)))[:, None]
     followed = future * factors[:, None] + surpluses[:, None]
-    followed = round_served_values(followed, quantity, grid, step_factors)
+    followed = round_served_values(history, followed, quantity, step_factors)
     return followed.astype(np.float32), is_followed[:, None], noise[:, None]
 
 

@@ -11,9 +11,8 @@ from msgspec import Meta, Struct
 
 from splitcast.errors import InputError
 from splitcast.history.history import History
-from splitcast.history.screening.reference import REFERENCE_DAYS
 from splitcast.history.time_grid import DAY_S
-from splitcast.region.annotations import Annotation, Kind, insert_annotation
+from splitcast.region.annotations import Annotation, Kind, insert_annotations
 from splitcast.region.local_time import parse_local_time
 
 MIN_LEVEL_FRACTION = 0.9  # of the readings since a level began, that are masked
@@ -46,7 +45,8 @@ def plan_annotation(
 ) -> tuple[Annotation, Callable[[bytes], bytes]]:
     """Return the annotation, and the function that adds it to the content of annotations.toml.
 
-    Equal annotations have equal ids, so a repeated request adds nothing.
+    Equal annotations have equal ids, so a repeated request adds nothing. Levels that began at
+    different times get an annotation each, of which the earliest is returned.
     """
     parameters = history.parameters
     data_end = (history.latest_timestamp or 0) + parameters.interval_s
@@ -66,37 +66,39 @@ def plan_annotation(
         detectors = detectors or tuple(flags.get("implausible", ()))
         if not detectors:
             raise InputError("no detector is flagged implausible; name the detectors to confirm")
-        if start is None:
-            starts = (_find_level_start(history, name, data_end) for name in detectors)
-            start = datetime.fromtimestamp(shift_start or min(starts), UTC)
-        window_start = max(data_end - parameters.history_days * DAY_S, 0)
-        start = max(start, datetime.fromtimestamp(window_start, UTC))
+        groups = (
+            {start: detectors} if start else _group_by_level_start(history, detectors, data_end)
+        )
+        window_start = datetime.fromtimestamp(
+            max(data_end - parameters.history_days * DAY_S, 0), UTC
+        )
+        starts = [(max(key, window_start), names) for key, names in sorted(groups.items())]
     else:
         start = start or now
         if not detectors or end is None:
             raise InputError(f"a planned {request.kind} needs detectors and an end")
         if end <= start:
             raise InputError(f"end {end.isoformat()} is not after start {start.isoformat()}")
-    key = repr((request.kind, sorted(detectors), start.timestamp(), end and end.timestamp()))
-    key += request.note
-    annotation = Annotation(
-        id=xxhash.xxh32_hexdigest(key.encode()),
-        kind=request.kind,
-        detectors=detectors,
-        start=start,
-        end=end,
-        note=request.note,
-    )
+        starts = [(start, detectors)]
+    annotations = []
+    for start, names in starts:
+        # A repetition of a period that starts now has a later start.
+        start_key = None if end and request.start is None else start.timestamp()
+        key = repr((request.kind, sorted(names), start_key, end and end.timestamp())) + request.note
+        annotations.append(
+            Annotation(
+                id=xxhash.xxh32_hexdigest(key.encode()),
+                kind=request.kind,
+                detectors=names,
+                start=start,
+                end=end,
+                note=request.note,
+            )
+        )
     newest = min(now, datetime.fromtimestamp(data_end, UTC))
     expiry = newest - timedelta(days=parameters.history_days + 2)
-    # Until then, a confirmation keeps the days of the former level out of the reference.
-    level_expiry = expiry - timedelta(days=REFERENCE_DAYS)
-    return annotation, partial(
-        insert_annotation,
-        annotation=annotation,
-        expiry=expiry,
-        level_expiry=level_expiry,
-        replaced_id=request.replaces,
+    return annotations[0], partial(
+        insert_annotations, annotations=annotations, expiry=expiry, replaced_id=request.replaces
     )
 
 
@@ -107,6 +109,23 @@ def _parse_time(name: str, text: str | None, time_zone: str) -> datetime | None:
     if not 1970 < moment.year < 9999:
         raise InputError(f"{name} has the year {moment.year}; expected 1971 to 9998")
     return moment.astimezone(UTC).replace(microsecond=0)
+
+
+def _group_by_level_start(
+    history: History, detector_ids: tuple[str, ...], end: int
+) -> dict[datetime, tuple[str, ...]]:
+    """Return the detectors by the time at which their unconfirmed level began.
+
+    One without such a level keeps its last confirmation, so that a repetition resets nothing.
+    """
+    groups = dict.fromkeys(history.get_health(end).list_shift_starts(), detector_ids)
+    if not groups:
+        masked_ids = history.get_detector_flags(end).get("implausible", ())
+        for name in detector_ids:
+            start = None if name in masked_ids else history.find_confirmation_time(name)
+            start = start or _find_level_start(history, name, end)
+            groups[start] = (*groups.get(start, ()), name)
+    return {datetime.fromtimestamp(start, UTC): names for start, names in groups.items()}
 
 
 def _find_level_start(history: History, detector_id: str, end: int) -> int:

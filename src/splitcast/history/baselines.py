@@ -10,8 +10,8 @@ from splitcast.history.arrays import (
     zero_missing,
 )
 from splitcast.history.history import History
-from splitcast.history.time_grid import DAY_S, SATURDAY, TimeGrid
-from splitcast.region.manifest import HORIZONS_MIN, Quantity
+from splitcast.history.time_grid import DAY_S, SATURDAY
+from splitcast.region.manifest import HORIZONS_MIN, UNSPECIFIED_UNIT, Quantity
 
 # Smoothing reaches this far to either side. Further, it would flatten the morning's rise.
 MAX_SMOOTHING_BINS, MAX_SMOOTHING_S = 2, 1200
@@ -92,24 +92,36 @@ def predict_typical(history: History, origin: int) -> Floats:
     """
     end_times = origin + history.grid.label_ends_s
     values = compute_typical(history, end_times, MAX_SERVED_BIN_SHARE).T.copy()
-    return round_served_values(values, history.parameters.target, history.grid)
+    return round_served_values(history, values, history.parameters.target)
 
 
 def round_served_values(
-    values: Floats, quantity: Quantity, grid: TimeGrid, step_factors: Floats | float = 1
+    history: History, values: Floats, quantity: Quantity, step_factors: Floats | float = 1
 ) -> Floats:
     """Return values at the resolution that a read token may get. Flow is whole vehicles per bin.
 
     With few days of history, an exact typical value is a known filter of readings that have few
     digits, which a client could invert.
     """
-    steps = SERVED_ROOT_STEPS[quantity] * step_factors
+    grid, steps = history.grid, SERVED_ROOT_STEPS[quantity] * step_factors
+    if quantity == "occupancy":
+        steps *= get_full_occupancy(history) ** 0.5
     if grid.bin_s > MAX_SMOOTHING_S:
         steps *= UNSMOOTHED_STEP_FACTOR
     rounded: Floats = np.square(np.rint(np.sqrt(values) / steps) * steps)
     if quantity == "flow":
         np.divide(np.rint(rounded * grid.rows_per_bin), grid.rows_per_bin, rounded)
+    elif quantity == "occupancy":
+        np.minimum(rounded, get_full_occupancy(history), out=rounded)
     return rounded
+
+
+def get_full_occupancy(history: History) -> float:
+    """Return the highest possible value of an occupancy target: 1 or 100."""
+    unit = history.parameters.unit
+    if unit == UNSPECIFIED_UNIT and (history.sample_window("occupancy") > 1).any():
+        unit = "percent"
+    return 100.0 if unit == "percent" else 1.0
 
 
 def predict_profile(history: History, origin: int) -> Floats:

@@ -1,13 +1,13 @@
 """What screening concludes at an origin: each detector's flags, and the ongoing disruptions."""
 
 from collections.abc import Sequence
-from functools import cached_property
+from functools import cached_property, partial
 from typing import NamedTuple
 
 import numpy as np
 
 from splitcast.history.arrays import Booleans, Floats, Integers
-from splitcast.history.periods import find_period_starts, mark_periods
+from splitcast.history.periods import compute_closed_shares, find_period_starts, mark_periods
 from splitcast.history.reports import ScreeningReport, build_report
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import Cause, Causes
@@ -89,7 +89,8 @@ class FeedHealth:
         is_restricted = is_closed | self.may_be_closed | self._flags["no_readings"]
         if is_restricted.any() or self.open_shares is not None:
             shares = np.where(observed_days > 0, ~is_closed, np.float32(np.nan))[:, None]
-            self.open_shares = shares * (1 if self.open_shares is None else self.open_shares)
+            declared = 1 if self.open_shares is None else self.open_shares
+            self.open_shares = np.where(declared == 0, 0, shares * declared)
 
     @cached_property
     def outage_mask(self) -> Booleans | None:
@@ -105,8 +106,12 @@ class FeedHealth:
 
     def get_shift_start(self) -> int | None:
         """Return the Unix time at which the site's ongoing shift began, or None."""
-        first_rows = [shift.first_row for shift in self._readings.get_shifts().values()]
-        return min(first_rows) * self._readings.grid.interval_s if first_rows else None
+        return min(self.list_shift_starts(), default=None)
+
+    def list_shift_starts(self) -> list[int]:
+        """Return the Unix times at which the ongoing shifts of the target and of speed began."""
+        interval_s = self._readings.grid.interval_s
+        return [shift.first_row * interval_s for shift in self._readings.get_shifts().values()]
 
     def list_flags(self, detector_ids: Sequence[str], is_shared: bool) -> dict[str, list[str]]:
         """Return the ids under each flag. is_shared: the neighbors' traffic has shifted too."""
@@ -135,12 +140,15 @@ class FeedHealth:
         periods, grid = readings.screener.periods, readings.grid
         label_rows = self._stop_row + grid.label_rows
         is_closure = mark_periods(periods, "closure", next_rows, width)
-        flags["closed"] = flags["closed"] | is_closure[0]
         is_planned = is_closure | mark_periods(periods, "event", next_rows, width)
         flags["planned"] = is_planned.sum(axis=0) > 0
         if is_closure.any():
-            is_open = ~mark_periods(periods, "closure", label_rows, width)
-            self.open_shares = is_open.mean(axis=0, dtype=np.float32).T
+            compute_shares = partial(compute_closed_shares, periods, width=width)
+            self.open_shares = 1 - compute_shares(self.origin + grid.label_ends_s, grid.bin_s)
+            # The current interval is closed at its end, or for most of its duration.
+            ends = np.array([self.origin + grid.interval_s])
+            shares = np.maximum(compute_shares(ends, 1), compute_shares(ends, grid.interval_s))
+            flags["closed"] = flags["closed"] | (shares[:, 0] >= 0.5)
         latest_row = self.readings_end // grid.interval_s - 1
         event_rows = find_period_starts(periods, "event", latest_row, width)
         is_declared = (event_rows <= latest_row) & ~flags["stale"]

@@ -208,6 +208,18 @@ class History:
                     starts.setdefault(flag, {})[detector_id] = start
         return starts
 
+    def find_confirmation_time(self, detector_id: str) -> int | None:
+        """Return the start of the detector's newest confirmed level, if it is in the window."""
+        readings, column = self._readings, self._columns[detector_id]
+        rows = [
+            period.first_row
+            for period in readings.screener.periods
+            if period.kind == "confirmed_level"
+            and column in period.columns
+            and period.first_row > readings.targets.latest_row - readings.targets.capacity
+        ]
+        return max(rows) * self.grid.interval_s if rows else None
+
     def get_screening_report(self, origin: int) -> ScreeningReport:
         """Return what screening found in the day before origin."""
         return self.get_health(origin).report

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Integers
+from splitcast.history.arrays import Booleans, Floats, Integers
 from splitcast.history.ring import NO_ROW
 from splitcast.region.annotations import Annotation, Kind
 
@@ -17,6 +17,8 @@ class Period(NamedTuple):
     first_row: int
     stop_row: int
     columns: tuple[int, ...]
+    start: int = 0  # Unix seconds
+    end: int = 0
 
 
 def resolve_annotations(
@@ -28,6 +30,8 @@ def resolve_annotations(
             int(annotation.start.timestamp()) // interval_s,
             -(-int((annotation.end or annotation.start).timestamp()) // interval_s),
             tuple(columns[name] for name in annotation.detectors if name in columns),
+            int(annotation.start.timestamp()),
+            int((annotation.end or annotation.start).timestamp()),
         )
         for annotation in annotations
         if not columns.keys().isdisjoint(annotation.detectors)
@@ -43,6 +47,21 @@ def mark_periods(periods: frozenset[Period], kind: Kind, rows: Integers, width: 
             indices = np.flatnonzero((rows >= period.first_row) & (rows < period.stop_row))
             mask[indices[:, None], list(period.columns)] = True
     return mask.reshape(*rows.shape, width)
+
+
+def compute_closed_shares(
+    periods: frozenset[Period], end_times: Integers, duration_s: int, width: int
+) -> Floats:
+    """Return [width, len(end_times)]: the share of duration_s before each time in a closure."""
+    closed_s = np.zeros((width, len(end_times)), np.int64)
+    counted_ends = closed_s + end_times - duration_s  # overlapping closures count once
+    first_time = int(end_times.min()) - duration_s
+    closures = [item for item in periods if item.kind == "closure" and item.end > first_time]
+    for period in sorted(closures, key=lambda item: item.start):
+        columns, ends = list(period.columns), np.minimum(end_times, period.end)
+        closed_s[columns] += np.maximum(ends - np.maximum(counted_ends[columns], period.start), 0)
+        counted_ends[columns] = np.maximum(counted_ends[columns], ends)
+    return (closed_s / duration_s).astype(np.float32)
 
 
 def find_period_starts(periods: frozenset[Period], kind: Kind, row: int, width: int) -> Integers:

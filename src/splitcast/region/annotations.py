@@ -49,30 +49,25 @@ def read_annotations(
     )
 
 
-def insert_annotation(
-    content: bytes,
-    annotation: Annotation,
-    expiry: datetime,
-    level_expiry: datetime,
-    replaced_id: str = "",
+def insert_annotations(
+    content: bytes, annotations: Sequence[Annotation], expiry: datetime, replaced_id: str = ""
 ) -> bytes:
-    """Return the file's content with annotation.
+    """Return the file's content with those of `annotations` whose ids it lacks.
 
-    Periods that ended before expiry, and levels that started before level_expiry, are removed.
-    content must have `replaced_id`, or else `annotation`, as it does when a request is repeated.
+    Above MAX_ANNOTATIONS, the oldest closures and events that ended before `expiry` are removed.
+    `content` must have `replaced_id`, or else `annotations`, as it does when a request is repeated.
     """
     ids = {item.id for item in decode_annotations(content)}
-    if replaced_id and (replaced_id in ids or annotation.id not in ids):
+    if replaced_id and (replaced_id in ids or annotations[0].id not in ids):
         content = remove_annotation(content, replaced_id)
-    kept = [
-        item
-        for item in decode_annotations(content)
-        if item.id != annotation.id
-        and (item.end >= expiry if item.end else item.start >= level_expiry)
-    ]
-    if len(kept) >= MAX_ANNOTATIONS:
+        ids.remove(replaced_id)
+    kept = [*decode_annotations(content), *(item for item in annotations if item.id not in ids)]
+    expired = [item for item in kept if item.id in ids and item.end and item.end < expiry]
+    for item in expired[: max(len(kept) - MAX_ANNOTATIONS, 0)]:
+        kept.remove(item)
+    if len(kept) > MAX_ANNOTATIONS:
         raise InputError(f"the site has the maximum of {MAX_ANNOTATIONS} annotations; remove some")
-    return encode_annotations([*kept, annotation])
+    return encode_annotations(kept)
 
 
 def remove_annotation(content: bytes, annotation_id: str) -> bytes:

@@ -2,17 +2,28 @@
 
 A copy of any age is valid, because the history checks it against the readings. If it is missing or
 damaged, the window is screened from its start, without what expired readings have taught.
+
+state/annotations.toml has the annotations in force, for a start with an invalid edit of their file.
 """
 
 import logging
+from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import xxhash
 
+from splitcast.errors import InputError
 from splitcast.history.history import History
 from splitcast.history.screening.snapshot import migrate_snapshot
 from splitcast.history.time_grid import DAY_S
 from splitcast.protocol.clock import compute_phase
+from splitcast.region.annotations import (
+    ANNOTATIONS_FILE,
+    Annotation,
+    encode_annotations,
+    read_annotations,
+)
 from splitcast.region.files import PRIVATE_MODE, replace_file
 from splitcast.storage.readings import ReadingStore
 
@@ -33,6 +44,8 @@ class ScreeningFile:
 
     def restore_history(self, history: History) -> None:
         """Call it before history gets a reading."""
+        with suppress(InputError):
+            history.set_annotations(read_annotations(self._path.parent))
         try:
             content = self._path.read_bytes()
         except OSError:
@@ -40,8 +53,18 @@ class ScreeningFile:
         checksum, snapshot = content[:CHECKSUM_SIZE], content[CHECKSUM_SIZE:]
         if checksum == self._compute_checksum(history, snapshot):
             history.import_snapshot(snapshot)
-        elif checksum == self._compute_version_5_checksum(history, snapshot):
+        elif checksum in (self._compute_former_checksum(x, history, snapshot) for x in (4, 5)):
             history.import_snapshot(migrate_snapshot(snapshot, history.detector_ids))
+
+    def save_annotations(self, annotations: Sequence[Annotation]) -> None:
+        path = self._path.with_name(ANNOTATIONS_FILE)
+        try:
+            if annotations:
+                replace_file(path, encode_annotations(annotations), PRIVATE_MODE)
+            elif path.exists():
+                path.unlink()
+        except OSError as error:
+            logger.warning("copy of the annotations not saved", extra={"cause": str(error)})
 
     def save_if_changed(self, history: History) -> None:
         is_due = (history.latest_timestamp or 0) % DAY_S >= self._delay_s or not self._has_saved
@@ -57,9 +80,9 @@ class ScreeningFile:
         scope = SCREENING_VERSION, history.parameters.target, history.parameters.interval_s
         return xxhash.xxh3_64_digest(repr(scope).encode() + snapshot)
 
-    def _compute_version_5_checksum(self, history: History, snapshot: bytes) -> bytes:
+    def _compute_former_checksum(self, version: int, history: History, snapshot: bytes) -> bytes:
         parameters = history.parameters
         scope = (parameters.target, parameters.interval_s, history.detector_ids)
-        digest = xxhash.xxh3_64(repr((5, self._store.get_rewrite_version(), scope)).encode())
+        digest = xxhash.xxh3_64(repr((version, self._store.get_rewrite_version(), scope)).encode())
         digest.update(snapshot)
         return digest.digest()

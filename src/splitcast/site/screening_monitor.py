@@ -10,7 +10,7 @@ from splitcast.history.history import History
 from splitcast.history.reports import ScreeningReport
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.problems import Problem
-from splitcast.region.annotations import ANNOTATIONS_FILE, read_annotations
+from splitcast.region.annotations import ANNOTATIONS_FILE, Annotation, read_annotations
 from splitcast.site.screening_file import ScreeningFile
 
 
@@ -20,6 +20,8 @@ class ScreeningMonitor:
     ) -> None:
         self._directory, self._file, self._get_history = directory, screening_file, get_history
         self._applied_version: object = None
+        self._annotations: tuple[Annotation, ...] | None = None
+        self._saved_annotations: object = None
         self._annotation_error: str | None = None
         self._report = ScreeningReport({}, {}, None, None)
         self._lock = threading.Lock()
@@ -32,7 +34,8 @@ class ScreeningMonitor:
             version = (id(history), status and (status.st_ino, status.st_ctime_ns, status.st_size))
             if version != self._applied_version:
                 try:
-                    history.set_annotations(read_annotations(self._directory))
+                    self._annotations = read_annotations(self._directory)
+                    history.set_annotations(self._annotations)
                     self._applied_version, self._annotation_error = version, None
                 except InputError as error:
                     self._annotation_error = str(error)
@@ -43,6 +46,11 @@ class ScreeningMonitor:
         history = self._get_history()
         self._report = history.get_screening_report(origin)
         self._file.save_if_changed(history)
+        if (
+            annotations := self._annotations
+        ) is not None and annotations != self._saved_annotations:
+            self._file.save_annotations(annotations)
+            self._saved_annotations = annotations
 
     def extend_status(self, status: SiteStatus) -> None:
         status.masked_readings = self._report.masked_counts

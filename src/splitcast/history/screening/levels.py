@@ -8,8 +8,8 @@ import numpy as np
 from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles
 
 MIN_TYPICAL_COUNT = 2.0  # the ratio of a smaller count is mostly noise
-# Divided by the root of the expected count: 6 deviations of the step between two Poisson medians.
-NOISE_STEP = 10.0
+# Divided by the root of the expected count: 4 deviations of the step between two Poisson medians.
+NOISE_STEP = 7.0
 MIN_RATIO = 1e-3
 MIN_REFUTATION_NATS = 2.0
 DROP_QUANTILE = 0.8  # a drop must include this fraction of the detectors
@@ -27,13 +27,13 @@ class Levels(NamedTuple):
     is_majority: Booleans  # most of the detectors that could have a ratio have one
 
 
-def measure_levels(values: Floats, typical: Floats, is_count: bool, is_confirmed: bool) -> Levels:
-    """Both arrays are [row, D]. If is_confirmed, a row without a reference has no level."""
+def measure_levels(values: Floats, typical: Floats, is_count: bool) -> Levels:
+    """Both arrays are [row, D]."""
     has_reference = np.asarray((typical >= 0).any(axis=1))
     minimum = MIN_TYPICAL_COUNT if is_count else 1e-6
     ratios = values / np.where(typical >= minimum, typical, np.float32(np.nan))
     eligible_counts = (typical >= minimum).sum(axis=1)
-    if not (is_confirmed or has_reference.all()):
+    if not has_reference.all():
         # Raw medians are comparable only between rows with nearly the same detectors.
         is_raw = ~has_reference & ((values > 0).mean(axis=1) >= DROP_QUANTILE)
         ratios[is_raw] = values[is_raw]

@@ -98,7 +98,7 @@ class ShiftInputs(NamedTuple):
     highest: Floats  # [D] the highest usual value of any hour
     is_supported: Booleans  # [row] by enough earlier days, at most detectors
     is_declared: list[bool]  # [row]
-    is_confirmed: bool  # an operator has vouched for the site, so rows without a reference pass
+    is_confirmed: bool  # an operator has vouched for the site's readings
 
 
 class ShiftMasks(NamedTuple):
@@ -209,7 +209,7 @@ class ShiftFinder:
     def _measure_levels(self, inputs: ShiftInputs) -> Levels:
         """Complete a row that lacks most detectors with their newest readings."""
         rows, values, typical = inputs.rows, inputs.values, inputs.typical
-        samples = measure_levels(values, typical, self._is_count, inputs.is_confirmed)
+        samples = measure_levels(values, typical, self._is_count)
         is_partial = ~samples.is_majority & (samples.detector_counts > 0)
         if not is_partial.any():
             return samples
@@ -223,7 +223,7 @@ class ShiftFinder:
             is_filled = is_partial[:, None] & np.isnan(values) & (earlier_values[span] >= 0)
             np.copyto(values, earlier_values[span], where=is_filled)
             np.copyto(typical, earlier_typical[span], where=is_filled)
-        return measure_levels(values, typical, self._is_count, inputs.is_confirmed)
+        return measure_levels(values, typical, self._is_count)
 
     def _skip_rows(self, state: LevelState, levels: Floats, volumes: Floats) -> LevelState:
         """Return what _observe_sample would after consecutive rows at a normal level."""
@@ -291,9 +291,11 @@ class ShiftFinder:
         self, state: LevelState, is_comparable: bool, sample: _Sample
     ) -> Shift | None:
         """Return the classified shift that starts with sample, if enough detectors show it."""
+        inputs, index = sample.inputs, sample.row_index
+        needs_proof = not sample.has_reference and (inputs.is_confirmed or not is_comparable)
+        is_comparable |= not (sample.has_reference or state.has_reference)
         if (shift := self._start_shift(state if is_comparable else None, sample)) is None:
             return None
-        inputs, index = sample.inputs, sample.row_index
         is_supported = sample.has_reference and inputs.is_supported.item(index)
         if self._quantity == "speed" and sample.level > shift.baseline:
             # A rise up to the free-flow speed is the end of a jam.
@@ -309,6 +311,8 @@ class ShiftFinder:
         shift = self._extend_shift(shift, sample)
         if shift.is_rescaled:
             return shift
+        if needs_proof and not is_supported:
+            return None
         if not sample.is_majority or sample.detector_count < MIN_DETECTORS - shift.is_wrong:
             return None
         is_refuted = self._is_count and is_refuted_by_small_counts(

@@ -11,7 +11,9 @@ import numpy as np
 
 from splitcast.history.arrays import Floats, Integers, select_columns
 from splitcast.history.periods import Period
-from splitcast.history.screening.causes import Causes
+from splitcast.history.screening.causes import Cause, Causes
+from splitcast.history.screening.reference import Statistics
+from splitcast.history.screening.shifts import LevelState, Shift
 from splitcast.history.screening.state import ScreeningState, select_state_columns
 
 
@@ -51,18 +53,29 @@ def decode_snapshot(content: bytes, detector_ids: tuple[str, ...]) -> Snapshot:
 
 
 def migrate_snapshot(content: bytes, detector_ids: tuple[str, ...]) -> bytes:
-    """Convert a snapshot of version 5, which had other rules, so that its carryover is used."""
+    """Convert a snapshot of version 4 or 5, which had other rules, to use its carryover."""
     snapshot = msgspec.msgpack.decode(content) | {"detector_ids": detector_ids}
     for day in snapshot["days"].values():
         day["checksum"] = 0
+        if "speed_causes" not in day:  # version 4 has no Cause.SHIFTED
+            causes = np.frombuffer(day["causes"][2], np.uint8)
+            day["causes"] = causes + (causes >= Cause.SHIFTED)
     for state in snapshot["checkpoints"].values():
         if reference := state["reference"]:
-            shape = reference["typical"][1]
-            reference["is_supported"] = "|b1", shape, np.ones(shape, np.bool_).tobytes()
-    for number, (dtype, (field_count, *shape), data) in snapshot["summaries"].items():
-        rejected = np.full(shape, np.nan, dtype).tobytes()
-        snapshot["summaries"][number] = dtype, (field_count + 1, *shape), data + rejected
-    return msgspec.msgpack.encode(snapshot)
+            reference["is_supported"] = np.ones(reference["typical"][1], np.bool_)
+            reference.setdefault("free_speed", np.full((1, len(detector_ids)), np.nan, np.float32))
+        if scale := state.get("scale"):  # version 4
+            row, level, has_reference, baseline, count, total = scale
+            shift = Shift(row + 1 - count, baseline, 0, count, total, True, is_wrong=True)
+            state["level"] = LevelState(
+                row, level, level, 0, has_reference, shift if count else None
+            )
+            state["speed_level"] = LevelState()
+    for number, (dtype, shape, data) in snapshot["summaries"].items():
+        summary = np.full((len(Statistics._fields), *shape[1:]), np.nan, dtype)
+        summary[: shape[0]] = np.frombuffer(data, dtype).reshape(shape)
+        snapshot["summaries"][number] = summary
+    return encode_snapshot(snapshot)
 
 
 def _select_detectors(snapshot: Snapshot, detector_ids: tuple[str, ...]) -> Snapshot:
