@@ -6,75 +6,44 @@ import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from types import SimpleNamespace
 
 import psutil
 import pytest
 from msgspec.structs import replace
 
-from splitcast.cluster.inventory import build_inventory
-from splitcast.region.replica_settings import read_replica_settings, write_replica_settings
+from splitcast.cluster.replica_directory import convert_site
+from splitcast.region.replica_settings import (
+    ReplicaSettings,
+    read_replica_settings,
+    write_replica_settings,
+)
 from tests.support.cluster import (
-    create_two_site_region,
     get_json,
     reserve_ports,
     run_command,
     send_request,
-    start_command,
     wait_until,
     wait_until_mode,
 )
-from tests.support.replicas import export_readings, post_reading, wait_for_roles
+from tests.support.replicas import (
+    export_readings,
+    get_name,
+    post_reading,
+    run_site,
+    wait_for_problem,
+    wait_for_roles,
+)
 from verification.commands import faults
 from verification.signals import signal_site
 
 TIMESTAMP = int(time.time()) // 60 * 60 - 86_400
 
 
-@contextmanager
-def run_site(directory, replica_count):
-    region, servers = create_two_site_region(directory, "--site-replicas", "a", replica_count), {}
-    site, neighbor = build_inventory(region)
-    with ExitStack() as stack:
-
-        def start_replicas(*replicas):
-            for each in replicas:
-                servers[each.url] = stack.enter_context(
-                    start_command("site", "run", each.directory)
-                )
-
-        def kill_replicas(*replicas):
-            for each in replicas:
-                signal_site(servers[each.url].pid, signal.SIGKILL)
-                servers[each.url].wait()
-
-        start_replicas(neighbor, *site.list_replicas())
-        yield SimpleNamespace(
-            replicas=site.list_replicas(),
-            start_replicas=start_replicas,
-            kill_replicas=kill_replicas,
-            get_pid=lambda replica: servers[replica.url].pid,
-        )
-
-
 @pytest.fixture
 def site(tmp_path):
     with run_site(tmp_path, 3) as site:
         yield site
-
-
-def get_name(replica):
-    return read_replica_settings(Path(replica.directory)).name
-
-
-def wait_for_problem(replica, code, subject):
-    def list_problems():
-        details = get_json(replica, "/v1/status").get("problem_details", [])
-        return [(problem["code"], problem["subject"]) for problem in details]
-
-    wait_until(lambda: (code, get_name(subject)) in list_problems(), description=code)
 
 
 def get_token_status(replica, token):
@@ -224,3 +193,17 @@ def test_replicas_are_removed_down_to_one_and_know_it(site, tmp_path):
     assert post_reading(last, TIMESTAMP, 1).status == 200
     arguments = tmp_path / "new", "--host", "127.0.0.1", "--base-port", reserve_ports(3)
     assert "Added r4" in run_command("replica", "add", last.directory, *arguments).stdout
+
+
+def test_commands_work_at_a_site_whose_advertised_host_does_not_reach_it(tmp_path):
+    with run_site(tmp_path, 1) as site:
+        directory = Path(site.replicas[0].directory)
+        wait_until_mode(site.replicas[0], "joint")
+        manifest = (directory / "region.toml").read_text()
+        (directory / "region.toml").write_text(manifest.replace("127.0.0.1", "127.0.1.1"))
+        options = tmp_path / "r2", "--host", "127.0.0.1", "--base-port", reserve_ports(4)
+        refused = run_command("replica", "add", directory, *options, check=False)
+        assert "nothing was changed" in refused.stderr
+        assert read_replica_settings(directory) is None
+        convert_site(directory, ReplicaSettings(name="r1", host="127.0.1.1", port=options[-1]))
+        run_command("site", "rotate-token", directory, "read")

@@ -50,6 +50,7 @@ class Router:
         self._queues = {
             "server": JobQueue("server", job_timeout_s),
             "query": JobQueue("query", job_timeout_s),
+            "export": JobQueue("export", BULK_TIMEOUT_FACTOR * job_timeout_s),
             "ingest": JobQueue("ingest", job_timeout_s, MAX_CONCURRENT_POSTS),
             "bulk": JobQueue("bulk ingest", BULK_TIMEOUT_FACTOR * job_timeout_s),
         }
@@ -101,6 +102,9 @@ class Router:
                     return Retry(future)
                 self._require_diagnostic(request)
             endpoint = self._authorize_request(request)
+            is_held = request.path in DIAGNOSTIC_PATHS and self._backend.get_forecast() is None
+            if is_held and (future := self._backend.wait_for_forecast()):  # the step is changing
+                return Retry(future)
             if request.grant and not request.grant.take_request():
                 return _delay_response(encode_error_response(request.grant.build_rate_error()))
             if request.path == b"/v1/forecast" and not hold:
@@ -108,6 +112,8 @@ class Router:
             if endpoint.thread != "loop":
                 return self._submit_job(endpoint, request)
             result = endpoint.handler(ServerCall(request))
+            if isinstance(result, Retry) and request.grant:
+                request.grant.return_request()
             return result if isinstance(result, Retry | EventStream) else encode_result(result)
         except Exception as error:
             return encode_error_response(error)
@@ -162,7 +168,8 @@ class Router:
             start_job = cast(StartJob, partial(endpoint.handler, ServerCall(request)))
         request.raw_bytes, request.arrival_time = b"", read_monotonic()
         is_bulk = len(request.body or b"") > MAX_LIVE_BODY_BYTES
-        queue = self._queues["bulk" if is_bulk else endpoint.thread]
+        is_export = request.path == b"/v1/archive" and b"format=csv" in request.query.split(b"&")
+        queue = self._queues["export" if is_export else "bulk" if is_bulk else endpoint.thread]
         client = request.headers.get(b"authorization") if request.grant else None
         return queue.submit_job(start_job, request.get_memory_bytes(), client)
 
