@@ -74,7 +74,7 @@ def test_hub_keeps_its_budget_when_only_its_own_packets_are_lost(monkeypatch, de
     ]
     simulator = create_star(degree, *outages, budget_bytes_per_s=5000, latency_s=0.001)
     simulator.run_until(68)
-    assert get_machine(simulator).bytes_sent > 0.8 * 68 * 5000
+    assert get_machine(simulator).bytes_sent > 0.8 * (68 - 9) * 5000  # outside the outages
 
 
 @pytest.mark.parametrize("duration_s", [2.5, 4.0, 12.0])
