@@ -208,3 +208,17 @@ def test_clock_change_is_no_shift(zone, date):
     )
     rows = feed.select_rows(change_time)
     assert_allclose(feed.load_history().read_means(feed.times[rows] + HOUR_S), feed.flow[rows])
+
+
+@pytest.mark.parametrize("interval_s", [300, 900])
+def test_hourly_totals_that_are_divided_evenly_are_no_shift(interval_s):
+    feed = Feed(MONDAY, NOON, 16, compute_commuter_rates, interval_s=interval_s)
+    count = HOUR_S // interval_s
+    feed.flow = feed.flow.reshape(-1, count, 16).mean(axis=1).repeat(count, axis=0)
+    assert feed.compute_masked_share(MONDAY + 7 * DAY_S) < 0.002
+
+
+def test_extreme_step_is_masked_on_the_first_weekend():
+    feed = Feed(MONDAY, MONDAY + 5 * DAY_S + 4 * HOUR_S, 16, compute_commuter_rates)
+    feed.flow[-12:] *= 30.3
+    assert feed.compute_flags() == {"implausible": feed.ids}

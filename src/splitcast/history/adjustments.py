@@ -25,7 +25,7 @@ POOLING_COUNT = 15.0  # vehicles, at which a detector's own factor weighs as muc
 MIN_EVENT_DEVIATIONS = 2.0  # of noise; a declared event that shows less is left to the model
 SPEED_ROOT_STEP = 0.1  # resolution of the root of a followed speed beside flow
 RECOVERY_WIDENING = 0.15  # of the interval, in the hour after a disruption
-MAX_OUTAGE_FACTOR = 1.25  # by which the neighbors may move a whole site in an outage without a flag
+MAX_OUTAGE_FACTOR = 1.15  # by which the neighbors may move a whole site in an outage without a flag
 MIN_CHANGE_COUNT = 10  # between consecutive bins, to measure a disruption's noise
 MIN_NOISE_SHARE = 0.15  # of the usual noise
 # The resolutions of bounds, as factors. Exact ones would reveal readings to a read token.
@@ -114,7 +114,7 @@ def _compute_typical_bounds(history: History, origin: int) -> Floats:
 def _follow_readings(
     history: History, health: FeedHealth, quantity: Quantity, disruption: Disruption
 ) -> tuple[Floats, Booleans, Floats]:
-    """Return the forecasts [D, 3], where to serve them, and the noise [D, 1]."""
+    """Return the forecasts [D, 3], where to serve them, and the noise [D, 1 or 3]."""
     grid = history.grid
     end_times = health.readings_end - grid.bin_s * np.arange(len(BIN_WEIGHTS))
     means = history.read_means(end_times, quantity)
@@ -160,8 +160,13 @@ def _follow_readings(
     # The differences between the horizons are those of the typical values, times the factor.
     step_factors = np.ceil(np.sqrt(np.fmax(factors, 1)))[:, None]
     followed = future * factors[:, None] + surpluses[:, None]
-    followed = round_served_values(history, followed, quantity, step_factors)
-    return followed.astype(np.float32), is_followed[:, None], noise[:, None]
+    rounded = round_served_values(history, followed, quantity, step_factors).astype(np.float32)
+    noise = noise[:, None]
+    if quantity == "flow":  # rounding to whole vehicles per bin matters for small counts
+        noise = np.hypot(
+            noise, 0.25 / np.sqrt(grid.rows_per_bin * (rounded * grid.rows_per_bin + 1))
+        )
+    return rounded, is_followed[:, None], noise
 
 
 def _measure_noise(residuals: Floats, usual_noise: Floats) -> float | None:

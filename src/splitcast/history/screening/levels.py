@@ -8,8 +8,8 @@ import numpy as np
 from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles
 
 MIN_TYPICAL_COUNT = 2.0  # the ratio of a smaller count is mostly noise
-# Divided by the root of the expected count: 4 deviations of the step between two Poisson medians.
-NOISE_STEP = 7.0
+# Divided by the root of the expected count: 6 deviations of the step between two Poisson medians.
+NOISE_STEP = 10.0
 MIN_RATIO = 1e-3
 MIN_REFUTATION_NATS = 2.0
 DROP_QUANTILE = 0.8  # a drop must include this fraction of the detectors

@@ -12,11 +12,13 @@ from splitcast.history.arrays import (
     Floats,
     Integers,
     average_present,
+    compute_quantiles,
     fill_forward,
     replace_nan,
     sum_runs,
 )
 from splitcast.history.screening.reference import Reference, Tolerances
+from splitcast.history.time_grid import HOUR_S
 
 EVIDENCE_PER_NAT = 16  # evidence is a negative log probability, as an integer
 RECENT_ROWS = 2
@@ -32,6 +34,7 @@ STOPPED_FRACTION = 0.08  # of the low reference: a closed road still counts a fe
 SITE_REPEAT_S = 1200  # all detectors repeat for less when longer totals are divided evenly
 SITE_REPEAT_FRACTION = 0.8
 NONCOUNT_ZERO_NATS = 5.0
+MIN_DIVIDED_REPEAT_RATE = 0.45  # totals that are divided in two repeat in half of the rows
 
 
 class DetectorRules:
@@ -49,6 +52,7 @@ class DetectorRules:
         highest = np.maximum(self.highest, average_present(self.highest))
         high = np.where(reference.is_supported, reference.high, highest)
         self._jump_limits = np.where(reference.high > 0, EXCESS_JUMP_FACTOR * factor * high, np.nan)
+        self.source_hours = _find_source_hours(reference, interval_s)
         self._release_limits = replace_nan(
             np.square(np.sqrt(factor * reference.typical) + noise), reference.ceiling
         )
@@ -172,6 +176,13 @@ class DetectorRules:
             is_stopped[:, columns] = evidence >= STOPPED_EVIDENCE
             final[columns] = np.minimum(evidence[-1], STOPPED_EVIDENCE)
         return is_stopped, final
+
+
+def _find_source_hours(reference: Reference, interval_s: int) -> float | None:
+    """Return the period of the feed's totals, if they are long and divided evenly among rows."""
+    rate = compute_quantiles(reference.repeat_rate.reshape(-1, 1), (0.5,))[0].item()
+    run_s = interval_s / (1 - rate) if rate > MIN_DIVIDED_REPEAT_RATE else 0
+    return next((x / HOUR_S for x in (HOUR_S, HOUR_S // 2) if run_s > 0.75 * x), None)
 
 
 def _convert_to_evidence(nats: Floats) -> Integers:

@@ -447,8 +447,11 @@ class Screener:
         return speeds, reference.free_speed.repeat(len(rows), axis=0)
 
     def _convert_to_hours(self, rows: Integers) -> Floats:
-        """Return the fractional hour of the day at the middle of each row."""
-        return (rows % self._rows_per_day + 0.5) * (HOURS / self._rows_per_day)
+        """Return the fractional hour of the day at the middle of the period that each row shows."""
+        hours = (rows % self._rows_per_day + 0.5) * (HOURS / self._rows_per_day)
+        if self._rules and (period := self._rules.source_hours):
+            return (hours // period + 0.5) * period
+        return hours
 
 
 def _confirm_columns(before: LevelState, after: LevelState, is_confirmed: Booleans) -> LevelState:

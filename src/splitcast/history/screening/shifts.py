@@ -43,7 +43,8 @@ BRIEF_S = 12 * HOUR_S
 ACCEPTANCE_S = DAY_S  # after which a shift smaller than a unit factor is the new level
 MAX_READING_AGE_S = 900  # for which a detector's newest reading stands in for a missing one
 MAX_UNMEASURED_S = 3 * DAY_S  # a shift ends after readings that have no level for so long
-UNSUPPORTED_RISE = math.log(8)  # above the highest known level, at which any reference suffices
+# Any reference suffices for such a step, or for such a rise that is a unit above all known levels.
+EXTREME_STEP, EXTREME_RISE = math.log(20), math.log(8)
 
 
 class Shift(NamedTuple):
@@ -378,9 +379,9 @@ class ShiftFinder:
             votes += 1 if is_explained else -1
         is_supported = shift.is_supported
         if offset > 0:
-            if not is_supported:
-                excess = sample.measure_excess()
-                is_supported = (offset if math.isnan(excess) else excess) >= UNSUPPORTED_RISE
+            if not is_supported and offset >= EXTREME_RISE:
+                is_supported = row_count == 1 and offset >= EXTREME_STEP
+                is_supported |= not sample.measure_excess() < unit_step  # NaN without a reference
             is_impossible = is_unit_sized and votes <= 0 and is_supported
         else:
             is_impossible = sample.upper_level - baseline < DEAD_LEVEL
