@@ -10,6 +10,7 @@ from splitcast.ingest.source import format_option
 from splitcast.region.manifest import Quantity
 
 MAX_UNIT_LENGTH = 100
+MAX_UNIT_COUNT = 100  # distinct texts of a batch that are parsed
 
 
 class UnitColumns:
@@ -24,13 +25,16 @@ class UnitColumns:
         mismatches = {}
         for quantity in quantities:
             key = index, quantity
-            units = {text: parse_unit(text[:MAX_UNIT_LENGTH], quantity) for text in texts}
+            units = {
+                text: parse_unit(text[:MAX_UNIT_LENGTH], quantity)
+                for text in texts[:MAX_UNIT_COUNT]
+            }
             for text, unit in units.items():
                 if key not in self._first_units and _find_subject(text, quantities) == quantity:
                     self._first_units[key] = unit
                     self._adopt_unit(quantity, unit, text)
             if first_unit := self._first_units.get(key):
-                mismatches[quantity] = {text for text in texts if units[text] != first_unit}
+                mismatches[quantity] = {text for text in texts if units.get(text) != first_unit}
             else:
                 self._evidence.require_value(f"{quantity}_unit")
         return mismatches
