@@ -11,6 +11,7 @@ from splitcast.engine.report import build_status
 from splitcast.protocol.outbox import FULL_FRAME_COST
 from splitcast.simulation.schedule import Fault, FaultKind, Schedule
 from splitcast.simulation.simulator import Simulator
+from splitcast.simulation.violations import ViolationError
 from splitcast.transport.states import State
 
 HUB = "s000"
@@ -73,7 +74,7 @@ def test_hub_keeps_its_budget_when_only_its_own_packets_are_lost(monkeypatch, de
     ]
     simulator = create_star(degree, *outages, budget_bytes_per_s=5000, latency_s=0.001)
     simulator.run_until(68)
-    assert get_machine(simulator).bytes_sent > 0.8 * 68 * 5000
+    assert get_machine(simulator).bytes_sent > 0.8 * (68 - 9) * 5000  # outside the outages
 
 
 @pytest.mark.parametrize("duration_s", [2.5, 4.0, 12.0])
@@ -126,3 +127,9 @@ def test_state_machine_imports_no_io(name):
     modules |= {node.names[0].name for node in ast.walk(tree) if isinstance(node, ast.Import)}
     names = {module.rpartition(".")[2] for module in modules}
     assert names.isdisjoint({"socket", "selectors", "time", "logging", "system_clock", "threading"})
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="SV14: resets of closed connections")
+def test_hub_keeps_its_budget_when_packets_are_held_for_longer_than_its_connections():
+    spike = Fault(FaultKind.DELAY_SPIKE, (0,), 30, 70)
+    create_star(25, spike, budget_bytes_per_s=5000).run_until(spike.end + 2)
