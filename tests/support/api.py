@@ -20,6 +20,7 @@ from splitcast.api.worker_endpoints import answer_worker_request
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import NeighborStatus, SiteStatus
 from splitcast.history.history import History
+from splitcast.ingest.recent_rows import RecentRows
 from splitcast.region.certificates import generate_api_identity
 from splitcast.region.manifest import Manifest, RegionParameters, SiteEntry
 from splitcast.region.site_configuration import SiteConfiguration, SiteSettings
@@ -107,6 +108,7 @@ def encode_post(
 
 class FakeBackend:
     def __init__(self, directory, https):
+        self.recent_rows = RecentRows()
         with socket.create_server(("127.0.0.1", 0)) as listener:
             port = listener.getsockname()[1]
         settings = SiteSettings(

@@ -11,6 +11,7 @@ from splitcast.api.request_parser import Request
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
 from splitcast.history.history import History
+from splitcast.ingest.recent_rows import RecentRows
 from splitcast.region.readings import ReadingParts
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.storage.operations import Operation, OperationResult
@@ -68,6 +69,8 @@ class ServingBackend(Protocol):
 
 class SiteBackend(Protocol):
     """The worker's. Several threads call the methods."""
+
+    recent_rows: RecentRows
 
     @property
     def configuration(self) -> SiteConfiguration:

@@ -67,6 +67,7 @@ def post_readings(call: Call) -> bytes:
         call.get_parameters(),
         call.backend.configuration,
         time(),
+        call.backend.recent_rows,
     )
     if readings.dry_run:
         readings.summed_parts.clear()  # their sums are counted

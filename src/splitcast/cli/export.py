@@ -1,6 +1,7 @@
 """`site export`."""
 
 import sys
+from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
 
@@ -9,10 +10,10 @@ import click
 from splitcast.cli.changes import parse_detectors, parse_time_range
 from splitcast.cli.options import allow_outdated_option, directory_argument
 from splitcast.errors import InputError
-from splitcast.ingest.csv_export import write_csv
+from splitcast.ingest.csv_export import find_required_columns, write_csv
 from splitcast.ingest.samples import QUANTITIES
 from splitcast.ingest.source import split_list
-from splitcast.region.readings import resolve_aliases, select_detectors
+from splitcast.region.readings import ReadingBlock, resolve_aliases, select_detectors
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site.priority import yield_to_site
 from splitcast.site.replica.editing import update_replica_stores
@@ -51,9 +52,14 @@ def export_readings(
         update_replica_stores(directory, is_read_only=True)
     with closing(ReadingStore(configuration.state_directory, parameters.interval_s)) as store:
         expiry_end = store.compute_expiry_end(configuration.settings.retention_days)
-        blocks = store.read_blocks(first, end=last, expiry_end=expiry_end)
         aliases = configuration.detector_aliases
-        blocks = (resolve_aliases(block, aliases) for block in blocks)
-        if selected_ids := set(parse_detectors(detectors, configuration) or ()):
-            blocks = (select_detectors(block, selected_ids) for block in blocks)
-        write_csv(blocks, sys.stdout.buffer, [name for name in QUANTITIES if name in names])
+        selected_ids = set(parse_detectors(detectors, configuration) or ())
+
+        def read_blocks() -> Iterator[ReadingBlock]:
+            for block in store.read_blocks(first, end=last, expiry_end=expiry_end):
+                block = resolve_aliases(block, aliases)
+                yield select_detectors(block, selected_ids) if selected_ids else block
+
+        selected = [name for name in QUANTITIES if name in names]
+        columns = find_required_columns(read_blocks, selected, parameters)
+        write_csv(read_blocks(), sys.stdout.buffer, selected, columns)

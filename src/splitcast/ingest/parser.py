@@ -136,9 +136,10 @@ class ReadingsParser:
         for samples in sample_set.iterate_windows():
             if self.recent_rows and not stated_period_s:
                 is_whole = periods.get_periods(samples) == interval_s
-                samples = self.recent_rows.reject_other_periods(
-                    samples, is_whole, sample_set, interval_s
-                )
+                with self.recent_rows.lock:
+                    samples = self.recent_rows.reject_other_periods(
+                        samples, is_whole, sample_set, interval_s
+                    )
             if stated_count := np.count_nonzero(samples["period_s"]):
                 samples = samples[samples["period_s"] != REJECTED]
                 stated_count = np.count_nonzero(samples["period_s"])

@@ -1,6 +1,7 @@
 """The spacing of a feed that sends few rows per detector and request, and states no period."""
 
 import math
+import threading
 from collections import Counter
 from itertools import pairwise
 
@@ -19,6 +20,8 @@ MAX_LIVE_DELAY_S = 1800  # from the end of a period to its arrival; older rows m
 
 class RecentRows:
     """The newest timestamps of each detector. They only reject rows, and never change a value."""
+
+    lock = threading.Lock()  # held during reject_other_periods, since posts may be concurrent
 
     def __init__(self) -> None:
         self._detector_ids: tuple[str, ...] = ()

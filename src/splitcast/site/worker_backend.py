@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 from splitcast.api.request_parser import Request
 from splitcast.api.worker_endpoints import answer_worker_request
 from splitcast.history.history import History
+from splitcast.ingest.recent_rows import RecentRows
 from splitcast.region.readings import ReadingParts
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.region.site_files import lock_site_files, transform_file
@@ -45,6 +46,7 @@ class WorkerBackend:
         self._channel, self._runtime, self._readings = channel, runtime, readings
         self.training: Training | None = None
         self.write_lock = threading.Lock()  # no local write is in progress when replication starts
+        self.recent_rows = RecentRows()
         self.switch_interval = SwitchInterval()
         screening_file = ScreeningFile(configuration.state_directory, readings)
         self.screening = ScreeningMonitor(configuration.directory, screening_file, self.get_history)
