@@ -1,14 +1,17 @@
 """Wrong, misdated and lost readings at a running site: what it reports, and how it recovers."""
 
+import os
 import shutil
 import signal
 import time
 from contextlib import closing
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from splitcast.ingest.timestamps import format_timestamp
+from splitcast.storage.lock import is_site_running
 from splitcast.storage.readings import ReadingStore
 from tests.support.cluster import (
     create_two_site_region,
@@ -172,3 +175,58 @@ def test_crash_restore_and_lost_checkpoint_report_no_lost_readings(cluster, site
             wait_until(lambda step=step: cluster.get_status("a")["step"] > step + 3)
             assert list_problems(cluster.get_status("a")) == []
             process.kill()
+
+
+@pytest.mark.parametrize("name", ["state", "state/readings", "state and restore"])
+def test_site_without_a_neighbor_reports_a_rollback_of_its_last_post(cluster, site, tmp_path, name):
+    cluster.send_signal("b", signal.SIGKILL)
+    kill_site(cluster)
+    path = site / name.split()[0]
+    run_command("site", "backup", site, tmp_path / "backup.zip")
+    shutil.copytree(path, tmp_path / "copy")
+    with start_command("site", "run", site) as process:
+        wait_until(lambda: cluster.get_status("a"))
+        post_flows(cluster, [START], 20)
+        process.kill()
+    wait_until(lambda: not is_site_running(site))
+    shutil.rmtree(path)
+    shutil.copytree(tmp_path / "copy", path)
+    if "restore" in name:
+        run_command("site", "restore", site, tmp_path / "backup.zip")
+    for _ in range(2):
+        with start_command("site", "run", site) as process:
+            wait_until(lambda: get_problem(cluster, "readings_lost"))
+            process.kill()
+
+
+def test_restore_does_not_hide_a_rollback_of_the_whole_directory(cluster, site, tmp_path):
+    kill_site(cluster)
+    run_command("site", "backup", site, tmp_path / "backup.zip")
+    shutil.copytree(site, tmp_path / "copy")
+    with start_command("site", "run", site):
+        step = wait_until(lambda: cluster.get_forecast("a"))["step"]
+        post_flows(cluster, [START], 20)
+        wait_until(lambda: cluster.get_forecast("b")["neighbor_steps"].get("a", 0) > step + 10)
+    shutil.rmtree(site)
+    shutil.copytree(tmp_path / "copy", site)
+    run_command("site", "restore", site, tmp_path / "backup.zip")
+    with start_command("site", "run", site):
+        wait_until(lambda: get_problem(cluster, "readings_lost"))
+
+
+def test_suspended_import_does_not_block_the_feed(cluster, site, tmp_path):
+    timestamps = START + 60 * np.arange(100 * 1440)
+    flow = np.ones((len(timestamps), len(DETECTOR_IDS)), np.float32)
+    np.savez(
+        path := tmp_path / "old.npz", timestamps=timestamps, detector_ids=DETECTOR_IDS, flow=flow
+    )
+    data_path = site / "state/readings/data.mdb"
+    initial_size = data_path.stat().st_size
+    with start_command("site", "import", site, path, start_new_session=True) as process:
+        wait_until(lambda: data_path.stat().st_size > initial_size + 100_000)
+        for _ in range(20):
+            os.killpg(process.pid, signal.SIGSTOP)
+            post_flows(cluster, [START - 60], 20)
+            os.killpg(process.pid, signal.SIGCONT)
+            time.sleep(0.005)
+        assert process.wait(120) == 0

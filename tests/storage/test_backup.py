@@ -315,3 +315,12 @@ def test_restore_repairs_a_store_behind_a_symbolic_link(site, backup_path, tmp_p
     (site / "state/readings").symlink_to((site / "state/readings").rename(tmp_path / "readings"))
     restore_backup(backup_path, site)
     assert read_flows(tmp_path) == read_flows(site / "state") == {0: 5, 1: 5, 100: 7}
+
+
+def test_screening_file_is_restored_only_if_it_is_missing(site, tmp_path):
+    (site / "state/screening.msgpack").write_bytes(b"saved")
+    backup_path = create_backup(site, tmp_path)[0]
+    (site / "state/screening.msgpack").write_bytes(b"newer")
+    for directory, expected in ((site, b"newer"), (tmp_path / "new", b"saved")):
+        restore_backup(backup_path, directory)
+        assert (directory / "state/screening.msgpack").read_bytes() == expected

@@ -1,3 +1,4 @@
+import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -8,6 +9,7 @@ import pytest
 
 from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.storage.changes import ChangePlanner, run_operations
+from splitcast.storage.commit_marker import CommitMarker
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.records import CHUNK_PREFIX
 from tests.support.readings import START, create_block, get_cells
@@ -136,3 +138,16 @@ def test_lost_key_is_reported(store):
         assert cursor.set_range(CHUNK_PREFIX) and cursor.delete()
     with pytest.raises(CorruptStoreError, match="inconsistent keys"):
         list(store.read_blocks())
+
+
+def test_marker_is_durable_when_a_write_returns(store, tmp_path, monkeypatch):
+    marker, synced_ids = CommitMarker(tmp_path / "readings"), []
+
+    def record_sync(descriptor):
+        if os.path.samestat(os.fstat(descriptor), marker.path.stat()):
+            synced_ids.append(marker.read_id())
+
+    monkeypatch.setattr(os, "fdatasync", record_sync)
+    for minute in range(2):
+        store.write_block(create_block([minute], flow=1), imported=False)
+    assert synced_ids == [1, 2]

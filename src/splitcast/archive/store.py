@@ -4,8 +4,12 @@ Commits are atomic but not synced: a power loss can drop the newest ones and nev
 Readers never block the writer. journal/forecast-archive.md compares this with the alternatives.
 """
 
+import errno
 import logging
+import mmap
+import os
 import sqlite3
+import threading
 from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -19,11 +23,13 @@ from splitcast.archive.records import ComparisonRecord, ForecastRecord, Layout
 from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.region.manifest import UNITS, UNSPECIFIED_UNIT
 from splitcast.storage.checksums import CHECKSUM_SIZE, add_checksum, verify_checksum
+from splitcast.storage.lock_file import create_mapped_file
 
 FORMAT_VERSION = 1  # it has no checksum, so any two versions must differ in 3 bits: the next is 6
 ARCHIVE_DIRECTORY = "archive"
 DATABASE_FILE = "archive.sqlite"
 MAX_TIME = 2**62
+MIN_FREE_BYTES = 1 << 20
 # A scan pauses, since it would retake the GIL before a waiting request has woken up.
 SCAN_SLICE_S, SCAN_PAUSE_S = 500e-6, 50e-6
 CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
@@ -31,6 +37,7 @@ CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 Record = TypeVar("Record")
 
 logger = logging.getLogger(__name__)
+_index_creation_lock = threading.Lock()  # closing a file ends the locks that SQLite holds on it
 
 
 class Table(NamedTuple, Generic[Record]):
@@ -93,6 +100,10 @@ class ArchiveStore:
         with self._translate_errors():
             if is_writer:
                 self._directory.mkdir(mode=0o700, exist_ok=True)
+            if is_writer or path.exists():
+                self._check_free_space()
+                with _index_creation_lock, suppress(FileExistsError):
+                    create_mapped_file(path.with_name(f"{DATABASE_FILE}-shm"))
             self._connection = sqlite3.connect(path if is_writer or path.exists() else ":memory:")
             self._inode = path.stat().st_ino if is_writer else 0
         try:
@@ -115,6 +126,7 @@ class ArchiveStore:
     def begin_write(self) -> Iterator[None]:
         try:
             with self._translate_errors(), self._connection:
+                self._check_free_space()
                 yield
         except StorageError:
             self._layout_ids.clear()  # the rollback may have removed a layout
@@ -179,6 +191,12 @@ class ArchiveStore:
     def get_byte_count(self) -> int:
         query = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"
         return self._read_integer(query) or 0
+
+    def _check_free_space(self) -> None:
+        """SQLite allocates one block for each page of its mapped index. A hole raises SIGBUS."""
+        volume = os.statvfs(self._directory)
+        if volume.f_frsize < mmap.PAGESIZE and volume.f_bavail * volume.f_frsize < MIN_FREE_BYTES:
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
 
     def _prepare_database(self, is_writer: bool) -> None:
         """A version with one flipped bit is accepted, and the writer repairs it."""

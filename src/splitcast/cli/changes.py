@@ -21,6 +21,7 @@ from splitcast.site.replica.editing import ReadingWriter, update_replica_stores
 from splitcast.storage.changes import ChangePlanner, OperationWriter, run_operations
 from splitcast.storage.operations import Change, Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
+from splitcast.storage.writer_process import WriterProcess
 
 dry_run_option = click.option("--dry-run", is_flag=True, help="Print the counts; change nothing.")
 
@@ -78,8 +79,9 @@ def open_editor(
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
         if not is_read_only:
             configuration.record_parameters()
-        writer = ReadingWriter(configuration.directory, store)
-        yield ReadingEditor(configuration, store, writer.apply_operation)
+        with closing(WriterProcess(store)) as local_writer:
+            writer = ReadingWriter(configuration.directory, local_writer)
+            yield ReadingEditor(configuration, store, writer.apply_operation)
 
 
 def describe_counts(result: OperationResult | Change) -> str:

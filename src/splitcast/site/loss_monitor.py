@@ -1,13 +1,14 @@
 """Detects that acknowledged readings are gone, and names the span to send again.
 
-A neighbor's record of a later step shows that all of state/ is older than it was. The checkpoint's
-record of a later version shows the same of the reading store alone. Neither record shows it after
-the next step, so the finding is saved in a file.
+A neighbor's record of a later step shows that the site's disk is older than it was. A later version
+in the checkpoint, or in the marker outside state/, shows the same of the reading store. None of
+them shows it for long, so the finding is saved in a file.
 """
 
 import logging
 import time
 from collections.abc import Iterator
+from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
@@ -17,8 +18,9 @@ from splitcast.engine.recovery import LostSpan
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.problems import Problem
 from splitcast.region.files import replace_file
-from splitcast.region.replica_settings import LOG_DIRECTORY
+from splitcast.region.site_configuration import REPLICA_FILE
 from splitcast.storage.checkpoints import CheckpointStore, ReadingsMark
+from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.readings import ReadingStore
 
 LOSS_FILE = "lost-readings.json"
@@ -50,9 +52,21 @@ class LossMonitor:
         self._seen_span: LostSpan | None = None
         self._checked_version = readings.get_version()
         self.loss = self._saved_loss = read_loss(self._path.parent)
-        is_replica = (self._path.parent / LOG_DIRECTORY).exists()  # the others repair its stores
-        if self._checked_version < self._mark.version and not is_replica:
-            self._add_loss(self._first_missing or 0, int(time.time()))
+        if not (self._path.parents[1] / REPLICA_FILE).exists():  # the others repair a replica
+            self._check_version()
+
+    def _check_version(self) -> None:
+        """Save the finding before a step or a post overwrites its evidence."""
+        with closing(open_version_marker(self._path.parents[1])) as marker, suppress(OSError):
+            if self._checked_version < self._mark.version or (
+                self._checked_version < marker.read_id()
+                and marker.path.stat().st_mtime > self._complete_until
+            ):
+                self._add_loss(self._first_missing or 0, int(time.time()))
+                replace_file(self._path, msgspec.json.encode(self.loss))
+                self._saved_loss = self.loss
+            marker.path.parent.mkdir(exist_ok=True)
+            marker.write_id(self._checked_version)
 
     def check_stores(self, span: LostSpan | None) -> None:
         if span and span != self._seen_span:

@@ -20,6 +20,7 @@ from splitcast.site.screening_file import ScreeningFile
 from splitcast.site.screening_monitor import ScreeningMonitor
 from splitcast.site.server_interface import ServerInterface
 from splitcast.site.tuning import SwitchInterval
+from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.operations import Operation, OperationResult
 from splitcast.storage.post_writer import PostWriter
 from splitcast.storage.readings import ReadingStore
@@ -49,6 +50,7 @@ class WorkerBackend:
         screening_file = ScreeningFile(configuration.state_directory, readings)
         self.screening = ScreeningMonitor(configuration.directory, screening_file, self.get_history)
         self._loading_thread = futures.ThreadPoolExecutor(1, "loading")
+        self._version_marker = open_version_marker(configuration.directory)
         self._post_writer = PostWriter(self.apply_operation, readings.interval_s)
 
     def answer_request(self, request: Request) -> bytes:
@@ -95,6 +97,8 @@ class WorkerBackend:
         with self.write_lock:
             training = self.training
             result = None if training else self._readings.apply_operation(operation)
+            if result is not None:
+                self._version_marker.write_id(self._readings.written_version)
         if result is None:
             assert training is not None
             result = training.apply_operation(operation)

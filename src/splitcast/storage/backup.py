@@ -10,14 +10,14 @@ import time
 import zipfile
 import zlib
 from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from pathlib import Path
 
 import msgspec
 
-from splitcast.errors import CorruptStoreError, InputError
+from splitcast.errors import CorruptStoreError, InputError, StorageError
 from splitcast.region.files import PRIVATE_MODE, replace_file, sync_directory
 from splitcast.region.manifest_file import MANIFEST_FILE
 from splitcast.region.replica_settings import REPLICATION_IDENTITY_FILE
@@ -33,15 +33,20 @@ from splitcast.region.site_configuration import (
     write_settings,
 )
 from splitcast.storage.checkpoints import CheckpointStore, ReadingsMark
+from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.store_restore import ReadingsResult, StoreRestore
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2  # version 1 has no screening file
 INDEX_NAME = "backup.json"
 STORE_NAMES = ("checkpoints", "readings")
-MEMBER_PATTERN = re.compile(r"\w[\w.-]*\.(toml|pem)|state/(checkpoints|readings)/data\.mdb")
+SCREENING_MEMBER = f"{STATE_DIRECTORY}/screening.msgpack"
+MEMBER_PATTERN = re.compile(
+    r"\w[\w.-]*\.(toml|pem)|state/(checkpoints|readings)/data\.mdb|" + re.escape(SCREENING_MEMBER)
+)
 REPLICA_FILES = (REPLICA_FILE, REPLICATION_IDENTITY_FILE)  # a restored site has no replicas
+MAX_FRAME_DELAY_S = 3  # from a saved step to the time at which a neighbor records it
 ARCHIVE_ERRORS = (zipfile.BadZipFile, zlib.error, EOFError, KeyError, RuntimeError, ValueError)
 
 
@@ -173,8 +178,7 @@ def restore_backup(
         if SETTINGS_FILE in result.restored_files and not restore_access:
             write_settings(staging, reset_access(load_site_configuration(staging).settings))
         with closing(CheckpointStore(staging / STATE_DIRECTORY)) as checkpoints:
-            is_kept = result.readings.previous_version
-            checkpoints.readings_mark = ReadingsMark(0, time.time()) if is_kept else None
+            checkpoints.readings_mark = _create_readings_mark(site_directory, result.readings)
             checkpoints.mark_restored()
         _sync_paths([state_directory], owner)
         for directory in (state_directory / "readings", checkpoints.directory):
@@ -183,6 +187,12 @@ def restore_backup(
             destination.rename(create_archive() / destination.name)
             sync_directory(create_archive())
         checkpoints.directory.rename(destination)
+        open_version_marker(site_directory).path.unlink(missing_ok=True)
+        if (staging / SCREENING_MEMBER).exists() and not (
+            site_directory / SCREENING_MEMBER
+        ).exists():
+            _sync_paths([staging / SCREENING_MEMBER], owner)
+            (staging / SCREENING_MEMBER).rename(site_directory / SCREENING_MEMBER)
         for name in result.restored_files:
             mode = result.index.members[name].mode & 0o666
             replace_file(site_directory / name, (staging / name).read_bytes(), mode)
@@ -234,7 +244,7 @@ def _extract_backup(backup_path: Path, directory: Path) -> BackupIndex:
     try:
         with zipfile.ZipFile(backup_path) as archive:
             index = msgspec.json.decode(archive.read(INDEX_NAME), type=BackupIndex)
-            if index.format_version != FORMAT_VERSION:
+            if not 1 <= index.format_version <= FORMAT_VERSION:
                 raise ValueError(f"format_version is {index.format_version}, not {FORMAT_VERSION}")
             for name, member in index.members.items():
                 if not MEMBER_PATTERN.fullmatch(name):
@@ -282,7 +292,9 @@ def _stage_restore(
 ) -> Iterator[tuple[RestoreResult, StoreRestore]]:
     index = _extract_backup(backup_path, staging)
     restored = _check_same_site(staging, site_directory)
-    store_files = {f"{STATE_DIRECTORY}/{name}/data.mdb" for name in STORE_NAMES}
+    store_files = {f"{STATE_DIRECTORY}/{name}/data.mdb" for name in STORE_NAMES} | {
+        SCREENING_MEMBER
+    }
     names = [name for name in index.members if name not in store_files]
     if (site_directory / IDENTITY_FILE).exists() and NEXT_IDENTITY_FILE in names:
         names.remove(NEXT_IDENTITY_FILE)  # if it is absent, its rotation has ended
@@ -290,6 +302,25 @@ def _stage_restore(
     configuration = dataclasses.replace(restored, directory=site_directory)
     with closing(_open_readings(restored)) as backup:
         yield result, StoreRestore(configuration, backup, backup_path, staging)
+
+
+def _create_readings_mark(site_directory: Path, readings: ReadingsResult) -> ReadingsMark:
+    """Keep the evidence of a loss that the replaced checkpoints held, unless it is repaired."""
+    mark, complete_until = ReadingsMark(), time.time()
+    if (site_directory / STATE_DIRECTORY / "checkpoints").exists():
+        with (
+            suppress(StorageError),
+            closing(CheckpointStore(site_directory / STATE_DIRECTORY)) as checkpoints,
+        ):
+            mark, checkpoint = checkpoints.load_readings_mark(), checkpoints.load().checkpoint
+            if checkpoint:
+                complete_until = max(mark.restore_time, checkpoint.wall_time + MAX_FRAME_DELAY_S)
+    known_version = max(mark.version, open_version_marker(site_directory).read_id())
+    is_incomplete = readings.source_version < known_version or bool(
+        readings.losses and readings.losses.commit_count
+    )
+    was_absent = readings.reverted is None
+    return ReadingsMark(readings.version + is_incomplete, 0.0 if was_absent else complete_until)
 
 
 def _sync_paths(paths: list[Path], owner: os.stat_result) -> None:

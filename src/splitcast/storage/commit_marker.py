@@ -1,8 +1,8 @@
 """A file beside the data file with the id of a commit that is known to be durable.
 
 LMDB treats a damaged or lost meta page like an interrupted commit, and opens the previous one. The
-marker tells the two apart. It is written after the commit and never synced, so after a power loss
-it may be old, torn or absent, but is never ahead of the data file.
+marker tells the two apart. It is written after the commit, so it is never ahead of the data file.
+Unless it is synced, it may be old, torn or absent after a power loss.
 """
 
 import os
@@ -37,7 +37,20 @@ class CommitMarker:
                 self._descriptor = os.open(self.path, os.O_WRONLY | os.O_CREAT, 0o644)
             os.pwrite(self._descriptor, add_checksum(LAYOUT.pack(FORMAT_VERSION, commit_id)), 0)
 
+    def sync_file(self) -> None:
+        if self._descriptor is not None:
+            with suppress(OSError):
+                os.fdatasync(self._descriptor)
+
     def close(self) -> None:
         if self._descriptor is not None:
             os.close(self._descriptor)
             self._descriptor = None
+
+
+def open_version_marker(site_directory: Path) -> CommitMarker:
+    """Return the marker of the reading store's version, which survives a rollback of state/.
+
+    It has its own directory, because each write to the site directory wakes the server.
+    """
+    return CommitMarker(site_directory / "marker", "readings.mdb")

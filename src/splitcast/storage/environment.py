@@ -17,11 +17,16 @@ import lmdb
 from splitcast.errors import CorruptStoreError, StorageError, StoreRemovedError
 from splitcast.region.files import sync_directory
 from splitcast.storage.commit_marker import MARKER_FILE, CommitMarker
+from splitcast.storage.lock import lock_store
+from splitcast.storage.lock_file import (
+    LOCK_FILE,
+    LOCK_FILE_SIZE,
+    create_mapped_file,
+    remove_unsafe_lock_file,
+)
 from splitcast.storage.structure import StructureError, read_meta_page, verify_pages
 
 DATA_FILE = "data.mdb"
-LOCK_FILE = "lock.mdb"
-LOCK_FILE_SIZE = 16384  # at least what LMDB needs for its default number of readers
 OPEN_VALUE_LIMIT = 1350  # the chunks of 30 days of 1-minute readings
 SPACE_PROBE_SIZE = 4 << 20  # a write can be cut short while a few blocks are still free
 SPACE_ERROR_CODES = (errno.ENOSPC, errno.EDQUOT, errno.EFBIG)
@@ -44,12 +49,19 @@ class Environment:
     release the GIL but wait for other writers.
     """
 
-    def __init__(self, directory: Path, map_size: int, exclusive_reads: bool = False) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        map_size: int,
+        exclusive_reads: bool = False,
+        syncs_marker: bool = False,
+    ) -> None:
         self.directory = directory
         self._data_path = directory / DATA_FILE
         self._data_name = os.fsencode(self._data_path)  # cheaper than a Path in each commit
         self._map_size = map_size
         self._exclusive_reads = exclusive_reads
+        self._syncs_marker = syncs_marker
         # Two locks, so that a commit on a stalled disk does not block readers.
         self._read_lock = threading.Lock()
         self._write_lock = threading.Lock()
@@ -58,6 +70,7 @@ class Environment:
         self._marker = CommitMarker(directory)
         with _translate_errors(directory):
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            remove_unsafe_lock_file(directory)
             with lock_store(directory):
                 confirmed_id = self._marker.read_id()
                 if not self._data_path.exists():
@@ -103,6 +116,8 @@ class Environment:
             self.check_data_path()
             with handle.begin(write=True) as transaction:  # no process is committing meanwhile
                 self._marker.write_id(transaction.id() - 1)
+            if self._syncs_marker:
+                self._marker.sync_file()
 
     def unmap_pages(self) -> None:
         """Replace the memory map, so that pages read once do not stay in the resident set.
@@ -137,7 +152,7 @@ class Environment:
             self._handle.close()
             self._marker.close()
             self._needs_reopen = True
-            with lock_store(self.directory, is_exclusive=True):
+            with lock_store(self.directory, fcntl.LOCK_EX):
                 try:
                     replace_data_file(self.directory, data_path)
                 finally:
@@ -224,20 +239,6 @@ class Environment:
                 self._needs_reopen = True
 
 
-@contextmanager
-def lock_store(directory: Path, is_exclusive: bool = False) -> Iterator[None]:
-    """Shared while a process opens the files or commits, and exclusive while one replaces them."""
-    try:
-        descriptor = os.open(directory, os.O_RDONLY)
-    except FileNotFoundError:
-        raise StoreRemovedError(directory) from None
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX if is_exclusive else fcntl.LOCK_SH)
-        yield
-    finally:
-        os.close(descriptor)
-
-
 def replace_data_file(directory: Path, data_path: Path) -> None:
     """The caller holds the exclusive lock, since a lock file must never serve two data files.
 
@@ -278,9 +279,7 @@ def _create_missing_files(directory: Path) -> None:
     with tempfile.TemporaryDirectory(dir=directory) as temporary_name:
         with lmdb.open(temporary_name, mode=0o600, lock=False, lib_version=0) as handle:
             handle.sync(force=True)
-        # LMDB's own lock file is sparse, so writing to its map raises SIGBUS on a full disk.
-        Path(temporary_name, LOCK_FILE).touch(mode=0o600)
-        Path(temporary_name, LOCK_FILE).write_bytes(bytes(LOCK_FILE_SIZE))
+        create_mapped_file(Path(temporary_name, LOCK_FILE), LOCK_FILE_SIZE)
         for name in (LOCK_FILE, DATA_FILE):
             with suppress(FileExistsError):
                 os.link(Path(temporary_name, name), directory / name)

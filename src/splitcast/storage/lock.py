@@ -1,4 +1,4 @@
-"""Exclusive ownership of a site directory."""
+"""Exclusive ownership of a site directory, and of the files of a store."""
 
 import fcntl
 import os
@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from splitcast.errors import StorageError
+from splitcast.errors import StorageError, StoreRemovedError
 
 POLL_PERIOD_S = 0.02
 
@@ -36,5 +36,19 @@ def lock_site_directory(directory: Path, timeout_s: float = 0.0) -> Iterator[int
                     raise StorageError(message) from None
                 time.sleep(POLL_PERIOD_S)
         yield descriptor
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def lock_store(directory: Path, operation: int = fcntl.LOCK_SH) -> Iterator[None]:
+    """Shared while a process opens the files or commits, and exclusive while one replaces them."""
+    try:
+        descriptor = os.open(directory, os.O_RDONLY)
+    except FileNotFoundError:
+        raise StoreRemovedError(directory) from None
+    try:
+        fcntl.flock(descriptor, operation)
+        yield
     finally:
         os.close(descriptor)

@@ -49,8 +49,11 @@ class ReadingStore:
         self._directory = state_directory / "readings"
         self.interval_s = interval_s
         self.chunk_span_s = interval_s * CHUNK_INTERVALS
-        self.environment = Environment(self._directory, MAP_SIZE, exclusive_reads)
+        self.environment = Environment(
+            self._directory, MAP_SIZE, exclusive_reads, syncs_marker=True
+        )
         self._mapped_chunk_count = 0
+        self.written_version = 0  # after this process's last operation, and so durable
         try:
             with self.open_records() as records:
                 self._summary = _Summary(-1, records.metadata, None)
@@ -66,6 +69,7 @@ class ReadingStore:
             records.metadata.applied_index = log_index or records.metadata.applied_index
             records.write_metadata()
             commit_id, summary = records.transaction.id(), self._summary
+        self.written_version = records.metadata.version
         posted = state_machine.posted_chunks
         if posted and summary.commit_id == commit_id - 1 and summary.latest_timestamp:
             write = merge_chunks(posted) if len(posted) > 1 else posted[0]

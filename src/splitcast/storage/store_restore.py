@@ -4,6 +4,7 @@ The store is changed by operations, or replaced by one rename. So an interrupted
 repeated, and a concurrent command either keeps its writes or fails.
 """
 
+import fcntl
 import os
 import shutil
 import tempfile
@@ -17,7 +18,8 @@ from splitcast.errors import CorruptStoreError, InputError
 from splitcast.region.files import sync_directory
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.storage.changes import ChangePlanner, OperationWriter
-from splitcast.storage.environment import DATA_FILE, lock_store, replace_data_file
+from splitcast.storage.environment import DATA_FILE, replace_data_file
+from splitcast.storage.lock import lock_store
 from splitcast.storage.operations import MergeRecords, OperationResult
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.restoration import Restoration, RestoredReadings
@@ -30,7 +32,8 @@ class ReadingsResult:
     reverted: RestoredReadings | None = None  # what `overwrite` does or would do after the merge
     corruption: str | None = None  # why the store is replaced
     losses: Losses | None = None
-    previous_version: int = 0
+    source_version: int = 0  # the higher of the versions of the store and the backup
+    version: int = 0  # of the restored store
 
     @property
     def replaced_count(self) -> int:
@@ -56,7 +59,7 @@ class StoreRestore:
         self, store: ReadingStore, writer: OperationWriter, overwrite: bool = True
     ) -> ReadingsResult:
         configuration, result = self._configuration, ReadingsResult()
-        result.previous_version = store.get_version()
+        result.source_version = store.get_version()
         restoration = Restoration(
             ChangePlanner(
                 store, len(configuration.manifest.sites[configuration.site_id].detectors)
@@ -89,17 +92,19 @@ class StoreRestore:
         if self._is_absent() and self._link_backup():
             result = ReadingsResult()
         elif corruption := self._find_corruption():
-            with lock_store(self._directory, is_exclusive=True), self._create_store() as copy:
+            with lock_store(self._directory, fcntl.LOCK_EX), self._create_store() as copy:
                 losses = salvage_store(self._directory, copy, self._backup)
                 result = self._restore_with_consent(copy, overwrite)
                 self._replace_store(copy, create_archive() / self._directory.name)
             result.corruption, result.losses = corruption, losses
-            result.previous_version = losses.version
+            result.source_version = losses.version
         else:
             with closing(self._open_store()) as store:
                 result = self._restore_with_consent(store, overwrite, create_archive)
         with closing(self._open_store()) as store:
             store.apply_operation(MergeRecords(time=time.time(), stamp=0))  # writes the marker
+            result.version = store.get_version()
+        result.source_version = max(result.source_version, self._backup.get_version())
         return result
 
     def _restore_with_consent(

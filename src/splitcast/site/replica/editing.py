@@ -35,6 +35,7 @@ from splitcast.storage.lock import is_site_running, lock_site_directory
 from splitcast.storage.operations import Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.replica_log import ReplicaLogStore
+from splitcast.storage.writer_process import WriterProcess
 
 Result = TypeVar("Result")
 
@@ -91,7 +92,7 @@ def update_replica_stores(directory: Path) -> None:
 
 
 class ReadingWriter:
-    def __init__(self, directory: Path, store: ReadingStore) -> None:
+    def __init__(self, directory: Path, store: ReadingStore | WriterProcess) -> None:
         self._directory = directory
         self._store = store
 
