@@ -101,6 +101,9 @@ class Router:
                     return Retry(future)
                 self._require_diagnostic(request)
             endpoint = self._authorize_request(request)
+            is_held = request.path in DIAGNOSTIC_PATHS and self._backend.get_forecast() is None
+            if is_held and (future := self._backend.wait_for_forecast()):  # the step is changing
+                return Retry(future)
             if request.grant and not request.grant.take_request():
                 return _delay_response(encode_error_response(request.grant.build_rate_error()))
             if request.path == b"/v1/forecast" and not hold:
@@ -108,6 +111,8 @@ class Router:
             if endpoint.thread != "loop":
                 return self._submit_job(endpoint, request)
             result = endpoint.handler(ServerCall(request))
+            if isinstance(result, Retry) and request.grant:
+                request.grant.return_request()
             return result if isinstance(result, Retry | EventStream) else encode_result(result)
         except Exception as error:
             return encode_error_response(error)

@@ -1,0 +1,232 @@
+"""A replica that is not current neither answers nor acts as if it were."""
+
+import resource
+import shutil
+import signal
+import time
+from pathlib import Path
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from splitcast.region.membership import read_card
+from splitcast.storage.replica_log import read_log
+from tests.support.cluster import (
+    get_json,
+    reserve_ports,
+    run_command,
+    send_request,
+    wait_until,
+    wait_until_mode,
+)
+from tests.support.replicas import (
+    export_readings,
+    get_name,
+    get_role,
+    post_reading,
+    run_site,
+    wait_for_problem,
+    wait_for_roles,
+)
+from verification.commands import faults
+from verification.signals import signal_site
+
+TIMESTAMP = int(time.time()) // 60 * 60 - 86_400
+
+
+@pytest.fixture
+def site(tmp_path):
+    with run_site(tmp_path, 3) as site:
+        yield site
+
+
+def confirm_reading(replica, flow, timestamp=TIMESTAMP):
+    wait_until(lambda: post_reading(replica, timestamp, flow).status == 200)
+
+
+def get_refusal(*arguments):
+    result = run_command(*arguments, check=False)
+    assert result.returncode == 1
+    return result.stderr
+
+
+def list_problem_codes(replica):
+    return [each["code"] for each in get_json(replica, "/v1/status").get("problem_details", [])]
+
+
+def stop_replicas(site, *replicas):
+    """Unlike after a kill, their logs then record what their stores hold."""
+    for replica in replicas:
+        psutil.Process(site.get_pid(replica)).terminate()
+        site.wait_for_exit(replica)
+
+
+def add_replica(site, source, directory):
+    port = reserve_ports(4)
+    options = "--host", "127.0.0.1", "--base-port", port
+    run_command("replica", "add", source.directory, directory, *options)
+    added = replace(source, directory=str(directory), url=f"http://127.0.0.1:{port + 1}")
+    site.start_replicas(added)
+    return added
+
+
+def test_commands_at_a_replica_that_is_behind(site, tmp_path):
+    trainer, (outdated, newer) = wait_for_roles(site.replicas)
+    site.kill_replicas(outdated)
+    confirm_reading(trainer, 41)
+    for command, *arguments in (["export"], ["changes"], ["backup", tmp_path / "backup.zip"]):
+        assert "may be outdated" in get_refusal("site", command, outdated.directory, *arguments)
+        run_command("site", command, outdated.directory, *arguments, "--allow-outdated")
+    (tmp_path / "own.csv").write_text("detector_id\n" + "".join(f"a{n}\n" for n in range(7)))
+    run_command("site", "update", outdated.directory, "--detectors", tmp_path / "own.csv")
+    manifest_path = tmp_path / "region.toml"
+    run_command("region", "add", manifest_path, Path(outdated.directory) / "card.toml")
+    assert "a6" in manifest_path.read_text().split('"')
+    run_command("site", "join", outdated.directory, manifest_path, "--yes")
+
+    recover = "replica", "recover", outdated.directory, "--yes"
+    site.kill_replicas(trainer)
+    signal_site(site.get_pid(newer), signal.SIGSTOP)
+    assert "is paused" in get_refusal(*recover)
+    signal_site(site.get_pid(newer), signal.SIGCONT)
+    state_directory = Path(outdated.directory) / "state"
+    state_directory.rename(tmp_path / "state")
+    assert "its log is empty" in get_refusal(*recover)
+    shutil.rmtree(state_directory)
+    shutil.copytree(tmp_path / "state", state_directory)
+    site.start_replicas(outdated)
+    remedy = f"`replica recover` on {get_name(newer)}"
+    wait_until(lambda: remedy in str(get_json(outdated, "/v1/status")))
+    wait_until(lambda: read_log(state_directory).get_newer_replica())
+    site.kill_replicas(outdated, newer)
+    assert f"{get_name(newer)} has a newer log" in get_refusal(*recover)
+    run_command("replica", "recover", newer.directory, "--yes")
+    assert ",41," in export_readings(newer)
+    card = read_card(Path(newer.directory) / "card.toml")
+    assert (card.peer_port + 1, card.replica_addresses) == (int(newer.url.split(":")[-1]), ())
+
+
+def test_lost_store_needs_consent_and_is_reported_by_later_trainers(site, tmp_path):
+    survivor, _ = wait_for_roles(site.replicas)
+    confirm_reading(survivor, 41)
+    stop_replicas(site, *site.replicas)
+    shutil.rmtree(Path(survivor.directory) / "state/readings")
+    recover = "replica", "recover", survivor.directory, "--yes"
+    assert "reading store is older" in get_refusal(*recover)
+    run_command(*recover, "--accept-loss")
+    site.start_replicas(survivor)
+    wait_until(lambda: "readings_lost" in list_problem_codes(survivor))
+    added = [add_replica(site, survivor, tmp_path / name) for name in ("r4", "r5")]
+    wait_until(
+        lambda: (
+            run_command("replica", "list", survivor.directory).stdout.count(
+                " 0 entries behind; voter"
+            )
+            == 3
+        )
+    )
+    site.kill_replicas(survivor)
+    successor, _ = wait_for_roles(added)
+    wait_until(lambda: "readings_lost" in list_problem_codes(successor))
+
+
+def test_last_copy_is_not_set_aside_and_an_intact_one_comes_back(site):
+    wait_for_roles(site.replicas)
+    for replica in site.replicas:
+        confirm_reading(replica, 41)
+    stop_replicas(site, *site.replicas)
+    first, *others = (Path(each.directory) / "state/readings" for each in site.replicas)
+    with (first / "data.mdb").open("r+b") as file:
+        file.write(bytes(8192))
+    site.start_replicas(site.replicas[0])
+    assert site.wait_for_exit(site.replicas[0]) == 1
+    assert not list(first.parent.glob("*.corrupt-*"))
+    for store in others:
+        store.rename(store.with_name("readings.corrupt-1"))
+    site.start_replicas(*site.replicas[1:])
+    wait_for_roles(site.replicas[1:])
+    site.start_replicas(site.replicas[0])
+    wait_for_roles(site.replicas)
+    for replica in site.replicas:
+        assert ",41," in export_readings(replica)
+
+
+def test_trainer_with_outdated_files_hands_over_and_is_not_relied_on(site):
+    trainer, followers = wait_for_roles(site.replicas)
+    origins_path = Path(trainer.directory) / ".shared-files.json"
+    run_command("site", "add-token", trainer.directory, "first")  # its files are now written
+    origins_path.unlink()
+    origins_path.mkdir()  # so that no write of it succeeds
+    run_command("site", "add-token", followers[0].directory, "second")
+    wait_until(lambda: "trainer" in map(get_role, followers))
+    wait_for_problem(followers[0], "replica_disk_failed", trainer)
+    limits = 0, resource.RLIM_INFINITY
+    psutil.Process(site.get_pid(trainer)).rlimit(resource.RLIMIT_FSIZE, limits)
+    remove = "replica", "remove", followers[0].directory
+    assert "no majority" in get_refusal(*remove, get_name(followers[1]))
+    for replica in site.replicas:
+        wait_until_mode(replica, "joint")
+    run_command(*remove, get_name(trainer))
+    confirm_reading(followers[0], 41)
+
+
+def roll_back_to_a_site_without_replicas(site, tmp_path):
+    (first,) = site.replicas
+    wait_until_mode(first, "joint")
+    site.kill_replicas(first)
+    faults.save_image(Path(first.directory), tmp_path / "image")
+    site.start_replicas(first)
+    wait_until_mode(first, "joint")
+    added = add_replica(site, first, tmp_path / "r2")
+    wait_for_roles([first, added])
+    confirm_reading(added, 41)
+    step = get_json(added, "/v1/status")["step"]
+    wait_until(lambda: get_json(site.neighbor, "/v1/status")["neighbors"]["a"]["step"] > step)
+    site.kill_replicas(first)
+    faults.restore_image(tmp_path / "image", Path(first.directory))
+    return first
+
+
+def get_first_post_status(site, replica):
+    """Return None if the replica exits without an answer."""
+    site.start_replicas(replica)
+    process = psutil.Process(site.get_pid(replica))
+
+    def send_post():
+        has_exited = process.status() == psutil.STATUS_ZOMBIE
+        return [None if has_exited else post_reading(replica, TIMESTAMP, 42).status]
+
+    return wait_until(send_post)[0]
+
+
+def test_image_from_before_the_first_replica_confirms_nothing(tmp_path):
+    with run_site(tmp_path, 1) as site:
+        first = roll_back_to_a_site_without_replicas(site, tmp_path)
+        assert get_first_post_status(site, first) != 200
+        assert site.wait_for_exit(first) == 1
+        cause = "from before the site got replicas"
+        assert cause in get_refusal("site", "run", first.directory)
+        assert cause in get_refusal("site", "export", first.directory)
+        run_command("replica", "recover", first.directory, "--accept-loss")
+        site.start_replicas(first)
+        wait_until_mode(first, "joint")
+
+
+@pytest.mark.xfail(strict=True, reason="RP6: only a neighbor tells such an image that it is old")
+def test_image_from_before_the_first_replica_confirms_nothing_without_a_neighbor(tmp_path):
+    with run_site(tmp_path, 1) as site:
+        first = roll_back_to_a_site_without_replicas(site, tmp_path)
+        site.kill_replicas(site.neighbor)
+        assert get_first_post_status(site, first) != 200
+
+
+@pytest.mark.xfail(strict=True, reason="RP22: without a majority, the last known tokens apply")
+def test_rotated_token_reads_no_status_at_a_replica_without_a_majority(site):
+    trainer, (outdated, follower) = wait_for_roles(site.replicas)
+    site.kill_replicas(outdated)
+    run_command("site", "rotate-token", trainer.directory, "read")
+    site.kill_replicas(trainer, follower)
+    site.start_replicas(outdated)
+    wait_until(lambda: send_request(outdated, "/healthz").status == 200)
+    assert send_request(outdated, "/v1/status").status != 200
