@@ -121,6 +121,15 @@ def test_parts_with_a_stated_period_are_summed_across_requests(feed):
     assert feed.read_flows() == {10: 100}
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="SV34: `overwritten` confirms a guess"
+)
+def test_reply_does_not_confirm_a_guess(feed):
+    feed.post_rows([(0, 17), (5, 23)])
+    right, wrong = (feed.post_rows([(minute, 17)]) for minute in (0, 5))
+    assert right["overwritten"] == wrong["overwritten"]
+
+
 def undo_change(store, change_id):
     planner = ChangePlanner(store, 1)
     run_operations(

@@ -19,11 +19,13 @@ from splitcast.ingest.csv_format import read_csv
 from splitcast.ingest.detector_index import DetectorIndex
 from splitcast.ingest.json_format import read_json
 from splitcast.ingest.periods import Periods, check_labeled_period, infer_interval, infer_periods
+from splitcast.ingest.recent_rows import RecentRows
 from splitcast.ingest.report import ParsedReadings
 from splitcast.ingest.sample_set import ReadContext, SampleSet
 from splitcast.ingest.samples import REJECTED, Samples
 from splitcast.ingest.source import SourceDescription, format_option
 from splitcast.ingest.spool import Spool, SpooledBlocks
+from splitcast.region.manifest import Quantity
 from splitcast.region.readings import ReadingParts, sum_parts
 from splitcast.region.site_configuration import SiteConfiguration
 
@@ -50,6 +52,7 @@ class ReadingsParser:
 
     def __init__(self, context: ReadContext) -> None:
         self._context = context
+        self.recent_rows: RecentRows | None = None  # of the earlier requests to a running site
         self._site_table: SiteTable = {}
         self._spool = Spool()
         self._incomplete: list[tuple[ParsedReadings, Samples]] = []
@@ -131,6 +134,11 @@ class ReadingsParser:
         )
         duplicates, interval_count = aggregation.Duplicates(target, len(periods.by_detector)), 0
         for samples in sample_set.iterate_windows():
+            if self.recent_rows and not stated_period_s:
+                is_whole = periods.get_periods(samples) == interval_s
+                samples = self.recent_rows.reject_other_periods(
+                    samples, is_whole, sample_set, interval_s
+                )
             if stated_count := np.count_nonzero(samples["period_s"]):
                 samples = samples[samples["period_s"] != REJECTED]
                 stated_count = np.count_nonzero(samples["period_s"])
@@ -196,7 +204,11 @@ def create_site_parser(
     parameters, site_id = configuration.manifest.parameters, configuration.site_id
     description = structs.replace(description, quantity=description.quantity or parameters.target)
     detectors = _get_detector_index(configuration.manifest.sites[site_id].detectors, site_id)
-    zone, units = parameters.time_zone, {parameters.target: parameters.unit}
+    zone = parameters.time_zone
+    units: dict[Quantity, str] = {
+        "speed": parameters.speed_unit,
+        parameters.target: parameters.unit,
+    }
     return ReadingsParser(
         ReadContext(description, zone, detectors, now, units, parameters.interval_s, max_cell_count)
     )
