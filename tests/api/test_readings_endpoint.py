@@ -193,3 +193,11 @@ def test_sparse_post_has_small_operations():
     operations = posts.plan_request(list(posts.split_contents([block], 60)))
     assert max(len(encode_operation(operation)) for operation in operations) < 1 << 20
     assert sum(np.nansum(operation.block.values["flow"]) for operation in operations) == 1500
+
+
+@pytest.mark.xfail(strict=True, reason="ST30: without a key, posts to two replicas have no order")
+def test_delayed_post_without_a_key_keeps_a_correction_at_another_replica(feed):
+    feed.post_rows([(0, 2)], arrival_time=2)
+    feed.backend.store_post = PostWriter(feed.store.apply_operation, 300).store_post
+    feed.post_rows([(0, 1)], arrival_time=1)
+    assert feed.read_flows() == {0: 2}

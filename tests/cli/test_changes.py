@@ -16,6 +16,7 @@ from splitcast.cli.main import SITE_COMMANDS
 from splitcast.errors import InputError
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.readings import ReadingParts
+from splitcast.site.replica.editing import ReadingWriter
 from splitcast.storage.changes import plan_post
 from splitcast.storage.readings import ReadingStore
 from tests.support.cluster import COMMAND, start_command, wait_until
@@ -166,3 +167,21 @@ def test_posted_part_corrects_an_interval_that_was_imported_in_parts(site, tmp_p
         part = ReadingParts(30, create_block([0], flow=21))
         store.apply_operation(plan_post(create_block([]), [part]))
         assert get_cells(*store.read_blocks())[0, "a"] == 45
+
+
+def test_restore_keeps_corrections_that_are_posted_while_it_runs(site, tmp_path, monkeypatch):
+    invoke_command("backup", site, tmp_path / "backup.zip")
+    shutil.rmtree(site / "state/readings")
+    apply_operation, corrections = ReadingWriter.apply_operation, {}
+
+    def post_and_apply(writer, operation):
+        block = create_block([len(corrections)], flow=777)
+        apply_operation(writer, plan_post(block))
+        corrections.update(get_cells(block))
+        return apply_operation(writer, operation)
+
+    monkeypatch.setattr(ReadingWriter, "apply_operation", post_and_apply)
+    invoke_command("restore", site, tmp_path / "backup.zip", "--readings-only", "--overwrite")
+    with closing(ReadingStore(site / "state", 60)) as store:
+        cells = get_cells(*store.read_blocks())
+    assert len(cells) == 360 and corrections.items() <= cells.items()

@@ -186,7 +186,7 @@ def test_site_without_a_neighbor_reports_a_rollback_of_its_last_post(cluster, si
     shutil.copytree(path, tmp_path / "copy")
     with start_command("site", "run", site) as process:
         wait_until(lambda: cluster.get_status("a"))
-        post_flows(cluster, [START], 20)
+        assert post_flows(cluster, [START], 20).get("accepted")
         process.kill()
     wait_until(lambda: not is_site_running(site))
     shutil.rmtree(path)
@@ -205,7 +205,7 @@ def test_restore_does_not_hide_a_rollback_of_the_whole_directory(cluster, site, 
     shutil.copytree(site, tmp_path / "copy")
     with start_command("site", "run", site):
         step = wait_until(lambda: cluster.get_forecast("a"))["step"]
-        post_flows(cluster, [START], 20)
+        assert post_flows(cluster, [START], 20).get("accepted")
         wait_until(lambda: cluster.get_forecast("b")["neighbor_steps"].get("a", 0) > step + 10)
     shutil.rmtree(site)
     shutil.copytree(tmp_path / "copy", site)
@@ -226,7 +226,7 @@ def test_suspended_import_does_not_block_the_feed(cluster, site, tmp_path):
         wait_until(lambda: data_path.stat().st_size > initial_size + 100_000)
         for _ in range(20):
             os.killpg(process.pid, signal.SIGSTOP)
-            post_flows(cluster, [START - 60], 20)
+            assert post_flows(cluster, [START - 60], 20).get("accepted")
             os.killpg(process.pid, signal.SIGCONT)
             time.sleep(0.005)
         assert process.wait(120) == 0

@@ -1,0 +1,11 @@
+# ST22: lost readings raise no `readings_lost`
+
+State: fixed
+
+Found by the independent tester `known`, a model.
+
+- **Symptom:** A rollback went unreported without neighbors, right after a post, and after a kill at the next start.
+- **Cause:** The evidence was inside `state/`, was saved a step late, or was overwritten before the finding was saved.
+- **Fix:** The worker writes the store's version to `marker/readings.mdb` before it confirms, and saves a finding before its first step. If
+  the whole site directory is rolled back, only a neighbor has evidence. Without one, the site cannot tell that from a long stop.
+- **Test:** `test_site_without_a_neighbor_reports_a_rollback_of_its_last_post` in tests/end_to_end/test_data_faults.py.

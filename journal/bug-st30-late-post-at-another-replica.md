@@ -1,0 +1,13 @@
+# ST30: a failed post can overwrite a correction at another replica
+
+State: open, no fix possible
+
+Found by the independent tester `known`, a model.
+
+- **Symptom:** From reading: a post without a key, or whose key is among the forgotten ones, is stored after a correction that went to
+  another replica.
+- **Cause:** Nothing orders the requests of two servers.
+- **Fix:** None is possible without a key. A request that waited in a network or in a paused server's socket is identical to one that was
+  sent after the correction, which must replace it. Any finite memory of keys has the same limit beyond its end.
+- **Test:** `test_delayed_post_without_a_key_keeps_a_correction_at_another_replica` in tests/api/test_readings_endpoint.py, which is
+  expected to fail.
