@@ -15,7 +15,7 @@ import time
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from os import PathLike
 from typing import Any, Self
@@ -35,6 +35,7 @@ LATENCY_WEIGHT = 0.2  # of the newest answer in a path's usual latency
 HEDGE_BYTES_PER_S = 1e6  # a large body takes longer, and should not be sent twice for that
 RETRY_DELAY_S = 0.1  # after every replica has been tried
 FAILURE_PENALTY_S = 1.0  # for which a replica that failed is tried last
+MAX_IDLE_S = 30.0  # a NAT or firewall may forget an idle connection without a reset
 # A replica that is cut off or catching up may not know a new token yet.
 AUTHORIZATION_STATUSES = (401, 403)
 
@@ -57,6 +58,7 @@ class _Request:
     headers: dict[str, str]
     body: bytes | None
     deadline: float
+    reusing_urls: set[str] = field(default_factory=set)  # where an idle connection has not answered
 
 
 class _Latencies:
@@ -89,7 +91,7 @@ class _ConnectionPool:
             raise InputError(f"url {url!r} must have the form https://HOST:PORT")
         self._context = context
         self._executor = ThreadPoolExecutor(connection_count, "splitcast-client")
-        self._idle_connections: deque[http.client.HTTPConnection] = deque()
+        self._idle_connections: deque[tuple[http.client.HTTPConnection, float]] = deque()
         self._attempts: set[Future[bytes]] = set()
         self._failed_at = -math.inf
         self._is_closed = False
@@ -110,7 +112,7 @@ class _ConnectionPool:
         self._close_idle_connections()
 
     def _send_request(self, request: _Request) -> bytes:
-        connection = self._pop_idle_connection() or self._create_connection()
+        connection = self._take_connection(request)
         connection.timeout = max(request.deadline - time.monotonic(), 0.001)
         method = "GET" if request.body is None else "POST"
         try:
@@ -125,7 +127,8 @@ class _ConnectionPool:
             connection.close()
             self._close_idle_connections()  # after a restart of the replica, all of them are stale
             raise
-        self._idle_connections.append(connection)
+        request.reusing_urls.discard(self.url)
+        self._idle_connections.append((connection, time.monotonic()))
         if self._is_closed:
             self._close_idle_connections()
         if response.status == 200:
@@ -139,15 +142,28 @@ class _ConnectionPool:
             return http.client.HTTPSConnection(self._parts.netloc, context=self._context)
         return http.client.HTTPConnection(self._parts.netloc)
 
-    def _pop_idle_connection(self) -> http.client.HTTPConnection | None:
+    def _take_connection(self, request: _Request) -> http.client.HTTPConnection:
+        """If an idle connection has not answered `request`, the others may be dead too."""
+        if self.url in request.reusing_urls:
+            self._close_idle_connections()
+        elif idle := self._pop_idle_connection():
+            connection, idle_since = idle
+            if time.monotonic() - idle_since < MAX_IDLE_S:
+                request.reusing_urls.add(self.url)
+                return connection
+            connection.close()
+            self._close_idle_connections()  # the others are older
+        return self._create_connection()
+
+    def _pop_idle_connection(self) -> tuple[http.client.HTTPConnection, float] | None:
         try:
             return self._idle_connections.pop()
         except IndexError:
             return None
 
     def _close_idle_connections(self) -> None:
-        while connection := self._pop_idle_connection():
-            connection.close()
+        while idle := self._pop_idle_connection():
+            idle[0].close()
 
 
 class Client:
@@ -258,10 +274,16 @@ class Client:
         attempts: dict[Future[bytes], _ConnectionPool],
         errors: dict[str, Exception],
     ) -> Iterator[float]:
-        """Add one attempt at a time, at most one per replica, and yield how long to wait for it."""
+        """Add one attempt at a time, and yield how long to wait for it.
+
+        A replica has one at a time. After half of the timeout it gets a second one, if the first
+        used an idle connection, which may be dead.
+        """
         while True:
             for pool in sorted(self._pools, key=_ConnectionPool.get_rank):
-                if pool not in attempts.values():
+                is_late = request.deadline - time.monotonic() < self._timeout_s / 2
+                max_count = 1 + (is_late and pool.url in request.reusing_urls)
+                if list(attempts.values()).count(pool) < max_count:
                     attempts[attempt := pool.submit_request(request)] = pool
                     observe = partial(self._latencies.observe_attempt, request, time.monotonic())
                     attempt.add_done_callback(observe)

@@ -132,3 +132,16 @@ def test_wrong_token_is_reported_while_the_other_replica_is_down(start_servers):
     urls = [server.url for server in servers]
     with Client(urls, "token", timeout_s=3) as client, pytest.raises(ApiError, match="401"):
         client.get_json("/")
+
+
+def test_silent_idle_connection_is_replaced(start_servers):
+    _, [server] = start_servers(200)
+    with Client(server.url, "token", timeout_s=6) as client, ThreadPoolExecutor(1) as executor:
+        client.get_json("/")
+        server.status = SILENT
+        reply = executor.submit(client.get_json, "/")
+        wait_until(lambda: reply.done() or len(server.requests) == 3)
+        server.released.set()
+        assert reply.result() == {"url": server.url}
+    first, second, third = (address for address, _ in server.requests)
+    assert first == second != third

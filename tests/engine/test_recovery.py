@@ -3,7 +3,13 @@ import pytest
 from splitcast.engine.checkpoint import Provenance, SavedState, pack_arrays
 from splitcast.engine.recovery import POLL_INTERVAL_S
 from splitcast.protocol.clock import MAX_JUMP_S, Instant
-from splitcast.protocol.messages import WIRE_VERSION, VersionError, decode_frames, decode_hello
+from splitcast.protocol.messages import (
+    WIRE_VERSION,
+    PeerRecord,
+    VersionError,
+    decode_frames,
+    decode_hello,
+)
 from tests.support.engine import FIRST, SECOND, EngineDriver
 
 
@@ -214,3 +220,17 @@ def test_site_that_restarts_on_a_full_disk_serves(driver):
         if restarted.begin_step():
             restarted.engine.abort_step("no space left on device")
     assert restarted.get_forecast() is not None
+
+
+@pytest.mark.parametrize(("lost_count", "is_resumed"), [(0, True), (1, False)])
+def test_restart_within_the_saved_slot_serves_without_waiting_for_the_next(
+    driver, lost_count, is_resumed
+):
+    restarted = EngineDriver(SavedState(Provenance.SAVED, driver.engine.checkpoint))
+    restarted.engine.recovery.compare_record(PeerRecord(0, 1, driver.step + lost_count), 2)
+    for neighbor_id in (FIRST, SECOND):
+        restarted.deliver_frame(neighbor_id)
+    assert restarted.begin_step() is None
+    restarted.engine.publish_step()
+    forecast = restarted.get_forecast()
+    assert (forecast and forecast.step) == (driver.step if is_resumed else None)

@@ -1,6 +1,7 @@
 import time
 from contextlib import ExitStack, closing
 from functools import partial
+from unittest.mock import MagicMock
 
 import numpy as np
 import pytest
@@ -11,7 +12,7 @@ from splitcast.history.history import History
 from splitcast.problems import Problem, ProblemClock
 from splitcast.site.feed_monitor import FeedMonitor, list_detector_problems
 from splitcast.site.history_loader import HistoryLoader
-from splitcast.site.monitor import SiteMonitor
+from splitcast.site.monitor import SiteMonitor, _Sample
 from splitcast.site.post_monitor import PostMonitor
 from splitcast.storage.changes import ChangePlanner, run_operations
 from splitcast.storage.readings import ReadingStore
@@ -171,3 +172,12 @@ def test_problem_keeps_its_start_time_until_it_clears():
     assert list_starts([problem, other, dated], 120) == [60, 120, 5]
     assert list_starts([other], 180) == [120]
     assert list_starts([problem], 240) == [240]
+
+
+@pytest.mark.parametrize(("update_count", "expected"), [(1, []), (0, ["training_slow"])])
+def test_long_step_period_is_not_slow_training(update_count, expected):
+    monitor = MagicMock(_samples=[_Sample(0.0, 0, 0, 0.0)])
+    monitor._take_sample.return_value = _Sample(45.0, update_count, 0, 0.0)
+    engine = monitor._runtime.engine
+    engine.commit_error, engine.parameters.step_period_s = None, 25.0
+    assert [problem.code for problem in SiteMonitor._list_training_problems(monitor)] == expected

@@ -1,5 +1,6 @@
 """Single rules behind P7 and P8, each of which the simulator's slack would hide."""
 
+import ssl
 from unittest.mock import Mock
 
 import pytest
@@ -96,3 +97,17 @@ def test_second_process_takes_no_edge_from_one_that_is_sending(site, silence_s, 
     machine.handle_timers(now)
     assert link.receive_plaintext.called
     assert (machine.edges["s001"].connection.link is link) == is_replaced
+
+
+def test_blocked_neighbor_leaves_the_forecast_at_once(site):
+    assert site.request_forecast().mode == "joint"
+    site.transport.machine.set_neighbors((), site.transport.read_clocks())
+    assert site.request_forecast().mode == "local_only"
+    assert site.engine.neighbors["s001"].training_messages == {}
+
+
+def test_site_whose_certificate_is_refused_dials_slowly(site):
+    machine, now = site.transport.machine, site.transport.read_clocks()
+    edge = machine.edges["s001"]
+    machine._close_connection(edge.connection, ssl.SSLCertVerificationError(), now)
+    assert edge.state == "certificate_rejected" and edge.dial_time >= now.monotonic + 2

@@ -195,6 +195,12 @@ class Engine:
         neighbor.previous_clock_offset = neighbor.clock_offset  # it may have restarted
         return self._encode_frame(neighbor_id, (), now)
 
+    def discard_neighbor(self, neighbor_id: str, now: Instant) -> None:
+        """Stop using what `neighbor_id` has sent, in the current forecast too."""
+        self.neighbors[neighbor_id].discard_messages()
+        self._stash.discard_gradients(neighbor_id)
+        self._renew_inputs(now)
+
     def answer_neighbor(self, neighbor_id: str, now: Instant) -> dict[str, bytes]:
         """Return a heartbeat, charged to the budget, if `neighbor_id` is recovering.
 
@@ -223,11 +229,13 @@ class Engine:
         assert self._pending is None, "the previous step was neither confirmed nor aborted"
         if not self.recovery.is_complete and self.recovery.try_complete(now, len(self.neighbors)):
             self._last_slot = self.checkpoint.step  # a slot with only heartbeats can still be run
+            self._resume_saved_step(now)
         if self.options.follows_wall_clock and self.recovery.is_complete:
             self.clock.slew_toward(self.recovery.get_nominal_time(now), now.monotonic)
         step = self.clock.get_step(now.monotonic, self._phase)
         if step <= self._last_slot:
-            self._renew_inputs(now)
+            if now.monotonic >= self.publisher.get_renewal_time():
+                self._renew_inputs(now)
             return None
         self._last_slot = step
         is_recovered = self.recovery.permits_step(step)
@@ -326,10 +334,24 @@ class Engine:
             messages.append(message if is_admitted else None)
         return messages
 
+    def _resume_saved_step(self, now: Instant) -> None:
+        """Serve the saved step if its slot is still current, so no later one can exist (P5)."""
+        saved = self.checkpoint
+        if (
+            self._saved_state == SavedState(Provenance.SAVED, saved)
+            and saved.step == self.clock.get_step(now.monotonic, self._phase)
+            and self.recovery.lost_span is None
+            and pack_arrays(self.model.get_state()) == saved.model_state
+        ):
+            messages = self._admit_live_messages(saved.step, now)
+            forecaster = self.model.create_forecaster()
+            self._confirmed = self.publisher.prepare_publication(
+                saved.step, forecaster, messages, now
+            )
+
     def _renew_inputs(self, now: Instant) -> None:
         """Replace or omit the inputs that would expire before the next step."""
-        snapshot = self.publisher.snapshot
-        if snapshot and now.monotonic >= self.publisher.get_renewal_time():
+        if snapshot := self.publisher.snapshot:
             live_messages = self._admit_live_messages(snapshot.step, now)
             publication = self.publisher.prepare_publication(
                 snapshot.step, snapshot.forecaster, live_messages, now

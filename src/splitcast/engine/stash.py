@@ -37,6 +37,10 @@ class Stash:
             entry.awaited.remove(neighbor_id)
             entry.gradients[neighbor_id] = message.payload
 
+    def discard_gradients(self, neighbor_id: str) -> None:
+        for entry in self.entries.values():
+            entry.gradients.pop(neighbor_id, None)
+
     def take_gradients(self, step: int) -> list[tuple[int, EncodedBatch, dict[str, bytes]]]:
         """Consume the gradients that apply at `step`, and evict the entries that are finished."""
         taken = []

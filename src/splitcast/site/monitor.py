@@ -107,7 +107,7 @@ class SiteMonitor:
             return
         rate = (now.update_count - oldest.update_count) / duration_s
         expected_rate = 1 / engine.parameters.step_period_s
-        if rate >= MIN_UPDATE_SHARE * expected_rate:
+        if rate + 1 / duration_s >= MIN_UPDATE_SHARE * expected_rate:  # one step may not be due yet
             return
         effect = f"the site saves {rate:.2f} of its {expected_rate:g} updates per second"
         if disk_share > 1 - MIN_UPDATE_SHARE:

@@ -34,6 +34,7 @@ class _Counters(Struct, frozen=True, array_like=True):
     update_count: int
     gradient_counts: dict[str, int]
     peer_bytes_sent: int = 0
+    live_steps: dict[str, int] = {}  # of the neighbors' newest embeddings that the forecast omits
 
 
 class Publication(Struct, frozen=True, array_like=True):
@@ -63,9 +64,10 @@ class Publication(Struct, frozen=True, array_like=True):
             status.peer_bytes_sent = counters.peer_bytes_sent or status.peer_bytes_sent
             status.step, status.update_count = counters.step, counters.update_count
             status.gradients_applied = sum(counters.gradient_counts.values())
+            live_steps = self.neighbor_steps | counters.live_steps
             for neighbor_id, neighbor in status.neighbors.items():
                 neighbor.gradients_applied = counters.gradient_counts.get(neighbor_id, 0)
-                neighbor.step = self.neighbor_steps.get(neighbor_id, neighbor.step)
+                neighbor.step = live_steps.get(neighbor_id, neighbor.step)
                 if neighbor.step is not None:
                     neighbor.staleness = status.clock_step - neighbor.step
 
@@ -88,9 +90,11 @@ class PublicationEncoder:
         return msgpack.encode(Publication(content, counters=counters, step=fallback.step))
 
 
-def encode_counters(checkpoint: Checkpoint, peer_bytes_sent: int = 0) -> Raw:
+def encode_counters(
+    checkpoint: Checkpoint, peer_bytes_sent: int = 0, live_steps: dict[str, int] | None = None
+) -> Raw:
     counts = checkpoint.update_count, checkpoint.gradient_counts, peer_bytes_sent
-    return Raw(msgpack.encode(_Counters(checkpoint.step, *counts)))
+    return Raw(msgpack.encode(_Counters(checkpoint.step, *counts, live_steps or {})))
 
 
 class ForecastDecoder:

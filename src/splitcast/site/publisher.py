@@ -42,10 +42,19 @@ class RecordPublisher:
             expiry_time = publisher.get_expiry_time()
             edges = [(edge.state, edge.error) for edge in network.edges.values()]
             revisions = [neighbor.manifest_revision for neighbor in engine.neighbors.values()]
+            # With the strict fallback, a neighbor's freshness need not change the contents.
+            messages = publisher.snapshot.live_messages if publisher.snapshot else []
+            omissions = [message is None for message in messages]
+            status_key = contents, engine, engine.commit_error, edges, revisions, omissions
+            live_steps = {
+                key: neighbor.live_message.step
+                for key, neighbor in engine.neighbors.items()
+                if neighbor.live_message and key not in forecast.neighbor_steps
+            }
             publication = Publication(
                 *contents,
-                self._encode_status((contents, engine, engine.commit_error, edges, revisions), now),
-                encode_counters(engine.checkpoint, network.bytes_sent),
+                self._encode_status(status_key, now),
+                encode_counters(engine.checkpoint, network.bytes_sent, live_steps),
                 forecast.step,
                 forecast.neighbor_steps,
                 expiry_time,

@@ -120,9 +120,12 @@ class SiteServer(ServerInterface):
         if forecast:
             status.step = max(status.step, forecast.step)
             status.clock_step = max(status.clock_step, forecast.step)
-        if status.mode == "local_only" != published_mode:  # the inputs have expired since
+        has_no_trainer = forecast is None and not self.has_current_access()
+        if has_no_trainer or status.mode == "local_only" != published_mode:  # the inputs expired
             for neighbor in status.neighbors.values():
                 neighbor.state = "stale" if neighbor.state == "fresh" else neighbor.state
+                if has_no_trainer and neighbor.connection == "connected":
+                    neighbor.connection = "unreachable"
         self._posts.add_post_counters(status)
         status.add_problems([*self._failures.values(), *self._list_worker_problems()])
         status.problem_details = self._clock.add_start_times(status.problem_details, status.origin)

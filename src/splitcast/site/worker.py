@@ -129,6 +129,7 @@ class Worker:
         self._has_new_configuration, self._retry_time = False, math.inf
         configuration = self._channel.call_method(ServerInterface.get_configuration)
         self._publisher.expire_status()
+        self._publisher.refresh_time = 0.0  # a blocked neighbor leaves the forecast at once
         with report_failure(self._failures, CONFIGURATION_REJECTED):
             if self._backend.training is None and read_replica_settings(configuration.directory):
                 self._start_replica()

@@ -93,7 +93,9 @@ class PeerMachine:
 
     def set_neighbors(self, neighbor_ids: Collection[str], now: Instant) -> None:
         """Keep the edges to `neighbor_ids`. Those without a connection are dialed again soon."""
-        self.close_connections(self.edges.keys() - neighbor_ids, now)
+        self.close_connections(removed_ids := self.edges.keys() - neighbor_ids, now)
+        for neighbor_id in removed_ids:
+            self._engine.discard_neighbor(neighbor_id, now)
         edges = {}
         for neighbor_id in neighbor_ids:
             edge = edges[neighbor_id] = self.edges.get(neighbor_id) or Edge(neighbor_id, 0.0)
@@ -448,6 +450,7 @@ class PeerMachine:
         edge.state, edge.error = classify_error(error), str(error)
         edge.has_timed_out = isinstance(error, TimeoutError)
         is_urgent = self._dials_first(edge) or not self._engine.recovery.is_complete
-        is_fast = is_urgent and not isinstance(error, ProtocolError)
+        is_refused = isinstance(error, ProtocolError) or edge.state == "certificate_rejected"
+        is_fast = is_urgent and not is_refused
         delay_s = DIAL_DELAY_S if is_fast else SLOW_DIAL_DELAY_S
         edge.dial_time = now.monotonic + self._generator.uniform(0.5, 1.5) * delay_s
