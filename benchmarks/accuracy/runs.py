@@ -14,6 +14,7 @@ from splitcast.evaluation.backtest import generate_forecasts, load_inputs
 from splitcast.evaluation.cases import Backtest, split_case
 from splitcast.evaluation.schedule import Schedule, build_schedule
 from splitcast.history.time_grid import DAY_S
+from splitcast.model.config import ModelConfig
 
 TARGETS = {
     "PEMS04": "flow",
@@ -100,13 +101,15 @@ def load_backtests(data_directory, results_directory, run):
     )
     dataset = pad_to_days(dataset)
     schedule = build_schedule(dataset.row_count, run.span)
+    # METR-LA has no flows, but its roads are busy.
+    model = ModelConfig() if "flow" in dataset.values else ModelConfig(low_count=0)
     if run.case != "upgraded":
-        return split_case(Backtest(manifest, dataset, schedule), run.case)
+        return split_case(Backtest(manifest, dataset, schedule, model), run.case)
     # An upgrade to other pretrained weights keeps the readings and restarts the training.
     start = schedule.scored_rows.start
     rows = range(start, start + UPGRADED_S // manifest.parameters.interval_s)
     dataset = dataset.select_rows(0, rows.stop)
-    return [Backtest(manifest, dataset, Schedule(start, rows, initial_updates=1))]
+    return [Backtest(manifest, dataset, Schedule(start, rows, initial_updates=1), model)]
 
 
 def execute_run(data_directory, results_directory, run, core_count):

@@ -33,7 +33,7 @@ def test_replaced_trainer_learns_the_newer_epoch():
     driver = EngineDriver(epoch=3)
     with pytest.raises(EpochError, match="this site is in epoch 3"):
         deliver_hello(driver, receiver_record=PeerRecord(epoch=7))
-    assert driver.engine.recovery.remembered_epoch == 7
+    assert driver.engine.recovery.remembered_record.epoch == 7
 
 
 def test_hello_returns_the_newest_received_step_across_a_restart():

@@ -71,6 +71,7 @@ def add_replica(
     if not is_site_running(directory):
         raise InputError(f"the site in {directory} is not running; start it first")
     configuration = load_site_configuration(directory)
+    configuration.require_valid_parameters()
     if is_loopback(configuration.settings.peer_host) and not is_loopback(host):
         raise InputError(f"{host} cannot reach this site, whose peer_host is a loopback address")
     with lock_site_files(directory):

@@ -251,8 +251,11 @@ def load_site_configuration(directory: Path) -> SiteConfiguration:
 
 
 def read_recorded_parameters(directory: Path) -> RegionParameters | None:
-    path = directory / PARAMETERS_FILE
-    return read_toml(path, RegionParameters, MANIFEST_VERSION) if path.exists() else None
+    """Return None if the record is absent or damaged, since the site then writes it again."""
+    try:
+        return read_toml(directory / PARAMETERS_FILE, RegionParameters, MANIFEST_VERSION)
+    except InputError:
+        return None
 
 
 def get_configuration_version(directory: Path) -> Hashable:
