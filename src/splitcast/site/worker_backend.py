@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING
 from splitcast.api.request_parser import Request
 from splitcast.api.worker_endpoints import answer_worker_request
 from splitcast.history.history import History
+from splitcast.ingest.recent_rows import RecentRows
 from splitcast.region.readings import ReadingParts
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.region.site_files import lock_site_files, transform_file
@@ -20,6 +21,7 @@ from splitcast.site.screening_file import ScreeningFile
 from splitcast.site.screening_monitor import ScreeningMonitor
 from splitcast.site.server_interface import ServerInterface
 from splitcast.site.tuning import SwitchInterval
+from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.operations import Operation, OperationResult
 from splitcast.storage.post_writer import PostWriter
 from splitcast.storage.readings import ReadingStore
@@ -45,10 +47,12 @@ class WorkerBackend:
         self._channel, self._runtime, self._readings = channel, runtime, readings
         self.training: Training | None = None
         self.write_lock = threading.Lock()  # no local write is in progress when replication starts
+        self.recent_rows = RecentRows()
         self.switch_interval = SwitchInterval()
         screening_file = ScreeningFile(configuration.state_directory, readings)
         self.screening = ScreeningMonitor(configuration.directory, screening_file, self.get_history)
         self._loading_thread = futures.ThreadPoolExecutor(1, "loading")
+        self._version_marker = open_version_marker(configuration.directory)
         self._post_writer = PostWriter(self.apply_operation, readings.interval_s)
 
     def answer_request(self, request: Request) -> bytes:
@@ -95,6 +99,8 @@ class WorkerBackend:
         with self.write_lock:
             training = self.training
             result = None if training else self._readings.apply_operation(operation)
+            if result is not None:
+                self._version_marker.write_id(self._readings.written_version)
         if result is None:
             assert training is not None
             result = training.apply_operation(operation)
