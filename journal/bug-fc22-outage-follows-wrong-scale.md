@@ -1,0 +1,15 @@
+# FC22: A site in an outage follows neighbors in a wrong scale
+
+State: partly fixed
+
+Found by the independent tester `known`, a model. With halved neighbors, the MAE was 118 for 21, and the interval
+covered 7%.
+
+**Cause.** Without own readings, a wrong scale at all neighbors looks like a storm, which the site should follow.
+
+**Fix.** If the neighbors move the site by over 15%, it is `undecided`, and its interval includes the one without them.
+Coverage was 89% in the script. The value itself stays wrong, so the script still fails: ignoring such neighbors would
+raise the MAE of clean outages on LUZERN from 12.2 to 18.4 at the origins that they move by over 25%.
+
+**Test.** tests/history/test_disruptions.py: `test_outage_beside_a_changed_neighbor_is_undecided_and_covered`. Expected
+to fail: tests/history/test_inference_limits.py: `test_site_in_an_outage_ignores_neighbors_in_a_wrong_unit`.

@@ -1,0 +1,15 @@
+# FC26: A site in an outage misses a queue across its boundary
+
+State: open, attempt failed
+
+Found by the independent tester `known`, a model. It followed 0 to 2% of two recorded queues.
+
+**Cause.** A slot is the mean of 3 detectors, and most slow slots are not followed by a queue upstream.
+
+**Fix.** We tried a rule on the speed channel of adjacent downstream slots, in 90-minute outages over 9 days with the
+pretrained weights. Where that channel is lowest (under -1.5), the detector was congested 15 minutes later in 22%
+(PEMS08), 14% (PEMS04) and 38% (AMSTERDAM) of the cases, against forecast probabilities of 22%, 13% and 30%. The
+interval covered 83%, 81% and 84%. Following or widening there would make most forecasts worse, so no rule was added.
+
+**Test.** Expected to fail: tests/history/test_inference_limits.py:
+`test_site_in_an_outage_follows_a_queue_across_its_boundary`.

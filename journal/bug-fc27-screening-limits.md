@@ -1,0 +1,17 @@
+# FC27: Screening misses night drops and single faulty detectors
+
+State: partly fixed
+
+Found by the project's benchmark `dirty_feed`. It also takes detectors that fail together for a closure.
+
+**Cause.** These faults overlap with real traffic.
+
+**Fix.** A detected closure's interval now reaches the typical value. Hourly totals that are divided evenly are compared
+with an hourly typical value, which cut their false shifts from 11% to 0.2% of the rows. Two attempts failed. A noise
+threshold of 7 instead of 10 flagged 76% instead of 56% of LUZERN's night drops, but tripled false shifts at small sites
+(0.29% to 0.82%). Lower limits for one detector masked up to 91% instead of 12% of a lasting 4-fold fault, still under
+the check's 99%, and would mask any real traffic above 1.6 times a detector's peak plus noise.
+
+**Test.** tests/history/test_disruptions.py: `test_interval_of_a_detected_closure_includes_the_usual_flow`.
+tests/history/test_shift_evidence.py: `test_hourly_totals_that_are_divided_evenly_are_no_shift`. Expected to fail:
+tests/history/test_inference_limits.py: `test_single_detector_that_triples_is_flagged`.
