@@ -19,7 +19,7 @@ from splitcast.region.readings import ReadingParts
 from splitcast.site.replica.editing import ReadingWriter
 from splitcast.storage.changes import plan_post
 from splitcast.storage.readings import ReadingStore
-from tests.support.cluster import COMMAND, start_command, wait_until
+from tests.support.cluster import COMMAND, run_command, start_command, wait_until
 from tests.support.readings import START, create_block, create_sites, get_cells
 
 WRONG_ZONE = ("--time-zone", "Europe/Amsterdam")
@@ -185,3 +185,17 @@ def test_restore_keeps_corrections_that_are_posted_while_it_runs(site, tmp_path,
     with closing(ReadingStore(site / "state", 60)) as store:
         cells = get_cells(*store.read_blocks())
     assert len(cells) == 360 and corrections.items() <= cells.items()
+
+
+@pytest.mark.parametrize("command", ["backup", "export", "changes"])
+def test_reading_command_refuses_an_empty_state_directory(site, tmp_path, command):
+    shutil.rmtree(site / "state")
+    (site / "state").mkdir()
+    with pytest.raises(InputError, match="has no stores"):
+        invoke_command(command, site, *[tmp_path / "backup.zip"] * (command == "backup"))
+    assert list((site / "state").iterdir()) == []
+
+
+def test_doctor_reports_a_marker_without_its_data_file(site):
+    (site / "state/readings/data.mdb").unlink()
+    assert "is corrupt" in run_command("site", "doctor", site, check=False).stdout

@@ -19,6 +19,7 @@ from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.region.site_configuration import SiteConfiguration, load_site_configuration
 from splitcast.site.replica.editing import ReadingWriter, update_replica_stores
 from splitcast.storage.changes import ChangePlanner, OperationWriter, run_operations
+from splitcast.storage.environment import require_stores
 from splitcast.storage.operations import Change, Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.writer_process import WriterProcess
@@ -76,6 +77,8 @@ def open_editor(
     interval_s = configuration.manifest.parameters.interval_s
     if not is_read_only:  # before the store is opened, since a snapshot may replace it
         update_replica_stores(configuration.directory)
+    else:
+        require_stores(configuration.state_directory)
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
         if not is_read_only:
             configuration.record_parameters()

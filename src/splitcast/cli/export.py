@@ -17,6 +17,7 @@ from splitcast.region.readings import ReadingBlock, resolve_aliases, select_dete
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site.priority import yield_to_site
 from splitcast.site.replica.editing import update_replica_stores
+from splitcast.storage.environment import require_stores
 from splitcast.storage.readings import ReadingStore
 
 
@@ -50,6 +51,7 @@ def export_readings(
         )
     if not allow_outdated:
         update_replica_stores(directory, is_read_only=True)
+    require_stores(configuration.state_directory)
     with closing(ReadingStore(configuration.state_directory, parameters.interval_s)) as store:
         expiry_end = store.compute_expiry_end(configuration.settings.retention_days)
         aliases = configuration.detector_aliases

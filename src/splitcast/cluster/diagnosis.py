@@ -32,7 +32,7 @@ from splitcast.site.loss_monitor import list_loss_problems, read_loss
 from splitcast.site.monitor import list_space_problems
 from splitcast.site.neighbor_problems import CAUSES, list_neighbor_problems
 from splitcast.storage.checkpoints import CheckpointStore
-from splitcast.storage.environment import DATA_FILE
+from splitcast.storage.environment import has_store
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.replica_log import ReplicaLogStore
 from splitcast.transport.errors import classify_error
@@ -116,14 +116,14 @@ def _check_stores(configuration: SiteConfiguration, is_running: bool) -> Iterato
     interval_s = configuration.manifest.parameters.interval_s
     step = interval_count = latest_timestamp = 0
     try:  # opening an absent store would create it
-        if (directory / "checkpoints" / DATA_FILE).exists():
+        if has_store(directory / "checkpoints"):
             with closing(CheckpointStore(directory)) as checkpoints:
                 step = checkpoints.verify_content()
-        if (directory / "readings" / DATA_FILE).exists():
+        if has_store(directory / "readings"):
             with closing(ReadingStore(directory, interval_s)) as readings:
                 interval_count = readings.verify_content()
                 latest_timestamp = readings.get_latest_timestamp() or 0
-        if (directory / LOG_DIRECTORY / DATA_FILE).exists():
+        if has_store(directory / LOG_DIRECTORY):
             with closing(ReplicaLogStore(directory)) as log_store:
                 last_step = log_store.load_log().find_last_step()
                 step = last_step.number if last_step else step

@@ -34,6 +34,7 @@ from splitcast.region.site_configuration import (
 )
 from splitcast.storage.checkpoints import CheckpointStore, ReadingsMark
 from splitcast.storage.commit_marker import open_version_marker
+from splitcast.storage.environment import require_stores
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.store_restore import ReadingsResult, StoreRestore
@@ -83,8 +84,7 @@ def create_backup(site_directory: Path, destination: Path) -> tuple[Path, Backup
         raise InputError(f"{destination} exists; a backup never overwrites a file")
     if not destination.parent.is_dir():
         raise InputError(f"directory {destination.parent} does not exist")
-    if not configuration.state_directory.is_dir():
-        raise InputError(f"{configuration.state_directory} does not exist; nothing to back up")
+    require_stores(configuration.state_directory)
 
     # The snapshot is local, because a slow destination would prolong the read transactions.
     with tempfile.TemporaryDirectory(prefix="splitcast-backup-") as temporary_name:

@@ -14,7 +14,7 @@ from pathlib import Path
 
 import lmdb
 
-from splitcast.errors import CorruptStoreError, StorageError, StoreRemovedError
+from splitcast.errors import CorruptStoreError, InputError, StorageError, StoreRemovedError
 from splitcast.region.files import sync_directory
 from splitcast.storage.commit_marker import MARKER_FILE, CommitMarker
 from splitcast.storage.lock import lock_store
@@ -237,6 +237,17 @@ class Environment:
             except lmdb.PanicError:
                 self._handle.close()
                 self._needs_reopen = True
+
+
+def has_store(directory: Path) -> bool:
+    """A marker without a data file is a corrupt store."""
+    return any((directory / name).exists() for name in (DATA_FILE, MARKER_FILE))
+
+
+def require_stores(state_directory: Path) -> None:
+    """For a command that only reads, and would take the stores that it creates for the site's."""
+    if not any(has_store(state_directory / name) for name in ("checkpoints", "readings")):
+        raise InputError(f"{state_directory} has no stores; is its disk mounted?")
 
 
 def replace_data_file(directory: Path, data_path: Path) -> None:

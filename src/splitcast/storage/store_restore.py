@@ -18,7 +18,7 @@ from splitcast.errors import CorruptStoreError, InputError
 from splitcast.region.files import sync_directory
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.storage.changes import ChangePlanner, OperationWriter
-from splitcast.storage.environment import DATA_FILE, replace_data_file
+from splitcast.storage.environment import DATA_FILE, has_store, replace_data_file
 from splitcast.storage.lock import lock_store
 from splitcast.storage.operations import MergeRecords, OperationResult
 from splitcast.storage.readings import ReadingStore
@@ -77,7 +77,7 @@ class StoreRestore:
             return self.restore_open_store(copy, copy.apply_operation)
 
     def preview_store(self) -> ReadingsResult:
-        if self._is_absent():
+        if not has_store(self._directory):
             return ReadingsResult()
         if corruption := self._find_corruption():
             with self._create_store() as copy:
@@ -89,7 +89,7 @@ class StoreRestore:
 
     def restore_store(self, overwrite: bool, create_archive: Callable[[], Path]) -> ReadingsResult:
         """`create_archive` returns the directory for a store that is corrupt or loses values."""
-        if self._is_absent() and self._link_backup():
+        if not has_store(self._directory) and self._link_backup():
             result = ReadingsResult()
         elif corruption := self._find_corruption():
             with lock_store(self._directory, fcntl.LOCK_EX), self._create_store() as copy:
@@ -121,9 +121,6 @@ class StoreRestore:
         result = self.restore_open_store(store, store.apply_operation, overwrite)
         result.reverted = result.reverted or preview.reverted
         return result
-
-    def _is_absent(self) -> bool:
-        return not (self._directory.exists() and any(self._directory.iterdir()))
 
     def _find_corruption(self) -> str | None:
         """Any other failure says nothing about the content, and so ends the restore."""
