@@ -1,6 +1,6 @@
 # ST22: lost readings raise no `readings_lost`
 
-State: fixed
+State: partly fixed
 
 Found by the independent tester `known`, a model.
 
@@ -9,3 +9,4 @@ Found by the independent tester `known`, a model.
 - **Fix:** The worker writes the store's version to `marker/readings.mdb` before it confirms, and saves a finding before its first step. If
   the whole site directory is rolled back, only a neighbor has evidence. Without one, the site cannot tell that from a long stop.
 - **Test:** `test_site_without_a_neighbor_reports_a_rollback_of_its_last_post` in tests/end_to_end/test_data_faults.py.
+- **Expected failure:** `test_site_without_a_neighbor_reports_a_rollback_of_its_directory`.

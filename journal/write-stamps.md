@@ -21,7 +21,7 @@ layers, and followed none of their rules. About twenty of the bugs ST1 to ST40 c
 
 | Option | Why not |
 |---|---|
-| An id for each history, and commit counters | A rolled-back copy has the id of its original, so it needs a new id at each start. It shows that two writes are concurrent, but not which one is later. |
+| Commit counters in place of times | A rolled-back copy has the id of its original, so it needs a new id at each start. It shows that two writes are concurrent, but not which one is later. |
 | A log of writes per chunk | A feed that posts each detector alone has 160,000 writes per chunk at 5,000 detectors. |
 | Storing the sums of parts when they are posted | An undone part stays in a sum that a later post has completed. |
 | Converting the whole store at the upgrade | It needs a long transaction on each replica. Deriving stamps from a chunk's version when it is read needs none, and works for backups. |
@@ -39,8 +39,8 @@ CPU time of one operation for 50 detectors and three quantities, from one run ea
 
 ## Limits
 
-- After a clock was ahead, stamps stay ahead until that time. Within one store that changes nothing. If the store is then lost, a restore
-  takes the backup's values for later than posts to the new store. It asks first, and keeps a copy.
+- After a clock was ahead, stamps stay ahead until that time. Within one store that changes nothing. A store that was created anew has
+  another history id, so a restore moves its writes after those of such a backup. A rolled-back store has the same id (ST41).
 - Format 2 left no trace of deletions and undone imports that it had finalized, so an older backup still brings those readings back.
 
 ## Checks

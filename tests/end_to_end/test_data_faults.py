@@ -230,3 +230,17 @@ def test_suspended_import_does_not_block_the_feed(cluster, site, tmp_path):
             os.killpg(process.pid, signal.SIGCONT)
             time.sleep(0.005)
         assert process.wait(120) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="ST22: no evidence of the loss survives")
+def test_site_without_a_neighbor_reports_a_rollback_of_its_directory(cluster, site, tmp_path):
+    cluster.send_signal("b", signal.SIGKILL)
+    kill_site(cluster)
+    shutil.copytree(site, tmp_path / "copy")
+    with start_command("site", "run", site):
+        wait_until(lambda: post_flows(cluster, [START], 20).get("accepted"))
+    shutil.rmtree(site)
+    shutil.copytree(tmp_path / "copy", site)
+    with start_command("site", "run", site):
+        wait_until(lambda: cluster.get_forecast("a"))
+        assert get_problem(cluster, "readings_lost")

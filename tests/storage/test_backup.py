@@ -324,3 +324,31 @@ def test_screening_file_is_restored_only_if_it_is_missing(site, tmp_path):
     for directory, expected in ((site, b"newer"), (tmp_path / "new", b"saved")):
         restore_backup(backup_path, directory)
         assert (directory / "state/screening.msgpack").read_bytes() == expected
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "loss",
+        pytest.param(
+            "rollback",
+            marks=pytest.mark.xfail(strict=True, reason="ST41: wall time orders diverged copies"),
+        ),
+    ],
+)
+def test_later_post_stays_although_the_clock_of_the_backup_was_ahead(
+    site, tmp_path, monkeypatch, fault
+):
+    shutil.copytree(site / "state/readings", tmp_path / "copy")
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 86_400)
+        write_flow(site, [2, 3], 5)
+    backup_path = create_backup(site, tmp_path)[0]
+    shutil.rmtree(site / "state/readings")
+    if fault == "rollback":
+        shutil.copytree(tmp_path / "copy", site / "state/readings")
+    write_flow(site, [2], 7)
+    for flow in (8, 9):
+        restore_backup(backup_path, site, overwrite=True)
+        write_flow(site, [3], flow)
+        assert read_flows(site / "state") == {0: 5, 1: 5, 2: 7, 3: flow}

@@ -144,6 +144,7 @@ class MergeRecords(_Operation, frozen=True, kw_only=True):
     """Add records of a backup. Changes come before the layers that refer to them."""
 
     stamp: int  # the backup's highest
+    history_id: int = 0
     changes: list[Change] = []
     final_changes: list[FinalChange] = []
     requests: list[tuple[str, RequestRecord]] = []  # newest first

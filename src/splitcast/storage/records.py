@@ -35,7 +35,7 @@ from splitcast.storage.checksums import add_checksum, verify_checksum
 from splitcast.storage.chunks import CHUNK_INTERVALS, Chunk
 from splitcast.storage.layers import WHOLE_INTERVALS, Layer, combine_layers, has_imported_content
 from splitcast.storage.operations import Change, FinalChange, RequestRecord
-from splitcast.storage.stamps import STAMP_STEP, has_tombstones
+from splitcast.storage.stamps import STAMP_STEP, StampShift, has_tombstones
 
 FORMAT_VERSION = 3
 REQUEST_LIMIT = 32_768  # ids that are remembered: 22 days of one request a minute
@@ -67,6 +67,8 @@ class Metadata(Struct):
     request_count: int = 0
     post_change_ids: list[str] = []  # the newest changes that later posts may extend
     stamp: int = 0  # of the newest operation
+    history_id: int = 0  # the stamp of the first operation; 0 if an earlier format had it
+    stamp_shift: StampShift | None = None  # for chunks into which a backup is merged
     expiry_end: int = 0  # see ExpireReadings
     legacy_version: int = 0  # stands for the version of a chunk that was emptied in format 2
 

@@ -52,7 +52,9 @@ class Restoration:
         self._planner, self._store, self._writer = planner, planner.store, writer
         self._backup, self._expiry_end = backup, expiry_end
         with backup.open_records() as records:
-            self._create_merge = partial(MergeRecords, stamp=records.metadata.stamp)
+            self._create_merge = partial(
+                MergeRecords, stamp=records.metadata.stamp, history_id=records.metadata.history_id
+            )
             self._changes = {item.change_id: item for item in records.list_changes()}
             self._final_changes = {item.change_id: item for item in records.list_final_changes()}
 

@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import reduce
 from itertools import cycle
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -80,6 +80,25 @@ class StampedBlock(ReadingBlock):
         if quantity in arrays:
             return arrays[quantity]
         return np.full((len(self.timestamps), len(self.detector_ids)), default)
+
+
+class StampShift(NamedTuple):
+    """Moves a new store's writes after those of a backup whose clock was ahead."""
+
+    first: int
+    last: int
+    offset: int
+
+    def shift_chunk(self, chunk: Chunk, saved_chunks: Sequence[Chunk]) -> Chunk:
+        """The stamps of `saved_chunks` are the backup's own, from an earlier merge."""
+        saved = np.frombuffer(b"".join(data for each in saved_chunks for data in each.stamps), RUN)
+        shifted = []
+        for data in chunk.stamps:
+            stamps = (runs := np.frombuffer(data, RUN).copy())["stamp"]
+            is_own = (self.first <= stamps) & (stamps <= self.last)
+            stamps[is_own & ~np.isin(stamps, saved["stamp"])] += self.offset
+            shifted.append(runs.tobytes())
+        return replace(chunk, stamps=shifted)
 
 
 def compute_next_stamp(previous_stamp: int, time_s: float) -> int:

@@ -31,7 +31,7 @@ from splitcast.storage.selection import (
     remove_repeated_cells,
     select_restored_cells,
 )
-from splitcast.storage.stamps import POST_BIT, compute_next_stamp, set_stamp
+from splitcast.storage.stamps import POST_BIT, STAMP_STEP, StampShift, compute_next_stamp, set_stamp
 
 # Overwriting posts form one change while they are this close, in arrival and in reading time.
 MAX_POST_GAP_INTERVALS = 15
@@ -46,7 +46,10 @@ class StateMachine:
         self.posted_chunks: list[Chunk] = []  # the readings that a StoreReadings may have changed
 
     def apply_operation(self, operation: Operation) -> OperationResult:
-        self._metadata.stamp = compute_next_stamp(self._metadata.stamp, operation.time)
+        stamp = compute_next_stamp(self._metadata.stamp, operation.time)
+        if not self._metadata.stamp:
+            self._metadata.history_id = stamp
+        self._metadata.stamp = stamp
         request = self._records.read_request(operation.request_id) if operation.request_id else None
         if isinstance(operation, StoreReadings):
             return self._store_readings(operation, request)
@@ -173,7 +176,7 @@ class StateMachine:
 
     def _merge_records(self, operation: MergeRecords) -> OperationResult:
         records, result = self._records, OperationResult()
-        self._metadata.stamp = max(self._metadata.stamp, operation.stamp)
+        self._advance_stamp(operation)
         for final in operation.final_changes:
             if not (
                 records.read_change(final.change_id) or records.read_final_change(final.change_id)
@@ -196,8 +199,31 @@ class StateMachine:
             write = ChunkWrite(records, index)
             saved_layers = msgpack.decode(data, type=list[Layer])
             adopted = (records.adopt_layer(layer, write.layers) for layer in saved_layers)
-            result += write.replace_layers([*write.layers, *filter(None, adopted)])
+            layers = write.layers
+            if shift := self._metadata.stamp_shift:
+                saved_chunks = [layer.content for layer in saved_layers]
+                layers = [
+                    replace(layer, content=shift.shift_chunk(layer.content, saved_chunks))
+                    for layer in layers
+                ]
+            result += write.replace_layers([*layers, *filter(None, adopted)])
         return result
+
+    def _advance_stamp(self, operation: MergeRecords) -> None:
+        """If a backup of another history is dated in the future, all own writes are later."""
+        metadata = self._metadata
+        if operation.stamp > metadata.stamp and metadata.history_id not in (
+            0,
+            operation.history_id,
+        ):
+            first = metadata.history_id - STAMP_STEP
+            metadata.stamp_shift = StampShift(
+                first, metadata.stamp, compute_next_stamp(operation.stamp, 0) - first
+            )
+            metadata.stamp += metadata.stamp_shift.offset
+        metadata.stamp = max(metadata.stamp, operation.stamp)
+        if operation.stamp:
+            metadata.history_id = operation.history_id
 
     def _restore_values(self, operation: RestoreValues) -> OperationResult:
         stamp, writes, result = self._metadata.stamp, [], OperationResult()
