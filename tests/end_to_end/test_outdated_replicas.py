@@ -78,6 +78,11 @@ def test_commands_at_a_replica_that_is_behind(site, tmp_path):
     for command, *arguments in (["export"], ["changes"], ["backup", tmp_path / "backup.zip"]):
         assert "may be outdated" in get_refusal("site", command, outdated.directory, *arguments)
         run_command("site", command, outdated.directory, *arguments, "--allow-outdated")
+    source = "site", "source", outdated.directory, "loops"
+    run_command(*source, "--flow-unit", "veh/h")
+    assert "veh/h" in run_command(*source, "--source", "loops", "--source-interval", 60).stdout
+    token = run_command("site", "rotate-token", trainer.directory, "operator").stdout
+    assert run_command("site", "token", outdated.directory, "operator").stdout == token
     (tmp_path / "own.csv").write_text("detector_id\n" + "".join(f"a{n}\n" for n in range(7)))
     run_command("site", "update", outdated.directory, "--detectors", tmp_path / "own.csv")
     manifest_path = tmp_path / "region.toml"
@@ -169,6 +174,24 @@ def test_trainer_with_outdated_files_hands_over_and_is_not_relied_on(site):
         wait_until_mode(replica, "joint")
     run_command(*remove, get_name(trainer))
     confirm_reading(followers[0], 41)
+
+
+@pytest.mark.parametrize(
+    "is_renamed",
+    [
+        False,
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, reason="TL11: a removal keeps the key")
+        ),
+    ],
+)
+def test_directory_of_a_removed_replica_changes_nothing(site, is_renamed):
+    trainer, (removed, _) = wait_for_roles(site.replicas)
+    site.kill_replicas(removed)
+    run_command("replica", "remove", trainer.directory, get_name(removed))
+    if is_renamed:
+        shutil.copy(Path(trainer.directory) / "replica.toml", removed.directory)
+    assert "was removed" in get_refusal("site", "rotate-token", removed.directory, "operator")
 
 
 def roll_back_to_a_site_without_replicas(site, tmp_path):

@@ -1,6 +1,7 @@
 """The simulator passes the protocol, and catches each safeguard's removal."""
 
 import inspect
+import math
 import textwrap
 from collections import Counter
 from functools import partial
@@ -15,7 +16,7 @@ from splitcast.replication.handover import Succession
 from splitcast.replication.leader import Leader
 from splitcast.replication.leases import LeaseGrantor, LeaseHolder
 from splitcast.replication.log import Log
-from splitcast.replication.messages import Proposal
+from splitcast.replication.messages import Handover, Proposal
 from splitcast.replication.node import Node
 from splitcast.replication.requests import Requests
 from splitcast.simulation.replicas import driver
@@ -138,6 +139,22 @@ def test_follower_with_a_full_disk_bounds_its_memory_and_recovers(monkeypatch):
     monkeypatch.setattr(Log, "put_entry", observe_log)
     simulator.run_events()
     assert 3000 < max(byte_counts) < 5000
+
+
+def test_successor_without_the_handover_waits_for_the_leases(monkeypatch):
+    send_message = driver.Driver._send_message
+
+    def drop_handover(self, sender, recipient, message):
+        if isinstance(message, Handover):  # as if its promise were older than the other follower's
+            node = self.replicas[recipient].core.node
+            node._promise_expiry = node._vote_time = -math.inf
+            self.run_core(self.replicas[recipient], self.replicas[recipient].core, None)
+        else:
+            send_message(self, sender, recipient, message)
+
+    monkeypatch.setattr(driver.Driver, "_send_message", drop_handover)
+    fault = Fault("stall_worker", time=4, duration_s=7, targets_leader=True, event_count=None)
+    assert run_schedule(Schedule(0, 3, 0, (fault,), fault_end=12)).violation is None
 
 
 def run_with_full_followers(is_leader_restarted):

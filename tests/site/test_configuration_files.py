@@ -3,6 +3,7 @@
 import itertools
 import math
 import re
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -19,6 +20,8 @@ from splitcast.region.site_configuration import (
 from splitcast.replication.configuration import Change, Configuration, apply_change
 from splitcast.site.replica import configuration_files
 from splitcast.site.replica.configuration_files import ConfigurationFiles
+from splitcast.site.replica.migration import migrate_files
+from splitcast.storage.replica_log import ReplicaLogStore
 from tests.support.cluster import create_two_site_region
 
 ANNOTATION = """[[annotations]]
@@ -211,3 +214,27 @@ def test_crash_while_a_file_is_written_is_no_hand_edit(site, monkeypatch, is_fil
     for directory in site.directories:
         assert read_settings(directory).approved_fingerprints == approved
     assert not site.list_rejected_files()
+
+
+def test_edit_from_before_the_first_start_does_not_revive_a_revoked_token(site):
+    directory, tokens = site.directories[0], read_settings(site.directories[0]).read_tokens
+    first_origins = configuration_files.read_unedited_origins(directory)
+    for read_tokens in (("n" * 16, *tokens), tokens):
+        edit_settings(directory, read_tokens=read_tokens)
+        site.update_files()
+    edit_settings(directory, read_tokens=("n" * 16, *tokens))  # as in the original directory
+    configuration_files.write_origins(directory, first_origins)
+    site.restart_replicas()
+    site.update_files()
+    assert [read_settings(each).read_tokens for each in site.directories] == [tokens] * 2
+
+
+def test_file_that_only_one_replica_of_log_format_1_has_is_shared(site):
+    directory = site.directories[1]
+    (directory / ".shared-files.json").write_text('{"site.toml": "digest"}')
+    (directory / "annotations.toml").write_text(ANNOTATION.format("queued"))
+    with closing(ReplicaLogStore(directory / "state")) as store:
+        migrate_files(directory, store, store.load_log())
+    site.restart_replicas()
+    site.update_files()
+    assert [item.id for item in read_annotations(site.directories[0])] == ["queued"]

@@ -22,7 +22,7 @@ from splitcast.region.detector_ids import split_detector_ids
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.region.site_files import transform_file
 from splitcast.site.history_loader import create_history_loader
-from splitcast.site.replica.editing import edit_site
+from splitcast.site.replica.editing import edit_site, read_site, update_replica_stores
 from splitcast.storage.readings import ReadingStore
 
 note_option = click.option("--note", default="", help="Free text to keep with it.")
@@ -40,6 +40,8 @@ def confirm_level(directory: Path, **fields: Any) -> None:
     Screening learns those detectors anew from --start. Do not confirm a wrong unit: correct the
     feed instead.
     """
+    if not (fields["detectors"] and fields["start"]):  # the defaults follow from the readings
+        update_replica_stores(directory)
     _add_annotation(directory, kind="confirmed_level", **fields)
 
 
@@ -62,7 +64,7 @@ def plan_period(directory: Path, **fields: Any) -> None:
 @directory_argument
 def list_annotations(directory: Path) -> None:
     """List the confirmed levels, planned closures and events."""
-    annotations = read_annotations(load_site_configuration(directory).directory)
+    annotations = read_site(load_site_configuration(directory).directory, read_annotations)
     click.echo("\n".join(map(_format_annotation, annotations)) or "There is no annotation.")
 
 

@@ -19,7 +19,7 @@ from splitcast.region.site_configuration import (
     read_settings,
     replace_derived_token,
 )
-from splitcast.site.replica.editing import edit_settings, edit_site
+from splitcast.site.replica.editing import edit_settings, edit_site, read_site
 
 scope_argument = click.argument("scope", type=click.Choice(["read", "write", "operator"]))
 
@@ -29,7 +29,7 @@ scope_argument = click.argument("scope", type=click.Choice(["read", "write", "op
 @scope_argument
 def print_token(directory: Path, scope: str) -> None:
     """Print the newest read, write or operator token."""
-    tokens = getattr(read_settings(directory), f"{scope}_tokens")
+    tokens = getattr(read_site(directory, read_settings), f"{scope}_tokens")
     if not tokens:
         raise InputError(f"{scope}_tokens is empty; `splitcast site rotate-token` creates one")
     click.echo(tokens[0])

@@ -32,7 +32,7 @@ from splitcast.region.site_configuration import (
     write_settings,
 )
 from splitcast.region.topology_files import read_detectors
-from splitcast.site.replica.editing import edit_site
+from splitcast.site.replica.editing import edit_site, read_site
 
 DETECTORS_HELP = (
     "CSV of all the site's detectors: detector_id, optional latitude and longitude, and name, "
@@ -115,7 +115,7 @@ def initialize_site(directory: Path, site_id: str, advertise_host: str, **option
 def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **address: Any) -> None:
     """Change the detectors or the address on the site's card."""
     changes = {name: value for name, value in address.items() if value is not None}
-    previous_card = read_card(directory / CARD_FILE)
+    previous_card = read_site(directory, lambda files: read_card(files / CARD_FILE))
     if detectors:
         site_id = previous_card.site_id
         qualify_ids |= all(key.startswith(f"{site_id}/") for key in previous_card.detectors)

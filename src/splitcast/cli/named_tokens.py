@@ -16,7 +16,7 @@ from splitcast.region.site_configuration import (
     generate_token,
     read_settings,
 )
-from splitcast.site.replica.editing import edit_settings
+from splitcast.site.replica.editing import edit_settings, read_site
 
 
 @click.command()
@@ -60,7 +60,7 @@ def add_token(directory: Path, name: str, rate: float, expires: datetime | None)
 @directory_argument
 def list_tokens(directory: Path) -> None:
     """List the named read tokens."""
-    for name, token in read_settings(directory).named_tokens.items():
+    for name, token in read_site(directory, read_settings).named_tokens.items():
         expiry = "never expires"
         if token.expires_at:
             state = "expires" if token.expires_at > datetime.now(UTC) else "expired"

@@ -13,7 +13,7 @@ from splitcast.cli.options import directory_argument
 from splitcast.ingest import source
 from splitcast.ingest.source import SourceDescription
 from splitcast.region.site_configuration import read_settings
-from splitcast.site.replica.editing import edit_site
+from splitcast.site.replica.editing import edit_site, read_site
 
 PARAMETER_PREFIX = "source_field_"
 
@@ -79,22 +79,27 @@ def save_source(directory: Path, name: str | None, delete: bool, **options: Any)
     no restart. Saving replaces all options of NAME; add `--source NAME` to change only some.
     """
     read_settings(directory)  # fails unless it is a site directory
-    description = pop_description(options, directory)
+    description = read_site(directory, lambda files: pop_description(options.copy(), files))
     is_given = description != SourceDescription()
     if name is None:
         if is_given or delete:
             raise click.UsageError("pass the NAME of the description")
-        click.echo(
-            "\n".join(source.read_saved_descriptions(directory)) or "No description is saved."
-        )
+        names = read_site(directory, source.read_saved_descriptions)
+        click.echo("\n".join(names) or "No description is saved.")
     elif delete:
         edit_site(directory, partial(_delete_description, name))
     else:
         if is_given:
-            edit_site(directory, lambda files: source.save_description(files, name, description))
+            description = edit_site(directory, partial(_save_description, name, options))
         else:
-            description = source.find_description(directory, name)
+            description = read_site(directory, lambda files: source.find_description(files, name))
         click.echo(msgspec.toml.encode(description), nl=False)
+
+
+def _save_description(name: str, options: dict[str, Any], directory: Path) -> SourceDescription:
+    description = pop_description(options.copy(), directory)
+    source.save_description(directory, name, description)
+    return description
 
 
 def _delete_description(name: str, directory: Path) -> None:

@@ -70,7 +70,8 @@ def rebase_edits(
 ) -> tuple[Edits, list[str]]:
     """Return the edits of `base` whose keys have not changed since, and the keys of the others.
 
-    Without `base_history`, only the values tell what has changed. A revocation always applies.
+    Without `base_history`, only the values and the deletions tell what has changed. A revocation
+    always applies.
     """
     edits: Edits = {}
     conflicts, origin = [], Configuration(history=base_history or {})
@@ -78,7 +79,9 @@ def rebase_edits(
         present = current.items.get(key) or Item(None, (0, 0))
         if value == present.value:
             continue
-        is_known = base_history is None or origin.includes_change(present.position)
+        is_known = origin.includes_change(present.position) or (
+            base_history is None and present.value is not None
+        )
         if (is_known and base.get(key) == present.value) or _is_revocation(key, value):
             edits[key] = value
         else:

@@ -253,7 +253,8 @@ class Node:
         if handover := self._succession.take_handover(now):
             self.outbox.append(handover)
             self._resign()
-            self._make_promise(handover[0], now)
+            # Should the message be lost, the successor's ordinary campaign must await the leases.
+            self._make_promise(self.name, now)
 
     def get_deadline(self, now: float) -> float:
         if leader := self.leader:

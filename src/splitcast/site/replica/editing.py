@@ -26,11 +26,18 @@ from splitcast.site.replica.commands import (
     create_command_id,
     decode_result,
 )
-from splitcast.site.replica.configuration_files import ConfigurationFiles, Origin
+from splitcast.site.replica.configuration_files import (
+    ConfigurationFiles,
+    Origin,
+    read_unedited_origins,
+    write_origins,
+)
 from splitcast.site.replica.control import (
     REQUEST_TIMEOUT_S,
     ChangeConfiguration,
+    GetStatus,
     find_running_replicas,
+    send_request,
     send_when_started,
 )
 from splitcast.storage.lock import is_site_running, lock_site_directory
@@ -51,7 +58,10 @@ def edit_site(
     """
     if (replica := replica or _find_replica(directory)) is None:
         with lock_site_files(directory):
-            return edit(directory)
+            result = edit(directory)
+            if read_replica_settings(directory):  # or a copy would repeat it as a hand edit
+                write_origins(directory, read_unedited_origins(directory))
+            return result
     settings, deadline = read_settings(directory), time.monotonic() + REQUEST_TIMEOUT_S
     current = send_when_started(directory, replica, ChangeConfiguration()).configuration
     while time.monotonic() < deadline:
@@ -67,6 +77,15 @@ def edit_site(
                     files.write_file(CARD_FILE, Origin(documents.decode_file(CARD_FILE, card)))
             return result
     raise ReplicaUnavailableError("nothing was changed, because other changes kept coming first")
+
+
+def read_site(directory: Path, read_files: Callable[[Path], Result]) -> Result:
+    """Call `read_files` with `directory`, or for a stopped replica, with a running one's files."""
+    replica = read_replica_settings(directory)
+    if replica and not is_site_running(directory) and (other := _find_other(directory, replica)):
+        with suppress(StorageError):  # without a majority, no files are known to be newer
+            return edit_site(directory, read_files, other)
+    return read_files(directory)
 
 
 def edit_settings(
@@ -136,15 +155,23 @@ def _find_replica(directory: Path) -> ReplicaSettings | None:
     replica = read_replica_settings(directory)
     if replica is None or is_site_running(directory):
         return replica
-    log = _read_log(directory)
-    if running := find_running_replicas(directory, log.group):
-        return running[0]
-    if _is_unstarted(log):
+    if other := _find_other(directory, replica):
+        return other
+    if _is_unstarted(_read_log(directory)):
         return None
     raise InputError(
         f"nothing was changed, because replica {replica.name} is stopped and reaches no other; "
         "start a majority of the replicas first"
     )
+
+
+def _find_other(directory: Path, stopped: ReplicaSettings) -> ReplicaSettings | None:
+    """Return a running replica that takes the commands for `stopped`, unless that was removed."""
+    if not (running := find_running_replicas(directory, _read_log(directory).group)):
+        return None
+    if stopped.name in send_request(directory, running[0], GetStatus()).status.removed:
+        raise InputError(f"replica {stopped.name} was removed from the site; delete {directory}")
+    return running[0]
 
 
 def _read_log(directory: Path) -> Log:

@@ -40,7 +40,14 @@ def migrate_files(directory: Path, log_store: ReplicaLogStore, log: Log) -> None
     with suppress(FileNotFoundError, MsgspecError):
         digests = json.decode((directory / ORIGINS_FILE).read_bytes(), type=dict[str, str])
     origins, settings = read_unedited_origins(directory), read_settings(directory)
-    for name, content in _fold_files(log_store, log).items():
+    files = _fold_files(log_store, log)
+    for name in origins.keys() - files.keys() if digests else ():
+        if name not in digests:  # only this replica has the file, and proposes it as a new one
+            origins[name] = Origin()
+        elif not log.group.members and digests[name] != _compute_digest(directory, name, settings):
+            cause = "it was edited before this replica's first start"
+            keep_rejected_file(directory, name, (directory / name).read_bytes(), [cause])
+    for name, content in files.items():
         try:
             values = _decode_values(name, content)
         except InputError:  # that release replicated invalid annotations
