@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 from splitcast.api import readings_endpoint
+from splitcast.ingest.recent_rows import RecentRows
 from splitcast.storage import posts
 from splitcast.storage.changes import ChangePlanner, run_operations
 from splitcast.storage.operations import encode_operation
@@ -32,6 +33,7 @@ class Feed:
     def __init__(self, store):
         self.store, self.now = store, START + 3600
         self.backend = SimpleNamespace(
+            recent_rows=RecentRows(),
             configuration=create_configuration(create_parameters(interval_s=300)),
             store_post=PostWriter(store.apply_operation, 300).store_post,
             count_posted_rows=lambda *_: None,
@@ -111,8 +113,8 @@ def test_key_that_is_used_for_another_body_loses_no_reading(feed):
 
 def test_rejected_rows_are_never_summed_with_later_ones(feed):
     counts = [feed.post_rows([(minute, 100)])["accepted"] for minute in range(10, 16)]
-    assert counts == [1, 0, 0, 0, 0, 1]
-    assert feed.read_flows() == {10: 100, 15: 100}
+    assert counts == [1, 0, 0, 0, 0, 0]
+    assert feed.read_flows() == {10: 100}
 
 
 def test_parts_with_a_stated_period_are_summed_across_requests(feed):
@@ -193,3 +195,11 @@ def test_sparse_post_has_small_operations():
     operations = posts.plan_request(list(posts.split_contents([block], 60)))
     assert max(len(encode_operation(operation)) for operation in operations) < 1 << 20
     assert sum(np.nansum(operation.block.values["flow"]) for operation in operations) == 1500
+
+
+@pytest.mark.xfail(strict=True, reason="ST30: without a key, posts to two replicas have no order")
+def test_delayed_post_without_a_key_keeps_a_correction_at_another_replica(feed):
+    feed.post_rows([(0, 2)], arrival_time=2)
+    feed.backend.store_post = PostWriter(feed.store.apply_operation, 300).store_post
+    feed.post_rows([(0, 1)], arrival_time=1)
+    assert feed.read_flows() == {0: 2}

@@ -44,6 +44,7 @@ from splitcast.storage.lock import is_site_running, lock_site_directory
 from splitcast.storage.operations import Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.replica_log import read_log
+from splitcast.storage.writer_process import WriterProcess
 
 Result = TypeVar("Result")
 
@@ -134,7 +135,7 @@ def can_write_directly(directory: Path) -> bool:
 
 
 class ReadingWriter:
-    def __init__(self, directory: Path, store: ReadingStore) -> None:
+    def __init__(self, directory: Path, store: ReadingStore | WriterProcess) -> None:
         self._directory = directory
         self._store = store
 
