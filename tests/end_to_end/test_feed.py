@@ -5,7 +5,14 @@ import time
 import pytest
 
 from splitcast.ingest.timestamps import format_timestamp
-from tests.support.cluster import create_region, run_cluster, run_command, start_command, wait_until
+from tests.support.cluster import (
+    create_region,
+    run_cluster,
+    run_command,
+    send_request,
+    start_command,
+    wait_until,
+)
 
 
 @pytest.fixture(scope="module")
@@ -97,3 +104,18 @@ def test_replay_splits_a_backlog_that_exceeds_the_body_limit(tmp_path):
     rows = [(minute, key, 30, 0.1) for minute in range(30) for key in detector_ids]
     exit_code, stored = replay_rows(tmp_path, rows)
     assert (exit_code, len(stored)) == (0, len(rows))
+
+
+def test_a_running_feed_follows_a_rotated_token(tmp_path):
+    create_region(tmp_path, "--replay", "--no-history", site_count=1)
+    path = write_readings(tmp_path / "readings.csv", range(1_704_699_000, 1_704_711_000, 60))
+    with (
+        run_cluster(tmp_path) as cluster,
+        start_command("feed", tmp_path, "--readings", path, "--speed", 60),
+    ):
+        wait_until(lambda: cluster.get_status("s000").get("latest_reading"))
+        old_site = cluster.sites["s000"]
+        run_command("site", "rotate-token", old_site.directory, "write")
+        wait_until(lambda: send_request(old_site, "/v1/readings", {"readings": []}).status == 401)
+        latest_timestamp = cluster.get_status("s000")["latest_reading"]
+        wait_until(lambda: cluster.get_status("s000")["latest_reading"] > latest_timestamp + 180)

@@ -1,7 +1,10 @@
+import json
 import os
 import shutil
 import signal
 from pathlib import Path
+
+import psutil
 
 from splitcast.cluster.site_process import (
     MAX_LOG_BYTES,
@@ -10,7 +13,9 @@ from splitcast.cluster.site_process import (
     start_processes,
 )
 from tests.support.cluster import (
+    create_region,
     create_two_site_region,
+    get_json,
     run_cluster,
     run_command,
     start_command,
@@ -83,3 +88,94 @@ def test_sites_restart_after_the_log_directory_is_deleted(tmp_path):
         killed_pid = cluster.send_signal("a", signal.SIGKILL)
         wait_until(lambda: cluster.sites["a"].pid not in (None, killed_pid))
         assert wait_until(lambda: cluster.get_status("a"))["site_id"] == "a"
+
+
+def break_directory(path):
+    """Make `stat` of `path` fail with an error other than ENOENT, as on a failed disk."""
+    if not path.is_symlink():
+        path.rename(path.with_suffix(".disk"))
+    replace_symlink(path, "x" * 300)
+
+
+def replace_symlink(path, target):
+    path.with_suffix(".link").symlink_to(target)
+    path.with_suffix(".link").replace(path)
+
+
+def kill_and_await_restart(cluster, site_id):
+    wait_until(lambda: cluster.get_forecast(site_id))
+    killed_pid = cluster.send_signal(site_id, signal.SIGKILL)
+    wait_until(lambda: cluster.sites[site_id].pid not in (None, killed_pid))
+    wait_until(lambda: cluster.get_forecast(site_id))
+
+
+def rotate_listed_token(cluster, site_id, directory):
+    token = run_command("site", "rotate-token", directory, "read").stdout.strip()
+    wait_until(lambda: cluster.sites[site_id].read_token == token)
+
+
+def test_a_failed_site_directory_stops_no_other_site(tmp_path):
+    path = create_two_site_region(tmp_path) / "sites/a"
+    replace_symlink(path, path.rename(path.with_suffix(".disk")))
+    with run_cluster(tmp_path) as cluster:
+        pid = wait_until(lambda: cluster.sites["b"].pid)
+        break_directory(path)
+        rotate_listed_token(cluster, "b", tmp_path / "sites/b")
+        assert cluster.sites["b"].pid == pid
+        kill_and_await_restart(cluster, "b")
+
+
+def test_a_failed_replica_directory_delays_no_other_and_starts_after_its_repair(tmp_path):
+    path = create_two_site_region(tmp_path, "--site-replicas", "a", 3) / "sites/a"
+    break_directory(path)
+    with run_cluster(tmp_path) as cluster:
+        wait_until(lambda: cluster.get_forecast("b"))
+        assert [bool(replica.pid) for replica in cluster.sites["a"].replicas] == [True, True]
+        replace_symlink(path, path.with_suffix(".disk"))
+        wait_until(lambda: cluster.sites["a"].directory == str(path) and cluster.get_forecast("a"))
+
+
+def test_a_stalled_site_directory_delays_no_restart(tmp_path):
+    with run_cluster(create_two_site_region(tmp_path)) as cluster:
+        cluster.wait_until_joint()
+        cluster.send_signal("a", signal.SIGSTOP)
+        path = tmp_path / "sites/a/site.toml"
+        shutil.copy(path, tmp_path / "original.toml")
+        os.mkfifo(tmp_path / "pipe")
+        with (tmp_path / "pipe").replace(path).open("w"):  # returns once the supervisor reads it
+            kill_and_await_restart(cluster, "b")
+            (tmp_path / "original.toml").replace(path)
+
+
+def test_a_killed_site_leaves_no_zombie(tmp_path):
+    with run_cluster(create_two_site_region(tmp_path)) as cluster:
+        kill_and_await_restart(cluster, "a")
+        supervisor = psutil.Process(cluster.supervisor.pid)
+        wait_until(lambda: {child.pid for child in supervisor.children()} == set(get_pids(cluster)))
+
+
+def test_the_inventory_has_current_tokens_while_the_first_replica_is_stopped(tmp_path):
+    create_two_site_region(tmp_path, "--site-replicas", "a", 3)
+    with run_cluster(tmp_path, "--no-restart") as cluster:
+        replicas = cluster.sites["a"].list_replicas()
+        wait_until(lambda: all(get_json(replica, "/v1/forecast") for replica in replicas))
+        rotate_listed_token(cluster, "a", replicas[0].directory)
+        cluster.send_signal("a", signal.SIGTERM)
+        wait_until(lambda: cluster.sites["a"].pid is None)
+        rotate_listed_token(cluster, "a", replicas[1].directory)
+        printed = json.loads(run_command("cluster", "inventory", tmp_path).stdout)["sites"][0]
+        assert printed["read_token"] == cluster.sites["a"].read_token
+        assert (printed["url"], printed["peer_port"]) == (replicas[0].url, replicas[0].peer_port)
+
+
+def test_a_removed_site_is_neither_fed_nor_checked_and_leaves_the_inventory(tmp_path):
+    create_region(tmp_path, "--no-history", "--replay", site_count=2)
+    readings_path = tmp_path / "readings.csv"
+    readings_path.write_text("timestamp,detector_id,flow\n1704699000,s001-d000,5\n")
+    with run_cluster(tmp_path):
+        run_command("region", "remove", tmp_path / "region.toml", "s000")
+        run_command("feed", tmp_path, "--readings", readings_path, "--speed", 1e6)
+        report = json.loads(run_command("region", "health", tmp_path, "--json", check=False).stdout)
+        assert [site["site_id"] for site in report["sites"]] == ["s001"]
+    with run_cluster(tmp_path) as cluster:
+        assert cluster.site_ids == ["s001"]

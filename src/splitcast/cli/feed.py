@@ -13,7 +13,7 @@ from splitcast.cli.options import EXISTING_FILE, directory_argument
 from splitcast.cli.source import add_source_options, pop_description
 from splitcast.cluster.feeder import FeedClock, Feeder, create_file_source, create_synthetic_source
 from splitcast.cluster.history import find_unknown_detectors
-from splitcast.cluster.inventory import read_inventory
+from splitcast.cluster.inventory import InventoryCache, read_inventory
 from splitcast.errors import InputError
 from splitcast.ingest.files import read_readings_file
 from splitcast.ingest.timestamps import format_timestamp
@@ -47,7 +47,9 @@ def feed_readings(
     """Send live synthetic readings, or replay a file, to the sites of DIRECTORY/cluster.json."""
     logging.basicConfig(format="%(asctime)s %(message)s")
     manifest = read_manifest(directory / MANIFEST_FILE)
-    parameters, sites = manifest.parameters, read_inventory(directory)
+    parameters = manifest.parameters
+    # A removed site is listed until `cluster up` restarts.
+    sites = [site for site in read_inventory(directory) if site.site_id in manifest.sites]
     interval_s = parameters.interval_s
     if readings:
         block, _ = read_readings_file(
@@ -82,7 +84,8 @@ def feed_readings(
             key: create_synthetic_source(SiteTraffic(excerpt, key), interval_s)
             for key, excerpt in extract_site_manifests(manifest).items()
         }
-    feeder = Feeder(clock, parameters, threading.Event(), end_time, acknowledgments)
+    inventory = InventoryCache(directory)
+    feeder = Feeder(clock, parameters, threading.Event(), end_time, acknowledgments, inventory)
     threads = [feeder.start_site(site, sources[site.site_id], first_timestamp) for site in sites]
     for thread in threads:
         thread.join()

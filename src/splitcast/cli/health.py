@@ -42,6 +42,7 @@ def print_health(path: Path, sites_path: Path | None, timeout_s: float, as_json:
         endpoints = [
             StatusEndpoint(site.site_id, replica.url, site.read_token, replica.ca_file)
             for site in read_inventory(path.parent)
+            if site.site_id in manifest.sites  # cluster.json may still list a removed site
             for replica in site.list_replicas()
         ]
     else:

@@ -11,11 +11,22 @@ import orjson
 from splitcast.cluster.inventory import ClusterSite
 
 REQUEST_TIMEOUT_S = 10.0
-REFUSAL_STATUSES = (400, 401, 403, 413)
 
 
 class RequestRefusedError(OSError):
     """The site would refuse a repetition too."""
+
+
+class TokenRefusedError(RequestRefusedError):
+    """A repetition needs another token."""
+
+
+ERROR_TYPES = {
+    400: RequestRefusedError,
+    401: TokenRefusedError,
+    403: TokenRefusedError,
+    413: RequestRefusedError,
+}
 
 
 def request_json(
@@ -54,6 +65,6 @@ def send_request(
     except http.client.HTTPException as error:
         raise OSError(repr(error)) from error
     if response.status != 200:
-        error_type = RequestRefusedError if response.status in REFUSAL_STATUSES else OSError
+        error_type = ERROR_TYPES.get(response.status, OSError)
         raise error_type(f"HTTP {response.status}: {content[:300].decode(errors='replace')}")
     return content

@@ -13,7 +13,7 @@ from msgspec import Struct
 
 from splitcast.cluster.api_client import send_request
 from splitcast.cluster.inventory import ClusterSite
-from splitcast.cluster.site_process import SiteProcess, start_processes
+from splitcast.cluster.site_process import SiteProcess, reap_orphans, start_processes
 
 POLL_PERIOD_S = 0.5
 REQUEST_TIMEOUT_S = 2.0
@@ -49,6 +49,7 @@ class DemoSite(threading.Thread):
 
     def run(self) -> None:
         while not self._stop_requested.is_set():
+            reap_orphans()
             if self.process.pid is None:
                 self._byte_counts.clear()
                 start_processes([self.process], self._site_count)

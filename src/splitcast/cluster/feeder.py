@@ -1,6 +1,5 @@
 """Sends readings to running sites through the public API, one thread per site."""
 
-import itertools
 import logging
 import threading
 import time
@@ -12,13 +11,14 @@ import numpy as np
 import orjson
 from numpy.typing import NDArray
 
-from splitcast.cluster.api_client import RequestRefusedError, request_json
-from splitcast.cluster.inventory import ClusterSite
+from splitcast.cluster.api_client import RequestRefusedError, TokenRefusedError, request_json
+from splitcast.cluster.inventory import ClusterSite, InventoryCache
 from splitcast.region.manifest import UNSPECIFIED_UNIT, RegionParameters
 from splitcast.region.readings import ReadingBlock
 from splitcast.simulation.traffic import MAX_LATE_S, SiteTraffic
 
 RETRY_DELAY_S = 1.0
+MAX_TOKEN_RETRY_COUNT = 30  # `cluster up` lists a rotated token after about 2 s
 MAX_INTERVALS_PER_REQUEST = 30
 MAX_READINGS_PER_REQUEST = 5000  # under 1 MiB with usual ids
 
@@ -71,6 +71,7 @@ class Feeder:
     stop_requested: threading.Event
     end: float = float("inf")
     acknowledgment_log: IO[bytes] | None = None
+    inventory: InventoryCache | None = None  # the source of changed tokens and addresses
     refusing_site_ids: list[str] = field(default_factory=list)  # their feeds have ended
 
     @property
@@ -86,36 +87,47 @@ class Feeder:
         return thread
 
     def _feed_site(self, site: ClusterSite, source: ReadingSource, sent_until: int | None) -> None:
-        is_failing, replicas = False, itertools.cycle(site.list_replicas())
-        site = next(replicas)
+        logged_error_types: set[type[OSError]] = set()
+        token_refusal_count = replica_index = 0
         while not self.stop_requested.is_set() and (sent_until or 0) + self.interval_s <= self.end:
+            replicas = site.list_replicas()
+            replica = replicas[replica_index % len(replicas)]
             due = (
                 int(min(self.clock.get_data_time(), self.end)) // self.interval_s * self.interval_s
             )
             try:
                 if sent_until is None:
-                    sent_until = min(_fetch_latest_timestamp(site) or due, due)
+                    sent_until = min(_fetch_latest_timestamp(replica) or due, due)
                 if due > sent_until:
                     end = min(due, sent_until + MAX_INTERVALS_PER_REQUEST * self.interval_s)
                     readings = source(sent_until, end)
                     for index in range(0, len(readings), MAX_READINGS_PER_REQUEST):
                         batch = readings[index : index + MAX_READINGS_PER_REQUEST]
-                        self._post_readings(site, batch)
+                        self._post_readings(replica, batch)
                     sent_until = end
-            except RequestRefusedError as error:
-                logger.error("site %s: %s", site.site_id, error)
-                self.refusing_site_ids.append(site.site_id)
-                return
             except OSError as error:
-                if not is_failing:
+                token_refusal_count += isinstance(error, TokenRefusedError)
+                if not self._should_retry(error, token_refusal_count):
+                    logger.error("site %s: %s", site.site_id, error)
+                    self.refusing_site_ids.append(site.site_id)
+                    return
+                if type(error) not in logged_error_types:
                     logger.warning("site %s: %s; retrying", site.site_id, error)
-                is_failing, site = True, next(replicas)
+                logged_error_types.add(type(error))
+                replica_index += 1
                 self.stop_requested.wait(RETRY_DELAY_S)
+                site = self.inventory.reload_site(site) if self.inventory else site
             else:
-                is_failing = False
+                token_refusal_count = 0
+                logged_error_types.clear()
                 remaining_s = sent_until + self.interval_s - self.clock.get_data_time()
                 if sent_until + self.interval_s <= self.end:
                     self.stop_requested.wait(max(remaining_s / self.clock.speed, 0))
+
+    def _should_retry(self, error: OSError, token_refusal_count: int) -> bool:
+        if isinstance(error, TokenRefusedError) and self.inventory:
+            return token_refusal_count <= MAX_TOKEN_RETRY_COUNT
+        return not isinstance(error, RequestRefusedError)
 
     def _post_readings(self, site: ClusterSite, readings: list[Reading]) -> None:
         # The values are already converted, so the site must infer nothing from them.

@@ -1,25 +1,34 @@
 """cluster.json: the address, tokens and process of each site in a region directory."""
 
 import fcntl
+import glob
+import math
+import os
 import ssl
-from collections.abc import Iterable, Mapping
+import threading
+from collections.abc import Container, Hashable, Iterable, Mapping
+from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from msgspec.structs import replace
 
-from splitcast.errors import InputError
+from splitcast.errors import InputError, SplitcastError
 from splitcast.region.files import PRIVATE_MODE, replace_file
 from splitcast.region.manifest import SiteEntry
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
-from splitcast.region.replica_settings import read_replica_settings
+from splitcast.region.replica_settings import ORIGINS_FILE, read_replica_settings
 from splitcast.region.site_configuration import (
     API_CERTIFICATE_FILE,
     REPLICA_FILE,
-    SiteSettings,
+    SETTINGS_FILE,
     get_api_url,
+    get_configuration_version,
+    load_site_configuration,
     read_settings,
 )
+from splitcast.site.replica.configuration_files import read_origins
 
 INVENTORY_VERSION = 1
 INVENTORY_FILE = "cluster.json"
@@ -78,18 +87,16 @@ def select_sites(directory: Path, host: str | None = None) -> dict[Path, SiteEnt
     return selected
 
 
-def list_site_directories(directory: Path, site_id: str) -> list[Path]:
-    """Return the absolute directories of the site's replicas, the first replica's first."""
-    first = directory.resolve() / SITES_DIRECTORY / site_id
-    others = (first.parent.parent / REPLICAS_DIRECTORY / site_id).glob(f"*/{REPLICA_FILE}")
-    paths = sorted((path.parent for path in others), key=lambda path: (len(path.name), path))
-    return [first, *paths] if first.exists() else paths
-
-
-def describe_site(site_directory: Path, entry: SiteEntry, *other_directories: Path) -> ClusterSite:
+def describe_site(site_directory: Path, entry: SiteEntry) -> ClusterSite:
     settings = read_settings(site_directory)
-    first = _describe_replica(site_directory, settings, entry)
-    others = [_describe_replica(path, read_settings(path), entry) for path in other_directories]
+    replica_settings = read_replica_settings(site_directory)
+    host = replica_settings.host if replica_settings else entry.host
+    replica = ClusterReplica(
+        url=get_api_url(settings, host),
+        host=host,
+        directory=str(site_directory),
+        ca_file=str(site_directory / API_CERTIFICATE_FILE) if settings.uses_https else None,
+    )
     return ClusterSite(
         site_id=settings.site_id,
         peer_port=settings.peer_port,
@@ -97,54 +104,112 @@ def describe_site(site_directory: Path, entry: SiteEntry, *other_directories: Pa
         write_token=next(iter(settings.write_tokens), ""),
         operator_token=next(iter(settings.operator_tokens), ""),
         neighbors=entry.neighbors,
-        replicas=(first, *others),
-        **msgspec.structs.asdict(first),
+        replicas=(replica,),
+        **msgspec.structs.asdict(replica),
     )
 
 
-def build_inventory(
-    directory: Path, host: str | None = None, errors: dict[str, InputError] | None = None
-) -> list[ClusterSite]:
-    """Describe the sites (with a replica on `host`) from their directories. Every pid is None.
+class _DirectorySnapshot(NamedTuple):
+    version: Hashable
+    settings_position: tuple[float, int]
+    site: ClusterSite
 
-    With `errors`, a site with an invalid file is omitted and added to it by site_id.
-    """
-    if (directory / REPLICAS_DIRECTORY).is_dir():
-        entries = read_manifest(directory / MANIFEST_FILE).sites
-    else:
-        entries = {path.name: entry for path, entry in select_sites(directory, host).items()}
-    sites = []
-    for site_id, entry in entries.items():
-        paths = list_site_directories(directory, site_id)
-        try:
-            if any(host in (None, get_replica_host(path, entry)) for path in paths):
-                sites.append(describe_site(paths[0], entry, *paths[1:]))
-            elif not paths and not (directory / REPLICAS_DIRECTORY).is_dir():
-                raise InputError(f"{directory / SITES_DIRECTORY / site_id} does not exist")
-        except InputError as error:
-            if errors is None:
-                raise
-            errors[site_id] = error
-    if errors and not sites:
-        raise next(iter(errors.values()))
-    if not sites:
+
+class SiteWatcher:
+    """Follows one site's directories. An unreadable one keeps its last valid description."""
+
+    def __init__(self, directory: Path, site_id: str, entry: SiteEntry, host: str | None) -> None:
+        self.site_id = site_id
+        self.description: ClusterSite | None = None  # None until it has a directory on `host`
+        self.errors: list[str] = []  # of the last scan
+        self._first_directory = directory / SITES_DIRECTORY / site_id
+        self._replicas_directory = directory / REPLICAS_DIRECTORY / site_id
+        self._entry = entry
+        self._host = host
+        self._snapshots: dict[Path, _DirectorySnapshot] = {}
+
+    def scan_directories(self) -> None:
+        snapshots, self.errors = {}, []
+        for path in self._list_directories():
+            try:
+                snapshots[path] = self._read_snapshot(path)
+            except FileNotFoundError:
+                if not os.path.isdir(self._replicas_directory.parent):
+                    self.errors.append(f"{path} does not exist")
+            except (OSError, SplitcastError) as error:
+                self.errors.append(str(error))
+                if path in self._snapshots:
+                    snapshots[path] = self._snapshots[path]
+        self._snapshots = snapshots
+        replicas = tuple(snapshot.site.replicas[0] for snapshot in snapshots.values())
+        if any(self.description or self._host in (None, each.host) for each in replicas):
+            # A stopped replica, and the copy of another host's, may have revoked tokens.
+            newest = max(snapshots.values(), key=lambda snapshot: snapshot.settings_position)
+            first_fields = msgspec.structs.asdict(replicas[0])
+            self.description = replace(
+                newest.site,
+                peer_port=next(iter(snapshots.values())).site.peer_port,
+                replicas=replicas,
+                **first_fields,
+            )
+
+    def _list_directories(self) -> list[Path]:
+        first = self._first_directory
+        # Unlike pathlib, glob and os.path raise no error for a failed disk.
+        names = glob.glob(f"*/{REPLICA_FILE}", root_dir=self._replicas_directory)
+        paths = {*self._snapshots, *((self._replicas_directory / name).parent for name in names)}
+        if self._host in (None, self._entry.host) or os.path.exists(first / REPLICA_FILE):
+            paths.add(first)
+        return sorted(paths, key=lambda path: (path != first, len(path.name), path))
+
+    def _read_snapshot(self, path: Path) -> _DirectorySnapshot:
+        """Raise FileNotFoundError if the directory was deleted."""
+        (path if path == self._first_directory else path / REPLICA_FILE).stat()
+        origins_path = path / ORIGINS_FILE
+        origins_time = origins_path.stat().st_ctime_ns if origins_path.exists() else None
+        version = get_configuration_version(path), origins_time
+        if previous := self._snapshots.get(path):
+            if previous.version == version:
+                return previous
+            self._entry = load_site_configuration(path).manifest.sites.get(
+                self.site_id, self._entry
+            )
+        position = _read_settings_position(path)
+        return _DirectorySnapshot(version, position, describe_site(path, self._entry))
+
+
+def _read_settings_position(directory: Path) -> tuple[float, int]:
+    """Return the log position of the newest change that the directory's site.toml includes."""
+    if not (directory / REPLICA_FILE).exists():
+        return math.inf, 0
+    origin = (read_origins(directory) or {}).get(SETTINGS_FILE)
+    return max(origin.history.items()) if origin and origin.history else (0, 0)
+
+
+def watch_sites(directory: Path, host: str | None) -> list[SiteWatcher]:
+    """Scan every site of the manifest. Raise InputError unless one can run on `host`."""
+    if not os.path.lexists(directory / REPLICAS_DIRECTORY):
+        select_sites(directory, host)  # its errors name the cause
+    entries, root = read_manifest(directory / MANIFEST_FILE).sites, directory.resolve()
+    watchers = [SiteWatcher(root, site_id, entry, host) for site_id, entry in entries.items()]
+    for watcher in watchers:
+        watcher.scan_directories()
+    if not any(watcher.description for watcher in watchers):
+        _raise_first_error(watchers)
         raise InputError(f"{directory} has no site or replica on host {host!r}")
-    return sites
+    return watchers
 
 
-def get_replica_host(directory: Path, entry: SiteEntry) -> str:
-    replica = read_replica_settings(directory)
-    return replica.host if replica else entry.host
+def build_inventory(directory: Path, host: str | None = None) -> list[ClusterSite]:
+    """Describe the sites (with a replica on `host`) from their directories. Every pid is None."""
+    watchers = watch_sites(directory, host)
+    _raise_first_error(watchers)
+    return [watcher.description for watcher in watchers if watcher.description]
 
 
-def _describe_replica(directory: Path, settings: SiteSettings, entry: SiteEntry) -> ClusterReplica:
-    host = get_replica_host(directory, entry)
-    return ClusterReplica(
-        url=get_api_url(settings, host),
-        host=host,
-        directory=str(directory),
-        ca_file=str(directory / API_CERTIFICATE_FILE) if settings.uses_https else None,
-    )
+def _raise_first_error(watchers: Iterable[SiteWatcher]) -> None:
+    if errors := [error for watcher in watchers for error in watcher.errors]:
+        raise InputError(errors[0])
 
 
 def encode_inventory(sites: Iterable[ClusterSite]) -> bytes:
@@ -165,16 +230,43 @@ def read_inventory(path: Path) -> list[ClusterSite]:
     return inventory.sites
 
 
+class InventoryCache:
+    """The current entries of a cluster.json, which is decoded only after it has changed."""
+
+    def __init__(self, directory: Path) -> None:
+        self._path = directory / INVENTORY_FILE
+        self._lock = threading.Lock()
+        self._version: Hashable = None
+        self._sites: dict[str, ClusterSite] = {}
+
+    def reload_site(self, site: ClusterSite) -> ClusterSite:
+        """Return the last valid entry of `site`."""
+        with self._lock, suppress(OSError, InputError):
+            status = self._path.stat()
+            if (version := (status.st_ino, status.st_ctime_ns)) != self._version:
+                self._sites = {each.site_id: each for each in read_inventory(self._path)}
+                self._version = version
+        return self._sites.get(site.site_id, site)
+
+
 def update_inventory(
-    directory: Path, sites: Iterable[ClusterSite], pids: Mapping[str, int | None] = {}
+    directory: Path,
+    sites: Iterable[ClusterSite],
+    pids: Mapping[str, int | None] = {},
+    region_site_ids: Container[str] | None = None,
 ) -> None:
-    """Replace the entries of `sites`, and the `pids` by directory. Other supervisors' stay."""
+    """Replace the entries of `sites`, and the `pids` by directory. Other supervisors' stay.
+
+    With `region_site_ids`, the entries of all other sites are deleted.
+    """
     with (directory / f".{INVENTORY_FILE}.lock").open("a") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         try:
             previous_sites = read_inventory(directory)
         except InputError:  # absent or damaged; all of its content is derived
             previous_sites = []
+        if region_site_ids is not None:
+            previous_sites = [site for site in previous_sites if site.site_id in region_site_ids]
         merged = {site.site_id: site for site in (*previous_sites, *sites)}
         all_pids = {each.directory: each.pid for site in previous_sites for each in site.replicas}
         all_pids.update(pids)

@@ -21,6 +21,8 @@ MAX_LOG_BYTES = 2_000_000
 STOP_TIMEOUT_S = 10.0
 STOP_POLL_PERIOD_S = 0.1
 
+_orphaned_group_ids: set[int] = set()  # process groups whose server has exited
+
 
 def find_site_processes() -> dict[Path, psutil.Process]:
     """Return this user's sites that outlived an earlier supervisor, by site directory."""
@@ -55,6 +57,7 @@ class SiteProcess:
             if not pid:
                 return None
             exit_status = str(os.waitstatus_to_exitcode(wait_status))
+            _orphaned_group_ids.add(pid)
         except ChildProcessError:  # adopted from an earlier supervisor
             with suppress(psutil.NoSuchProcess):
                 if self._process.is_running() and self._process.status() != psutil.STATUS_ZOMBIE:
@@ -80,6 +83,16 @@ class SiteProcess:
 
     def read_last_log_line(self) -> str:
         return self.log_path.read_text(errors="replace").rstrip().rpartition("\n")[2]
+
+
+def reap_orphans() -> None:
+    """Collect the exited workers of killed servers, which become children of this process."""
+    for group_id in list(_orphaned_group_ids):
+        try:
+            while os.waitpid(-group_id, os.WNOHANG)[0]:
+                pass
+        except ChildProcessError:
+            _orphaned_group_ids.discard(group_id)
 
 
 def start_processes(processes: Sequence[SiteProcess], colocated_count: int) -> None:

@@ -3,6 +3,7 @@
 import fcntl
 import logging
 import signal
+import threading
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -15,19 +16,17 @@ from splitcast.cluster.inventory import (
     INVENTORY_FILE,
     REPLICAS_DIRECTORY,
     ClusterSite,
-    build_inventory,
-    describe_site,
-    list_site_directories,
     update_inventory,
+    watch_sites,
 )
 from splitcast.cluster.site_process import (
     SiteProcess,
     find_site_processes,
+    reap_orphans,
     start_processes,
     stop_processes,
 )
 from splitcast.errors import InputError
-from splitcast.region.site_configuration import get_configuration_version, load_site_configuration
 
 LOG_DIRECTORY = "logs"
 POLL_PERIOD_S = 0.1
@@ -67,16 +66,16 @@ class Supervisor:
         self._directory = directory
         self._host = host
         self._restart = restart
-        errors: dict[str, InputError] = {}
-        sites = build_inventory(directory, host, errors)
-        self._descriptions = {site.site_id: site for site in sites}
-        self._site_ids = [*self._descriptions, *errors]
-        # By site_id. A site with an invalid file is reported, and starts once that has changed.
-        self._configuration_versions: dict[str, object] = dict.fromkeys(errors)
+        self._replicas_directory = directory.resolve() / REPLICAS_DIRECTORY
+        self._watchers = watch_sites(directory, host)
+        self._descriptions = {
+            each.site_id: each.description for each in self._watchers if each.description
+        }
         self._written_inventory: object = None
         self._sites: list[SupervisedSite] = []
 
     def run(self, is_stop_requested: Callable[[], bool]) -> None:
+        """After an exception the sites keep running, as they do if this process is killed."""
         with (self._directory / ".supervisor.lock").open("a") as lock_file:
             for description in self._descriptions.values():
                 self._add_replicas(description, lock_file)
@@ -86,20 +85,34 @@ class Supervisor:
                 self._directory / INVENTORY_FILE,
                 self._directory / LOG_DIRECTORY,
             )
-            try:
-                maintenance_time = 0.0
-                while not is_stop_requested():
-                    if is_maintenance_due := time.monotonic() >= maintenance_time:
-                        maintenance_time = time.monotonic() + MAINTENANCE_PERIOD_S
-                        self._update_descriptions(lock_file)
-                    self._poll_sites(is_maintenance_due)
-                    self._start_due_sites()
-                    self._write_inventory(log_failure=is_maintenance_due)
-                    time.sleep(POLL_PERIOD_S)
-            finally:
-                processes = [site.process for site in self._sites]
-                stop_processes(processes, [signal.SIGTERM, signal.SIGKILL])
-                self._write_inventory(log_failure=True)
+            threading.Thread(
+                target=self._scan_sites, args=(is_stop_requested,), daemon=True
+            ).start()
+            maintenance_time = 0.0
+            while not is_stop_requested():
+                if is_maintenance_due := time.monotonic() >= maintenance_time:
+                    maintenance_time = time.monotonic() + MAINTENANCE_PERIOD_S
+                self._apply_descriptions(lock_file)
+                self._poll_sites(is_maintenance_due)
+                reap_orphans()
+                self._start_due_sites()
+                self._write_inventory(log_failure=is_maintenance_due)
+                time.sleep(POLL_PERIOD_S)
+            processes = [site.process for site in self._sites]
+            stop_processes(processes, [signal.SIGTERM, signal.SIGKILL])
+            self._write_inventory(log_failure=True)
+
+    def _scan_sites(self, is_stop_requested: Callable[[], bool]) -> None:
+        """Runs in its own thread, so that one site's stalled disk delays no other's restart."""
+        logged_errors: dict[str, list[str]] = {}
+        while not is_stop_requested():
+            for watcher in self._watchers:
+                watcher.scan_directories()
+                for error in watcher.errors:
+                    if error not in logged_errors.get(watcher.site_id, ()):
+                        logger.warning("site %s: %s", watcher.site_id, error)
+                logged_errors[watcher.site_id] = watcher.errors
+            time.sleep(MAINTENANCE_PERIOD_S)
 
     def _add_replicas(self, description: ClusterSite, lock_file: IO[str]) -> None:
         """Lock one byte per process, so that supervisors of different hosts share a directory."""
@@ -108,7 +121,7 @@ class Supervisor:
             path, name = Path(replica.directory), description.site_id
             if self._host not in (None, replica.host) or path in known_directories:
                 continue
-            if path.parent.parent == self._directory.resolve() / REPLICAS_DIRECTORY:
+            if path.parent.parent == self._replicas_directory:
                 name += f".{path.name}"
             offset = xxhash.xxh3_64_intdigest(name.encode()) >> 2
             try:
@@ -118,23 +131,18 @@ class Supervisor:
             log_path = self._directory / LOG_DIRECTORY / f"{name}.log"
             self._sites.append(SupervisedSite(name, SiteProcess(path, log_path)))
 
-    def _update_descriptions(self, lock_file: IO[str]) -> None:
+    def _apply_descriptions(self, lock_file: IO[str]) -> None:
         """Follow changed tokens, and replica directories that were added or deleted."""
-        for site_id in self._site_ids:
-            paths = list_site_directories(self._directory, site_id)
-            version = tuple(paths), tuple(map(get_configuration_version, paths))
-            if not paths or self._configuration_versions.setdefault(site_id, version) == version:
+        for watcher in self._watchers:
+            site_id, description = watcher.site_id, watcher.description
+            previous = self._descriptions.get(site_id)
+            if description is None or description == previous:
                 continue
-            self._configuration_versions[site_id] = version
+            self._descriptions[site_id] = description
+            deleted = {Path(replica.directory) for replica in (previous or description).replicas}
+            deleted -= {Path(replica.directory) for replica in description.replicas}
+            processes = [each.process for each in self._sites if each.process.directory in deleted]
             try:
-                entry = load_site_configuration(paths[0]).manifest.sites[site_id]
-                description = describe_site(paths[0], entry, *paths[1:])
-                previous = self._descriptions.get(site_id, description)
-                self._descriptions[site_id] = description
-                deleted = {Path(replica.directory) for replica in previous.replicas} - set(paths)
-                processes = [
-                    each.process for each in self._sites if each.process.directory in deleted
-                ]
                 stop_processes(processes, [signal.SIGKILL])
                 self._sites = [each for each in self._sites if each.process not in processes]
                 self._add_replicas(description, lock_file)
@@ -173,8 +181,10 @@ class Supervisor:
         inventory = list(self._descriptions.values()), pids
         if inventory == self._written_inventory:
             return
+        # Only at the start, since another host's supervisor may later have a newer manifest.
+        site_ids = None if self._written_inventory else {each.site_id for each in self._watchers}
         try:
-            update_inventory(self._directory, *inventory)
+            update_inventory(self._directory, *inventory, site_ids)
             self._written_inventory = inventory
         except OSError as error:
             if log_failure:
