@@ -140,3 +140,12 @@ def test_wrong_history_is_forgotten_with_its_readings(change, quantity, factor):
         site.stored[:, :stop] = np.nan if change == "delete" else correct[:, :stop]
         site.rebuild_history()
     assert site.get_flags() == {}
+
+
+def test_shift_in_the_first_hour_of_the_window_is_no_replaced_history():
+    site = Site(15, 5)
+    site.source[:, 8 * DAY_ROWS : 9 * DAY_ROWS] = np.nan
+    site.source[0, 9 * DAY_ROWS + 1 :] //= 7
+    site.post_rows(0, 14 * DAY_ROWS)
+    site.post_rows(13 * DAY_ROWS, 13 * DAY_ROWS + 1)
+    assert site.get_flags()["undecided"] == list(IDS)

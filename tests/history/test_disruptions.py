@@ -436,3 +436,12 @@ def test_drop_is_followed_from_its_first_reading():
     region = Region(interval_s=60)
     region.feed(60, flow=0.2)
     assert region.predict().values[:, 0].mean() == pytest.approx(0.2 * 45.6, rel=0.2)
+
+
+@pytest.mark.parametrize("is_shared", [False, True])
+def test_flag_starts_are_those_of_the_served_flags(is_shared):
+    region = Region()
+    region.feed(900, is_shared, flow=0.2)
+    flags = region.predict().detector_flags
+    starts = region.site.history.find_flag_starts(region.site.now, flags)
+    assert starts == {flag: dict.fromkeys(ids, NOON) for flag, ids in flags.items()} != {}

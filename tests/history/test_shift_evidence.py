@@ -222,3 +222,10 @@ def test_extreme_step_is_masked_on_the_first_weekend():
     feed = Feed(MONDAY, MONDAY + 5 * DAY_S + 4 * HOUR_S, 16, compute_commuter_rates)
     feed.flow[-12:] *= 30.3
     assert feed.compute_flags() == {"implausible": feed.ids}
+
+
+def test_detectors_that_are_silent_for_a_week_do_not_prevent_a_shift():
+    feed = Feed(MONDAY, NOON + 300)
+    feed.flow[feed.select_rows(MONDAY + 2 * DAY_S), 6:] = np.nan
+    feed.flow[-1] //= 5
+    assert feed.compute_flags()["undecided"] == feed.ids

@@ -175,6 +175,9 @@ class FakeBackend:
     def get_history(self):
         return self.history
 
+    def get_detector_flags(self):
+        return {}
+
     def get_origin(self):
         return self.status.origin
 

@@ -82,6 +82,9 @@ class SiteBackend(Protocol):
     def get_origin(self) -> int:
         """Return the current forecast origin, even while the site serves no forecast."""
 
+    def get_detector_flags(self) -> dict[str, list[str]]:
+        """Return the flags of the newest forecast that this worker has published or archived."""
+
     def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
         """Durably change a file of the site directory. transform may be called more than once."""
 

@@ -67,7 +67,7 @@ def list_detectors(call: Call) -> DetectorList:
             **asdict(details.get(detector_id, DetectorDetails())),
         )
     history = call.backend.get_history()
-    starts = history.find_flag_starts(call.backend.get_origin())
+    starts = history.find_flag_starts(call.backend.get_origin(), call.backend.get_detector_flags())
     return DetectorList(
         site_id=configuration.site_id,
         target=manifest.parameters.target,

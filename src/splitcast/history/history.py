@@ -194,14 +194,20 @@ class History:
         """
         return self.get_health(origin).list_flags(self.detector_ids, is_shared)
 
-    def find_flag_starts(self, origin: int) -> dict[str, dict[str, int]]:
-        """Return, by flag and detector, the Unix time at which the flagged condition began."""
-        # The neighbors decide which flag an unexplained shift gets, so both are returned.
-        variants = [self.get_detector_flags(origin, is_shared) for is_shared in (False, True)]
+    def find_flag_starts(
+        self, origin: int, served_flags: dict[str, list[str]]
+    ) -> dict[str, dict[str, int]]:
+        """Return, by flag and detector, the Unix time at which the flagged condition began.
+
+        served_flags, of a recent forecast, show whether the neighbors share an unexplained shift.
+        """
+        flags = self.get_detector_flags(origin)
+        if not {*flags.get("undecided", ())}.isdisjoint(served_flags.get("disrupted", ())):
+            flags = self.get_detector_flags(origin, is_shared=True)
         shift_start = self.get_health(origin).get_shift_start()
         starts: dict[str, dict[str, int]] = {}
         for flag in READING_FLAGS:
-            for detector_id in set().union(*(flags.get(flag, ()) for flags in variants)):
+            for detector_id in flags.get(flag, ()):
                 start = find_flag_start(self._readings, self._columns[detector_id], origin, flag)
                 if start is not None:
                     start = min(start, shift_start or start) if flag in SHIFT_FLAGS else start

@@ -93,7 +93,8 @@ class ScreenedReadings:
         # Only a cause from changed_row on can change the marks of earlier rows.
         new_rows = range(changed_row, self.targets.latest_row + 1)
         had_cause = self.screener.causes.read_rows(new_rows).any()
-        self.screener.screen_from(self._changed_row)
+        if self.screener.screen_from(self._changed_row):
+            changed_row = 0
         self.snapshot = self._changed_row = None
         # A closure, an event or a shift is visible while it lasts, and hidden afterwards.
         latest_row = self.targets.latest_row

@@ -67,6 +67,7 @@ class RecordPublisher:
         data = msgpack.encode(publication)
         self._record.write_record(data)
         if forecast:  # a step can be longer than an interval, so each publication is a candidate
+            self._runtime.detector_flags = forecast.detector_flags
             self._runtime.record_forecast(lambda: forecast, publisher.get_fallback_forecast)
         return data
 

@@ -83,6 +83,7 @@ class SiteRuntime:
         self._next_loader: tuple[tuple[object, ...], Future[HistoryLoader]] | None = None
         # A replaced history is served until the new engine has saved a step.
         self._serving_loader = self.loader = create_history_loader(configuration, self._readings)
+        self.detector_flags: dict[str, list[str]] = {}  # of a recently served forecast
         self.recorder = ForecastRecorder(configuration)
         self.engine = self._create_engine(configuration, epoch=0)
         self._engine_settings = _get_engine_settings(configuration)
@@ -181,6 +182,7 @@ class SiteRuntime:
         delay_s = min(self.recording_delay_s, interval_s - MIN_RECORDING_WINDOW_S)
         is_due = parameters.replay or time.time() % interval_s >= delay_s
         if (is_due or not self.recorder.has_recorded) and (forecast := get_forecast()):
+            self.detector_flags = forecast.detector_flags
             self.recorder.record_forecast(forecast, self.loader.history, get_fallback)
 
     def get_status(self) -> SiteStatus:

@@ -66,6 +66,9 @@ class WorkerBackend:
     def get_origin(self) -> int:
         return self._runtime.engine.serving_publisher.get_origin(time.time())
 
+    def get_detector_flags(self) -> dict[str, list[str]]:
+        return self._runtime.detector_flags
+
     def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
         if self.training:
             self.training.update_file(name, transform)

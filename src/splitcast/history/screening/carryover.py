@@ -57,8 +57,13 @@ def find_replaced_columns(
         rows = hours[index] * rows_per_hour + np.arange(rows_per_hour)
         hour_causes = causes.read_rows(rows)
         is_omitted = (hour_causes >= FIRST_SUSPECT) | (hour_causes == Cause.PLANNED)
-        mean = average_present(np.where(is_omitted, np.nan, readings.read_rows(rows).astype("f4")))
-        is_kept = np.abs(mean - values[index]) <= MAX_MEAN_CHANGE * values[index]
+        hour_values = np.where(is_omitted, np.nan, readings.read_rows(rows).astype(np.float32))
+        # Only a brief shift is learned.
+        variants = np.stack(
+            [hour_values, np.where(hour_causes == Cause.SHIFTED, np.nan, hour_values)], 1
+        )
+        changes = np.abs(average_present(variants) - values[index])
+        is_kept = (changes <= MAX_MEAN_CHANGE * values[index]).any(axis=0)
         is_replaced |= (indices == index) & ~is_kept
     return is_replaced
 

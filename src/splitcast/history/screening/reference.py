@@ -75,6 +75,7 @@ class Reference:
     was_excessive: Booleans  # [D] on one of the last three days
     free_speed: Floats  # [1, D] if speed is present beside another target
     is_supported: Booleans  # enough days show that a far higher value is no normal traffic
+    is_silent: Booleans  # [D] only other detectors were learned from in the last MATURE_DAYS
 
 
 def summarize_day(values: Floats, causes: Causes, speeds: Floats, ceiling: Floats) -> Floats:
@@ -198,6 +199,7 @@ def build_reference(
     floor = floors[frequencies.argmax(axis=0), np.arange(len(peak))]
     floor[frequencies.max(axis=0) < 2] = np.nan
     was_excessive = (days.is_excessive[-4:, 0] > 0).sum(axis=0) > 0
+    is_silent = (days.mean[ages <= MATURE_DAYS] >= 0).sum(axis=(0, 1)) == 0
     return Reference(
         **hourly,
         peak=peak,
@@ -206,6 +208,7 @@ def build_reference(
         was_excessive=was_excessive,
         free_speed=free_speed,
         is_supported=is_supported | (peak >= 0),
+        is_silent=is_silent & ~is_silent.all(),
     )
 
 

@@ -79,11 +79,12 @@ class Screener:
         """Call it before the first speeds beside another target are screened."""
         self.speed_causes = Ring(self._targets.capacity, self._width, np.uint8, Cause.NONE)
 
-    def screen_from(self, changed_row: int) -> None:
-        """Screen the rows from changed_row to the latest one."""
+    def screen_from(self, changed_row: int) -> bool:
+        """Screen the rows from changed_row on. Return whether earlier ones have changed too."""
         day_rows, stop = self._rows_per_day, self._targets.latest_row + 1
         oldest_row = stop - self._targets.capacity
-        if changed_row // day_rows in self._summaries and self._clear_replaced_columns():
+        is_replaced = changed_row // day_rows in self._summaries and self._clear_replaced_columns()
+        if is_replaced:
             changed_row = oldest_row
         if carryover := self._get_carryover():
             changed_row = max(changed_row, carryover.row)
@@ -126,6 +127,7 @@ class Screener:
             start = end
         self.first_state, self.state = next(iter(self._checkpoints.values())), state
         self.stop_row = stop
+        return is_replaced
 
     def create_snapshot(self, detector_ids: tuple[str, ...]) -> Snapshot:
         day_rows, days = self._rows_per_day, {}
@@ -409,6 +411,8 @@ class Screener:
         reference, speed_level = state.reference, state.speed_level
         assert self._rules is not None
         hours = np.arange(start, rows.stop) % self._rows_per_day * HOURS // self._rows_per_day
+        if reference.is_silent.any():  # they do not count toward a majority
+            typical = np.where(reference.is_silent & np.isnan(values), np.float32(np.nan), typical)
         inputs = ShiftInputs(
             rows,
             values,
@@ -444,7 +448,8 @@ class Screener:
     def _read_free_speeds(self, reference: Reference, rows: range) -> tuple[Floats, Floats]:
         """Return the speeds beside another target, and the free-flow speeds."""
         speeds = self._readings["speed"].read_rows(rows).astype(np.float32)
-        return speeds, reference.free_speed.repeat(len(rows), axis=0)
+        is_absent = reference.is_silent & np.isnan(speeds)
+        return speeds, np.where(is_absent, np.float32(np.nan), reference.free_speed)
 
     def _convert_to_hours(self, rows: Integers) -> Floats:
         """Return the fractional hour of the day at the middle of the period that each row shows."""

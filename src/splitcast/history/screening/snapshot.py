@@ -63,6 +63,7 @@ def migrate_snapshot(content: bytes, detector_ids: tuple[str, ...]) -> bytes:
     for state in snapshot["checkpoints"].values():
         if reference := state["reference"]:
             reference["is_supported"] = np.ones(reference["typical"][1], np.bool_)
+            reference["is_silent"] = np.zeros(len(detector_ids), np.bool_)
             reference.setdefault("free_speed", np.full((1, len(detector_ids)), np.nan, np.float32))
         if scale := state.get("scale"):  # version 4
             row, level, has_reference, baseline, count, total = scale
