@@ -1,10 +1,13 @@
+import dataclasses
 import json
+import select
 import time
 from datetime import UTC, datetime
 from hashlib import sha256
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from splitcast.region.api_access import NamedToken
 from tests.support.api import build_forecast, build_large_forecast, encode_post, encode_request
@@ -232,3 +235,67 @@ def test_stream_reports_an_outage_within_its_minimum_interval(api):
     assert read_event(client)[0] == "forecast"
     api.backend.forecast = None
     assert read_event(client)[0] == "unavailable"
+
+
+@pytest.fixture
+def rate_clock(monkeypatch):
+    now = [1.0]
+    monkeypatch.setattr("splitcast.api.authentication.monotonic", lambda: now[0])
+    return now
+
+
+def open_partner_streams(api, count):
+    """Return streams that have had their first event and have used up the token's burst."""
+    add_partner(api, requests_per_s=count / 2)
+    clients = [open_stream(api, token=PARTNER_TOKEN) for _ in range(count)]
+    assert [read_event(client)[0] for client in clients] == ["forecast"] * count
+    return clients
+
+
+def test_stream_reports_an_outage_beyond_the_rate_limit(api, rate_clock):
+    (client,) = open_partner_streams(api, 1)
+    api.backend.forecast = None
+    assert read_event(client)[0] == "unavailable"
+
+
+def test_an_outage_does_not_start_the_minimum_interval(api):
+    api.backend.forecast = None
+    client = open_stream(api, "?min_interval_s=600")
+    assert read_event(client)[0] == "unavailable"
+    api.backend.forecast = build_forecast()
+    assert read_event(client)[0] == "forecast"
+
+
+def test_streams_of_a_token_share_its_rate_round_robin(api, rate_clock, monkeypatch):
+    monkeypatch.setattr("splitcast.api.forecast_stream.SLICE_S", 60.0)
+    sockets = {client.socket: client for client in open_partner_streams(api, 4)}
+    served_sockets = set()
+    for step in range(101, 105):
+        api.backend.forecast = build_forecast(step=step, origin=60 * step)
+        call_count = api.backend.forecast_call_count
+        wait_until(lambda count=call_count: api.backend.forecast_call_count > count + 10)
+        api.loop.call_soon_threadsafe(rate_clock.__setitem__, 0, rate_clock[0] + 0.5)
+        (readable,) = select.select(sockets, [], [], 60)[0]
+        assert read_event(sockets[readable])[1]["step"] == step
+        served_sockets.add(readable)
+    assert len(served_sockets) == 4
+
+
+def test_stream_ends_if_the_rate_limit_withholds_an_event(api, rate_clock, monkeypatch):
+    monkeypatch.setattr("splitcast.api.forecast_stream.MAX_RATE_DELAY_S", 0.0)
+    clients = open_partner_streams(api, 4)
+    api.backend.forecast = build_forecast(origin=1704699120)
+    name, document = read_event(clients[0])
+    assert (name, "exceeds its 2 requests" in document["error"]) == ("error", True)
+    assert clients[0].read_until_closed() == b""
+
+
+def test_stream_sends_a_change_of_the_manifest(api):
+    api.backend.forecast = build_forecast(speed=np.ones((3, 3), np.float32))
+    client = open_stream(api, "?include=speed")
+    assert read_event(client)[1]["speed_unit"] == "km/h"
+    manifest = api.backend.configuration.manifest
+    manifest = replace(manifest, parameters=replace(manifest.parameters, speed_unit="unspecified"))
+    api.backend.configuration = dataclasses.replace(api.backend.configuration, manifest=manifest)
+    api.reload_server()
+    assert read_event(client)[1]["speed_unit"] == "unspecified"

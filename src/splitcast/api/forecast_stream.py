@@ -21,6 +21,7 @@ POLL_INTERVAL_S = 0.1  # of one timer for all streams, which runs only while the
 SLICE_S = 0.0005
 NO_CONTENT = object()  # while the site serves no forecast
 HEARTBEAT_INTERVAL_S = 15.0  # below the idle timeouts of common proxies
+MAX_RATE_DELAY_S = 30.0  # of an event, beyond the interval between two requests of its token
 STREAM_HEAD = (
     b"HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nCache-Control: no-store\r\n"
     b"X-Accel-Buffering: no\r\n\r\n"
@@ -44,7 +45,8 @@ class EventStream:
     min_interval_s: float
     content: object = None  # the last one that was compared with `version`
     version: bytes = b""  # the ETag of the last event
-    event_time: float = -inf
+    event_time: float = -inf  # of the last forecast event
+    rate_deadline: float = inf  # for the event that waits for the token's rate limit
     write_time: float = -inf
 
     def write_due_event(self, sink: EventSink, content: object, now: float) -> None:
@@ -60,9 +62,9 @@ class EventStream:
                 is_forecast = get_status_code(response) == 200
                 version = get_entity_tag(response) if is_forecast else b"unavailable"
                 if version == self.version:
-                    self.content = content
-                elif not self.version or grant.take_request():  # the request paid for the first
-                    self.content, self.version, self.event_time = content, version, now
+                    self.content, self.rate_deadline = content, inf
+                elif not is_forecast or self._charge_event(grant, now):
+                    self.content, self.version, self.rate_deadline = content, version, inf
                     event = _encode_event(b"forecast" if is_forecast else version, response)
         except Exception as error:
             sink.write_event(_encode_event(b"error", encode_error_response(error)), is_last=True)
@@ -71,13 +73,24 @@ class EventStream:
             self.write_time = now
             sink.write_event(event)
 
+    def _charge_event(self, grant: Grant, now: float) -> bool:
+        """Return whether the rate limit permits a forecast event. Raise 429 if it is overdue."""
+        if self.event_time == -inf or grant.take_request():  # the request paid for the first
+            self.event_time = now
+            return True
+        if now > self.rate_deadline:
+            raise grant.build_rate_error()
+        deadline = now + MAX_RATE_DELAY_S + 1 / grant.requests_per_s
+        self.rate_deadline = min(self.rate_deadline, deadline)
+        return False
+
 
 class StreamHub:
     """Visits the streams in passes, which give way to requests after every SLICE_S."""
 
     def __init__(self, backend: ServingBackend) -> None:
         self._backend = backend
-        self._streams: dict[EventSink, EventStream] = {}
+        self._streams: dict[EventSink, EventStream] = {}  # by event_time, oldest first
         self._unvisited: deque[EventSink] = deque()  # of the present pass; new streams first
         self._content = NO_CONTENT
         self._pass_time = 0.0
@@ -96,7 +109,10 @@ class StreamHub:
     def _get_content(self) -> object:
         """Return a value that changes whenever an ETag may have. Streams compare it by identity."""
         tags = self._backend.get_tags()
-        if (content := tags.content if tags else NO_CONTENT) != self._content:
+        content = (
+            (tags.content, self._backend.configuration.manifest_digest) if tags else NO_CONTENT
+        )
+        if content != self._content:
             self._content = content
         return self._content
 
@@ -109,6 +125,8 @@ class StreamHub:
         while self._unvisited and now < slice_end:
             if stream := self._streams.get(sink := self._unvisited.popleft()):
                 stream.write_due_event(sink, content, now)
+                if stream.event_time == now and self._streams.pop(sink, None):
+                    self._streams[sink] = stream  # a token's streams share its rate round-robin
             now = monotonic()
         delay_s = 0 if self._unvisited else self._pass_time - now
         self._callback = loop.call_later(delay_s, self._visit_streams) if self._streams else None
