@@ -1,16 +1,12 @@
 """The Python client and deploy/haproxy.cfg in front of three real replicas, over HTTPS."""
 
-import os
-import shutil
 import signal
 import ssl
-import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from datetime import UTC, datetime
 from http.client import HTTPConnection
-from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -18,16 +14,14 @@ from msgspec.structs import replace
 from splitcast.client import ApiError, Client, Reading
 from tests.support.cluster import (
     create_two_site_region,
-    reserve_ports,
     run_cluster,
     send_request,
     wait_until,
 )
+from tests.support.proxy import run_haproxy
 from tests.support.replicas import export_readings, list_replicas, post_reading, wait_for_roles
 from verification.signals import signal_site
 
-HAPROXY = shutil.which("haproxy", path=f"{os.environ['PATH']}:/usr/sbin")
-HAPROXY_CONFIGURATION = Path(__file__).parents[2] / "deploy" / "haproxy.cfg"
 PAST_TIMESTAMP = int(time.time()) // 60 * 60 - 86_400
 
 
@@ -108,27 +102,21 @@ def test_late_attempt_does_not_overwrite_a_correction_after_a_failover(cluster, 
         assert post_flow(followers[1], 2, "probe").overwritten == 0
 
 
-@pytest.mark.skipif(not HAPROXY, reason="haproxy is not installed")
 @pytest.mark.parametrize("signal_number", [signal.SIGSTOP, signal.SIGKILL])
 def test_haproxy_fails_over(cluster, signal_number):
-    site, address = cluster.sites["a"], f"127.0.0.1:{reserve_ports(1)}"
-    environment = {"LISTEN_ADDRESS": address, "SITE_CA_FILE": site.ca_file}
-    for number, replica in enumerate(site.replicas, 1):
-        environment[f"REPLICA_{number}"] = replica.url.removeprefix("https://")
-    proxy = replace(site, url=f"http://{address}", ca_file=None)
+    site = cluster.sites["a"]
+    addresses = [replica.url.removeprefix("https://") for replica in site.replicas]
     wait_for_roles(list_replicas(cluster, "a"))
-    with subprocess.Popen([HAPROXY, "-f", HAPROXY_CONFIGURATION], env=environment) as process:
-        try:
-            wait_until(lambda: send_request(proxy, "/readyz").status == 200)
-            with closing(HTTPConnection(address, timeout=20)) as connection:
-                headers = {"Authorization": f"Bearer {site.read_token}"}
-                connection.request("GET", "/v1/forecast/stream", headers=headers)
-                assert any(line.startswith(b"data:") for line in connection.getresponse())
-            with signal_trainer(cluster, signal_number), ThreadPoolExecutor(12) as executor:
-                timestamps = [PAST_TIMESTAMP + 60 * index for index in range(6)]
-                posts = [executor.submit(post_reading, proxy, each, 5, "a1") for each in timestamps]
-                reads = list(executor.map(send_request, [proxy] * 30, ["/v1/forecast"] * 30))
-                assert [post.result().status for post in posts] == [200] * 6
-            assert [response.status for response in reads] == [200] * 30
-        finally:
-            process.kill()
+    with run_haproxy(addresses, site.ca_file) as address:
+        proxy = replace(site, url=f"http://{address}", ca_file=None)
+        wait_until(lambda: send_request(proxy, "/readyz").status == 200)
+        with closing(HTTPConnection(address, timeout=20)) as connection:
+            headers = {"Authorization": f"Bearer {site.read_token}"}
+            connection.request("GET", "/v1/forecast/stream", headers=headers)
+            assert any(line.startswith(b"data:") for line in connection.getresponse())
+        with signal_trainer(cluster, signal_number), ThreadPoolExecutor(12) as executor:
+            timestamps = [PAST_TIMESTAMP + 60 * index for index in range(6)]
+            posts = [executor.submit(post_reading, proxy, each, 5, "a1") for each in timestamps]
+            reads = list(executor.map(send_request, [proxy] * 30, ["/v1/forecast"] * 30))
+            assert [post.result().status for post in posts] == [200] * 6
+        assert [response.status for response in reads] == [200] * 30

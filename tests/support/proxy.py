@@ -1,14 +1,17 @@
-"""nginx in front of a site's HTTPS API, configured as in docs/dashboard.md."""
+"""nginx in front of a site's HTTPS API, configured as in docs/dashboard.md, and HAProxy."""
 
+import os
 import shutil
 import socket
 import subprocess
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 
 from tests.support.cluster import reserve_ports, wait_until
 
+HAPROXY_CONFIGURATION = Path(__file__).parents[2] / "deploy" / "haproxy.cfg"
 CONFIGURATION = """
 daemon off; master_process off; pid nginx.pid; error_log error.log;
 events {{}}
@@ -49,3 +52,20 @@ def run_proxy(directory, configuration):
             yield f"https://127.0.0.1:{port}/traffic"
         finally:
             process.terminate()
+
+
+@contextmanager
+def run_haproxy(replica_addresses, ca_file):
+    """Yield the address at which deploy/haproxy.cfg will listen."""
+    executable_path = shutil.which("haproxy", path=f"{os.environ['PATH']}:/usr/sbin")
+    if not executable_path:
+        pytest.skip("haproxy is not installed")
+    address = f"127.0.0.1:{reserve_ports(1)}"
+    environment = {f"REPLICA_{number}": each for number, each in enumerate(replica_addresses, 1)}
+    environment |= {"LISTEN_ADDRESS": address, "SITE_CA_FILE": ca_file}
+    command = [executable_path, "-f", HAPROXY_CONFIGURATION]
+    with subprocess.Popen(command, env=environment) as process:
+        try:
+            yield address
+        finally:
+            process.kill()

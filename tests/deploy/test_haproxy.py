@@ -1,0 +1,82 @@
+"""deploy/haproxy.cfg in front of an HTTPS server with configurable delays."""
+
+import ssl
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from splitcast.region.certificates import generate_api_identity
+from tests.support.cluster import wait_until
+from tests.support.proxy import run_haproxy
+
+UNRESOLVABLE_ADDRESS = "replica.invalid:7101"
+
+
+class DelayingHandler(BaseHTTPRequestHandler):
+    def handle(self):
+        time.sleep(self.server.handshake_delay_s)
+        with suppress(OSError):  # a health check ends with a reset
+            super().handle()
+
+    def do_GET(self):
+        if self.path != "/readyz":
+            self.server.paths.append(self.path)
+            time.sleep(self.server.response_delay_s)
+        self.send_response_only(200)
+        self.send_header("Content-Length", "0")
+        self.end_headers()
+
+    def do_POST(self):
+        while size := int(self.rfile.readline(), 16):
+            self.rfile.read(size + 2)
+        self.rfile.readline()
+        self.do_GET()
+
+
+@pytest.fixture
+def server(tmp_path):
+    with ThreadingHTTPServer(("127.0.0.1", 0), DelayingHandler) as server:
+        server.ca_file, server.address = tmp_path / "api.pem", f"127.0.0.1:{server.server_port}"
+        server.ca_file.write_bytes(generate_api_identity([]).encode_pem())
+        server.handshake_delay_s, server.response_delay_s, server.paths = 0, 0, []
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(server.ca_file)
+        server.socket = context.wrap_socket(server.socket, True, do_handshake_on_connect=False)
+        server.socket.listen(128)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+def get_status_code(address, path, chunks=None):
+    with closing(HTTPConnection(address, timeout=60)) as connection:
+        connection.request("POST" if chunks else "GET", path, chunks)
+        return connection.getresponse().status
+
+
+def test_forecasts_arrive_over_a_slow_link(server):
+    server.handshake_delay_s, server.response_delay_s = 1.2, 0.6
+    with run_haproxy([server.address] * 3, server.ca_file) as address:
+        wait_until(lambda: get_status_code(address, "/readyz") == 200)
+        for path in ("/v1/forecast", "/v1/forecast/stream", "/v1/status"):
+            assert get_status_code(address, path) == 200
+
+
+def test_an_unresolvable_replica_does_not_prevent_the_start(server):
+    addresses = [server.address, server.address.replace("127.0.0.1", "localhost")]
+    with run_haproxy([UNRESOLVABLE_ADDRESS, *addresses], server.ca_file) as address:
+        wait_until(lambda: get_status_code(address, "/v1/forecast") == 200)
+
+
+def test_an_export_and_a_large_chunked_post_may_exceed_the_usual_timeout(server):
+    server.response_delay_s = 6.5
+    paths = ["/v1/archive?detectors=a&format=csv", "/v1/readings"]
+    with run_haproxy([server.address] * 3, server.ca_file) as address, ThreadPoolExecutor() as pool:
+        wait_until(lambda: get_status_code(address, "/readyz") == 200)
+        codes = pool.map(get_status_code, [address] * 2, paths, [None, [bytes(2**21)]])
+        assert (list(codes), sorted(server.paths)) == ([200, 200], paths)
