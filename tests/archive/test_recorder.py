@@ -305,3 +305,10 @@ def test_flipped_bit_in_the_format_version_loses_no_forecast(site, database_path
     site.recorder.close_store()
     assert site.list_origins() == [START, START + 300]
     assert int.from_bytes(database_path.read_bytes()[60:64]) == 1
+
+
+def test_forecast_of_a_slow_clock_replaces_no_archived_one(site):
+    site.record_forecast(START, 1)
+    site.record_forecast(START, 2, latest_reading=START)
+    site.record_forecast(START + 300, 3, latest_reading=START + 300)
+    assert [entry.forecasts["a"][0] for entry in site.read_forecasts()] == [1, 3]

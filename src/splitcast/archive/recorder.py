@@ -168,6 +168,12 @@ class ForecastRecorder:
         store, end = self._store, newest.origin + 1
         with store.begin_write():
             for forecast, fallback, baselines, source in entries:
+                is_past_origin = (forecast.latest_reading or 0) >= forecast.origin  # a slow clock
+                if (
+                    is_past_origin
+                    and store.find_time(FORECASTS, forecast.origin + 1) == forecast.origin
+                ):
+                    continue
                 layout = Layout(source.parameters.unit, forecast.detector_ids)
                 record, comparison = build_records(forecast, fallback, baselines)
                 store.put_record(FORECASTS, forecast.origin, layout, record)
