@@ -125,8 +125,8 @@ class StreamHub:
         while self._unvisited and now < slice_end:
             if stream := self._streams.get(sink := self._unvisited.popleft()):
                 stream.write_due_event(sink, content, now)
-                if stream.event_time == now and self._streams.pop(sink, None):
-                    self._streams[sink] = stream  # a token's streams share its rate round-robin
+                if stream.event_time == now and sink in self._streams:
+                    self._streams[sink] = self._streams.pop(sink)  # shares a rate round-robin
             now = monotonic()
         delay_s = 0 if self._unvisited else self._pass_time - now
         self._callback = loop.call_later(delay_s, self._visit_streams) if self._streams else None
