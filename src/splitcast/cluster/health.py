@@ -10,7 +10,7 @@ import msgspec
 
 from splitcast.cluster.api_client import send_request
 from splitcast.errors import InputError
-from splitcast.region.manifest import Manifest, compute_manifest_digest
+from splitcast.region.manifest import Manifest, matches_manifest_digest
 from splitcast.region.table import decode_text, parse_table
 from splitcast.region.topology import extract_site_manifests
 
@@ -109,7 +109,7 @@ def _apply_status(health: SiteHealth, status: _Status, excerpt: Manifest) -> Non
     health.manifest_revision = status.manifest_revision
     health.fresh_neighbor_count = sum(item.state == "fresh" for item in status.neighbors.values())
     if status.manifest_digest:
-        health.needs_join = status.manifest_digest != compute_manifest_digest(excerpt)
+        health.needs_join = not matches_manifest_digest(excerpt, status.manifest_digest)
     is_degraded = (
         health.problems or health.needs_join or health.fresh_neighbor_count < health.neighbor_count
     )

@@ -3,7 +3,7 @@
 import hashlib
 from typing import Annotated, Literal
 
-from msgspec import Meta, Struct, json
+from msgspec import Meta, Struct, json, to_builtins
 from msgspec.structs import force_setattr, replace
 
 MANIFEST_VERSION = 1
@@ -78,5 +78,18 @@ class Manifest(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 def compute_manifest_digest(manifest: Manifest) -> str:
     """Identify the content apart from the revisions, which also count changes to other sites."""
-    content = json.encode(replace(manifest, revision=0, removal_revision=0), order="sorted")
-    return hashlib.sha256(content).hexdigest()[:16]
+    return _hash_document(replace(manifest, revision=0, removal_revision=0))
+
+
+def matches_manifest_digest(manifest: Manifest, digest: str) -> bool:
+    """Return whether a site of any release that reports `digest` has joined `manifest`."""
+    if digest == compute_manifest_digest(manifest):
+        return True
+    document = to_builtins(replace(manifest, revision=0))
+    del document["removal_revision"]  # release 0.4.0 has neither field
+    speed_unit = document["parameters"].pop("speed_unit")
+    return speed_unit == "km/h" and digest == _hash_document(document)
+
+
+def _hash_document(document: object) -> str:
+    return hashlib.sha256(json.encode(document, order="sorted")).hexdigest()[:16]

@@ -1,0 +1,31 @@
+import json
+
+import pytest
+from msgspec.structs import replace
+
+from splitcast.cluster import health
+from splitcast.region.manifest import Link, Manifest, RegionParameters, SiteEntry
+
+MANIFEST = Manifest(
+    revision=3,
+    parameters=RegionParameters(region_id="r", seed=0, created_at=1),
+    sites={"a": SiteEntry(detectors=("x", "y"), neighbors=())},
+    links=(Link("x", "y", 5.0),),
+)
+RELEASED_DIGESTS = {"0.4.0": "194383568ad85df4", "0.5.0": "a320674f1ce9138b"}  # of MANIFEST
+
+
+@pytest.mark.parametrize("release", RELEASED_DIGESTS)
+def test_a_site_of_an_earlier_release_must_join_only_a_changed_manifest(release, monkeypatch):
+    status = {"site_id": "a", "serving": True, "mode": "local_only", "step": 1, "neighbors": {}}
+    status["manifest_digest"] = RELEASED_DIGESTS[release]
+    monkeypatch.setattr(health, "send_request", lambda *_: json.dumps(status))
+    endpoints = [health.StatusEndpoint("a", "http://127.0.0.1", "token")]
+    manifests = [
+        MANIFEST,
+        replace(MANIFEST, revision=5, removal_revision=4),
+        replace(MANIFEST, links=()),
+        replace(MANIFEST, parameters=replace(MANIFEST.parameters, speed_unit="unspecified")),
+    ]
+    results = [health.check_region(manifest, endpoints, 1)[0].needs_join for manifest in manifests]
+    assert results == [False, False, True, True]
