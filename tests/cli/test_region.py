@@ -9,7 +9,9 @@ from click.testing import CliRunner
 from splitcast.cli.region import create_region, generate_history
 from splitcast.cluster.history import generate_site_history
 from splitcast.cluster.inventory import build_inventory
+from splitcast.cluster.provisioning import STAGING_DIRECTORY, create_region_directory
 from splitcast.errors import InputError
+from splitcast.region.readings import ReadingBlock
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
@@ -134,10 +136,36 @@ def test_failed_creation_leaves_no_files(options, message):
 
 def test_sigterm_removes_the_incomplete_region():
     with start_command("region", "create", REGION.resolve(), "--sites", 12) as process:
-        wait_until((REGION / "region.toml").exists)
+        wait_until((REGION / STAGING_DIRECTORY / "region.toml").exists)
         process.terminate()
         assert process.wait() == 1
     assert list(REGION.iterdir()) == []
+
+
+def test_a_killed_creation_leaves_no_region_and_can_be_repeated():
+    with start_command("region", "create", REGION.resolve(), "--sites", 12) as process:
+        wait_until(lambda: [*REGION.glob("region.toml"), *REGION.glob("*/region.toml")])
+        process.kill()
+    with pytest.raises(InputError, match=r"region\.toml"):
+        build_inventory(REGION)
+    invoke(create_region, RECORDED)
+    assert sorted(path.name for path in REGION.iterdir()) == ["region.toml", "sites"]
+
+
+def test_a_concurrent_creation_is_refused():
+    with create_region_directory(REGION), pytest.raises(InputError, match="another process"):
+        invoke(create_region, RECORDED)
+
+
+def test_generated_history_keeps_posted_readings():
+    invoke(create_region, "--sites 1 --detectors-per-site 2 --history-days 1 --no-history")
+    directory, timestamp = REGION / "sites/s000", 1_704_699_000
+    posted = ReadingBlock(np.array([timestamp]), ("s000-d000",), {"flow": np.float32([[123.5]])})
+    with closing(ReadingStore(directory / "state", 60)) as store:
+        store.write_block(posted, imported=False)
+    generate_site_history(directory, timestamp + 3600)
+    flows = np.concatenate([block.values["flow"].ravel() for block in read_blocks(directory)])
+    assert 123.5 in flows and np.isfinite(flows).sum() > 2000
 
 
 def has_exited(process):
@@ -149,7 +177,7 @@ def has_exited(process):
 
 def test_workers_exit_with_a_killed_parent():
     with start_command("region", "create", REGION.resolve(), "--sites", 16) as process:
-        wait_until((REGION / "sites/s000").exists)
+        wait_until((REGION / STAGING_DIRECTORY / "sites/s000").exists)
         workers = wait_until(psutil.Process(process.pid).children)
         process.kill()
         wait_until(lambda: all(map(has_exited, workers)))

@@ -169,12 +169,12 @@ def create_region(directory: Path, **options: Any) -> None:
     manifest = build_manifest(topology, parameters)
     if block is not None:
         _report_history_gaps(manifest, block)
-    site_directories = [directory / SITES_DIRECTORY / site_id for site_id in manifest.sites]
-    with interrupt_on_termination(), create_region_directory(directory):
-        provision_sites(directory, manifest, deployment)
+    with interrupt_on_termination(), create_region_directory(directory) as staging_directory:
+        site_directories = [staging_directory / SITES_DIRECTORY / key for key in manifest.sites]
+        provision_sites(staging_directory, manifest, deployment)
         for site_directory, site in zip(site_directories, manifest.sites.values(), strict=True):
             write_detector_details(site_directory, topology.details, site.detectors)
-        provision_replicas(directory, manifest, deployment)
+        provision_replicas(staging_directory, manifest, deployment)
         if block is not None:
             for site_directory in site_directories:
                 import_site_history(site_directory, block)
@@ -188,7 +188,7 @@ def create_region(directory: Path, **options: Any) -> None:
 @directory_argument
 @click.option("--host", help="Only the sites that the manifest assigns to this host.")
 def generate_history(directory: Path, host: str | None) -> None:
-    """Generate a synthetic region's history up to now."""
+    """Generate a synthetic region's history up to now. Stored readings stay."""
     _generate_with_progress(list(select_sites(directory, host)))
 
 

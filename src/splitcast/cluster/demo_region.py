@@ -25,7 +25,7 @@ from splitcast.cluster.demo_site import POLL_PERIOD_S, DemoSite
 from splitcast.cluster.feeder import FeedClock, Feeder, create_synthetic_source
 from splitcast.cluster.history import generate_histories
 from splitcast.cluster.inventory import build_inventory
-from splitcast.cluster.provisioning import Deployment, create_region_directory, provision_sites
+from splitcast.cluster.provisioning import Deployment, provision_sites
 from splitcast.cluster.site_process import start_processes, stop_processes
 from splitcast.cluster.workers import create_worker_pool
 from splitcast.errors import SplitcastError
@@ -109,13 +109,12 @@ def run_demo_region(site_count: int, seed: int, map_port: int | None) -> Iterato
         TemporaryDirectory(prefix="splitcast-demo-") as directory_name,
     ):
         directory = Path(directory_name)
-        with create_region_directory(directory):
-            provision_sites(directory, manifest, Deployment(base_port=base_port))
-            inventory = build_inventory(directory)
-            for entry in inventory:
-                detector_ids = manifest.sites[entry.site_id].detectors
-                write_detector_details(Path(entry.directory), details, detector_ids)
-            list(generate_histories([Path(entry.directory) for entry in inventory], feed_start))
+        provision_sites(directory, manifest, Deployment(base_port=base_port))
+        inventory = build_inventory(directory)
+        for entry in inventory:
+            detector_ids = manifest.sites[entry.site_id].detectors
+            write_detector_details(Path(entry.directory), details, detector_ids)
+        list(generate_histories([Path(entry.directory) for entry in inventory], feed_start))
 
         stop_requested = threading.Event()
         sites = [

@@ -14,6 +14,10 @@ from splitcast.region.readings import ReadingBlock, select_detectors
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.simulation.traffic import generate_site_readings
 from splitcast.site.replica.editing import can_write_directly
+from splitcast.storage.changes import create_change_id
+from splitcast.storage.chunks import split_block
+from splitcast.storage.lock import is_site_running
+from splitcast.storage.operations import ImportReadings
 from splitcast.storage.readings import ReadingStore
 
 
@@ -41,7 +45,7 @@ def import_site_history(site_directory: Path, block: ReadingBlock) -> None:
 
 
 def generate_site_history(site_directory: Path, end_time: int | None = None) -> None:
-    """Store synthetic readings for the training window that ends at `end_time`, by default now."""
+    """Fill the gaps of the training window up to `end_time`, or now, with synthetic readings."""
     configuration = load_site_configuration(site_directory)
     parameters = configuration.manifest.parameters
     if not parameters.synthetic:
@@ -58,7 +62,20 @@ def generate_site_history(site_directory: Path, end_time: int | None = None) -> 
     start = end - parameters.history_days * 86_400
     block = generate_site_readings(configuration.manifest, configuration.site_id, start, end)
     with closing(ReadingStore(configuration.state_directory, parameters.interval_s)) as store:
-        store.write_block(block, imported=False)
+        if not (store.get_version() or is_site_running(site_directory)):
+            store.write_block(block, imported=False)
+            return
+        change_id = create_change_id()
+        for part in split_block(block, store.get_transaction_span_s(len(block.detector_ids))):
+            operation = ImportReadings(
+                time=time.time(),
+                change_id=change_id,
+                description="region generate-history",
+                block=part,
+                imported=False,
+                overwrite=False,
+            )
+            store.apply_operation(operation)
 
 
 def generate_histories(

@@ -2,7 +2,7 @@
 
 import shutil
 from collections.abc import Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
@@ -18,8 +18,9 @@ from splitcast.cluster.site_directory import (
     write_api_identity,
 )
 from splitcast.cluster.workers import create_worker_pool
-from splitcast.errors import InputError
+from splitcast.errors import InputError, StorageError
 from splitcast.region.approval import install_manifest
+from splitcast.region.files import sync_directory
 from splitcast.region.manifest import Manifest
 from splitcast.region.manifest_file import MANIFEST_FILE, validate_manifest, write_manifest
 from splitcast.region.membership import SiteCard
@@ -27,9 +28,11 @@ from splitcast.region.replica_settings import ReplicaSettings
 from splitcast.region.site_configuration import DEFAULT_PEER_BUDGET, HttpsMode, SiteSettings
 from splitcast.region.topology import extract_site_manifests
 from splitcast.replication.messages import Member
+from splitcast.storage.lock import lock_site_directory
 
 DEFAULT_BASE_PORT = 7100  # 2,000 sites stay below every common ephemeral port range
 MAX_VOTER_COUNT = 5
+STAGING_DIRECTORY = ".incomplete-region"
 
 
 @dataclass(frozen=True)
@@ -52,19 +55,27 @@ class _ReplicaPlan(NamedTuple):
 
 
 @contextmanager
-def create_region_directory(directory: Path) -> Iterator[None]:
-    """Refuse to overwrite a region, and remove the new one if the body raises."""
-    for name in (MANIFEST_FILE, SITES_DIRECTORY, REPLICAS_DIRECTORY):
-        if (directory / name).exists():
-            raise InputError(f"{directory / name} already exists; choose a new directory")
-    (directory / SITES_DIRECTORY).mkdir(parents=True)
-    try:
-        yield
-    except BaseException:
-        shutil.rmtree(directory / SITES_DIRECTORY)
-        shutil.rmtree(directory / REPLICAS_DIRECTORY, ignore_errors=True)
-        (directory / MANIFEST_FILE).unlink(missing_ok=True)
-        raise
+def create_region_directory(directory: Path) -> Iterator[Path]:
+    """Yield a staging directory, whose region moves to `directory` only if the body completes."""
+    names = REPLICAS_DIRECTORY, SITES_DIRECTORY, MANIFEST_FILE  # nothing runs without the last
+    staging_directory = directory / STAGING_DIRECTORY
+    directory.mkdir(parents=True, exist_ok=True)
+    with ExitStack() as stack:
+        try:
+            stack.enter_context(lock_site_directory(directory))
+        except StorageError:
+            raise InputError(f"another process uses {directory}; choose a new directory") from None
+        for name in reversed(names):
+            if (directory / name).exists():
+                raise InputError(f"{directory / name} already exists; choose a new directory")
+        shutil.rmtree(staging_directory, ignore_errors=True)  # of a killed command
+        staging_directory.mkdir()
+        stack.callback(shutil.rmtree, staging_directory)
+        yield staging_directory
+        for name in names:
+            if (staging_directory / name).exists():
+                (staging_directory / name).rename(directory / name)
+                sync_directory(directory)
 
 
 def provision_sites(directory: Path, manifest: Manifest, deployment: Deployment) -> Manifest:
