@@ -1,23 +1,29 @@
 """The life-cycle commands on directories, without running sites."""
 
+import os
 import re
+import threading
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
 
+from splitcast.api.tls import ServerContexts
 from splitcast.cli import cluster, credentials, enrollment, membership, region
+from splitcast.cluster import site_directory
 from splitcast.errors import InputError
 from splitcast.region.certificates import read_certificate
 from splitcast.region.detector_details import read_detector_details
-from splitcast.region.files import write_toml
+from splitcast.region.files import replace_file, write_toml
 from splitcast.region.manifest_file import read_manifest, write_manifest
 from splitcast.region.membership import read_card
 from splitcast.region.site_configuration import (
     compute_fingerprint,
     load_site_configuration,
     read_settings,
+    write_settings,
 )
 
 MANIFEST = Path("region.toml")
@@ -334,3 +340,48 @@ def test_sites_that_a_moved_detector_links_become_neighbors():
 def test_removed_site_is_no_recipient():
     invoke(membership.remove_site, f"{MANIFEST} b")
     assert "b" not in get_peers("a")
+
+
+def load_api_identity(site_id):
+    ServerContexts(*load_site_configuration(Path(site_id)).api_tls_files)
+
+
+@pytest.fixture
+def https_site():
+    write_settings(Path("a"), replace(read_settings(Path("a")), https="always"))
+
+
+def test_concurrent_api_rotations_leave_a_matching_key(https_site, monkeypatch):
+    rival = threading.Thread(target=site_directory.write_api_identity, args=(Path("a"), []))
+
+    def replace_after_rival(path, *arguments):
+        if path.name == "api-certificate.pem" and threading.current_thread() is not rival:
+            rival.start()
+            rival.join(0.5)  # it times out while this thread holds the lock
+        replace_file(path, *arguments)
+
+    monkeypatch.setattr(site_directory, "replace_file", replace_after_rival)
+    invoke(credentials.rotate_api_certificate, "a")
+    rival.join()
+    load_api_identity("a")
+
+
+def test_interrupted_api_rotations_leave_a_matching_key(https_site):
+    for rename_count in (1, 2, 0, 1, 2, 2):
+        results = [mock.DEFAULT] * rename_count + [OSError("interrupted")]
+        with (
+            mock.patch("os.replace", wraps=os.replace, side_effect=results),
+            pytest.raises(OSError, match="interrupted"),
+        ):
+            invoke(credentials.rotate_api_certificate, "a")
+        load_api_identity("a")
+    invoke(credentials.rotate_api_certificate, "a")
+    load_api_identity("a")
+    assert [path.name for path in Path("a").glob("api-key*")] == ["api-key.pem"]
+
+
+def test_a_move_names_the_rotation_that_https_clients_need(https_site):
+    arguments = "a --advertise-host new.example"
+    assert "rotate-api-certificate" in invoke(enrollment.update_site, arguments)
+    invoke(credentials.rotate_api_certificate, "a")
+    assert "rotate-api-certificate" not in invoke(enrollment.update_site, arguments)

@@ -20,10 +20,12 @@ from splitcast.cluster.provisioning import DEFAULT_BASE_PORT
 from splitcast.cluster.site_directory import create_settings, initialize_site_directory, update_card
 from splitcast.errors import InputError
 from splitcast.region.approval import Recipient, install_manifest, list_recipients, review_manifest
+from splitcast.region.certificates import is_missing_api_host
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.membership import CARD_FILE, SiteCard, read_card
 from splitcast.region.site_configuration import (
+    API_CERTIFICATE_FILE,
     compute_fingerprint,
     get_api_url,
     is_loopback,
@@ -123,6 +125,13 @@ def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **ad
         changes |= card_fields
     if not changes:
         raise click.UsageError("pass --detectors, --advertise-host or --advertise-port")
+
+    certificate_path, host = directory / API_CERTIFICATE_FILE, changes.get("host")
+    if host and read_settings(directory).uses_https and is_missing_api_host(certificate_path, host):
+        click.echo(
+            f"{certificate_path} is not valid for {host}. If HTTPS clients use this host, run "
+            "`splitcast site rotate-api-certificate`, and give them the new certificate."
+        )
 
     def update_files(files: Path) -> SiteCard:
         update_card(files, **changes)

@@ -23,6 +23,7 @@ from splitcast.region.site_configuration import (
     API_CERTIFICATE_FILE,
     API_KEY_FILE,
     STATE_DIRECTORY,
+    find_api_key,
     is_loopback,
     load_site_configuration,
     read_settings,
@@ -91,8 +92,8 @@ def copy_replica(
     (directory / STATE_DIRECTORY).mkdir(mode=0o700, parents=True)
     names = [*list_shared_files(source), REPLICATION_IDENTITY_FILE]
     for name in (*names, API_CERTIFICATE_FILE, API_KEY_FILE):
-        mode = (source / name).stat().st_mode & 0o777
-        replace_file(directory / name, (source / name).read_bytes(), mode)
+        path = find_api_key(source) if name == API_KEY_FILE else source / name
+        replace_file(directory / name, path.read_bytes(), path.stat().st_mode & 0o777)
     host = get_listen_host(settings.host)
     addresses = {"peer_host": host, "peer_port": peer_port, "api_host": host, "api_port": api_port}
     site_settings = read_settings(source)

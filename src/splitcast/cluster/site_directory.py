@@ -21,14 +21,17 @@ from splitcast.region.site_configuration import (
     API_KEY_FILE,
     IDENTITY_FILE,
     NEXT_IDENTITY_FILE,
+    PENDING_API_KEY_FILE,
     SETTINGS_FILE,
     STATE_DIRECTORY,
     SiteSettings,
     generate_token,
+    get_pending_api_key_path,
     load_site_configuration,
     replace_derived_token,
     write_settings,
 )
+from splitcast.region.site_files import lock_site_files
 from splitcast.storage.checkpoints import initialize_checkpoints
 
 
@@ -67,9 +70,17 @@ def initialize_site_directory(directory: Path, settings: SiteSettings, card: Sit
 
 
 def write_api_identity(directory: Path, hosts: Iterable[str]) -> None:
+    """Replacing the certificate commits the rotation, since `find_api_key` then finds its key."""
     identity = generate_api_identity(hosts)
-    replace_file(directory / API_KEY_FILE, identity.key_pem.encode(), PRIVATE_MODE)
-    replace_file(directory / API_CERTIFICATE_FILE, identity.certificate_pem.encode())
+    certificate = identity.certificate_pem.encode()
+    pending_path = get_pending_api_key_path(directory, certificate)
+    with lock_site_files(directory):
+        replace_file(pending_path, identity.key_pem.encode(), PRIVATE_MODE)
+        replace_file(directory / API_CERTIFICATE_FILE, certificate)
+        pending_path.replace(directory / API_KEY_FILE)
+        for path in directory.glob(PENDING_API_KEY_FILE.format("*")):  # of interrupted rotations
+            path.unlink()
+        sync_directory(directory)
 
 
 def update_card(directory: Path, **changes: Any) -> None:

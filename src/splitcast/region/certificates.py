@@ -17,6 +17,7 @@ from splitcast.errors import InputError
 # Certificates are pinned, so expiry adds no security, and a wrong wall clock must not cut an edge.
 NOT_BEFORE = datetime(2000, 1, 1, tzinfo=UTC)
 NOT_AFTER = datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)
+SUBJECT_PREFIX = "CN=splitcast-"
 
 
 @dataclass(frozen=True)
@@ -67,11 +68,20 @@ def read_certificate(identity_path: Path) -> str:
     return certificate.public_bytes(Encoding.PEM).decode()
 
 
+def is_missing_api_host(certificate_path: Path, host: str) -> bool:
+    """Return whether the certificate is one of `generate_api_identity`, and invalid for `host`."""
+    certificate = x509.load_pem_x509_certificate(read_certificate(certificate_path).encode())
+    if not certificate.issuer.rfc4514_string().startswith(SUBJECT_PREFIX):
+        return False
+    names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    return _encode_host(host) not in names
+
+
 def _build_certificate(
     public_key: ed25519.Ed25519PublicKey | ec.EllipticCurvePublicKey,
 ) -> x509.CertificateBuilder:
     # OpenSSL looks trust anchors up by subject, so each certificate needs a unique one.
-    name = x509.Name.from_rfc4514_string(f"CN=splitcast-{secrets.token_hex(8)}")
+    name = x509.Name.from_rfc4514_string(f"{SUBJECT_PREFIX}{secrets.token_hex(8)}")
     builder = x509.CertificateBuilder(name, name, public_key, 1, NOT_BEFORE, NOT_AFTER)
     return builder.add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
 

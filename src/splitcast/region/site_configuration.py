@@ -37,6 +37,7 @@ IDENTITY_FILE = "identity.pem"
 NEXT_IDENTITY_FILE = "identity-next.pem"
 API_CERTIFICATE_FILE = "api-certificate.pem"
 API_KEY_FILE = "api-key.pem"
+PENDING_API_KEY_FILE = "api-key.pending-{}.pem"  # with a digest of its certificate
 REPLICA_FILE = "replica.toml"
 SOURCES_FILE = "sources.toml"
 STATE_DIRECTORY = "state"
@@ -122,7 +123,7 @@ class SiteConfiguration:
         """(certificate, key), or None for plain HTTP."""
         if not self.settings.uses_https:
             return None
-        return self.directory / API_CERTIFICATE_FILE, self.directory / API_KEY_FILE
+        return self.directory / API_CERTIFICATE_FILE, find_api_key(self.directory)
 
     def read_document(self, read_file: Callable[[Path], Document]) -> Document:
         """Return the result of `read_file`, or its last valid one while the file is invalid."""
@@ -143,6 +144,19 @@ class SiteConfiguration:
     def require_valid_parameters(self) -> None:
         if self.parameter_error:
             raise InputError(self.parameter_error)
+
+
+def get_pending_api_key_path(directory: Path, certificate: bytes) -> Path:
+    return directory / PENDING_API_KEY_FILE.format(hashlib.sha256(certificate).hexdigest()[:16])
+
+
+def find_api_key(directory: Path) -> Path:
+    """Return the key of the API's certificate. A rotation replaces api-key.pem after it."""
+    with suppress(OSError):  # loading the certificate reports it
+        path = get_pending_api_key_path(directory, (directory / API_CERTIFICATE_FILE).read_bytes())
+        if path.exists():
+            return path
+    return directory / API_KEY_FILE
 
 
 def is_loopback(host: str) -> bool:
