@@ -296,6 +296,11 @@ def test_stream_sends_a_change_of_the_manifest(api):
     assert read_event(client)[1]["speed_unit"] == "km/h"
     manifest = api.backend.configuration.manifest
     manifest = replace(manifest, parameters=replace(manifest.parameters, speed_unit="unspecified"))
-    api.backend.configuration = dataclasses.replace(api.backend.configuration, manifest=manifest)
-    api.reload_server()
+    configuration = dataclasses.replace(api.backend.configuration, manifest=manifest)
+
+    async def apply_configuration():  # in one callback, as a site does
+        api.backend.configuration = configuration
+        api.server.reload()
+
+    api.run_coroutine(apply_configuration())
     assert read_event(client)[1]["speed_unit"] == "unspecified"

@@ -28,7 +28,6 @@ from splitcast.region.site_configuration import (
     load_site_configuration,
     read_settings,
 )
-from splitcast.site.replica.configuration_files import read_origins
 
 INVENTORY_VERSION = 1
 INVENTORY_FILE = "cluster.json"
@@ -109,6 +108,16 @@ def describe_site(site_directory: Path, entry: SiteEntry) -> ClusterSite:
     )
 
 
+class _Origin(msgspec.Struct):
+    history: dict[int, int] | None = None
+
+
+class _Origins(msgspec.Struct):
+    """The part of ORIGINS_FILE that is used. The module that writes it would import NumPy."""
+
+    files: dict[str, _Origin]
+
+
 class _DirectorySnapshot(NamedTuple):
     version: Hashable
     settings_position: tuple[float, int]
@@ -182,7 +191,11 @@ def _read_settings_position(directory: Path) -> tuple[float, int]:
     """Return the log position of the newest change that the directory's site.toml includes."""
     if not (directory / REPLICA_FILE).exists():
         return math.inf, 0
-    origin = (read_origins(directory) or {}).get(SETTINGS_FILE)
+    try:
+        origins = msgspec.json.decode((directory / ORIGINS_FILE).read_bytes(), type=_Origins)
+    except (FileNotFoundError, msgspec.MsgspecError):
+        return 0, 0
+    origin = origins.files.get(SETTINGS_FILE)
     return max(origin.history.items()) if origin and origin.history else (0, 0)
 
 
