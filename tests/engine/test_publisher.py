@@ -2,7 +2,9 @@ from unittest.mock import create_autospec
 
 import numpy as np
 import pytest
+from msgspec import msgpack
 
+from splitcast.engine.checkpoint import Checkpoint, Provenance, SavedState
 from splitcast.engine.report import build_status
 from splitcast.site.neighbor_problems import list_neighbor_problems
 from tests.support.engine import FIRST, SECOND, START_WALL, EngineDriver
@@ -148,6 +150,16 @@ def test_replay_origin_returns_if_its_reading_is_removed_or_only_echoed(offset_s
     )
     driver.run_steps()
     assert driver.get_forecast().origin == START_WALL - 600
+
+
+def test_replay_origin_of_a_neighbor_outlasts_a_restart():
+    driver = EngineDriver(replay=True).start_serving()
+    driver.deliver_live_embedding(FIRST, driver.step, START_WALL - 300)
+    driver.run_steps()
+    checkpoint = msgpack.decode(msgpack.encode(driver.engine.checkpoint), type=Checkpoint)
+    state = SavedState(checkpoint=checkpoint, provenance=Provenance.SAVED)
+    restarted = EngineDriver(state, replay=True).start_serving()
+    assert restarted.get_forecast().origin == START_WALL - 300
 
 
 def test_input_expires_200_ms_before_it_is_four_steps_old(driver):

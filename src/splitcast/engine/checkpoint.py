@@ -7,6 +7,7 @@ import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
+from splitcast.engine.replay_origin import Origin
 from splitcast.protocol.messages import MessageKind, PeerRecord
 
 WIRE_1_MESSAGE_SIZES = (58, 296, 296)  # which the records of release 0.3.0 do not state
@@ -31,6 +32,7 @@ class Checkpoint(Struct, frozen=True, kw_only=True):
     sent_counts: dict[str, list[int]] = {}  # messages released per neighbor and MessageKind
     neighbor_times: dict[str, float] = {}  # highest region time per neighbor, for its recovery
     peer_records: dict[str, PeerRecord] = {}
+    replay_origins: tuple[Origin, ...] = ()
 
 
 class AuditRecord(Struct, frozen=True, array_like=True):

@@ -122,6 +122,8 @@ class Engine:
         self.publisher = ForecastPublisher(
             manifest, site_id, history, self.clock, options.strict_fallback
         )
+        origins = self.checkpoint.replay_origins
+        self.publisher.replay_origins.restore_origins(origins, self.neighbors)
         self.serving_publisher = self.publisher  # a predecessor's, until a step is saved
         self.bucket = TokenBucket(options.budget_bytes_per_s, now.monotonic)
         self.drop_counts: Counter[str] = Counter()
@@ -173,9 +175,8 @@ class Engine:
         if compute_edge_digest(manifest.parameters) == compute_edge_digest(self.parameters):
             successor.clock.advance_to(self.clock.get_time(now.monotonic), now.monotonic)
             successor.recovery.continue_from(self.recovery)
-            for origin in self.publisher.replay_origins.origins:
-                if origin.neighbor_id in successor.neighbors:
-                    successor.publisher.replay_origins.replace_origin(origin)
+            origins = self.publisher.replay_origins.origins
+            successor.publisher.replay_origins.restore_origins(origins, successor.neighbors)
             successor._last_slot, successor._next_due_time = self._last_slot, self._next_due_time
             for neighbor_id in successor.neighbors.keys() & self.neighbors.keys():
                 successor.neighbors[neighbor_id] = self.neighbors[neighbor_id]
@@ -416,6 +417,7 @@ class Engine:
                 neighbor_id: now.monotonic + neighbor.clock_offset
                 for neighbor_id, neighbor in self.neighbors.items()
             },
+            replay_origins=self.publisher.replay_origins.origins,
             peer_records={name: neighbor.record for name, neighbor in self.neighbors.items()},
         )
         audit_record = AuditRecord(

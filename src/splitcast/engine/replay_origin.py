@@ -4,6 +4,7 @@ Sites relay it with its distance from the site that has the reading. If that rea
 others only echo the origin to each other, so its distance grows until they all discard it.
 """
 
+from collections.abc import Container, Iterable
 from typing import NamedTuple
 
 MAX_DISTANCE = 64  # edges; twice the diameter of the reference region
@@ -22,8 +23,11 @@ class Origin(NamedTuple):
 class ReplayOrigins:
     """The newest origin of each neighbor. One thread may write while others read."""
 
-    def __init__(self, origins: tuple[Origin, ...] = ()) -> None:
-        self.origins = origins
+    def __init__(self) -> None:
+        self.origins: tuple[Origin, ...] = ()
+
+    def restore_origins(self, origins: Iterable[Origin], neighbor_ids: Container[object]) -> None:
+        self.origins = tuple(item for item in origins if item.neighbor_id in neighbor_ids)
 
     def replace_origin(self, origin: Origin) -> None:
         others = tuple(item for item in self.origins if item.neighbor_id != origin.neighbor_id)

@@ -160,6 +160,9 @@ def _follow_readings(
     # The differences between the horizons are those of the typical values, times the factor.
     step_factors = np.ceil(np.sqrt(np.fmax(factors, 1)))[:, None]
     followed = future * factors[:, None] + surpluses[:, None]
+    if quantity != "flow":  # a jam that is absent cannot clear, nor an early one begin again
+        bounds = np.minimum(future, recent[:, None]), np.maximum(future, recent[:, None])
+        followed = followed.clip(*bounds)
     rounded = round_served_values(history, followed, quantity, step_factors).astype(np.float32)
     noise = noise[:, None]
     if quantity == "flow":  # rounding to whole vehicles per bin matters for small counts

@@ -70,6 +70,11 @@ class FeedHealth:
             "warming_up": observed_days < min(WARM_UP_DAYS, readings.window_days / 2),
             "no_readings": observed_days == 0,
         }
+        if screener.speed_causes.read_rows(run_rows[-hour_rows:]).any():
+            speed_causes, has_speed = readings.read_speed_causes(run_rows[-hour_rows:])
+            newest_speed = _find_newest_causes(speed_causes[::-1], has_speed[::-1])
+            self._flags["stuck"] |= newest_speed == Cause.STUCK
+            self._flags["implausible"] |= newest_speed == Cause.EXCESS
         # [D] The hour before the origin has readings of a disruption, which the model does not see.
         self.is_recovering: Booleans | None = None
         if causes.any():

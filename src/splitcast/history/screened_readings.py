@@ -4,13 +4,20 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from splitcast.history.arrays import Floats, Integers, average_present, average_trailing_rows
+from splitcast.history.arrays import (
+    Booleans,
+    Floats,
+    Integers,
+    average_present,
+    average_trailing_rows,
+)
 from splitcast.history.periods import Period, find_period_starts, mark_periods
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
 from splitcast.history.screening.screener import BLOCK_SIZE, Screener
 from splitcast.history.screening.shifts import LevelState, Shift
 from splitcast.history.screening.snapshot import Snapshot
+from splitcast.history.screening.speeds import find_empty_intervals
 from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
 from splitcast.region.manifest import Quantity, RegionParameters
 
@@ -61,7 +68,9 @@ class ScreenedReadings:
                 continue
             ring = self._readings[quantity]
             if quantity != self.target:
-                update = np.where(update > MAX_COVARIATE, np.float32(np.nan), update)
+                # A speed of 0 means that no vehicle passed, or that none was measured.
+                is_invalid = (update > MAX_COVARIATE) | ((update == 0) & (quantity == "speed"))
+                update = np.where(is_invalid, np.float32(np.nan), update)
             if first_row <= ring.latest_row or not is_present.all():
                 previous = ring.read_rows(span) if first_row <= ring.latest_row else np.nan
                 update = np.where(is_present, update, previous)
@@ -92,7 +101,7 @@ class ScreenedReadings:
             self._restore_snapshot(self.snapshot)
         # Only a cause from changed_row on can change the marks of earlier rows.
         new_rows = range(changed_row, self.targets.latest_row + 1)
-        had_cause = self.screener.causes.read_rows(new_rows).any()
+        had_cause = self._has_causes(new_rows)
         if self.screener.screen_from(self._changed_row):
             changed_row = 0
         self.snapshot = self._changed_row = None
@@ -106,7 +115,7 @@ class ScreenedReadings:
             np.minimum(ongoing_rows, event_rows, out=ongoing_rows)
         toggled = np.minimum(ongoing_rows, self._ongoing_rows)[ongoing_rows != self._ongoing_rows]
         self._ongoing_rows = ongoing_rows
-        if had_cause or self.screener.causes.read_rows(new_rows).any():
+        if had_cause or self._has_causes(new_rows):
             changed_row -= self._run_rows  # a run that is proven includes its first rows
         start = int(toggled.min(initial=changed_row))
         state = self.screener.state
@@ -130,8 +139,19 @@ class ScreenedReadings:
 
     def read_causes(self, start: int, stop: int, column: int | None = None) -> Causes:
         """Return [stop - start, D]. A proven run of one value includes its first rows."""
+        return self._read_run_causes(self.targets, self.screener.causes, start, stop, column)
+
+    def read_speed_causes(self, rows: range) -> tuple[Causes, Booleans]:
+        """Return [row, D] twice: the causes of speeds beside another target, and their presence."""
+        speeds = self._readings["speed"]
+        causes = self._read_run_causes(speeds, self.screener.speed_causes, rows.start, rows.stop)
+        return causes, speeds.read_rows(rows) >= 0
+
+    def _read_run_causes(
+        self, readings: Ring, cause_ring: Ring, start: int, stop: int, column: int | None = None
+    ) -> Causes:
         rows = range(start, max(stop, min(stop + self._run_rows, self.targets.latest_row + 1)))
-        causes: Causes = self.screener.causes.read_rows(rows, column)
+        causes: Causes = cause_ring.read_rows(rows, column)
         if not causes.any():
             return causes[: stop - start]
         is_onset = causes[1:] != causes[:-1]
@@ -140,7 +160,7 @@ class ScreenedReadings:
         if is_run.any():
             onsets, columns = onsets[is_run, None] + 1, columns[is_run, None]
             earlier = onsets - np.arange(self._run_rows + 1)
-            values = self.targets.read_rows(rows, column)[earlier.clip(0), columns]
+            values = readings.read_rows(rows, column)[earlier.clip(0), columns]
             is_same = values == values[:, :1]
             is_same &= np.logical_and.accumulate(is_same | np.isnan(values), axis=1) & (
                 earlier >= 0
@@ -164,8 +184,12 @@ class ScreenedReadings:
             is_hidden &= (causes != Cause.SHIFTED) | (rows[:, None] < self._shift_rows[0])
         values = np.stack([self._readings[x].read_rows(span) for x in quantities], 1, dtype="f4")
         np.copyto(values, np.nan, where=is_hidden[:, None])
-        speed_causes = self.screener.speed_causes.read_rows(span)
-        if "speed" in quantities and speed_causes.any():
+        if self.target == "speed" and "speed" in quantities:
+            values[:, quantities.index("speed")][find_empty_intervals(self._readings, span)] = (
+                np.nan
+            )
+        elif "speed" in quantities and self.screener.speed_causes.read_rows(span).any():
+            speed_causes, _ = self.read_speed_causes(span)
             is_visible = (speed_causes == Cause.SHIFTED) & (rows[:, None] >= self._shift_rows[1])
             is_hidden = (speed_causes != Cause.NONE) & ~is_visible
             np.copyto(values[:, quantities.index("speed")], np.nan, where=is_hidden)
@@ -176,6 +200,8 @@ class ScreenedReadings:
         rows = np.add.outer(-np.arange(self.grid.rows_per_bin), last_rows)
         values = self.targets.read_rows(rows, column)
         values[rows <= self.targets.latest_row - self.window_rows] = np.nan
+        if self.target == "speed":
+            values[find_empty_intervals(self._readings, rows, column)] = np.nan
         if rows.size:
             distinct = np.unique(rows)
             groups = np.split(distinct, np.flatnonzero(np.diff(distinct) > self._rows_per_day) + 1)
@@ -206,6 +232,10 @@ class ScreenedReadings:
         totals = last.usable_totals - first.usable_totals
         means: Floats = totals / np.where(counts > 0, counts, np.nan)
         return means.astype(np.float32)
+
+    def _has_causes(self, rows: range) -> bool:
+        rings = self.screener.causes, self.screener.speed_causes
+        return any(ring.read_rows(rows).any() for ring in rings)
 
     def _is_suspended(self, level: LevelState) -> bool:
         """Return whether level has a shift whose readings have stopped while others go on."""

@@ -12,6 +12,7 @@ from splitcast.engine.checkpoint import PendingStep, SavedState
 from splitcast.engine.engine import Engine, EngineOptions
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.model_settings import parse_model_settings
+from splitcast.engine.replay_origin import Origin
 from splitcast.engine.report import build_status
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import StorageError
@@ -183,6 +184,8 @@ class SiteRuntime:
         is_due = parameters.replay or time.time() % interval_s >= delay_s
         if (is_due or not self.recorder.has_recorded) and (forecast := get_forecast()):
             self.detector_flags = forecast.detector_flags
+            if self.network is None:  # a follower hears no neighbor
+                self.engine.serving_publisher.replay_origins.origins = (Origin(forecast.origin),)
             self.recorder.record_forecast(forecast, self.loader.history, get_fallback)
 
     def get_status(self) -> SiteStatus:

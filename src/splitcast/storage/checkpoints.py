@@ -32,7 +32,7 @@ from splitcast.storage.deltas import DeltaCoder, has_delta
 from splitcast.storage.environment import DATA_FILE, Environment
 from splitcast.storage.step_log import BASE_SIZE, FORMAT_VERSION, MAX_ENTRY_COUNT, LogEntry, StepLog
 
-CHECKPOINT_FORMAT_VERSION = 2  # version 1 has no steps without an update
+CHECKPOINT_FORMAT_VERSION = 3  # 1 has no steps without an update, and 2 no replay origins
 AUDIT_RECORD_LIMIT = 3600
 MAP_SIZE = 1 << 30
 STATE_KEY = b"state"

@@ -11,7 +11,7 @@ Causes = NDArray[np.uint8]
 class Cause(IntEnum):
     NONE = 0
     CLOSED = 1  # a true reading of a closed road; hidden once the road reopens
-    PLANNED = 2  # a true reading in a declared closure or event
+    PLANNED = 2  # a true reading in a declared closure or event, or the speed of an empty interval
     SHIFTED = 3  # followed while the whole site's shift lasts, and hidden afterwards
     SPIKE = 4  # far above the preceding readings
     EXCESS = 5  # a multiple of the detector's highest level

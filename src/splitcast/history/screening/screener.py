@@ -35,6 +35,7 @@ from splitcast.history.screening.reference import (
 from splitcast.history.screening.rules import RECENT_ROWS, STOPPED_EVIDENCE, DetectorRules
 from splitcast.history.screening.shifts import LevelState, ShiftFinder, ShiftInputs, ShiftMasks
 from splitcast.history.screening.snapshot import Day, Snapshot
+from splitcast.history.screening.speeds import find_empty_intervals, find_speed_faults
 from splitcast.history.screening.state import ScreeningState, create_empty_state
 from splitcast.history.time_grid import DAY_S, HOUR_S, SATURDAY, TimeGrid
 from splitcast.region.manifest import Quantity
@@ -301,6 +302,11 @@ class Screener:
             is_planned = mark_periods(self.periods, "closure", rows, self._width)
             extended[is_planned] = np.nan
             is_event = mark_periods(self.periods, "event", rows[RECENT_ROWS:], self._width)
+        is_empty = None
+        if self._target == "speed":  # such a zero is no speed, but a run of them may be a closure
+            is_empty = find_empty_intervals(self._readings, rows)
+            extended[is_empty] = np.nan
+            is_empty = is_empty[RECENT_ROWS:]
         values, rows = extended[RECENT_ROWS:], rows[RECENT_ROWS:]
         fractional_hours = self._convert_to_hours(rows)
         hours, is_present = fractional_hours.astype(np.int64), values >= 0
@@ -337,6 +343,9 @@ class Screener:
             causes[shifts.is_wrong & is_present] = Cause.WRONG_SCALE
             is_ignored |= shifts.is_wrong & ((values > 0) | shifts.is_drop)
         trusted = np.where(is_ignored, np.float32(np.nan), values)
+        if is_empty is not None:
+            trusted[is_empty], causes[is_empty] = 0, Cause.PLANNED
+            is_present |= is_empty
         if is_planned is not None:  # a declared closure replaces a detected one
             trusted[is_planned[RECENT_ROWS:]] = np.inf
         is_stopped, zero_evidence = rules.sum_zero_evidence(
@@ -434,7 +443,15 @@ class Screener:
                 is_supported=np.ones(len(rows), np.bool_),
             )
             shifts, speed_level = self._speed_shifts.find_shifts(speed_inputs, speed_level)
-            causes = shifts.is_shifted * Cause.SHIFTED + shifts.is_wrong * Cause.WRONG_SCALE
+            causes = find_speed_faults(
+                self._readings["speed"],
+                self._targets,
+                rows,
+                reference.free_speed,
+                self._grid.interval_s,
+            )
+            causes[shifts.is_shifted & (causes == Cause.NONE)] = Cause.SHIFTED
+            np.copyto(causes, np.uint8(Cause.WRONG_SCALE), where=shifts.is_wrong)
             self.speed_causes.write_rows(rows, causes)
         shifts, level = self._target_shifts.find_shifts(inputs, state.level)
         return shifts, level, speed_level
@@ -443,6 +460,8 @@ class Screener:
         """Return the readings outside declared closures, and the typical values."""
         rows, values = np.arange(span.start, span.stop), self._targets.read_rows(span)
         values[mark_periods(self.periods, "closure", rows, self._width)] = np.nan
+        if self._target == "speed":
+            values[find_empty_intervals(self._readings, span)] = np.nan
         return values, interpolate_typical(reference, self._convert_to_hours(rows))
 
     def _read_free_speeds(self, reference: Reference, rows: range) -> tuple[Floats, Floats]:

@@ -1,0 +1,55 @@
+"""Speeds that no vehicle had: those of empty intervals, of failed sensors, and followed ones."""
+
+import numpy as np
+import pytest
+from numpy.testing import assert_allclose
+
+from splitcast.history.adjustments import Estimates, adjust_forecasts
+from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON
+from tests.history.test_disruptions import Region
+from tests.history.test_shift_evidence import Feed
+
+
+@pytest.mark.parametrize("target", ["flow", "speed"])
+def test_zero_speed_of_an_empty_interval_is_missing(target):
+    def compute_rates(times):
+        return np.interp(np.abs(times % DAY_S / HOUR_S - 12), [2, 6], [0.6, 20])
+
+    feed = Feed(NOON - 4 * DAY_S, NOON, 12, compute_rates, interval_s=60, target=target)
+    feed.speed[feed.flow == 0] = 0
+    history = feed.load_history()
+    speeds = history.read_means(feed.times, "speed")
+    assert (np.nanmin(speeds) > 85, np.isnan(speeds).mean() < 0.02) == (True, True)
+    assert history.get_detector_flags(NOON) == {}
+    assert target == "flow" or np.nanmin(history.read_actuals(feed.times)) > 85
+
+
+def test_empty_intervals_show_a_closure_at_a_speed_site():
+    region = Region("speed")
+    region.feed(2700, is_shared=False, columns=slice(4), speed=0, flow=0)
+    assert region.predict().detector_flags == {"closed": list(region.site.ids[:4])}
+
+
+@pytest.mark.parametrize(("speed", "flags"), [(0, []), (240, ["implausible"]), (12, ["stuck"])])
+def test_failed_speed_sensor_beside_flow_is_not_followed(speed, flags):
+    region = Region(interval_s=60)
+    block = region.site.generate_readings(1800)
+    block.values["speed"][:, 3] = speed
+    region.site.history.add_readings(block)
+    region.site.now += 1800
+    served = region.predict(uses_neighbor=False)
+    assert served.detector_flags == {flag: ["a3"] for flag in flags}
+    assert_allclose(served.speed[3], 100, rtol=0.05)
+    assert not np.isnan(region.site.history.read_means(np.array([region.site.now]))).any()
+
+
+@pytest.mark.parametrize("target", ["flow", "speed"])
+@pytest.mark.parametrize("jam_hours", [(9, 9.5, 12, 12.5), (12, 12.5, 15, 15.5)])
+def test_followed_speed_stays_between_the_present_and_the_typical_one(target, jam_hours):
+    feed = Feed(MONDAY, NOON, target=target)
+    factors = np.interp(feed.times % DAY_S / HOUR_S, jam_hours, [1, 0.4, 0.4, 1])
+    feed.speed[:-100, [0, 15]] *= factors[:-100, None]
+    feed.speed[-4:, 1:] *= 0.4
+    model = Estimates(*np.full((4, 16, 3), 7, np.float32))
+    speeds = adjust_forecasts(feed.load_history(), NOON, model, is_shared=True).estimates.speed
+    assert 35 < speeds.min() < speeds.max() < 106
