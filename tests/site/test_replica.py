@@ -266,6 +266,7 @@ def test_status_has_the_served_step_and_the_problems_of_its_own_worker(replicas,
 
 def test_step_of_a_wrong_wall_clock_does_not_enter_the_log(replicas, trainer, monkeypatch):
     service = trainer.replica._service
+    monkeypatch.setattr(service.node.health, "get_present_fault", lambda _: None)
     for each in replicas:
         monkeypatch.setattr(each.replica._service.node.health, "get_recent_fault", lambda _: None)
     followers = service.node.leader.followers.values()

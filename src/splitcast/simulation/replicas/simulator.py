@@ -138,6 +138,7 @@ class Simulator:
         self._healed_step = min(self._healed_step, max(steps) or math.inf)
         self._is_recovered = (
             min(steps) > self._healed_step + 1
+            and leader.core.applier.has_applied(leader.core.node.log.commit_index)
             and all(member.has_vote == member.is_voter for member in group.members.values())
             and len({replica.disk.stores.commands for replica in replicas}) == 1
         )
