@@ -1,5 +1,8 @@
 # Merging a log that a rollback has made diverge
 
+This design is removed, and commit 02e13fc has its code. `bug-rp1-merge-reverts-undo.md` says why, and
+`bug-rp5-rolled-back-voter.md` what replaces it.
+
 ## Problem
 
 A voter's disk image is rolled back while the only other holder of some entries is paused. After 3 s the rolled-back voter

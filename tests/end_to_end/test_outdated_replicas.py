@@ -156,6 +156,14 @@ def test_last_copy_is_not_set_aside_and_an_intact_one_comes_back(site):
     for replica in site.replicas:
         assert ",41," in export_readings(replica)
 
+    (worker,) = psutil.Process(site.get_pid(site.replicas[0])).children()
+    worker.suspend()
+    with (first / "data.mdb").open("r+b") as file:
+        file.write(bytes(8192))
+    worker.kill()  # its successor finds the damage while the server has the log open
+    confirm_reading(site.replicas[0], 42)
+    assert len(list(first.parent.glob("readings.corrupt-*"))) == 2
+
 
 def test_trainer_with_outdated_files_hands_over_and_is_not_relied_on(site):
     trainer, followers = wait_for_roles(site.replicas)

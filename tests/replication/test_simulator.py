@@ -14,7 +14,7 @@ from splitcast.replication.applier import Retention
 from splitcast.replication.follower import Follower
 from splitcast.replication.handover import Succession
 from splitcast.replication.leader import Leader
-from splitcast.replication.leases import LeaseGrantor, LeaseHolder
+from splitcast.replication.leases import LeaseGrantor, LeaseHolder, Publication
 from splitcast.replication.log import Log
 from splitcast.replication.messages import Handover, Proposal
 from splitcast.replication.node import Node
@@ -157,6 +157,45 @@ def test_successor_without_the_handover_waits_for_the_leases(monkeypatch):
     assert run_schedule(Schedule(0, 3, 0, (fault,), fault_end=12)).violation is None
 
 
+@pytest.mark.parametrize(
+    "cut_delay_s",
+    [
+        0.01,
+        pytest.param(
+            0, marks=pytest.mark.xfail(strict=True, reason="RP19: only the trainer has served it")
+        ),
+    ],
+)
+def test_successor_serves_the_newest_forecast_of_the_last_step(cut_delay_s):
+    site, renewed = Simulator(Schedule(0, 3, 0, (), fault_end=9)).driver, b"99 0"
+    while site.checker.highest_step < 5:
+        site.run_next_event()
+        site.checker.check_replicas(site.replicas.values(), site.time)
+    trainer = site.find_leader()
+    node, cuts = trainer.core.node, {(trainer.name, name): 9 for name in site.replicas}
+
+    def renew_forecast(core, now):
+        node.publish_forecast(node.leader.epoch, Publication(5, renewed, now), now)
+
+    site.call_at(site.time + 0.05 + cut_delay_s, partial(site.cut_ends.update, cuts))
+    site.call_at(site.time + 0.05, partial(site.run_core, trainer, trainer.core, renew_forecast))
+    while site.find_leader() in (None, trainer) or not site.find_leader().ready.trainer_lease:
+        site.run_next_event()
+    assert site.find_leader().ready.read_lease.publication[:2] == (5, renewed)
+
+
+@pytest.mark.xfail(strict=True, reason="RP25: a starved server looks like a paused one")
+def test_starved_trainer_keeps_its_epoch():
+    faults = tuple(Fault("pause", time, 1.0, True, None) for time in (4, 6, 8))
+    simulator, epochs = Simulator(Schedule(0, 3, 0, faults, fault_end=12)), set()
+    for time in (3, 11):
+        simulator.driver.call_at(
+            time, lambda: epochs.add(simulator.driver.find_leader().core.node.leader.epoch)
+        )
+    simulator.run_events()
+    assert len(epochs) == 1
+
+
 def run_with_full_followers(is_leader_restarted):
     """Return the most bytes that the leader's log held without a commit."""
     restart = Fault("crash", time=19, duration_s=0.1, targets_leader=True, event_count=None)
@@ -189,6 +228,28 @@ def test_new_leader_commits_a_backlog_that_exceeds_the_memory_limit(monkeypatch)
 def test_leader_bounds_its_uncommitted_entries(monkeypatch):
     monkeypatch.setattr(leader, "MAX_UNCOMMITTED_BYTES", 2000, raising=False)
     assert 1500 < run_with_full_followers(is_leader_restarted=False) < 2500
+
+
+def test_lost_proposal_does_not_follow_a_later_one(monkeypatch):
+    lost_commands, send_message = [], driver.Driver._send_message
+
+    def drop_first_proposal(self, sender, recipient, message):
+        if isinstance(message, Proposal) and message.command and not lost_commands:
+            lost_commands.append(message.command)
+            replica = self.replicas[sender]
+            later_command = message.command + b"0000"
+            deadline = replica.read_clock(self.time) + 10
+            add_request = partial(replica.core.requests.add_request, "", later_command, deadline, 2)
+            self.call_at(self.time, add_request)
+            self.clients.send_command = lambda *_: None
+        else:
+            send_message(self, sender, recipient, message)
+
+    monkeypatch.setattr(driver.Driver, "_send_message", drop_first_proposal)
+    simulator = Simulator(Schedule(0, 3, 0, (), fault_end=8))
+    simulator.run_events()
+    commands = simulator.driver.find_leader().disk.stores.commands
+    assert commands.index(lost_commands[0]) < commands.index(lost_commands[0] + b"0000")
 
 
 def test_slow_connection_carries_each_command_once(monkeypatch):

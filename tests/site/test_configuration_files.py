@@ -238,3 +238,11 @@ def test_file_that_only_one_replica_of_log_format_1_has_is_shared(site):
     site.restart_replicas()
     site.update_files()
     assert [item.id for item in read_annotations(site.directories[0])] == ["queued"]
+
+
+def test_unreadable_file_that_lacks_a_change_fails_the_update(site):
+    (site.directories[0] / "annotations.toml").write_text(ANNOTATION.format("closure"))
+    (site.directories[1] / "annotations.toml").mkdir()
+    site.replicas[1].update_files(site.configuration)
+    with pytest.raises(IsADirectoryError):
+        site.update_files()

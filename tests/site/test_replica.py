@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from splitcast.cluster.inventory import build_inventory
 from splitcast.engine.checkpoint import AuditRecord, Checkpoint, PendingStep
-from splitcast.errors import InputError, StorageError
+from splitcast.errors import CorruptStoreError, InputError, StorageError
 from splitcast.problems import Problem
 from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import load_site_configuration
@@ -262,6 +262,35 @@ def test_status_has_the_served_step_and_the_problems_of_its_own_worker(replicas,
         reported = each.replica.build_status(replace(status, step=201, problem_details=[problem]))
         assert reported.step == 200
         assert each is trainer or problem.code in [item.code for item in reported.problem_details]
+
+
+def test_corrupt_log_store_is_written_anew(replicas, trainer, monkeypatch):
+    follower = next(each for each in replicas if each is not trainer)
+    writer, log = follower.replica._service.log_writer, follower.replica._service.node.log
+
+    def fail_write(write):
+        raise CorruptStoreError("a page is damaged")
+
+    monkeypatch.setattr(writer.store, "write_log", fail_write)
+    follower.training.apply_operation(post_flow(11))
+    assert read_flow(follower) == 11
+    wait_until(lambda: writer.store.load_log().get_last_position() == log.get_last_position())
+
+
+def test_follower_that_gets_leases_but_no_entries_does_not_answer_from_its_stores(
+    replicas, trainer, monkeypatch
+):
+    follower = next(each for each in replicas if each is not trainer)
+    node, may_receive = follower.replica._service.node, Leader._may_receive_entries
+    has_current_stores = partial(follower.channel.call_method, Replica.wait_for_stores)
+    wait_until(has_current_stores)
+    monkeypatch.setattr(
+        Leader,
+        "_may_receive_entries",
+        lambda self, key: key != node.name and may_receive(self, key),
+    )
+    trainer.training.apply_operation(post_flow(12))
+    wait_until(lambda: not has_current_stores() and follower.replica.has_current_access(), 20)
 
 
 def test_step_of_a_wrong_wall_clock_does_not_enter_the_log(replicas, trainer, monkeypatch):

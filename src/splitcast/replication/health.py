@@ -20,7 +20,7 @@ class Health:
         self.needs_repair = False  # a store is corrupt, lost or older than the log
         self.write_time = math.inf  # at which the log write in progress began
         self.apply_time = math.inf  # likewise for the entries that the worker is applying
-        self.file_update_time = math.inf  # since which the shared files lack a committed change
+        self.file_update_time = math.inf  # likewise for a committed change of the shared files
         self._timeout_s = timing.progress_timeout_s
         self._worker_time = self._starvation_time = -math.inf
         self._slow_write_time = self._stall_end_time = -math.inf

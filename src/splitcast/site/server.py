@@ -177,7 +177,8 @@ class SiteServer(ServerInterface):
             raise error
         from splitcast.site.replica.repair import discard_corrupt_store
 
-        await asyncio.to_thread(discard_corrupt_store, self.configuration, error)
+        group = self.replica.get_group() if self.replica else None
+        await asyncio.to_thread(discard_corrupt_store, self.configuration, group, error)
 
     def get_store_ids(self) -> list[tuple[int, int]] | None:
         """Return the files that a new worker must find. A replica's stores may be replaced."""

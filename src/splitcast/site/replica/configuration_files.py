@@ -141,6 +141,7 @@ class ConfigurationFiles:
             *self.errors,
             *documents.list_shared_files(self._directory),
         }
+        failure: OSError | None = None  # of a file that lacks a committed change
         # A new neighbor's approval precedes the manifest that lists it.
         for name in sorted(names, key=lambda name: (name != SETTINGS_FILE, name)):
             try:
@@ -148,10 +149,14 @@ class ConfigurationFiles:
             except OSError as error:
                 self.errors[name] = f"cannot read {self._directory / name}: {error.strerror}"
                 self._checked.pop(name, None)
+                values = documents.group_by_file(configuration.get_values()).get(name, {})
+                failure = failure if values == self._origins.get(name, Origin()).values else error
                 continue
             if self._checked.get(name) != (content, committed.get(name, {})):
                 configuration = self._update_file(name, configuration)
                 committed = documents.group_by_file(configuration.items)
+        if failure:
+            raise failure
 
     def write_file(self, name: str, origin: Origin) -> None:
         self._record_origin(name, replace(self._origins.get(name, Origin()), successor=origin))

@@ -91,7 +91,7 @@ class ConfigurationService:
                     self.files.update_files(access.configuration)
                     self._written, self.error, timeout_s = access.configuration, None, SCAN_PERIOD_S
             except (SplitcastError, OSError) as error:
-                self.error, has_failed = str(error), isinstance(error, OSError)
+                self.error, has_failed = str(error), not isinstance(error, ReplicaUnavailableError)
             with suppress(RuntimeError):  # the loop was closed meanwhile
                 self.service.loop.call_soon_threadsafe(self._finish_update, has_failed)
             paths = self._directory.glob(f"*{REJECTED_SUFFIX}")
@@ -101,11 +101,9 @@ class ConfigurationService:
                 self.service.loop.call_soon_threadsafe(event.set)
 
     def _finish_update(self, has_failed: bool) -> None:
-        self.service.has_file_error = has_failed and not self.has_current_files
-        if self.has_current_files:
-            self.service.node.health.file_update_time = math.inf
-        elif self.error is None:  # the files have made progress
-            self.service.node.health.file_update_time = read_monotonic()
+        is_current = self.has_current_files
+        self.service.has_file_error = has_failed and not is_current
+        self.service.node.health.file_update_time = math.inf if is_current else read_monotonic()
 
     def _plan_transformation(
         self, name: str, transform: Callable[[bytes], bytes], current: Configuration

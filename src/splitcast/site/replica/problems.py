@@ -20,6 +20,7 @@ from splitcast.site.replica.stores import PRESERVED_DIRECTORY
 from splitcast.transport.system_clock import read_monotonic
 
 TRANSFER_PROBLEM_DURATION_S = 60.0
+MAX_LAG_ENTRY_COUNT = 20  # 10 s of steps
 # Problems of one replica's worker, which the trainer's status does not have.
 WORKER_PROBLEM_CODES = (
     "disk_nearly_full",
@@ -113,6 +114,9 @@ def list_member_problems(
             message = f"replica {key} at {member.host}, port {member.port}, does not answer"
             remedy = "start it, or replace it with `replica remove` and `replica add`"
             yield Problem("replica_unreachable", "warning", message, remedy, key)
+        elif member.role == "follower" and (member.lag_entries or 0) > MAX_LAG_ENTRY_COUNT:
+            message = f"replica {key} is {member.lag_entries} entries behind the trainer"
+            yield Problem("replica_catching_up", "warning", message, "check its network", key)
     if own and own.fault == "slow_disk":  # which explains its role
         return
     if status.role == "catching_up":

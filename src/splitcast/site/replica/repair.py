@@ -10,6 +10,7 @@ from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.region.files import sync_directory
 from splitcast.region.replica_settings import ReplicaSettings
 from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.replication.messages import Group
 from splitcast.site.replica.control import START_TIMEOUT_S, VerifyStores, list_members, send_request
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.replica_log import read_log
@@ -25,12 +26,18 @@ def set_store_aside(directory: Path, error: CorruptStoreError) -> None:
     logger.error("a corrupt store is set aside", extra={"path": str(path), "cause": str(error)})
 
 
-def discard_corrupt_store(configuration: SiteConfiguration, error: CorruptStoreError) -> None:
-    """Set the store that `error` names aside. Raise unless another replica verifies its own."""
+def discard_corrupt_store(
+    configuration: SiteConfiguration, group: Group | None, error: CorruptStoreError
+) -> None:
+    """Set the store that `error` names aside. Raise unless another replica verifies its own.
+
+    `group` is None unless this process has the log open.
+    """
     directory, state_directory = configuration.directory, configuration.state_directory
     stores = (state_directory / name for name in ("readings", "checkpoints"))
     store = next((each for each in stores if str(each) in str(error)), None)
-    if store is None or len(members := list_members(read_log(state_directory).group)) == 1:
+    members = list_members(group or read_log(state_directory).group)
+    if store is None or len(members) == 1:
         raise error
     deadline = time.monotonic() + START_TIMEOUT_S
     while members and not any(_has_intact_stores(directory, each) for each in members):

@@ -22,7 +22,7 @@ from splitcast.replication import leases
 from splitcast.replication.applier import InstallSnapshot
 from splitcast.replication.core import Ready, ReplicaCore, TrainerLease
 from splitcast.replication.log import StoreMark
-from splitcast.replication.messages import STORAGE_FAULTS, Step
+from splitcast.replication.messages import STORAGE_FAULTS, Group, Step
 from splitcast.replication.status import ReplicationStatus
 from splitcast.site.channel import Channel
 from splitcast.site.publication import ForecastDecoder, Publication, decode_publication
@@ -167,6 +167,9 @@ class Replica:
 
     def wait_for_access(self) -> asyncio.Future[None] | None:
         return self._service.access_gap.wait_for_lease()
+
+    def get_group(self) -> Group:
+        return self._service.node.log.group
 
     def has_caught_up(self) -> bool:
         return self._service.node.has_caught_up

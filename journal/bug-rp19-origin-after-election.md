@@ -1,0 +1,19 @@
+# RP19: a successor serves a wrong or earlier origin
+
+State: partly fixed
+
+Found by the independent tester `replicas`, a model. After the trainer's clock jumped by 3 h, its successor served that
+origin in 5 of 24 jumps. The tester `record` saw the origin go backward after elections.
+
+Cause: The step entered the log before the clock was compared. A successor served the forecast that was saved with the
+last step, although the trainer may renew it within that step.
+
+Fix: The clock is compared first: 0 of 8 jumps. A successor serves the newest forecast of that step that it has held.
+
+What remains: a trainer that is cut off can renew its forecast during its last lease, and no other replica learns of it.
+The successor then serves the previous origin until its first step (11 of 55,699 answers in one load run, in one
+failover). The step is right. Renewing only with a committed step would end that, but would delay each reading by up to
+a step, and freeze the origin while all disks are full, so it was not built.
+
+Test: `tests/site/test_replica.py::test_step_of_a_wrong_wall_clock_does_not_enter_the_log` and
+`tests/replication/test_simulator.py::test_successor_serves_the_newest_forecast_of_the_last_step`.

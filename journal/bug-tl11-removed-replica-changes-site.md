@@ -1,0 +1,16 @@
+# TL11: a removed replica's directory still changes the site
+
+State: partly fixed
+
+Found by the independent tester `tools`, a model. `rotate-token` in the stopped, removed directory gave a working
+operator token.
+
+Cause: Commands at a stopped replica went to any running one, which accepts every holder of `replication.pem`.
+
+Fix: Commands ask whether their replica was removed, and refuse.
+
+What remains: all replicas share one key, so someone who edits that directory can pose as another replica. Ending that
+needs a key for each replica, or a rotation that absent replicas survive; neither was built. `replica recover` replaces
+the key.
+
+Test: `tests/end_to_end/test_outdated_replicas.py::test_directory_of_a_removed_replica_changes_nothing`.
