@@ -214,11 +214,11 @@ def test_restored_site_serves_beside_an_only_neighbor_of_another_release():
 
 
 @pytest.mark.xfail(strict=True, reason="SV30: a started site serves only after it has saved a step")
-def test_site_that_restarts_on_a_full_disk_serves(driver):
+def test_site_that_restarts_on_a_failing_disk_serves(driver):
     restarted = EngineDriver(SavedState(Provenance.SAVED, driver.engine.checkpoint))
     for _ in range(60):
         if restarted.begin_step():
-            restarted.engine.abort_step("no space left on device")
+            restarted.engine.abort_step("Input/output error")
     assert restarted.get_forecast() is not None
 
 

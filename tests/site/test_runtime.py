@@ -193,3 +193,19 @@ def test_steps_continue_while_the_history_of_a_new_manifest_loads(
     worker._has_new_configuration = True
     Worker._follow_configuration(worker)
     assert runtime.engine.history.parameters == parameters
+
+
+def test_site_that_restarts_on_a_full_disk_serves(tmp_path, monkeypatch):
+    configuration, save = create_configurations(tmp_path)[0], CheckpointStore.save
+    reserve_path = configuration.state_directory / "reserve"
+
+    def save_if_space_was_released(store, pending):
+        if not reserve_path.exists() or reserve_path.stat().st_size:
+            raise StorageError("No space left on device")
+        save(store, pending)
+
+    for _ in range(3):
+        with ExitStack() as stack:
+            runtime = open_runtime(stack, configuration)
+            run_until([runtime], runtime.get_forecast)
+        monkeypatch.setattr(CheckpointStore, "save", save_if_space_was_released)

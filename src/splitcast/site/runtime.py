@@ -21,6 +21,7 @@ from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.site.fencing import create_incarnation
 from splitcast.site.history_loader import HistoryLoader, create_history_loader
 from splitcast.storage.readings import ReadingStore
+from splitcast.storage.reserve import release_space, reserve_space
 from splitcast.transport.network import PeerNetwork, open_listener
 from splitcast.transport.system_clock import read_instant, read_monotonic
 
@@ -79,6 +80,7 @@ class SiteRuntime:
         """Without `listener` the engine is idle, as on a replica that is not the trainer."""
         self._checkpoints = checkpoints
         self._readings = readings
+        self._state_directory = configuration.state_directory
         self._history_thread = ThreadPoolExecutor(1, "history")
         self._next_loader: tuple[tuple[object, ...], Future[HistoryLoader]] | None = None
         # A replaced history is served until the new engine has saved a step.
@@ -220,6 +222,7 @@ class SiteRuntime:
 
     def _commit_step(self, pending: PendingStep) -> None:
         was_failing = self.engine.commit_error is not None
+        is_first = not self.engine.recovery.has_saved_step
         try:
             self._checkpoints.save(pending)
         except TrainingEndedError:
@@ -227,9 +230,13 @@ class SiteRuntime:
             raise
         except StorageError as error:
             self.engine.abort_step(str(error))
+            if is_first:
+                release_space(self._state_directory)
             if not was_failing:
                 logger.error("training suspended", extra={"cause": str(error)})
             return
         self.engine.confirm_step(read_instant())
+        if is_first:
+            reserve_space(self._state_directory, pending.checkpoint)
         if was_failing:
             logger.info("training resumed", extra={"step": pending.checkpoint.step})
