@@ -12,6 +12,7 @@ from splitcast.engine.checkpoint import PendingStep, SavedState
 from splitcast.engine.engine import Engine, EngineOptions
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.model_settings import parse_model_settings
+from splitcast.engine.replay_origin import Origin
 from splitcast.engine.report import build_status
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import StorageError
@@ -21,6 +22,7 @@ from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.site.fencing import create_incarnation
 from splitcast.site.history_loader import HistoryLoader, create_history_loader
 from splitcast.storage.readings import ReadingStore
+from splitcast.storage.reserve import release_space, reserve_space
 from splitcast.transport.network import PeerNetwork, open_listener
 from splitcast.transport.system_clock import read_instant, read_monotonic
 
@@ -79,6 +81,7 @@ class SiteRuntime:
         """Without `listener` the engine is idle, as on a replica that is not the trainer."""
         self._checkpoints = checkpoints
         self._readings = readings
+        self._state_directory = configuration.state_directory
         self._history_thread = ThreadPoolExecutor(1, "history")
         self._next_loader: tuple[tuple[object, ...], Future[HistoryLoader]] | None = None
         # A replaced history is served until the new engine has saved a step.
@@ -183,6 +186,8 @@ class SiteRuntime:
         is_due = parameters.replay or time.time() % interval_s >= delay_s
         if (is_due or not self.recorder.has_recorded) and (forecast := get_forecast()):
             self.detector_flags = forecast.detector_flags
+            if self.network is None:  # a follower hears no neighbor
+                self.engine.serving_publisher.replay_origins.origins = (Origin(forecast.origin),)
             self.recorder.record_forecast(forecast, self.loader.history, get_fallback)
 
     def get_status(self) -> SiteStatus:
@@ -220,6 +225,7 @@ class SiteRuntime:
 
     def _commit_step(self, pending: PendingStep) -> None:
         was_failing = self.engine.commit_error is not None
+        is_first = not self.engine.recovery.has_saved_step
         try:
             self._checkpoints.save(pending)
         except TrainingEndedError:
@@ -227,9 +233,13 @@ class SiteRuntime:
             raise
         except StorageError as error:
             self.engine.abort_step(str(error))
+            if is_first:
+                release_space(self._state_directory)
             if not was_failing:
                 logger.error("training suspended", extra={"cause": str(error)})
             return
         self.engine.confirm_step(read_instant())
+        if is_first:
+            reserve_space(self._state_directory, pending.checkpoint)
         if was_failing:
             logger.info("training resumed", extra={"step": pending.checkpoint.step})
