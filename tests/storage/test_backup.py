@@ -7,6 +7,7 @@ import sys
 import time
 import zipfile
 from contextlib import closing, suppress
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -352,3 +353,29 @@ def test_later_post_stays_although_the_clock_of_the_backup_was_ahead(
         restore_backup(backup_path, site, overwrite=True)
         write_flow(site, [3], flow)
         assert read_flows(site / "state") == {0: 5, 1: 5, 2: 7, 3: flow}
+
+
+@pytest.fixture
+def weights_path(site, tmp_path):
+    path = tmp_path / "own.npz"
+    path.write_bytes(b"own weights")
+    write_settings(site, replace(read_settings(site), model={"weights": str(path)}))
+    return path
+
+
+@pytest.mark.parametrize("is_new_directory", [False, True])
+@pytest.mark.parametrize("content", [None, b"own weights", b"other weights"])
+def test_restore_provides_the_own_weights_file(site, weights_path, is_new_directory, content):
+    backup_path = create_backup(site, weights_path.parent)[0]
+    weights_path.write_bytes(content) if content else weights_path.unlink()
+    directory = site.with_name("new") if is_new_directory else site
+    restore_backup(backup_path, directory)
+    source = Path(read_settings(directory).model["weights"])
+    expected = content if content and not is_new_directory else b"own weights"
+    assert (source.read_bytes(), source == weights_path) == (expected, content == expected)
+
+
+def test_a_lost_weights_file_is_reported_and_prevents_no_backup(site, weights_path, caplog):
+    weights_path.unlink()
+    assert create_backup(site, weights_path.parent)[1].interval_count == 2
+    assert "lacks the file" in caplog.text and str(weights_path) in caplog.text

@@ -93,6 +93,8 @@ def restore_site(
         click.echo(f"The previous state is in {result.previous_state}.")
     if result.restored_files:
         click.echo(f"Configuration from the backup: {', '.join(result.restored_files)}")
+    if result.weights_path:
+        click.echo(f"`[model] weights` changes to the backup's copy, {result.weights_path}.")
     quoted_directory = shlex.quote(str(directory))
     if SETTINGS_FILE in result.restored_files and not restore_access:
         click.echo(

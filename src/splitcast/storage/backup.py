@@ -1,7 +1,9 @@
 """Online backup of a whole site directory into one ZIP file, and its verified restore."""
 
 import dataclasses
+import filecmp
 import hashlib
+import logging
 import os
 import re
 import shutil
@@ -18,6 +20,7 @@ from pathlib import Path
 import msgspec
 
 from splitcast.errors import CorruptStoreError, InputError, StorageError
+from splitcast.model.parameters import SHIPPED_WEIGHTS
 from splitcast.region.files import PRIVATE_MODE, replace_file, sync_directory
 from splitcast.region.manifest_file import MANIFEST_FILE
 from splitcast.region.replica_settings import REPLICATION_IDENTITY_FILE
@@ -29,9 +32,11 @@ from splitcast.region.site_configuration import (
     STATE_DIRECTORY,
     SiteConfiguration,
     load_site_configuration,
+    read_settings,
     reset_access,
     write_settings,
 )
+from splitcast.region.site_files import lock_site_files
 from splitcast.storage.checkpoints import CheckpointStore, ReadingsMark
 from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.environment import require_stores
@@ -39,16 +44,20 @@ from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.store_restore import ReadingsResult, StoreRestore
 
-FORMAT_VERSION = 2  # version 1 has no screening file
+FORMAT_VERSION = 3  # version 2 has no weights file, and version 1 no screening file either
 INDEX_NAME = "backup.json"
 STORE_NAMES = ("checkpoints", "readings")
 SCREENING_MEMBER = f"{STATE_DIRECTORY}/screening.msgpack"
+WEIGHTS_FILE = "weights-{}.npz"  # the file of `[model] weights`, named by its digest
 MEMBER_PATTERN = re.compile(
-    r"\w[\w.-]*\.(toml|pem)|state/(checkpoints|readings)/data\.mdb|" + re.escape(SCREENING_MEMBER)
+    r"\w[\w.-]*\.(toml|pem)|weights-[0-9a-f]{16}\.npz|state/(checkpoints|readings)/data\.mdb|"
+    + re.escape(SCREENING_MEMBER)
 )
 REPLICA_FILES = (REPLICA_FILE, REPLICATION_IDENTITY_FILE)  # a restored site has no replicas
 MAX_FRAME_DELAY_S = 3  # from a saved step to the time at which a neighbor records it
 ARCHIVE_ERRORS = (zipfile.BadZipFile, zlib.error, EOFError, KeyError, RuntimeError, ValueError)
+
+logger = logging.getLogger(__name__)
 
 
 class Member(msgspec.Struct):
@@ -63,6 +72,7 @@ class BackupIndex(msgspec.Struct):
     step: int
     interval_count: int  # intervals with stored readings
     members: dict[str, Member]  # by path relative to the site directory
+    weights_member: str | None = None  # None for shipped weights
 
 
 @dataclass
@@ -71,6 +81,7 @@ class RestoreResult:
     restored_files: list[str]  # the configuration files that the directory did not have
     readings: ReadingsResult = field(default_factory=ReadingsResult)
     previous_state: Path | None = None  # where the replaced stores are now
+    weights_path: Path | None = None  # replaces a `[model] weights` whose file is lost
 
 
 def create_backup(site_directory: Path, destination: Path) -> tuple[Path, BackupIndex]:
@@ -104,13 +115,20 @@ def create_backup(site_directory: Path, destination: Path) -> tuple[Path, Backup
             raise CorruptStoreError(
                 str(error).replace(temporary_name, str(site_directory))
             ) from error
+        weights_member = _copy_weights(snapshot)
         members = {
             name: Member(_compute_digest(path), path.stat().st_mode & 0o666)
             for path in sorted(snapshot.rglob("*"))
             if MEMBER_PATTERN.fullmatch(name := path.relative_to(snapshot).as_posix())
         }
         index = BackupIndex(
-            FORMAT_VERSION, configuration.site_id, created_at, step, interval_count, members
+            FORMAT_VERSION,
+            configuration.site_id,
+            created_at,
+            step,
+            interval_count,
+            members,
+            weights_member,
         )
         _write_archive(snapshot, index, destination)
     return destination, index
@@ -175,6 +193,8 @@ def restore_backup(
         owner = site_directory.stat()
         with _stage_restore(backup_path, site_directory, staging) as (result, readings):
             result.readings = readings.restore_store(overwrite, create_archive)
+        if result.weights_path:
+            _set_weights_source(staging, result.weights_path)
         if SETTINGS_FILE in result.restored_files and not restore_access:
             write_settings(staging, reset_access(load_site_configuration(staging).settings))
         with closing(CheckpointStore(staging / STATE_DIRECTORY)) as checkpoints:
@@ -193,9 +213,12 @@ def restore_backup(
         ).exists():
             _sync_paths([staging / SCREENING_MEMBER], owner)
             (staging / SCREENING_MEMBER).rename(site_directory / SCREENING_MEMBER)
-        for name in result.restored_files:
+        for name in sorted(result.restored_files, key=lambda name: name == SETTINGS_FILE):
             mode = result.index.members[name].mode & 0o666
             replace_file(site_directory / name, (staging / name).read_bytes(), mode)
+        if result.weights_path and SETTINGS_FILE not in result.restored_files:
+            with lock_site_files(site_directory):
+                _set_weights_source(site_directory, result.weights_path)
         for path in (state_directory, site_directory, site_directory.resolve().parent):
             sync_directory(path)
     return result
@@ -208,6 +231,31 @@ def _open_readings(configuration: SiteConfiguration) -> ReadingStore:
 def _compute_digest(path: Path) -> str:
     with path.open("rb") as file:
         return hashlib.file_digest(file, "sha256").hexdigest()
+
+
+def _read_weights_source(directory: Path) -> Path | None:
+    """Return None for shipped weights."""
+    source = read_settings(directory).model.get("weights")
+    return Path(source) if isinstance(source, str) and source not in SHIPPED_WEIGHTS else None
+
+
+def _set_weights_source(directory: Path, path: Path) -> None:
+    settings = read_settings(directory)
+    model = settings.model | {"weights": str(path)}
+    write_settings(directory, msgspec.structs.replace(settings, model=model))
+
+
+def _copy_weights(snapshot: Path) -> str | None:
+    """Add the site's own pretrained weights, without which it cannot start. Return their name."""
+    if (source := _read_weights_source(snapshot)) is None:
+        return None
+    try:
+        name = WEIGHTS_FILE.format(_compute_digest(source)[:16])
+    except OSError as error:  # that must not prevent a backup of the readings
+        logger.warning("The backup lacks the file of `[model] weights`: %s", error)
+        return None
+    shutil.copyfile(source, snapshot / name)
+    return name
 
 
 def _verify_site(directory: Path) -> tuple[int, int]:
@@ -291,6 +339,7 @@ def _stage_restore(
     backup_path: Path, site_directory: Path, staging: Path
 ) -> Iterator[tuple[RestoreResult, StoreRestore]]:
     index = _extract_backup(backup_path, staging)
+    weights_source = _read_weights_source(staging)
     restored = _check_same_site(staging, site_directory)
     store_files = {f"{STATE_DIRECTORY}/{name}/data.mdb" for name in STORE_NAMES} | {
         SCREENING_MEMBER
@@ -299,6 +348,14 @@ def _stage_restore(
     if (site_directory / IDENTITY_FILE).exists() and NEXT_IDENTITY_FILE in names:
         names.remove(NEXT_IDENTITY_FILE)  # if it is absent, its rotation has ended
     result = RestoreResult(index, [name for name in names if not (site_directory / name).exists()])
+    if index.weights_member and weights_source and weights_source == _read_weights_source(staging):
+        # A relative path depends on the site's working directory, which is unknown here.
+        is_present = weights_source.is_absolute() and os.path.isfile(weights_source)
+        if is_present and SETTINGS_FILE in result.restored_files:
+            is_present = filecmp.cmp(weights_source, staging / index.weights_member, shallow=False)
+        result.weights_path = (
+            None if is_present else site_directory.resolve() / index.weights_member
+        )
     configuration = dataclasses.replace(restored, directory=site_directory)
     with closing(_open_readings(restored)) as backup:
         yield result, StoreRestore(configuration, backup, backup_path, staging)
