@@ -19,8 +19,8 @@ def test_the_process_title_names_the_site_directory(directory):
 
 
 def test_each_launched_site_reports_its_own_exit_status_and_log(tmp_path):
-    log_paths = [tmp_path / "a.log", tmp_path / "missing" / "b.log", tmp_path / "c.log"]
-    processes = [SiteProcess(tmp_path / path.stem, path) for path in log_paths]
+    (tmp_path / "b").mkdir()
+    processes = [SiteProcess(tmp_path / name, tmp_path / f"{name}.log") for name in "abc"]
     start_processes(processes, len(processes))
     assert len({process.pid for process in processes}) == 3
     assert [wait_until(process.poll_exit) for process in processes] == ["2", "1", "2"]
@@ -29,10 +29,11 @@ def test_each_launched_site_reports_its_own_exit_status_and_log(tmp_path):
 
 
 def test_pids_of_several_workers_are_assigned_to_the_right_sites(tmp_path):
-    # A missing log directory gives exit status 1, and a missing site directory gives 2.
+    # An empty site directory gives exit status 1, and a missing one gives 2.
+    (tmp_path / "empty").mkdir()
     expected_statuses = ["2" if index % 3 else "1" for index in range(SITES_PER_WORKER + 3)]
     processes = [
-        SiteProcess(tmp_path / "site", tmp_path / ("log" if status == "2" else "missing/log"))
+        SiteProcess(tmp_path / ("missing" if status == "2" else "empty"), tmp_path / "log")
         for status in expected_statuses
     ]
     start_processes(processes, len(processes))

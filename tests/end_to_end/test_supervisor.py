@@ -5,6 +5,7 @@ import signal
 from pathlib import Path
 
 import psutil
+import pytest
 
 from splitcast.cluster.site_process import (
     MAX_LOG_BYTES,
@@ -12,6 +13,7 @@ from splitcast.cluster.site_process import (
     find_site_processes,
     start_processes,
 )
+from splitcast.region.files import lock_file
 from tests.support.cluster import (
     create_region,
     create_two_site_region,
@@ -179,3 +181,25 @@ def test_a_removed_site_is_neither_fed_nor_checked_and_leaves_the_inventory(tmp_
         assert [site["site_id"] for site in report["sites"]] == ["s001"]
     with run_cluster(tmp_path) as cluster:
         assert cluster.site_ids == ["s001"]
+
+
+@pytest.mark.parametrize("create_log", [os.mkfifo, os.mkdir], ids=["stalled", "failed"])
+def test_a_site_restarts_without_its_log(tmp_path, create_log):
+    log_path = tmp_path / "logs/a.log"
+    with run_cluster(create_two_site_region(tmp_path)) as cluster:
+        wait_until(lambda: cluster.get_forecast("a"))
+        log_path.unlink()
+        create_log(log_path)
+        try:
+            kill_and_await_restart(cluster, "a")
+        finally:
+            log_path.rename(tmp_path / "unusable")
+
+
+def test_a_stalled_inventory_write_delays_no_restart(tmp_path):
+    with run_cluster(create_two_site_region(tmp_path)) as cluster:
+        wait_until(lambda: cluster.get_forecast("a"))
+        path = Path(cluster.sites["a"].directory)
+        with lock_file(tmp_path / ".cluster.json.lock"):
+            killed_pid = cluster.send_signal("a", signal.SIGKILL)
+            wait_until(lambda: (site := find_site_processes().get(path)) and site.pid != killed_pid)

@@ -11,6 +11,7 @@ import mmap
 import os
 import signal
 import sys
+import threading
 from typing import NoReturn
 
 from setproctitle import setproctitle
@@ -20,6 +21,7 @@ from splitcast.cluster.process_title import SITE_ARGUMENTS, format_process_title
 from splitcast.engine.model_settings import parse_model_settings
 
 SITES_PER_WORKER = 16  # a fork takes about 5 ms
+LOG_OPEN_TIMEOUT_S = 5.0
 
 
 def launch_sites(directories: list[str], log_paths: list[str]) -> NoReturn:
@@ -59,9 +61,27 @@ def _detach_process(directory: str, log_path: str) -> None:
     os.setpgid(0, 0)
     signal.signal(signal.SIGHUP, signal.SIG_IGN)  # sent to a paused group whose parent ends
     setproctitle(format_process_title(directory))
-    with open(log_path, "ab") as log_file:
+    supervisor_stderr = os.dup(sys.stderr.fileno())
+    _redirect_output(os.devnull)
+    opener = threading.Thread(target=_open_log, args=(log_path, supervisor_stderr), daemon=True)
+    opener.start()
+    opener.join(LOG_OPEN_TIMEOUT_S)
+
+
+def _open_log(log_path: str, supervisor_stderr: int) -> None:
+    """The site starts even if the log's disk is stalled, full or failed."""
+    with open(supervisor_stderr, "w") as error_file:
+        try:
+            os.makedirs(os.path.dirname(os.path.abspath(log_path)), exist_ok=True)
+            _redirect_output(log_path)
+        except OSError as error:
+            print(f"a site runs without its log {log_path}: {error}", file=error_file)
+
+
+def _redirect_output(path: str) -> None:
+    with open(path, "ab") as file:
         for stream in (sys.stdout, sys.stderr):
-            os.dup2(log_file.fileno(), stream.fileno())
+            os.dup2(file.fileno(), stream.fileno())
 
 
 if __name__ == "__main__":

@@ -42,7 +42,8 @@ class SiteProcess:
 
     @property
     def pid(self) -> int | None:
-        return self._process.pid if self._process else None
+        process = self._process  # another thread may reset it
+        return process.pid if process else None
 
     def attach_pid(self, pid: int) -> None:
         with suppress(psutil.NoSuchProcess):

@@ -72,6 +72,7 @@ class Supervisor:
             each.site_id: each.description for each in self._watchers if each.description
         }
         self._written_inventory: object = None
+        self._logged_errors: dict[str, list[str]] = {}  # by subject
         self._sites: list[SupervisedSite] = []
 
     def run(self, is_stop_requested: Callable[[], bool]) -> None:
@@ -85,34 +86,32 @@ class Supervisor:
                 self._directory / INVENTORY_FILE,
                 self._directory / LOG_DIRECTORY,
             )
-            threading.Thread(
-                target=self._scan_sites, args=(is_stop_requested,), daemon=True
-            ).start()
-            maintenance_time = 0.0
+            # Files are accessed in other threads, so that a stalled disk delays no restart.
+            _start_periodic_task(self._scan_sites, MAINTENANCE_PERIOD_S, is_stop_requested)
+            _start_periodic_task(self._rotate_logs, MAINTENANCE_PERIOD_S, is_stop_requested)
+            self._start_due_sites()  # so that the first inventory has the pids
+            writer = _start_periodic_task(self._write_inventory, POLL_PERIOD_S, is_stop_requested)
             while not is_stop_requested():
-                if is_maintenance_due := time.monotonic() >= maintenance_time:
-                    maintenance_time = time.monotonic() + MAINTENANCE_PERIOD_S
                 self._apply_descriptions(lock_file)
-                self._poll_sites(is_maintenance_due)
+                self._visit_sites(lambda site: site.handle_exit(self._restart))
                 reap_orphans()
                 self._start_due_sites()
-                self._write_inventory(log_failure=is_maintenance_due)
                 time.sleep(POLL_PERIOD_S)
             processes = [site.process for site in self._sites]
             stop_processes(processes, [signal.SIGTERM, signal.SIGKILL])
-            self._write_inventory(log_failure=True)
+            writer.join()
+            self._write_inventory()
 
-    def _scan_sites(self, is_stop_requested: Callable[[], bool]) -> None:
-        """Runs in its own thread, so that one site's stalled disk delays no other's restart."""
-        logged_errors: dict[str, list[str]] = {}
-        while not is_stop_requested():
-            for watcher in self._watchers:
-                watcher.scan_directories()
-                for error in watcher.errors:
-                    if error not in logged_errors.get(watcher.site_id, ()):
-                        logger.warning("site %s: %s", watcher.site_id, error)
-                logged_errors[watcher.site_id] = watcher.errors
-            time.sleep(MAINTENANCE_PERIOD_S)
+    def _scan_sites(self) -> None:
+        for watcher in self._watchers:
+            watcher.scan_directories()
+            self._log_new_errors(f"site {watcher.site_id}", watcher.errors)
+
+    def _log_new_errors(self, subject: str, errors: list[str]) -> None:
+        for error in errors:
+            if error not in self._logged_errors.get(subject, ()):
+                logger.warning("%s: %s", subject, error)
+        self._logged_errors[subject] = errors
 
     def _add_replicas(self, description: ClusterSite, lock_file: IO[str]) -> None:
         """Lock one byte per process, so that supervisors of different hosts share a directory."""
@@ -149,12 +148,13 @@ class Supervisor:
             except (OSError, InputError) as error:
                 logger.warning("site %s: %s", site_id, error)
 
-    def _poll_sites(self, is_maintenance_due: bool) -> None:
+    def _rotate_logs(self) -> None:
+        self._visit_sites(lambda site: site.process.rotate_log())
+
+    def _visit_sites(self, visit_site: Callable[[SupervisedSite], None]) -> None:
         for site in self._sites:
             try:
-                site.handle_exit(self._restart)
-                if is_maintenance_due:
-                    site.process.rotate_log()
+                visit_site(site)
             except OSError as error:  # a full disk must not stop the other sites
                 logger.warning("site %s: %s", site.name, error)
 
@@ -168,7 +168,6 @@ class Supervisor:
             if process := running.get(site.process.directory):
                 site.process.attach_pid(process.pid)
         try:
-            (self._directory / LOG_DIRECTORY).mkdir(exist_ok=True)
             if absent_processes := [site.process for site in sites if not site.process.pid]:
                 start_processes(absent_processes, len(self._sites))
         except OSError as error:
@@ -176,16 +175,33 @@ class Supervisor:
         for site in sites:
             site.start_time = now if site.process.pid else now + MAX_RESTART_DELAY_S
 
-    def _write_inventory(self, log_failure: bool) -> None:
+    def _write_inventory(self) -> None:
         pids = {str(site.process.directory): site.process.pid for site in self._sites}
         inventory = list(self._descriptions.values()), pids
         if inventory == self._written_inventory:
             return
         # Only at the start, since another host's supervisor may later have a newer manifest.
         site_ids = None if self._written_inventory else {each.site_id for each in self._watchers}
+        errors = []
         try:
             update_inventory(self._directory, *inventory, site_ids)
             self._written_inventory = inventory
         except OSError as error:
-            if log_failure:
-                logger.warning("cannot write %s: %s", INVENTORY_FILE, error)
+            errors.append(f"{error.strerror}")
+        self._log_new_errors(f"cannot write {INVENTORY_FILE}", errors)
+
+
+def _start_periodic_task(
+    task: Callable[[], None], period_s: float, is_stop_requested: Callable[[], bool]
+) -> threading.Thread:
+    def repeat_task() -> None:
+        while not is_stop_requested():
+            try:
+                task()
+            except Exception:
+                logger.exception("%s failed", task.__name__)
+            time.sleep(period_s)
+
+    thread = threading.Thread(target=repeat_task, daemon=True)
+    thread.start()
+    return thread
