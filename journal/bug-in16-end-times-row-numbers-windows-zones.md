@@ -12,5 +12,8 @@ State: fixed
 the spring change, the one with 0 is rejected. An `id` that counts the rows, or that has a rival column of known ids,
 needs `--detector-column`. A Windows name is resolved by its city, or refused.
 
+**Failed attempt.** At first, a single end time 02:00 after earlier rows was always put before the repeated hour. With
+hourly rows and one of them missing, 2 of 3,000 random tables got a wrong value. Such a row is now rejected.
+
 **Tests.** `tests/ingest/test_end_times.py` and `tests/ingest/test_evidence_scope.py` (`test_row_number_*`,
 `test_zone_of_a_title`).

@@ -68,6 +68,11 @@ def test_one_pass_of_end_times_keeps_only_the_unambiguous_periods():
     assert read_flows(["date,end time,id,flow", *rows[-2:]]) == {"02:45+0100": 12, "03:00+0100": 13}
 
 
+def test_missing_hourly_row_moves_no_other_to_the_first_pass():
+    rows = [f"{AUTUMN},0{hour}:00,a,{hour}" for hour in range(1, 5)]
+    assert read_flows(["date,end time,id,flow", *rows], 3600) == {"00:00+0200": 1, "03:00+0100": 4}
+
+
 @pytest.mark.parametrize("interval_s", [900, 3600])
 @pytest.mark.parametrize("is_wall_clock", [False, True])
 def test_both_passes_of_end_times(interval_s, is_wall_clock):

@@ -245,15 +245,23 @@ class SampleSet:
         )
         passes[context.now - second_times < MIN_LIVE_DELAY_S] = 0  # the second has not begun
         for start in self.time_parser.repeated_hour_starts:
-            # The only end time 02:00 after earlier rows ends the period before the repeated hour.
-            is_start = (samples["timestamp"] == start) & (passes == UNDETERMINED)
-            if is_start.any() and self._has_times_between(start - HOUR_S, start):
-                passes[is_start & _is_single(samples, is_start)] = 0
+            # In a table with each time of day once, 02:00 ends the period before the repeated
+            # hour. With only 02:00 and 03:00, another row for 02:00 may just be missing.
+            is_near = abs(samples["timestamp"] - start) <= HOUR_S
+            keys = get_keys(samples[is_near])
+            if len(np.unique(keys)) == len(keys) and self._has_times_between(
+                start - HOUR_S + 1, start
+            ):
+                counts = np.bincount(samples["detector"], is_near)[samples["detector"]]
+                passes[
+                    (samples["timestamp"] == start) & (passes == UNDETERMINED) & (counts > 2)
+                ] = 0
         for end in self.time_parser.repeated_hour_ends:
             # A first end time 03:00 before later rows ends the second pass.
             is_end = (second_times == end) & (passes == UNDETERMINED)
             if is_end.any() and self._has_times_between(end + 1, end + HOUR_S + 1):
-                passes[is_end & _is_single(samples, abs(second_times - end) <= HOUR_S)] = 1
+                counts = np.bincount(samples["detector"], abs(second_times - end) <= HOUR_S)
+                passes[is_end & (counts[samples["detector"]] == 1)] = 1
         samples["timestamp"] = np.where(passes == 1, second_times, samples["timestamp"])
         transition = self.time_parser.describe_transition(is_repeated=True)
         message = f"the rows do not hold both passes in order, and {transition}"
@@ -297,8 +305,3 @@ class SampleSet:
         bounds = np.concatenate([[0], np.flatnonzero(hours[1:] != hours[:-1]) + 1, [len(hours)]])
         offset = self._spool.append_bytes(samples.view(np.uint8).data)
         self._runs.append(_Run(offset, hours[bounds[:-1]], bounds))
-
-
-def _is_single(samples: Samples, mask: NDArray[np.bool_]) -> NDArray[np.bool_]:
-    """Return whether the detector of each sample has exactly one sample in `mask`."""
-    return np.asarray(np.bincount(samples["detector"], mask)[samples["detector"]] == 1)
