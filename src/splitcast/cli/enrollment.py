@@ -20,10 +20,12 @@ from splitcast.cluster.provisioning import DEFAULT_BASE_PORT
 from splitcast.cluster.site_directory import create_settings, initialize_site_directory, update_card
 from splitcast.errors import InputError
 from splitcast.region.approval import Recipient, install_manifest, list_recipients, review_manifest
+from splitcast.region.certificates import is_missing_api_host
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.membership import CARD_FILE, SiteCard, read_card
 from splitcast.region.site_configuration import (
+    API_CERTIFICATE_FILE,
     compute_fingerprint,
     get_api_url,
     is_loopback,
@@ -32,7 +34,7 @@ from splitcast.region.site_configuration import (
     write_settings,
 )
 from splitcast.region.topology_files import read_detectors
-from splitcast.site.replica.editing import edit_site
+from splitcast.site.replica.editing import edit_site, read_site
 
 DETECTORS_HELP = (
     "CSV of all the site's detectors: detector_id, optional latitude and longitude, and name, "
@@ -115,7 +117,7 @@ def initialize_site(directory: Path, site_id: str, advertise_host: str, **option
 def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **address: Any) -> None:
     """Change the detectors or the address on the site's card."""
     changes = {name: value for name, value in address.items() if value is not None}
-    previous_card = read_card(directory / CARD_FILE)
+    previous_card = read_site(directory, lambda files: read_card(files / CARD_FILE))
     if detectors:
         site_id = previous_card.site_id
         qualify_ids |= all(key.startswith(f"{site_id}/") for key in previous_card.detectors)
@@ -123,6 +125,13 @@ def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **ad
         changes |= card_fields
     if not changes:
         raise click.UsageError("pass --detectors, --advertise-host or --advertise-port")
+
+    certificate_path, host = directory / API_CERTIFICATE_FILE, changes.get("host")
+    if host and read_settings(directory).uses_https and is_missing_api_host(certificate_path, host):
+        click.echo(
+            f"{certificate_path} is not valid for {host}. If HTTPS clients use this host, run "
+            "`splitcast site rotate-api-certificate`, and give them the new certificate."
+        )
 
     def update_files(files: Path) -> SiteCard:
         update_card(files, **changes)
