@@ -138,7 +138,7 @@ def test_sigterm_removes_the_incomplete_region():
     with start_command("region", "create", REGION.resolve(), "--sites", 12) as process:
         wait_until((REGION / STAGING_DIRECTORY / "region.toml").exists)
         process.terminate()
-        assert process.wait() == 1
+        assert process.wait(120) == 1
     assert list(REGION.iterdir()) == []
 
 

@@ -1,9 +1,10 @@
 """The worker pool for per-site set-up tasks (journal/region-creation.md)."""
 
+import _thread
 import multiprocessing
 import os
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import Executor, ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -23,14 +24,38 @@ def create_worker_pool(task_count: int) -> Iterator[Executor]:
     else:
         context = multiprocessing.get_context("spawn")
         executor = ProcessPoolExecutor(process_count, context, _start_parent_monitor)
+    lock = threading.Lock()
+
+    def stop_executor() -> None:
+        with lock:
+            executor.shutdown(cancel_futures=True)
+
+    with _defer_interrupts(stop_executor):
+        try:
+            yield executor
+        finally:
+            stop_executor()
+
+
+@contextmanager
+def _defer_interrupts(cancel_work: Callable[[], None]) -> Iterator[None]:
+    """A KeyboardInterrupt within the executor's code could leave one of its locks held."""
+    interrupts = []
+
+    def record_interrupt(number: int, _: object) -> None:
+        interrupts.append(number)
+        _thread.start_new_thread(cancel_work, ())  # unlike Thread.start, it takes no lock
+
+    numbers = [x for x in signal.Signals if signal.getsignal(x) is signal.default_int_handler]
+    for number in numbers:
+        signal.signal(number, record_interrupt)
     try:
-        yield executor
+        yield
     finally:
-        executor.shutdown(cancel_futures=True)
-        # The executor does not join a thread whose start a KeyboardInterrupt interrupted.
-        for thread in threading.enumerate():
-            if thread.name.startswith(THREAD_NAME_PREFIX) and thread.is_alive():
-                thread.join()
+        for number in numbers:
+            signal.signal(number, signal.default_int_handler)
+        if interrupts:
+            raise KeyboardInterrupt
 
 
 def _start_parent_monitor() -> None:
