@@ -10,7 +10,8 @@ rejection.
 the first rows of a column stood for all, and any title with the word time counted.
 
 **Fix.** `ingest/time_zones.py` tries IANA names first, then offsets, and refuses what is not unique. A zone column is
-parsed with the time of each row. `ingest/titles.py` ignores a clause that has a time of day or is about the export.
+parsed with the time of each row. `ingest/titles.py` ignores a clause about the export, and
+refuses a zone whose subject is unclear.
 
 **Cost.** A title `Time zone:` with an unknown name, or a label such as `time_cet`, needs `--time-zone`.
 

@@ -61,6 +61,9 @@ def test_zone_of_a_label(label, hour):
         ("Print time (UTC+3)", 8),
         ("Time of download,UTC+3", 8),
         ("Time zone: local", 8),
+        ("UTC+3", 11),
+        ("Zone: Europe/Moscow", 11),
+        ("Exported data, times in UTC+3", 11),
     ],
 )
 def test_zone_of_a_title(title, hour):
@@ -122,6 +125,10 @@ def test_title_does_not_change_the_readings(title):
         ("time,a,b / @ 08:00,90, / time,b,a / @ 08:15,,45", {}),
         ("time,id,flow,speed / @ 08:00,a,90,1 / \ufeffid,time,speed,flow / a,@ 08:15,1,45", {}),
         ("Counts of @ / 08:00,08:15,Name / 90,45,a", {}),
+        ("Time zone: CET / time,a / @T08:00Z,90 / @T09:15+01:00,45", {}),
+        ("time,id,flow,speed / Zeit,Sensor,Anzahl,km/h / @ 08:00,a,90,1 / @ 08:15,a,45,1", {}),
+        ("time,a (Speed Road) / @ 08:00,90 / @ 08:15,45", {}),
+        ("time,id,flow / @ 08:00,a,90 / Page 2 / Time,ID,Flow,, / @ 08:15,a,45", {}),
         ("Counts of 14 March 2024 / Printed 2024-04-01 / id,08:00,08:15 / a,90,45", {}),
         ("date,time,id,flow / @,1970-01-01 08:00:00,a,90 / @,30.12.1899 08:15,a,45", {}),
         ("date,time,id,flow / @,08:00-08:15,a,90 / @,08:15-08:30,a,45", {"time_position": "end"}),
@@ -155,8 +162,12 @@ def test_table_gives_the_right_readings(text, options):
         ("time,id,flow, / ,,Lane 1,Lane 2 / @ 08:00,a,1,2", "--flow-column"),
         ("time,a,a / @ 08:00,1,2", "sum them"),
         ("time,id,flow,lane / @ 08:00,a,5,1 / @ 08:00,a,5,2", "--detector-column"),
-        ("time,a / @ 08:00,90 / time,b / @ 08:15,45", "line 3: this header has other columns"),
-        (f"{COUNTS} / Time,id,Flow (veh/h),speed / @ 08:30,a,4,5", "this header has other columns"),
+        (f"Busiest flow (veh/h) at 08:00: 1200 / {RATES}", "--flow-unit"),
+        (f"Mean flow (veh/h): n/a / {RATES}", "--flow-unit"),
+        (f"Main Street (UTC+3) / {COUNTS}", "--time-zone"),
+        (f"Site,Time zone / Main,Europe/Moscow / {COUNTS}", "--time-zone"),
+        (f"Period: @ 00:00 - @ 23:59 (UTC+3) / {COUNTS}", "--time-zone"),
+        ("Time (Moscow),a / @ 11:00,90", "--time-zone"),
         ("time,id,flow / @ 08:00,a,1.240 / @ 08:15,c,970", "--decimal-mark"),
         ('time,id,flow,speed,occupancy / @ 08:00,a,1.200,"81,5",0.12', "--decimal-mark"),
     ],
@@ -180,6 +191,21 @@ def test_quality_option_validates_no_invalid_row(columns, rows, options):
     lines = [f"{START + 900 * index},a,{90 - index},{cells}" for index, cells in enumerate(rows)]
     options = {f"{name}_quality": value for name, value in options.items()}
     assert read_flows(" / ".join([f"time,id,flow,{columns}", *lines]), **options) == {(0, "a"): 90}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "time,a / @ 08:00,90 / time,b / @ 08:15,7 / time,a / @ 08:15,45",
+        f"{COUNTS} / Time,id,Flow (veh/h),speed / @ 08:30,a,4,5",
+        f"{COUNTS} / Date,Detector,Total volume / @,a,135",
+        f"{COUNTS} / Time zone: UTC+3 / time,id,count,speed / @ 11:30,a,4,5",
+        "Date: @ / id,08:00,08:15 / a,90,45 / Date: 2024-03-15 / id,08:00,08:15 / b,1,2",
+    ],
+)
+def test_later_table_with_other_columns_or_statements_is_rejected(text):
+    parsed = parse_table(text)
+    assert (get_cells(parsed.merge_blocks()), parsed.rejection_counts["malformed"]) == (EXPECTED, 1)
 
 
 def test_named_quality_column_does_not_disable_an_error_flag():

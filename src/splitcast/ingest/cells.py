@@ -40,6 +40,7 @@ class CellBatch(NamedTuple):
     columns: dict[int, Column]  # by column index
     malformed_rows: Sequence[int] = ()
     malformed_message: str = ""
+    is_readable: bool = True  # False if the rows belong to a table with another layout
 
 
 def encode_column(cells: Sequence[str]) -> Column:

@@ -5,7 +5,6 @@ PyArrow, if it is installed, splits the regular blocks of large files (journal/r
 
 import csv
 import io
-import re
 from collections.abc import Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
@@ -17,23 +16,22 @@ from numpy.typing import NDArray
 
 from splitcast.errors import InputError
 from splitcast.ingest.cells import CellBatch, Column, encode_column
-from splitcast.ingest.header_row import is_other_header
 from splitcast.ingest.sample_set import ReadContext
-from splitcast.region.table import Table, clean_labels
+from splitcast.ingest.sections import Sections
+from splitcast.region.table import Table
 
 BLOCK_LENGTH = 1 << 16  # characters; short, since splitting holds the GIL
 ARROW_BLOCK_LENGTH = 1 << 21
 MAX_BLOCK_CELL_COUNT = 1 << 21  # short rows under a wide header are padded
 MAX_LINE_LENGTH = 1 << 18
-TIME_CELL_PATTERN = re.compile(r"^\d|\d,? \d\d?:\d\d|, \d{4}$")
 
 
 def iterate_batches(
-    text: IO[str], table: Table, indexes: list[int], context: ReadContext
+    text: IO[str], table: Table, sections: Sections, context: ReadContext
 ) -> Generator[CellBatch, None, None]:
-    """Yield the columns `indexes` of the rows that follow line `table.header_line_number`."""
+    """Yield the columns of `sections` in the rows that follow line `table.header_line_number`."""
     uses_arrow = not context.max_cell_count and bool(find_spec("pyarrow"))
-    batches = _split_blocks(text, table, indexes, context, uses_arrow)
+    batches = _split_blocks(text, table, sections, context, uses_arrow)
     if not uses_arrow:
         yield from batches
         return
@@ -45,11 +43,10 @@ def iterate_batches(
 
 
 def _split_blocks(
-    text: IO[str], table: Table, indexes: list[int], context: ReadContext, uses_arrow: bool
+    text: IO[str], table: Table, sections: Sections, context: ReadContext, uses_arrow: bool
 ) -> Iterator[CellBatch]:
     max_cell_count, line_number = context.max_cell_count, table.header_line_number
     block_length = ARROW_BLOCK_LENGTH if uses_arrow else BLOCK_LENGTH
-    column_order = {index: index for index in indexes}  # first header's index -> current index
     while block := text.read(block_length) + _read_line(text, table.source):
         if '"' in block:
             block += _read_rest_of_cell(block, text, table)
@@ -62,35 +59,28 @@ def _split_blocks(
                 "split it or use `splitcast site import`"
             )
         table = replace(table, header_line_number=line_number, body=block)
-        columns, positions = None, list(column_order.values())
+        columns, positions = None, list(sections.positions.values())
         if uses_arrow and len(block) > BLOCK_LENGTH:
             columns = _split_with_arrow(table, positions)
         columns = columns or _split_regular_rows(table, positions)
-        first = positions[0]
-        rows = _number_rows(table, line_count, columns[first], first) if columns else None
+        times = columns[positions[0]] if columns else None
+        is_regular = times and sections.has_only_readings(times.texts)
+        rows = _number_rows(table, line_count, times) if times and is_regular else None
         if columns and rows is not None:
-            yield CellBatch(rows, {key: columns[index] for key, index in column_order.items()})
+            yield CellBatch(
+                rows, {key: columns[index] for key, index in sections.positions.items()}
+            )
         else:
-            table = yield from _split_any_rows(table, column_order, context)
+            yield from _split_any_rows(table, sections, bool(context.description.no_header))
         line_number += line_count
 
 
-def _number_rows(
-    table: Table, line_count: int, column: Column, index: int
-) -> NDArray[np.int32] | None:
-    """Return the line number of each cell, or None if a row spans lines or may be no reading."""
+def _number_rows(table: Table, line_count: int, column: Column) -> NDArray[np.int32] | None:
+    """Return the line number of each cell, or None if a row spans lines."""
     numbers = np.arange(1, line_count + 1, dtype=np.int32) + np.int32(table.header_line_number)
     if len(column.codes) < line_count:
         numbers = numbers[[line[0] not in "\r\n" for line in io.StringIO(table.body, newline="")]]
-    is_regular = table.header[index] not in column.texts and not any(
-        _is_label(text) for text in column.texts if not text[:1].isdigit()
-    )
-    return numbers if is_regular and len(numbers) == len(column.codes) > 0 else None
-
-
-def _is_label(text: str) -> bool:
-    """Return whether a cell of the time column may be that of a header."""
-    return not TIME_CELL_PATTERN.search(text)
+    return numbers if len(numbers) == len(column.codes) > 0 else None
 
 
 def _read_line(text: IO[str], source: str) -> str:
@@ -166,10 +156,9 @@ def _split_regular_rows(table: Table, indexes: list[int]) -> dict[int, Column] |
 
 
 def _split_any_rows(
-    table: Table, column_order: dict[int, int], context: ReadContext
-) -> Generator[CellBatch, None, Table]:
-    """Return the table with its latest header, for which `column_order` is updated."""
-    column_count, no_header = len(table.header), context.description.no_header
+    table: Table, sections: Sections, allows_long_rows: bool
+) -> Iterator[CellBatch]:
+    column_count = len(table.header)
     rows: dict[int, list[str]] = {}
 
     def pop_batch() -> CellBatch:
@@ -177,50 +166,26 @@ def _split_any_rows(
             np.array(list(rows), np.int32),
             {
                 key: encode_column([row[index] for row in rows.values()])
-                for key, index in column_order.items()
+                for key, index in sections.positions.items()
             },
-            [number for number, row in rows.items() if any(row[column_count:]) and not no_header],
-            f"the row has more cells than the {column_count} of the header",
+            [
+                number
+                for number, row in rows.items()
+                if sections.error or (any(row[column_count:]) and not allows_long_rows)
+            ],
+            sections.error or f"the row has more cells than the {column_count} of the header",
+            is_readable=not sections.error,
         )
         rows.clear()
         return batch
 
     for number, row in replace(table, header=("",) * column_count).iterate_rows():
-        time_index = next(iter(column_order.values()))
-        header = None if no_header else _parse_header(row, time_index, table, context)
+        header = sections.parse_header(row)
         if rows and (header or len(rows) * column_count > MAX_BLOCK_CELL_COUNT):
             yield pop_batch()
         if header:
-            _reorder_columns(column_order, table, header, number)
-            table = replace(table, header=header[:column_count])
+            sections.start_section(header, number)
         else:
             rows[number] = row
     if rows:
         yield pop_batch()
-    return table
-
-
-def _parse_header(
-    row: list[str], time_index: int, table: Table, context: ReadContext
-) -> tuple[str, ...] | None:
-    """Return the labels if `row` is a header, as in a concatenation of files."""
-    if row[time_index] != table.header[time_index] and not _is_label(row[time_index]):
-        return None
-    labels = clean_labels([row[0].removeprefix("\ufeff").strip('"'), *row[1:]])
-    if labels == table.header:
-        return labels
-    return labels if is_other_header(labels, table.header, context) else None
-
-
-def _reorder_columns(
-    column_order: dict[int, int], table: Table, header: tuple[str, ...], line_number: int
-) -> None:
-    old, new = ([label.lower() for label in labels] for labels in (table.header, header))
-    if old == new:
-        return
-    if sorted(old) != sorted(new) or len(set(new)) < len(new):
-        raise InputError(
-            f"{table.source}, line {line_number}: this header has other columns than the first; "
-            "split the input into one per header"
-        )
-    column_order.update({key: new.index(old[index]) for key, index in column_order.items()})

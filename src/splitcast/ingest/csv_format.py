@@ -14,12 +14,13 @@ from splitcast.ingest.csv_cells import iterate_batches
 from splitcast.ingest.header_row import find_header, merge_label_row
 from splitcast.ingest.layout import find_layout
 from splitcast.ingest.sample_set import ReadContext, SampleSet
+from splitcast.ingest.sections import Sections
 from splitcast.ingest.source import format_option
 from splitcast.ingest.table_reader import read_table
+from splitcast.ingest.titles import MAX_TITLE_LINE_LENGTH
 
 MAX_HEAD_LINE_COUNT = 200
 MAX_HEAD_LENGTH = 1 << 18  # characters; also the limit of the header line
-MAX_TITLE_LINE_LENGTH = 300
 MAX_LABEL_ROW_COUNT = 2  # under the header, such as one of quantities and one of units
 TIME_PATTERN = re.compile(r"\d:\d\d|\d{10}")
 
@@ -49,13 +50,13 @@ def read_text(text: IO[str], context: ReadContext, is_worksheet: bool = False) -
         header, skipped_line_count = merged, line_number
     layout = find_layout(header)
     layout.facts.has_hidden_formats = is_worksheet
-    table = replace(table, header_line_number=skipped_line_count)
+    table = replace(table, header_line_number=skipped_line_count, title=title)
 
     def open_batches() -> Generator[CellBatch, None, None]:
         text.seek(0)
         for _ in range(skipped_line_count):
             text.readline()
-        return iterate_batches(text, table, layout.list_columns(), context)
+        return iterate_batches(text, table, Sections(table, layout, context), context)
 
     return read_table(open_batches, layout, context, table.delimiter == "," and not is_worksheet)
 

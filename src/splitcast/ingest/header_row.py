@@ -122,17 +122,23 @@ def merge_label_row(header: Header) -> Header | None:
         for index, (name, remark) in enumerate(zip(header.cells, remarks, strict=True))
         if index > max(times) + 1 and remark and not name
     ]
-    has_labels = any(
-        labels.is_unit(cell, quantity) or match_roles(cell)
-        for cell in others
-        for quantity in QUANTITIES
-    ) or any(mentions_time_zone(remarks[index]) for index in times)
+    is_wide = bool(id_columns.match_detector_columns(header))
+    is_statement = [
+        mentions_time_zone(cell)
+        if index in times
+        else (is_wide and match_roles(cell))
+        or any(labels.is_unit(cell, item) for item in QUANTITIES)
+        for index, cell in enumerate(remarks)
+    ]
     has_data = any(map(DATA_CELL_PATTERN.fullmatch, remarks)) or (
-        any(map(NUMBER_CELL_PATTERN.fullmatch, others))
-        and not (merged and id_columns.match_detector_columns(header))
+        any(map(NUMBER_CELL_PATTERN.fullmatch, others)) and not (merged and is_wide)
     )
-    if has_data or not (has_labels or merged):
+    has_data |= any(remarks[index] in header.known_ids for index in header.match_role("detector"))
+    if has_data or not (any(is_statement) or merged):
         return None
+    if not (merged or is_wide):  # the other cells may be translations or types
+        pairs = zip(remarks, is_statement, strict=True)
+        remarks = [cell if is_kept or re.search(r"[\d‰]", cell) else "" for cell, is_kept in pairs]
     names = list(header.cells)
     for index in merged:
         names[index] = names[index - 1]

@@ -43,7 +43,8 @@ def find_redundant_columns(header: Header, columns: dict[int, str], target: Quan
         remark = unescape_formula(header.labels[index])[len(detector_id) :]
         words = normalize_column_name(remark).split("_")
         quantities = {QUANTITY_WORDS[word] for word in words if word in QUANTITY_WORDS}
-        if quantities and target not in quantities:
+        is_label = words[-1] in QUANTITY_WORDS or match_roles("_".join(words))  # not "Speed Road"
+        if quantities and target not in quantities and is_label:
             redundant.add(index)
             continue
         is_whole = any(role == "total" for role, _ in match_roles("_".join(words)))

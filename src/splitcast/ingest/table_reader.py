@@ -91,6 +91,12 @@ class _TableReader:
 
     def add_batch(self, batch: CellBatch) -> None:
         layout, width = self._layout, self._width
+        if not batch.is_readable:
+            samples = create_samples(batch.rows)
+            samples[layout.target] = np.inf  # so that each row counts, as it has some value
+            mask = np.ones(len(samples), np.bool_)
+            self._findings.add_rejections(samples, mask, "malformed", batch.malformed_message)
+            return
         self._samples = samples = create_samples(batch.rows.repeat(width))
         self._is_rejected = np.zeros((len(batch.rows), width), np.bool_)
         for quantity, indexes in layout.value_columns.items():

@@ -21,6 +21,7 @@ DATE_CELL_PATTERN = re.compile(rf"{NUMERIC_DATE}(?: 00:00:00)?")
 TIMESTAMP_CELL_PATTERN = re.compile(rf"{NUMERIC_DATE}[ T]+\d\d?:\d\d.*")
 CLOCK_CELL_PATTERN = re.compile(r"\d\d?:\d\d.*")
 MIDNIGHT_PATTERN = re.compile(r"[ T](0?0:00(:00)?\b(?!:)|12:00(:00)? ?AM).*", re.IGNORECASE)
+INSTANT_CELL_PATTERN = re.compile(r"\d{10}(\d{3})?|.*\d(Z|\+\d\d:?\d\d|:\d\d:[\d.]+-\d\d:?\d\d)")
 ZONE_CELL_PATTERN = re.compile(r"\(?[A-Za-z]{2}|[+-]\d\d:?\d\d$")
 NUMBER_PATTERN = re.compile(r"\d{1,5}([.,]\d+)?")
 
@@ -139,8 +140,11 @@ def find_time_zone(header: Header, columns: TimeColumns) -> tzinfo | None:
             )
         ]
         columns.zone = next(iter(indexes), None)
-        return titles.parse_title_time_zone(header.title)
+        return titles.parse_title_time_zone(header.title, header.context.default_time_zone)
     except ValueError as error:
+        cells = [row[columns.times[0]] for row in header.rows] if columns.times else []
+        if 2 * sum(bool(INSTANT_CELL_PATTERN.fullmatch(cell[:100])) for cell in cells) > len(cells):
+            return None  # the rows need no zone
         raise InputError(f"{header.source}: {describe_zone_error(str(error))}") from error
 
 

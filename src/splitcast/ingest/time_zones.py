@@ -39,6 +39,10 @@ def parse_time_zone(label: str) -> tzinfo | None:
     for name in IANA_PATTERN.findall(label):
         if key := _load_zone_keys().get(name.lower()):
             return ZoneInfo(key)
+    if match := re.fullmatch(r"(?i)(date)?[ _/]?time\w* [(\[]([a-z ]+?)( time)?[)\]]", label):
+        suffix = f"/{match[2].lower().replace(' ', '_')}"  # a city
+        if any(name.endswith(suffix) for name in _load_zone_keys() if not name.startswith("etc/")):
+            raise ValueError(label)
     words = WORD_BOUNDARY_PATTERN.sub(" ", label)
     offsets = {
         timedelta(hours=int(hours), minutes=int(minutes or 0)) * int(f"{sign}1")

@@ -25,7 +25,8 @@ MAX_CACHED_PARTS = 10_000
 ZONE_SEPARATOR = "\0"  # between a time and the zone that its row states
 # The dates that databases and spreadsheets give to a time of day.
 PLACEHOLDER_DATE_PATTERN = re.compile(
-    r"(1970|190[04]|0001)\W0?1\W0?[01]|0?[01]\W0?[01]\W(1970|190[04]|0001)|1899\W.*|.*\W1899"
+    r"(1970|190[04]|2000|0001)\W0?1\W0?[01]|0?[01]\W0?[01]\W(1970|190[04]|2000|0001)"
+    r"|1899\W.*|.*\W1899"
 )
 
 DATE = (

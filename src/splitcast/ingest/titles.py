@@ -10,6 +10,7 @@ from splitcast.ingest.timestamps import MONTHS
 from splitcast.region.manifest import Quantity
 from splitcast.region.table import DELIMITERS
 
+MAX_TITLE_LINE_LENGTH = 300
 DELIMITER_PATTERN = re.compile(f"[{DELIMITERS}]")
 VEHICLES = r"(v[eé]h\w*|kfz|fz|pcu|cars|counts?)"
 UNIT_PATTERNS: dict[Quantity, str] = {
@@ -26,7 +27,7 @@ SUBJECTS: dict[Quantity, str] = {
 ANY_SUBJECT = r"units?|values|data|readings|einheit|werte"
 # These describe one figure, and never the rows.
 CONSTANT_PATTERN = re.compile(r"capacity|limit|threshold|design|saturation|\ba?a[dw]t\b|\bdtv\b")
-STATISTIC_PATTERN = re.compile(r"peak|\bmax|\bminimum|percentile|\bv?85|highest|daily")
+STATISTIC_PATTERN = re.compile(r"peak|\bmax|\bminimum|percentile|\bv?85|(high|low|busi)est|daily")
 UNIT_END = r"""[)\]"]*[\s:=,;|"]*"""
 FIGURE = r"\d[\d.,]*+(?<!\.\d{4})(?![-/:]\d|\s?(min|" + "|".join(MONTHS) + "))"
 EXPORT_PATTERN = re.compile(
@@ -38,6 +39,9 @@ ZONE_STATEMENT_PATTERN = re.compile(
     r"\b(?:(?P<name>time[ _]?zone|zeitzone|tz|utc[ _]offset)( is| used)?"
     r"|time(stamp)?s?|zeit(en|angaben)?|(data|counts|flows|volumes|values)(?= in | ?[(\[]))\b",
     re.IGNORECASE,
+)
+ZONE_MENTION_PATTERN = re.compile(
+    r"\b[A-Z]\w+/[A-Z][\w/+-]+|\b(?:UTC|GMT)\b(?: ?[-+\u2212] ?\d[\d:]*|(?! [A-Za-z]{3}))"
 )
 MONTH = f"(?:{'|'.join(MONTHS)})[a-z]*"
 DATE_PATTERN = re.compile(
@@ -65,13 +69,11 @@ def parse_title_unit(title: str, quantity: Quantity) -> StatedUnit:
             column = len(DELIMITER_PATTERN.findall(line[: match.start()]))
             cell_below = "".join(DELIMITER_PATTERN.split(next_line)[column : column + 1])
             has_figure_below = re.fullmatch(r"\W*\d[\d.]*\W*", cell_below)
-            has_later_figure = re.search(r"\d", DATE_PATTERN.sub("", line[match.end() :]))
-            if (
-                figures
-                or is_statistic
-                or has_figure_below
-                or (has_later_figure and not is_about_rows)
-            ):
+            rest = DATE_PATTERN.sub("", line[match.end() :])
+            has_later_figure = re.search(
+                r"^[)\]]?\s?[:=]\s?\w|[:=,;|\t]\s?(?!20\d\d\b)\d", rest
+            ) or (not is_about_rows and re.search(r"\d", rest))
+            if figures or is_statistic or has_figure_below or has_later_figure:
                 return StatedUnit(is_understood=False)
             units.add(parse_unit(match[0], quantity))
     return StatedUnit(is_understood=False) if len(units) > 1 else next(iter(units), StatedUnit())
@@ -85,22 +87,44 @@ def find_title_quantities(title: str) -> set[Quantity]:
     return {name for name, pattern in SUBJECTS.items() if re.search(rf"\b({pattern})\b", text)}
 
 
-def parse_title_time_zone(title: str) -> tzinfo | None:
-    """Return the zone of the rows. That of one time, as in "exported 10:00 UTC", is not theirs."""
-    zones = set()
+def parse_title_statements(title: str, has_date: bool) -> set[object]:
+    """Return the units, the zone and perhaps the dates of a title, for a comparison."""
+    statements: set[object] = {parse_title_unit(title, quantity) for quantity in UNIT_PATTERNS}
+    statements.update(find_title_dates(title) if has_date else ())
+    try:
+        statements.add(parse_title_time_zone(title, ""))
+    except ValueError as error:
+        statements.add(str(error))
+    return statements - {None, StatedUnit()}
+
+
+def parse_title_time_zone(title: str, default_name: str) -> tzinfo | None:
+    """Return the zone of the rows. That of the export, as in "printed 10:00 UTC", is not theirs.
+
+    Raises ValueError(text) for a zone that is not unique, or that may describe something else.
+    """
+    zones: set[tzinfo | None] = set()
+    mentioned: set[tzinfo | None] = set()
     for line in title.splitlines():
-        matches = list(ZONE_STATEMENT_PATTERN.finditer(line))
-        if not (match := next((item for item in matches if item["name"]), None)):
-            clauses = [item for item in re.split(r"[;.] ", line) if not EXPORT_PATTERN.search(item)]
-            for clause in filter(lambda item: not CLOCK_PATTERN.search(item), clauses):
-                if match := ZONE_STATEMENT_PATTERN.search(clause):
-                    zones.add(parse_time_zone(DATE_PATTERN.sub("", clause[match.end() :])))
-        elif not EXPORT_PATTERN.search(re.split(r"[;,|\t\d]", line[: match.end()])[-1]):
-            text = line[match.end() :].lstrip(' :=,;|\t"')
-            zones.add(parse_zone_name(re.split(r'[;|\t"]|,(?! )', text)[0]))
+        matches = ZONE_STATEMENT_PATTERN.finditer(line)
+        if match := next((item for item in matches if item["name"]), None):
+            if not EXPORT_PATTERN.search(re.split(r"[;,|\t\d]", line[: match.end()])[-1]):
+                text = line[match.end() :].lstrip(' :=,;|\t"')
+                zones.add(parse_zone_name(re.split(r'[;|\t"]|,(?! )', text)[0]))
+            continue
+        for clause in re.split(r"[;.,] (?=[A-Za-z])", DATE_PATTERN.sub("", line)):
+            if EXPORT_PATTERN.search(clause):
+                continue
+            match = ZONE_STATEMENT_PATTERN.search(clause)
+            if match and not CLOCK_PATTERN.search(clause):
+                zones.add(parse_time_zone(clause[match.end() :]))
+            for text in ZONE_MENTION_PATTERN.findall(clause):
+                is_whole = re.fullmatch(r"(zone)?\W*", clause.replace(text, ""), re.IGNORECASE)
+                (zones if is_whole else mentioned).add(parse_time_zone(text))
     zones.discard(None)
-    if len(zones) > 1:
-        raise ValueError(" and ".join(sorted(map(str, zones))))
+    doubtful = set() if zones else {str(zone) for zone in mentioned if zone} - {default_name}
+    if len(zones) > 1 or doubtful:
+        raise ValueError(" and ".join(sorted(doubtful or map(str, zones))))
     return next(iter(zones), None)
 
 

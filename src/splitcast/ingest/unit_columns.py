@@ -1,5 +1,7 @@
 """Units that the cells of a table state. An input has one unit per quantity."""
 
+import re
+
 from splitcast.errors import InputError
 from splitcast.ingest.cells import quote_text
 from splitcast.ingest.evidence import Evidence
@@ -47,6 +49,11 @@ class UnitColumns:
         if numbers != texts:
             self._facts.has_hidden_formats = False
             self._adopt_unit("occupancy", StatedUnit("percent"), "%")
+            # Beside them, a bare 0.12 may be a fraction.
+            pairs = zip(texts, numbers, strict=True)
+            return [
+                "inf" if re.fullmatch(r"0[.,]0*[1-9]\d*", text) else item for text, item in pairs
+            ]
         return numbers
 
     def _adopt_unit(self, quantity: Quantity, stated: StatedUnit, text: str) -> None:
