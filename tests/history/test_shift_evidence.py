@@ -229,3 +229,11 @@ def test_detectors_that_are_silent_for_a_week_do_not_prevent_a_shift():
     feed.flow[feed.select_rows(MONDAY + 2 * DAY_S), 6:] = np.nan
     feed.flow[-1] //= 5
     assert feed.compute_flags()["undecided"] == feed.ids
+
+
+def test_impossible_level_that_recurs_does_not_enter_the_reference():
+    feed = Feed(MONDAY, NOON + 16 * DAY_S)
+    is_wrong = feed.select_rows(NOON) & ((feed.times - NOON) % (7 * DAY_S) < HOUR_S)
+    feed.flow[is_wrong] *= 30.3
+    means = feed.load_history().read_means(feed.times + 300)
+    assert_array_equal(np.isnan(means).all(axis=1), is_wrong)

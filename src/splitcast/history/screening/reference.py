@@ -54,7 +54,7 @@ class Statistics(NamedTuple):
     floor: Floats  # the day's lowest reading, if it repeats
     is_excessive: Floats  # 1 in each hour of a day with over MAX_EXCESS_HOURS, else 0
     speed: Floats  # the mean, if speed is present beside another target
-    rejected: Floats  # the median, if most readings are masked without proof of a fault
+    rejected: Floats  # the median, if most readings are masked without proof, and under the ceiling
 
 
 @dataclass(frozen=True, slots=True)
@@ -108,7 +108,7 @@ def summarize_day(values: Floats, causes: Causes, speeds: Floats, ceiling: Float
             floor=np.where(has_floor, lowest, np.nan),
             is_excessive=np.tile(is_excessive.astype(np.float32), (HOURS, 1)),
             speed=sum_hours(np.fmax(speeds, 0)) / sum_hours(speeds >= 0),
-            rejected=_summarize_rejected(values, causes * ~is_excessive),
+            rejected=_summarize_rejected(values, causes * ~(is_excessive | (values > ceiling))),
         )
     return np.array(statistics)
 
