@@ -11,4 +11,7 @@ promise.
 
 Fix: The former trainer promises to nobody. Only a campaign that names the handover is exempt from that promise.
 
+The first version exempted it only from the preceding epoch. Schedule 6723 showed that another message can bring the new
+epoch first; the handover then failed.
+
 Test: `tests/replication/test_simulator.py::test_successor_without_the_handover_waits_for_the_leases`.

@@ -4,6 +4,7 @@ import resource
 import shutil
 import signal
 import time
+from contextlib import closing
 from pathlib import Path
 
 import psutil
@@ -11,6 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitcast.region.membership import read_card
+from splitcast.storage.readings import ReadingStore
 from splitcast.storage.replica_log import read_log
 from tests.support.cluster import (
     get_json,
@@ -110,6 +112,18 @@ def test_commands_at_a_replica_that_is_behind(site, tmp_path):
     assert ",41," in export_readings(newer)
     card = read_card(Path(newer.directory) / "card.toml")
     assert (card.peer_port + 1, card.replica_addresses) == (int(newer.url.split(":")[-1]), ())
+
+
+def test_query_at_a_follower_has_what_it_has_only_just_applied(site):
+    trainer, (follower, _) = wait_for_roles(site.replicas)
+    timestamp = int(time.time()) // 60 * 60 - 60
+    with closing(ReadingStore(Path(follower.directory) / "state", 60)) as store:
+        for flow in range(20, 26):
+            version = store.get_version()
+            confirm_reading(trainer, flow, timestamp)
+            wait_until(lambda version=version: store.get_version() > version)
+            response = send_request(follower, "/v1/actuals", token=follower.operator_token)
+            assert response.status == 503 or response.json()["actuals"]["a0"] == flow
 
 
 def test_lost_store_needs_consent_and_is_reported_by_later_trainers(site, tmp_path):

@@ -1,5 +1,3 @@
-"""A sole voter whose disk may be an image from before other voters joined."""
-
 import pytest
 
 from splitcast.replication.log import Log, StoreMark, VoteRecord, build_first_base
@@ -29,3 +27,14 @@ def test_election_of_a_sole_voter(standing, pending_names, campaigner, expected_
             node.confirm_write(now)
         election_time = election_time or (round(now) if node.leader else None)
     assert election_time == expected_time
+
+
+@pytest.mark.parametrize("own_epoch", [1, 2])  # another message may overtake the request
+@pytest.mark.parametrize("is_successor", [False, True])
+def test_only_a_successor_gets_the_vote_of_a_promised_voter(own_epoch, is_successor):
+    members = {key: Member(host="", port=0, has_vote=True) for key in ("r1", "r2")}
+    log = Log(VoteRecord(own_epoch), build_first_base(Group(members)), [], 1, StoreMark(1))
+    node = Node("r1", log, Timing(), 1, 0.0, {})
+    node._make_promise("r1", 5)
+    node.receive_message("r2", VoteRequest(2, False, 5, (1, 1), is_successor), 5)
+    assert (log.vote.voted_for == "r2") == is_successor

@@ -331,7 +331,7 @@ class Node:
 
     def _answer_vote_request(self, sender: str, request: VoteRequest, now: float) -> None:
         vote = self.log.vote
-        is_released = request.is_successor and request.epoch == vote.epoch + 1
+        is_released = request.is_successor and request.epoch - vote.epoch in (0, 1)
         is_bound = now < self._promise_expiry and self._promised_to != sender and not is_released
         is_candidate = self._campaign is not None and not self._campaign.is_prevote
         is_granted = (

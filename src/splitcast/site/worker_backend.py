@@ -56,6 +56,8 @@ class WorkerBackend:
         self._post_writer = PostWriter(self.apply_operation, readings.interval_s)
 
     def answer_request(self, request: Request) -> bytes:
+        if self.training and request.method in (b"GET", b"HEAD"):
+            self._runtime.load_readings()  # a replica may only now have applied old commands
         is_short = request.body and len(request.body) <= MAX_SHORT_POST_BYTES
         with nullcontext() if is_short else self.switch_interval.shorten_for_job():
             return answer_worker_request(self, request)
