@@ -20,7 +20,7 @@ from splitcast.site.replica.editing import ReadingWriter
 from splitcast.storage.changes import plan_post
 from splitcast.storage.readings import ReadingStore
 from tests.support.cluster import COMMAND, run_command, start_command, wait_until
-from tests.support.readings import START, create_block, create_sites, get_cells
+from tests.support.readings import START, create_block, create_flows, create_sites, get_cells
 
 WRONG_ZONE = ("--time-zone", "Europe/Amsterdam")
 
@@ -199,3 +199,16 @@ def test_reading_command_refuses_an_empty_state_directory(site, tmp_path, comman
 def test_doctor_reports_a_marker_without_its_data_file(site):
     (site / "state/readings/data.mdb").unlink()
     assert "is corrupt" in run_command("site", "doctor", site, check=False).stdout
+
+
+def test_deletion_of_only_a_pending_part_takes_effect(site):
+    def post_part(offset_s):
+        part = ReadingParts(30, create_flows({(START + 12_000 + offset_s, "a"): 900}))
+        with closing(ReadingStore(site / "state", 60)) as store:
+            return store.apply_operation(plan_post(create_block([]), [part]))
+
+    post_part(0)
+    command = "delete", site, "--start", format_timestamp(START + 12_000), "--yes"
+    assert "1 incomplete" in invoke_command(*command)
+    assert "incomplete" not in invoke_command(*command)
+    assert post_part(30).added == 0

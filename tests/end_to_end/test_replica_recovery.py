@@ -23,6 +23,7 @@ from tests.support.cluster import (
     reserve_ports,
     run_command,
     send_request,
+    start_command,
     wait_until,
     wait_until_mode,
 )
@@ -140,6 +141,23 @@ def test_site_recovers_after_all_of_its_disks_are_rolled_back(site, tmp_path):
         copy.rename(replica.directory)
     site.start_replicas(*site.replicas)
     assert get_json(wait_for_roles(site.replicas)[0], "/v1/status")["replication"]["epoch"] > epoch
+
+
+def test_only_voter_keeps_its_corrupt_store_beside_a_serving_replica(tmp_path):
+    with run_site(tmp_path, 2) as site:
+        voter, (removed,) = wait_for_roles(site.replicas)
+        directory, port = tmp_path / "serving", reserve_ports(3)
+        options = "--host", "127.0.0.1", "--base-port", port, "--serving-only"
+        run_command("replica", "add", voter.directory, directory, *options)
+        run_command("replica", "remove", voter.directory, get_name(removed))
+        serving = replace(voter, directory=str(directory), url=f"http://127.0.0.1:{port + 1}")
+        site.start_replicas(serving)
+        wait_until(lambda: post_reading(serving, TIMESTAMP, 41).status == 200)
+        site.kill_replicas(voter)
+        (path := Path(voter.directory, "state/readings/data.mdb")).write_bytes(b"damaged")
+        with start_command("site", "run", voter.directory) as process:
+            assert process.wait(60) == 1
+        assert path.read_bytes() == b"damaged"
 
 
 def test_corrupt_and_stalled_trainers_hand_over(site):

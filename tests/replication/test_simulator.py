@@ -284,3 +284,37 @@ def test_broken_build_is_caught(name, monkeypatch):
             print(f"{name}: seed {seed}: {violation}")
             return
     pytest.fail(f"{MAX_SEED_COUNT} schedules passed")
+
+
+@pytest.mark.parametrize("slow_count", [1, 3])
+def test_trainer_with_a_slow_link_hands_over_and_elections_end(monkeypatch, slow_count):
+    site = Simulator(Schedule(0, 3, 0, (), fault_end=199, mean_delay_s=1e-12)).driver
+    send_message, slow_names, epochs = driver.Driver._send_message, [], set()
+
+    def send_slowly(self, sender, recipient, message):
+        is_bulk = getattr(message, "entries", []) or getattr(message, "is_probe", False)
+        delay_s = 1.5 if is_bulk and sender in slow_names else 0
+        self.call_at(self.time + delay_s, partial(send_message, self, sender, recipient, message))
+
+    monkeypatch.setattr(driver.Driver, "_send_message", send_slowly)
+    while site.time < 4:
+        site.run_next_event()
+    slow_names += sorted(site.replicas, key=site.find_leader().name.__ne__)[:slow_count]
+    while site.time < 140:
+        site.run_next_event()
+        site.checker.check_replicas(site.replicas.values(), site.time)
+        if site.time > 80 and (trainer := site.find_leader()):
+            epochs.add(trainer.core.node.leader.epoch)
+    assert len(epochs) == 1
+    assert slow_count == 3 or site.find_leader().name not in slow_names
+
+
+def test_follower_that_was_upgraded_at_another_entry_takes_a_snapshot():
+    site = Simulator(Schedule(0, 3, 0, (), fault_end=9)).driver
+    while site.time < 4:
+        site.run_next_event()
+    equal, different = (each.core for each in site.replicas.values() if not each.core.node.leader)
+    different.applier._legacy_index = 7
+    while site.time < 5 and not different.applier.has_lost_stores:
+        site.run_next_event()
+    assert different.node.health.needs_repair and not equal.applier.has_lost_stores

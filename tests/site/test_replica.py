@@ -1,6 +1,7 @@
 """Three real replicas in one process, whose workers are the test's thread and plain stores."""
 
 import asyncio
+import math
 import socket
 import threading
 import time
@@ -9,6 +10,7 @@ from contextlib import ExitStack, closing
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import pytest
 from msgspec import msgpack
@@ -23,11 +25,13 @@ from splitcast.region.site_configuration import load_site_configuration
 from splitcast.replication import applier
 from splitcast.replication.leader import Leader
 from splitcast.replication.messages import Step
+from splitcast.replication.timing import Timing
 from splitcast.site.channel import Channel
 from splitcast.site.publication import Publication, PublicationEncoder
 from splitcast.site.replica import replica as replica_module
 from splitcast.site.replica.commands import ChangeReadings, build_readings_command
 from splitcast.site.replica.replica import Replica
+from splitcast.site.replica.service import ReplicaService
 from splitcast.site.replica.snapshots import SnapshotTransfer
 from splitcast.site.replica.stores import StoreAccess
 from splitcast.site.replica.training import Training
@@ -311,3 +315,10 @@ def test_step_of_a_wrong_wall_clock_does_not_enter_the_log(replicas, trainer, mo
         return await service.propose_step(trainer.training.epoch, Step(300, b"", ()), b"")
 
     assert asyncio.run_coroutine_threadsafe(propose_after_jump(), service.loop).result() is None
+
+
+def test_idle_replica_observes_its_worker_before_it_counts_as_stalled():
+    service, ready = MagicMock(_timer_deadline=math.inf), MagicMock(deadline=1000, read_lease=None)
+    ready.access_lease.expiry = 0
+    ReplicaService._perform_ready(service, ready, 0)
+    assert service.loop.call_later.call_args.args[0] < Timing.progress_timeout_s / 2

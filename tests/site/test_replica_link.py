@@ -2,7 +2,7 @@ import asyncio
 import socket
 import ssl
 import threading
-from contextlib import suppress
+from contextlib import closing, suppress
 
 import pytest
 import uvloop
@@ -11,6 +11,7 @@ from splitcast.region.certificates import generate_peer_identity
 from splitcast.region.replica_settings import REPLICATION_IDENTITY_FILE, ReplicaSettings
 from splitcast.site.replica import link
 
+TCP_REPAIR = 19
 GREETING = link.Greeting("control", ReplicaSettings(name="r1", host="", port=1), "r2")
 
 
@@ -55,3 +56,20 @@ def test_silent_name_and_silent_address_delay_no_connection(tmp_path, lookups):
     with socket.create_server(("127.0.0.1", 0)) as silent_listener:
         uvloop.run(connect_replicas(silent_listener.getsockname()[1]))
     assert lookups.count(b"dead") == 1
+
+
+def test_idle_link_notices_that_its_peer_has_dropped_the_connection():
+    async def drop_connection(listener):
+        loop = asyncio.get_running_loop()
+        _, outbound = await loop.create_connection(link.Link, *listener.getsockname())
+        with closing(outbound):
+            with listener.accept()[0] as accepted:
+                accepted.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)  # closing then sends nothing
+            with pytest.raises(ConnectionResetError):
+                await asyncio.wait_for(outbound.read_frame(), 20)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        try:
+            uvloop.run(drop_connection(listener))
+        except PermissionError:
+            pytest.skip("TCP_REPAIR needs CAP_NET_ADMIN")

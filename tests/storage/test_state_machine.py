@@ -271,3 +271,14 @@ def test_expiry_key_deletes_no_imported_reading(store):
         transaction.put(b"e" + next(iter(transaction.cursor()))[0][1:], b"")
     run_operations(store.apply_operation, ChangePlanner(store, 1).plan_retention(2 * START, START))
     assert read_cells(store) == {(0, "a"): 1}
+
+
+def test_sliding_window_joins_a_change_only_while_it_repeats_an_overwrite(store):
+    post_block(store, create_block([0], flow=1))
+    ids = [
+        post_block(store, create_block(range(max(end - 3, 0), end), flow=9)).change_id
+        for end in range(1, 6)
+    ]
+    assert ids == [ids[0]] * 3 + [None] * 2
+    revert_change(store, ids[0])
+    assert read_cells(store) == {(0, "a"): 1} | get_cells(create_block(range(1, 5), flow=9))

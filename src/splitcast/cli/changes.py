@@ -182,10 +182,13 @@ def delete_readings(
         counts = editor.run_operations(
             editor.planner.plan_deletion(first, last, detector_ids), True
         )
-        if dry_run or not counts.deleted:
+        if counts.pending_intervals:
+            click.echo(f"It covers the parts of {counts.pending_intervals:,} incomplete readings.")
+        deleted_count = counts.deleted + counts.pending_intervals
+        if dry_run or not deleted_count:
             click.echo(f"{'Dry run' if dry_run else 'Done'}: {describe_counts(counts)}.")
             return
-        require_consent(f"delete {counts.deleted:,} readings", "--yes", yes)
+        require_consent(f"delete {deleted_count:,} readings", "--yes", yes)
         operations = editor.planner.plan_deletion(first, last, detector_ids)
         click.echo(f"Done: {editor.describe_change(editor.run_operations(operations, False))}")
 

@@ -72,6 +72,7 @@ class Applier:
         self._job: StoreJob | None = None
         self._retry_time = self._fetch_time = -math.inf
         self._flush_time = now + retention.flush_period_s
+        self._legacy_index = 0  # see StoreMark
         self._unflushed_bytes = 0
         self._scanned_index = self._awaited_index = 0
         self._preserved_position: Position | None = None  # the end of the log that is set aside
@@ -87,10 +88,10 @@ class Applier:
             return False
         return self.applied_index >= min(index, self._awaited_index)
 
-    def attach_worker(self, has_valid_stores: bool) -> None:
+    def attach_worker(self, has_valid_stores: bool, legacy_index: int = 0) -> None:
         """A worker has started. Its stores are valid if they hold what the log's mark says."""
         self.detach_worker()
-        self._has_worker = True
+        self._has_worker, self._legacy_index = True, legacy_index
         if has_valid_stores and self._log.mark:
             self.applied_index = self._log.mark.index
 
@@ -118,6 +119,7 @@ class Applier:
 
     def take_job(self, now: float) -> StoreJob | None:
         self._scan_entries()
+        self._compare_legacy_index()
         if self._job or not self._has_worker or now < self._retry_time:
             return None
         if self.snapshot:
@@ -142,6 +144,7 @@ class Applier:
                 self._log.set_mark(result.mark, is_urgent=True)
                 self.applied_index, self.is_corrupt, self.snapshot = result.mark.index, False, None
                 self._scanned_index = self._awaited_index = result.mark.index
+                self._legacy_index = result.mark.legacy_index
 
     def fail_job(self, is_corrupt: bool, now: float) -> None:
         """A failed installation may have replaced some of the stores, so it needs another."""
@@ -150,6 +153,15 @@ class Applier:
         self.is_corrupt |= is_corrupt
         self._job, self._node.health.apply_time = None, math.inf
         self._retry_time = now + RETRY_DELAY_S
+
+    def _compare_legacy_index(self) -> None:
+        """Stores that were upgraded at different entries differ, so the leader's replace others."""
+        leader, follower = self._node.leader, self._node.follower
+        if leader:
+            is_valid = self.applied_index is not None and not self.is_corrupt
+            leader.legacy_index = self._legacy_index if is_valid else None
+        elif follower and follower.legacy_index not in (None, self._legacy_index) and not self._job:
+            self.applied_index = None
 
     def _scan_entries(self) -> None:
         log = self._log

@@ -21,6 +21,7 @@ class Follower:
         self.has_lost_commits = False  # the leader's log lacks an entry that was committed here
         self.read_index = self.proposal_number = 0  # see `Append`
         self.proposal_sent_at = self._probe_sent_at = -math.inf
+        self.legacy_index: int | None = None
         self._log = log
         self._incarnation = incarnation
         self._matched_index = log.commit_index  # committed entries are in every later leader's log
@@ -49,6 +50,7 @@ class Follower:
         self.leases.observe_generation(message.lease_generation)
         self.match_entry(message.base_entry)
         self.read_index = max(self.read_index, message.read_index)
+        self.legacy_index = message.legacy_index
         if message.incarnation != self._incarnation:
             return
         self.proposal_number = max(self.proposal_number, message.proposal_number)

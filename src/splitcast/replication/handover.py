@@ -15,6 +15,8 @@ from splitcast.replication.messages import Entry, Fault, Handover
 from splitcast.replication.timing import Timing
 
 MAX_CLOCK_DIFFERENCE_S = 10.0  # between wall clocks that agree
+SLOW_LINK_TIMEOUT_S = 10.0  # for the entries that the successor lacks
+SLOW_FAULTS: tuple[Fault, ...] = ("slow_disk", "slow_link")
 
 
 def find_wrong_clocks(name: str, log: Log, leader: Leader, health: Health, now: float) -> set[str]:
@@ -51,17 +53,19 @@ class Succession:
 
     def select_successor(self, now: float) -> None:
         leader, timing = self._leader, self._timing
-        if now - self._start_time > timing.handover_timeout_s:
-            self.successor = None
-        if now - self._start_time < 2 * timing.handover_timeout_s or not leader.has_committed:
+        timeout_s = SLOW_LINK_TIMEOUT_S if self._fault == "slow_link" else timing.handover_timeout_s
+        if self._has_faulty_voter(now):  # its disk explains the delays
+            leader.commit_delays.discard_samples()
+            timeout_s = timing.handover_timeout_s
+        if now - self._start_time > timeout_s:
+            self.successor = self._fault = None
+        if now - self._start_time < 2 * timeout_s or not leader.has_committed:
             return
         wrong_clocks = find_wrong_clocks(self._name, self._log, leader, self._health, now)
         fault = "wrong_clock" if self._name in wrong_clocks else self._get_fault(now)
         if not (fault or self.is_requested) or now < leader.inherited_expiry:
             return
-        accepted: tuple[Fault | None, ...] = (
-            (None,) if fault == "slow_disk" else (None, "slow_disk")
-        )
+        accepted = (None,) if fault in SLOW_FAULTS else (None, *SLOW_FAULTS)
         voters = self._log.group.list_voters()
         candidates = [
             (request.fault is None, progress.durable_index, name)
@@ -83,6 +87,8 @@ class Succession:
             return None
         assert progress.acknowledgment
         served = leader.leases.active
+        if self._fault == "slow_link":
+            self._health.slow_link_time = now
         return self.successor, Handover(
             epoch=leader.epoch,
             incarnation=progress.acknowledgment.incarnation,
@@ -92,8 +98,23 @@ class Succession:
             forecast=served.forecast if served else None,
         )
 
+    def _has_faulty_voter(self, now: float) -> bool:
+        return any(
+            not (request.is_admitted and request.accepts_entries)
+            or request.fault in ("disk_failed", "slow_disk")
+            for name in self._log.group.list_voters()
+            if (progress := self._leader.followers.get(name))
+            if (request := progress.acknowledgment)
+            if now - progress.received_at < self._timing.lease_s
+        )
+
     def _get_fault(self, now: float) -> Fault | None:
         """A successor gets time to start its engine, so that overload causes no series of them."""
         fault = self._health.get_present_fault(now)
+        if self._leader.commit_delays.is_link_slow(now) and self._health.get_recent_fault(now) in (
+            None,
+            "slow_link",
+        ):
+            fault = "slow_link"
         is_new = now < self._leader.inherited_expiry + self._timing.min_tenure_s
         return None if fault == "worker_stalled" and is_new else fault

@@ -1,6 +1,7 @@
 """What a replica knows about its own ability to train."""
 
 import math
+from collections import deque
 
 from splitcast.replication.messages import Fault
 from splitcast.replication.timing import Timing
@@ -9,6 +10,36 @@ SLOW_WRITE_S = 0.5
 # A worker that waits for a CPU gets this long, since its successor's machine may be as busy.
 STARVATION_TIMEOUT_S = 30.0
 FAULT_RETENTION_S = 10.0  # an intermittent fault counts as present for this long
+# A follower cannot test its uplink. This also limits the handovers if all links are slow.
+SLOW_LINK_RETENTION_S = 600.0
+SLOW_COMMIT_S = SLOW_WRITE_S + 0.25  # and the longest round trip
+MAX_MEASURED_BACKLOG_BYTES = 1 << 16  # a step behind a large command is slow on any link
+COMMIT_SAMPLE_COUNT, MIN_SLOW_SAMPLE_COUNT = 8, 3
+
+
+class CommitDelays:
+    """Shows a leader whose entries reach no majority in time, although its heartbeats do."""
+
+    def __init__(self, timing: Timing) -> None:
+        self._timeout_s = 2 * timing.progress_timeout_s
+        self._pending_step: tuple[int, float] | None = None  # its index, and when it was appended
+        self._slow_flags: deque[bool] = deque(maxlen=COMMIT_SAMPLE_COUNT)
+
+    def observe_step(self, index: int, backlog_bytes: int, now: float) -> None:
+        self._pending_step = (index, now) if backlog_bytes <= MAX_MEASURED_BACKLOG_BYTES else None
+
+    def observe_commit(self, commit_index: int, now: float) -> None:
+        if self._pending_step and commit_index >= self._pending_step[0]:
+            self._slow_flags.append(now - self._pending_step[1] > SLOW_COMMIT_S)
+            self._pending_step = None
+
+    def discard_samples(self) -> None:
+        self._pending_step = None
+        self._slow_flags.clear()
+
+    def is_link_slow(self, now: float) -> bool:
+        is_overdue = self._pending_step and now - self._pending_step[1] > self._timeout_s
+        return bool(is_overdue) or sum(self._slow_flags) >= MIN_SLOW_SAMPLE_COUNT
 
 
 class Health:
@@ -24,6 +55,7 @@ class Health:
         self._timeout_s = timing.progress_timeout_s
         self._worker_time = self._starvation_time = -math.inf
         self._slow_write_time = self._stall_end_time = -math.inf
+        self.slow_link_time = -math.inf  # at which it was last a leader with a slow link
         self.corruption_time = -math.inf  # at which a store was last known to be corrupt
 
     def observe_worker(self, time: float) -> None:
@@ -67,4 +99,6 @@ class Health:
         if now - self._stall_end_time < FAULT_RETENTION_S:
             return "worker_stalled"
         is_slow = now - self._slow_write_time < FAULT_RETENTION_S
-        return "slow_disk" if is_slow or now - self.write_time > SLOW_WRITE_S else None
+        if is_slow or now - self.write_time > SLOW_WRITE_S:
+            return "slow_disk"
+        return "slow_link" if now - self.slow_link_time < SLOW_LINK_RETENTION_S else None

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from splitcast.replication.access import AccessGrantor
 from splitcast.replication.configuration import Change
 from splitcast.replication.election import get_majority_value
+from splitcast.replication.health import CommitDelays
 from splitcast.replication.leases import LeaseGrantor, Publication
 from splitcast.replication.log import Log
 from splitcast.replication.messages import (
@@ -72,6 +73,8 @@ class Leader:
         self.access = AccessGrantor(timing, inherited_expiry)
         self.inherited_expiry = inherited_expiry
         self.lease_expiry = -math.inf
+        self.legacy_index: int | None = None  # see `Append`
+        self.commit_delays = CommitDelays(timing)
         self._name = name
         self._log = log
         self._timing = timing
@@ -174,6 +177,7 @@ class Leader:
     def advance_state(self, now: float) -> None:
         """Act on all changes. The lease must not have expired before `now`."""
         self._commit_entries()
+        self.commit_delays.observe_commit(self._log.commit_index, now)
         self._admit_voters()
         self._update_followers()
         self._renew_lease(now)
@@ -304,5 +308,6 @@ class Leader:
             is_probe=is_probe,
             proposal_number=self.get_proposal_number(incarnation),
             proposal_sent_at=self._proposal_times.get(incarnation, -math.inf),
+            legacy_index=self.legacy_index,
         )
         self._outbox.append((name, message))

@@ -27,6 +27,7 @@ class StoreMark(Struct, frozen=True):
     # What they held then. If one holds less at a start, it was lost or is an old copy.
     readings_version: int = 0
     step: int = 0
+    legacy_index: int = 0  # of the last command that an earlier release applied
 
     def includes_mark(self, other: "StoreMark") -> bool:
         return self.readings_version >= other.readings_version and self.step >= other.step

@@ -12,7 +12,9 @@ from splitcast.replication.configuration import Change, Configuration, Position
 
 ENTRY_OVERHEAD_BYTES = 200
 
-Fault = Literal["disk_failed", "slow_disk", "store_corrupt", "worker_stalled", "wrong_clock"]
+Fault = Literal[
+    "disk_failed", "slow_disk", "slow_link", "store_corrupt", "worker_stalled", "wrong_clock"
+]
 STORAGE_FAULTS: tuple[Fault, ...] = ("disk_failed", "store_corrupt")
 
 
@@ -98,6 +100,7 @@ class Append(_Message, frozen=True):
     is_probe: bool  # it takes the route of the entries, and so arrives after any that is not lost
     proposal_number: int  # of the follower's last proposal that is in the log
     proposal_sent_at: float  # of its newest `Proposal` that has arrived
+    legacy_index: int | None = None  # of the leader's stores, if they are valid; see `StoreMark`
 
 
 class Acknowledgment(_Message, frozen=True):

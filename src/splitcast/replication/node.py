@@ -133,7 +133,9 @@ class Node:
         if not (leader := self.get_trainer(now)) or leader.epoch != epoch or self.is_handing_over:
             return None
         self._step_time = now
-        return leader.append_entry(Entry(epoch, command, step=step))
+        index = leader.append_entry(Entry(epoch, command, step=step))
+        leader.commit_delays.observe_step(index, self.log.uncommitted_byte_count, now)
+        return index
 
     def publish_forecast(self, epoch: int, publication: Publication, now: float) -> None:
         if (leader := self.get_trainer(now)) and leader.epoch == epoch:

@@ -44,7 +44,7 @@ from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.store_restore import ReadingsResult, StoreRestore
 
-FORMAT_VERSION = 3  # version 2 has no weights file, and version 1 no screening file either
+FORMAT_VERSION = 2  # version 1 has neither a weights file nor a screening file
 INDEX_NAME = "backup.json"
 STORE_NAMES = ("checkpoints", "readings")
 SCREENING_MEMBER = f"{STATE_DIRECTORY}/screening.msgpack"

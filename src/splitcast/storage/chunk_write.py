@@ -22,6 +22,7 @@ from splitcast.storage.layers import (
     compute_readings,
     compute_sums,
     create_barriers,
+    find_valid_parts,
 )
 from splitcast.storage.operations import OperationResult
 from splitcast.storage.parts import mark_intervals
@@ -78,6 +79,12 @@ class ChunkWrite:
             is_complete = find_readings(sums[layer.period_s].align_cells(marks))
             count += int(np.count_nonzero(find_readings(marks) & ~is_complete))
         return count
+
+    def count_unsummed_intervals(self, block: ReadingBlock) -> int:
+        """Count the cells of `block` that have a valid part, and no reading."""
+        has_part = find_valid_parts(self.layers, block, self._records.interval_s)
+        has_reading = find_readings(decode_chunk(self.previous).align_cells(block))
+        return int(np.count_nonzero(has_part & ~has_reading))
 
     def select_written_readings(self) -> Chunk | None:
         """Return the resulting readings of the intervals and detectors that get a value."""

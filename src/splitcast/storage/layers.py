@@ -15,6 +15,7 @@ from splitcast.region.readings import ReadingBlock
 from splitcast.storage.chunks import TOMBSTONE, Chunk
 from splitcast.storage.parts import sum_valid_parts
 from splitcast.storage.stamps import (
+    Mask,
     StampedBlock,
     decode_chunk,
     encode_chunk,
@@ -93,6 +94,19 @@ def create_barriers(
         if content := encode_chunk(tombstones.select_cells(masks)):
             barriers.append(Layer("", content, period_s=BARRIERS))
     return barriers
+
+
+def find_valid_parts(layers: Sequence[Layer], block: ReadingBlock, interval_s: int) -> Mask:
+    """Return, on the axes of `block`, whether an interval has a part that no barrier covers."""
+    barriers = _merge_contents(layers, BARRIERS).align_cells(block)
+    has_part = np.zeros((len(block.timestamps), len(block.detector_ids)), np.bool_)
+    for period_s in {layer.period_s for layer in layers if layer.period_s > 0}:
+        parts = _merge_contents(layers, period_s)
+        for offset_s in range(0, interval_s, period_s):
+            axes = ReadingBlock(block.timestamps + offset_s, block.detector_ids, {})
+            for quantity, stamps in parts.align_cells(axes).stamps.items():
+                has_part |= stamps >= np.maximum(barriers.get_stamps(quantity), 0)
+    return has_part
 
 
 def has_imported_content(layers: Iterable[Layer]) -> bool:

@@ -109,6 +109,10 @@ class ReadingStore:
     def get_applied_index(self) -> int:
         return self._get_summary().metadata.applied_index
 
+    def get_legacy_index(self) -> int:
+        """Return the last log index that an earlier release applied, with its own semantics."""
+        return self._get_summary().metadata.legacy_index
+
     def get_latest_timestamp(self, end: int | None = None) -> int | None:
         """Return the newest timestamp, among those before `end` if it is given."""
         latest_timestamp = self._get_summary().latest_timestamp

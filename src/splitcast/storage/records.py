@@ -70,6 +70,7 @@ class Metadata(Struct):
     history_id: int = 0  # the stamp of the first operation; 0 if an earlier format had it
     stamp_shift: StampShift | None = None  # for chunks into which a backup is merged
     expiry_end: int = 0  # see ExpireReadings
+    legacy_index: int = 0  # the last applied_index in format 2
     legacy_version: int = 0  # stands for the version of a chunk that was emptied in format 2
 
 
@@ -120,6 +121,7 @@ class Records:
                 f"{self.interval_s}"
             )
         if metadata.format_version < FORMAT_VERSION:
+            metadata.legacy_index = metadata.applied_index
             metadata.legacy_version = metadata.rewrite_version
             metadata.stamp = (metadata.version + 1) * STAMP_STEP
         return metadata

@@ -125,7 +125,7 @@ class StateMachine:
 
     def _delete_readings(self, operation: DeleteReadings) -> OperationResult:
         records, span, stamp = self._records, (operation.start, operation.end), self._metadata.stamp
-        writes = []
+        writes, pending_count = [], 0
         for index in records.list_chunk_indexes(*span):
             write = ChunkWrite(records, index)
             # Hidden readings get tombstones too, or undoing another change would reveal them.
@@ -134,9 +134,11 @@ class StateMachine:
                 new_layers = [Layer("", set_stamp(content, stamp))]
                 if any(layer.period_s > 0 for layer in write.layers):
                     new_layers.append(replace(new_layers[0], period_s=BARRIERS))
+                    pending_count += write.count_unsummed_intervals(content.get_block())
                 write.set_new_layers(new_layers, stamp)
                 writes.append(write)
-        return self._extend_change(operation, writes)
+        pending = OperationResult(pending_intervals=pending_count)
+        return self._extend_change(operation, writes) + pending
 
     def _revert_change(self, operation: RevertChange) -> OperationResult:
         change_id, is_undone = operation.change_id, operation.is_undone
@@ -270,8 +272,8 @@ class StateMachine:
         result: OperationResult,
     ) -> Change | None:
         """A post joins no change that was ever reverted, since a reversal may be in progress."""
-        is_listed = bool(result.overwritten) or (
-            not (result.added or result.pending_intervals) and self._repeats_post_change(writes)
+        is_listed = bool(result.overwritten) or any(
+            self._repeats_post_change(write, result) for write in writes
         )
         change = self._records.read_change(request.change_ids[-1]) if request.change_ids else None
         if change and not change.reversal_stamp:
@@ -304,16 +306,19 @@ class StateMachine:
             is_listed=is_listed,
         )
 
-    def _repeats_post_change(self, writes: list[ChunkWrite]) -> bool:
+    def _repeats_post_change(self, write: ChunkWrite, result: OperationResult) -> bool:
         """Unless the repetition of a wrong post is a change too, no undo removes its values."""
-        return any(
-            have_common_cells(layer, new_layer)
-            for write in writes
-            for layer in write.layers
-            if layer.change_id and not layer.is_undone
-            if (change := self._records.read_change(layer.change_id))
-            if change.kind == "post" and change.is_listed
-            for new_layer in write.new_layers
+        posted: list[Layer] = []
+        others: list[Layer] = []
+        for layer in write.layers:
+            change = self._records.read_change(layer.change_id) if layer.change_id else None
+            is_post = change and change.kind == "post" and change.is_listed and not layer.is_undone
+            (posted if is_post else others).append(layer)
+        if not any(have_common_cells(old, new) for old in posted for new in write.new_layers):
+            return False
+        # A post that adds readings must cover a replaced value, or a sliding window never stops.
+        return not (result.added or result.pending_intervals) or bool(
+            remove_overwriting_cells(write.new_layers, others, self._records.interval_s)[1]
         )
 
     def _create_change_id(self) -> str:

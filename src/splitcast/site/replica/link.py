@@ -24,6 +24,7 @@ from splitcast.transport.resolver import Resolver
 WIRE_VERSION = 3
 CONNECT_TIMEOUT_S = 2.0
 DELIVERY_TIMEOUT_S = 3.0  # a new connection recovers from an outage sooner than TCP's backoff
+KEEPALIVE_PERIOD_S = 1  # only the dialing end reconnects, and it may have nothing to write
 MAX_BUFFERED_BYTES = 4 << 20
 LENGTH_SIZE = 4
 RESOLVER_POLL_PERIOD_S = 0.05
@@ -62,6 +63,8 @@ class Link(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         self._socket = transport.get_extra_info("socket")
         self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+            self._socket.setsockopt(socket.IPPROTO_TCP, option, KEEPALIVE_PERIOD_S)
         self.set_delivery_timeout(DELIVERY_TIMEOUT_S)
         self._on_connected(self)
 

@@ -43,6 +43,12 @@ _FAULTS: dict[Fault, tuple[str, Severity, str, str]] = {
         "has a slow disk",
         "move its state/ to a faster disk, or stop what else uses this one",
     ),
+    "slow_link": (
+        "replica_slow_link",
+        "warning",
+        "has handed over, because its steps reached the others too slowly",
+        "check the rate and the packet loss of that machine's network",
+    ),
     "store_corrupt": (
         "replica_store_corrupt",
         "warning",

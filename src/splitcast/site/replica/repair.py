@@ -8,7 +8,7 @@ from pathlib import Path
 
 from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.region.files import sync_directory
-from splitcast.region.replica_settings import ReplicaSettings
+from splitcast.region.replica_settings import ReplicaSettings, read_replica_settings
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.replication.messages import Group
 from splitcast.site.replica.control import START_TIMEOUT_S, VerifyStores, list_members, send_request
@@ -29,20 +29,23 @@ def set_store_aside(directory: Path, error: CorruptStoreError) -> None:
 def discard_corrupt_store(
     configuration: SiteConfiguration, group: Group | None, error: CorruptStoreError
 ) -> None:
-    """Set the store that `error` names aside. Raise unless another replica verifies its own.
+    """Set the store that `error` names aside. Raise unless another voter verifies its own.
 
+    Only a voter can become the trainer, and so the source of a snapshot.
     `group` is None unless this process has the log open.
     """
     directory, state_directory = configuration.directory, configuration.state_directory
     stores = (state_directory / name for name in ("readings", "checkpoints"))
     store = next((each for each in stores if str(each) in str(error)), None)
-    members = list_members(group or read_log(state_directory).group)
-    if store is None or len(members) == 1:
+    group = group or read_log(state_directory).group
+    members = [each for each in list_members(group) if each.name in group.list_voters()]
+    own_name = (settings := read_replica_settings(directory)) and settings.name
+    if store is None or [each.name for each in members] == [own_name]:
         raise error
     deadline = time.monotonic() + START_TIMEOUT_S
     while members and not any(_has_intact_stores(directory, each) for each in members):
         if time.monotonic() > deadline:
-            raise CorruptStoreError(f"{error}, and no running replica has an intact copy")
+            raise CorruptStoreError(f"{error}, and no running voter has an intact copy")
         time.sleep(RETRY_DELAY_S)
     set_store_aside(store, error)
 

@@ -125,7 +125,8 @@ class Replica:
 
     def attach_worker(self, stores: StoreMark) -> None:
         """`stores` says what a starting worker has found in them."""
-        self._service.attach_worker(stores.includes_mark(self._service.node.log.mark or stores))
+        is_valid = stores.includes_mark(self._service.node.log.mark or stores)
+        self._service.attach_worker(is_valid, stores.legacy_index)
 
     async def stop_replica(self) -> None:
         """Bring the checkpoint store up to date for commands that read a stopped replica."""

@@ -40,6 +40,7 @@ ELECTION_TIMEOUT_S = 2.0  # without a trainer for this long, a command fails at 
 MAX_HOLD_S = 1.0  # for which requests wait for a lease, before they get 503
 MIN_INSPECTED_SILENCE_S = 1.0  # of a trainer's worker, which may be hung or may wait for a CPU
 INSPECTION_PERIOD_S = 0.25
+MAX_IDLE_S = 1.0  # of the core; the worker counts as stalled unless it is observed
 NO_MAJORITY_MESSAGE = "no majority of the site's replicas is reachable"
 
 logger = logging.getLogger(__name__)
@@ -128,9 +129,9 @@ class ReplicaService:
             with suppress(RuntimeError):  # the loop was closed meanwhile
                 self.loop.call_soon_threadsafe(self.run_core, action)
 
-    def attach_worker(self, has_valid_stores: bool) -> None:
+    def attach_worker(self, has_valid_stores: bool, legacy_index: int) -> None:
         self._worker_number += 1
-        self.core.applier.attach_worker(has_valid_stores)
+        self.core.applier.attach_worker(has_valid_stores, legacy_index)
         self.core.applier.request_flush()
 
     def run_core(self, action: Callable[[float], object] | None = None) -> None:
@@ -254,7 +255,7 @@ class ReplicaService:
         if ready.deadline < self._timer_deadline or self._timer_deadline <= now:
             if self._timer:
                 self._timer.cancel()
-            self._timer_deadline, delay_s = ready.deadline, min(ready.deadline - now, 3600)
+            self._timer_deadline, delay_s = ready.deadline, min(ready.deadline - now, MAX_IDLE_S)
             self._timer = self.loop.call_later(max(delay_s, 0) + 0.001, self._handle_timer)
 
     def _handle_timer(self) -> None:

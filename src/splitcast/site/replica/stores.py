@@ -85,7 +85,8 @@ class StoreAccess:
 
     def build_mark(self) -> StoreMark:
         """Its index is 0 until a job has run."""
-        return StoreMark(self._applied_index, self._readings.get_version(), self._saved_step)
+        version, legacy_index = self._readings.get_version(), self._readings.get_legacy_index()
+        return StoreMark(self._applied_index, version, self._saved_step, legacy_index)
 
     def run_job(self, job: StoreJob) -> JobResult:
         with self._lock:
