@@ -104,6 +104,14 @@ def test_series_and_actuals_are_five_minute_means(api):
     assert actuals == dict(zip(DETECTOR_IDS, [3.2, 6.4, None], strict=True))
 
 
+@pytest.mark.parametrize("delay_s", [60, 240, 300, 540, 840, 900])
+def test_actuals_of_a_late_feed_cover_five_minutes(api, delay_s):
+    api.backend.status.origin += delay_s
+    reply = get_json(api, "/v1/actuals", OPERATOR_TOKEN)
+    expected = (3.2, delay_s) if delay_s < 900 else (None, None)
+    assert (reply["actuals"]["a"], reply["ages_s"].get("a")) == expected
+
+
 def test_series_omits_a_suspect_reading_and_names_its_span(api, site):
     site.add_readings(ORIGIN - 600, [[flow, 9, 9] for flow in (3, 5, 2, 4, 3, 5, 3, 4095, 4, 2)])
     series = get_json(api, "/v1/series?detector=a", OPERATOR_TOKEN)

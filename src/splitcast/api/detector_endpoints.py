@@ -47,7 +47,9 @@ class Actuals(Struct):
     origin: Annotated[datetime, describe("The current forecast origin")]
     actuals: Annotated[
         dict[str, float | None],
-        describe("By detector id: the newest usable 5-minute mean of the last three, or null"),
+        describe(
+            "By detector id: the 5-minute mean up to its newest usable reading; null after 15 min"
+        ),
     ]
     ages_s: Annotated[
         dict[str, int], describe("For the means that end before the origin: by how many seconds")
@@ -91,14 +93,18 @@ def list_detectors(call: Call) -> DetectorList:
 
 def get_actuals(call: Call) -> Actuals:
     history, origin = call.backend.get_history(), call.backend.get_origin()
-    means = history.read_actuals(origin - history.grid.bin_s * np.arange(ACTUAL_BIN_COUNT))
-    bin_indexes = np.isfinite(means).argmax(axis=0)
-    newest = means[bin_indexes, np.arange(means.shape[1])]
+    interval_s, margin = history.grid.interval_s, history.grid.rows_per_bin - 1
+    ages = np.arange(-margin, ACTUAL_BIN_COUNT * history.grid.rows_per_bin)  # in intervals
+    means = history.read_actuals(origin - interval_s * ages)
+    # The first finite mean starts at the newest reading, so its index is that reading's age.
+    is_finite = np.isfinite(means)
+    mean_ages = (is_finite & (ages[:, None] >= is_finite.argmax(axis=0)))[margin:].argmax(axis=0)
+    newest = means[margin + mean_ages, np.arange(means.shape[1])]
     values = newest.astype(np.float64).round(DECIMAL_COUNTS[history.parameters.target]).tolist()
     actuals = dict(zip(history.detector_ids, values, strict=True))  # NaN is encoded as null
     ages_s = {
-        history.detector_ids[column]: history.grid.bin_s * bin_indexes.item(column)
-        for column in np.flatnonzero(bin_indexes).tolist()
+        history.detector_ids[column]: interval_s * mean_ages.item(column)
+        for column in np.flatnonzero(mean_ages).tolist()
     }
     return Actuals(datetime.fromtimestamp(origin, UTC), actuals, ages_s)
 

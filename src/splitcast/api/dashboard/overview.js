@@ -210,7 +210,7 @@ export class Overview {
       this.#getLoad(id) ?? "–",
     ];
     const ageS = this.#view.actualAgesS?.[id];
-    if (ageS > 0) texts[0] += ` (${formatNumber(ageS / 60)} min ago)`;
+    if (ageS >= 300) texts[0] += ` (${formatNumber(ageS / 60)} min ago)`;
     if (deviation.level === "closed") texts.splice(1, Infinity, "Closed", texts[2], ..."––––");
     cells.forEach((cell, index) => updateChildren(cell, texts[index]));
   }
