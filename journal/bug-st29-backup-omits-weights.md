@@ -6,7 +6,7 @@ Found by the independent tester `operations`, a model. The restored site could n
 
 Cause: A backup had only TOML and PEM files and the stores.
 
-Fix: Backup format 3 includes the file of `[model] weights`. A restore writes it to the site directory, and points the
+Fix: Backup format 2 includes the file of `[model] weights`. A restore writes it to the site directory, and points the
 setting to it if the original is lost or its path is relative. If the file is unreadable, the backup is written without
 it, with a warning.
 
