@@ -11,3 +11,6 @@ Found by the independent tester `feeds`, a model.
   import stores the parts that it sums, which costs their size.
 - **Test:** `test_parts_do_not_revert_a_correction_of_their_sum` in tests/storage/test_state_machine.py, and
   `test_posted_part_corrects_an_interval_that_was_imported_in_parts` in tests/cli/test_changes.py.
+
+The independent tester `store-changes`, a model, showed that one old part still reverted a correction by parts of another period. The set
+whose oldest part is newer now counts: `test_old_part_does_not_revert_a_correction_by_parts_of_another_period`.

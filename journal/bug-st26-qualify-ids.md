@@ -8,6 +8,5 @@ State: fixed
 - **Cause.** Only the card was renamed. The store, the annotations, the archive and the links kept `ID`.
 - **Fix.** `ID` is an alias of `SITE/ID` wherever stored data is read: the history, `export`, `delete`, annotations and
   the archive. `region add` renames the links. Rewriting the store would not have survived the restore of an older
-  backup. A later value under the new id takes precedence, and the old one stays stored, so that write counts as added
-  and not as overwritten.
+  backup. A write renames the old ids in its chunks (SC3).
 - **Test.** `tests/cli/test_detector_ids.py::test_qualifying_the_ids_keeps_readings_annotations_archive_and_links`

@@ -379,3 +379,16 @@ def test_a_lost_weights_file_is_reported_and_prevents_no_backup(site, weights_pa
     weights_path.unlink()
     assert create_backup(site, weights_path.parent)[1].interval_count == 2
     assert "lacks the file" in caplog.text and str(weights_path) in caplog.text
+
+
+def test_undo_history_of_the_backup_replaces_a_corrupt_one(site, tmp_path):
+    run_plan(site, lambda planner: planner.plan_import([create_block([0, 1], flow=99)], ""))
+    backup_path = create_backup(site, tmp_path)[0]
+    write_flow(site, [1], 7)
+    with closing(ReadingStore(site / "state", 60)) as store:
+        change = store.list_changes()[0]
+        with store.environment.begin_write() as transaction:
+            transaction.put(next(key for key, _ in transaction.cursor() if key[:1] == b"l"), b"x")
+    restore_backup(backup_path, site)
+    run_plan(site, lambda planner: planner.plan_reversal(change, True))
+    assert read_flows(site / "state") == {0: 5, 1: 7}

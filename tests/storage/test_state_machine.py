@@ -282,3 +282,21 @@ def test_sliding_window_joins_a_change_only_while_it_repeats_an_overwrite(store)
     assert ids == [ids[0]] * 3 + [None] * 2
     revert_change(store, ids[0])
     assert read_cells(store) == {(0, "a"): 1} | get_cells(create_block(range(1, 5), flow=9))
+
+
+def test_old_part_does_not_revert_a_correction_by_parts_of_another_period(store):
+    post_part(store, 0, 50), post_part(store, 30, 50)
+    thirds = ReadingBlock(START + np.array([0, 20, 40]), ("a",), {"flow": np.float32([[7]] * 3)})
+    post_block(store, create_block([]), parts=(ReadingParts(20, thirds),))
+    assert post_part(store, 30, 50).pending_intervals == 1
+    assert read_cells(store) == {(0, "a"): 21}
+    post_part(store, 0, 40)
+    assert read_cells(store) == {(0, "a"): 90}
+
+
+def test_write_overwrites_the_value_of_a_former_id(store):
+    post_block(store, create_block([0, 1], "ab", flow=1))
+    result = post_block(store, create_block([0], ["north/a"], flow=2), aliases={"a": "north/a"})
+    assert (result.added, result.overwritten) == (0, 1)
+    revert_change(store, result.change_id)
+    assert read_cells(store) == get_cells(create_block([0, 1], ["north/a", "b"], flow=1))

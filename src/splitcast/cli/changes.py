@@ -18,7 +18,7 @@ from splitcast.region.local_time import parse_local_time
 from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.region.site_configuration import SiteConfiguration, load_site_configuration
 from splitcast.site.replica.editing import ReadingWriter, update_replica_stores
-from splitcast.storage.changes import ChangePlanner, OperationWriter, run_operations
+from splitcast.storage.changes import ChangePlanner, OperationWriter, add_aliases, run_operations
 from splitcast.storage.environment import require_stores
 from splitcast.storage.operations import Change, Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
@@ -37,10 +37,12 @@ class ReadingEditor:
         self.detector_ids = configuration.manifest.sites[configuration.site_id].detectors
         self.planner = ChangePlanner(store, len(self.detector_ids))
         self.writer = writer
+        self._aliases = configuration.detector_aliases
         self._directory = configuration.directory
 
     def run_operations(self, operations: Iterable[Operation], dry_run: bool) -> OperationResult:
         writer = self.store.preview_operation if dry_run else self.writer
+        writer = add_aliases(writer, self._aliases)
         with create_progress() as progress:
             description = "Counting" if dry_run else "Storing"
             return run_operations(writer, progress.track(operations, description=description))

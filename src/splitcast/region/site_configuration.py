@@ -110,7 +110,7 @@ class SiteConfiguration:
     def identity_path(self) -> Path:
         return self.directory / IDENTITY_FILE
 
-    @property
+    @cached_property
     def detector_aliases(self) -> dict[str, str]:
         return build_aliases(self.manifest.sites[self.site_id].detectors, self.site_id)
 

@@ -7,6 +7,8 @@ from concurrent import futures
 from contextlib import nullcontext
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
 from splitcast.api.request_parser import Request
 from splitcast.api.worker_endpoints import answer_worker_request
 from splitcast.history.history import History
@@ -22,7 +24,7 @@ from splitcast.site.screening_monitor import ScreeningMonitor
 from splitcast.site.server_interface import ServerInterface
 from splitcast.site.tuning import SwitchInterval
 from splitcast.storage.commit_marker import open_version_marker
-from splitcast.storage.operations import Operation, OperationResult
+from splitcast.storage.operations import Operation, OperationResult, StoreReadings
 from splitcast.storage.post_writer import PostWriter
 from splitcast.storage.readings import ReadingStore
 
@@ -78,7 +80,7 @@ class WorkerBackend:
         self.screening.apply_annotations()
 
     def preview_operation(self, operation: Operation) -> OperationResult:
-        return self._readings.preview_operation(operation)
+        return self._readings.preview_operation(self._add_aliases(operation))
 
     def count_posted_rows(
         self, accepted_count: int, rejection_counts: Mapping[str, int], unknown_ids: list[str]
@@ -99,6 +101,7 @@ class WorkerBackend:
 
     def apply_operation(self, operation: Operation) -> OperationResult:
         """Every change that this process makes to the reading store passes through here."""
+        operation = self._add_aliases(operation)
         with self.write_lock:
             training = self.training
             result = None if training else self._readings.apply_operation(operation)
@@ -111,3 +114,13 @@ class WorkerBackend:
             # The loader may be busy with an import, and the readings are durable without it.
             futures.wait([self._loading_thread.submit(self._runtime.load_readings)], LOAD_TIMEOUT_S)
         return result
+
+    def _add_aliases(self, operation: Operation) -> Operation:
+        """A post gets those of its own detectors only, which keeps a small one small."""
+        if not (isinstance(operation, StoreReadings) and self.configuration.detector_aliases):
+            return operation
+        ids = set(operation.block.detector_ids).union(
+            *(item.block.detector_ids for item in operation.parts)
+        )
+        aliases = self.configuration.detector_aliases.items()
+        return replace(operation, aliases={alias: key for alias, key in aliases if key in ids})

@@ -9,6 +9,8 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
+from msgspec.structs import replace
+
 from splitcast.errors import InputError
 from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.storage.chunks import EMPTY_BLOCK, split_block
@@ -38,6 +40,10 @@ OperationWriter = Callable[[Operation], OperationResult]
 
 def run_operations(writer: OperationWriter, operations: Iterable[Operation]) -> OperationResult:
     return sum(map(writer, operations), OperationResult())
+
+
+def add_aliases(writer: OperationWriter, aliases: dict[str, str]) -> OperationWriter:
+    return (lambda operation: writer(replace(operation, aliases=aliases))) if aliases else writer
 
 
 def plan_post(block: ReadingBlock, parts: Iterable[ReadingParts] = ()) -> StoreReadings:

@@ -23,18 +23,19 @@ from splitcast.storage.layers import (
     compute_sums,
     create_barriers,
     find_valid_parts,
+    rename_layers,
 )
 from splitcast.storage.operations import OperationResult
 from splitcast.storage.parts import mark_intervals
 from splitcast.storage.records import Records
-from splitcast.storage.stamps import decode_chunk, encode_chunk, set_stamp
+from splitcast.storage.stamps import decode_chunk, encode_chunk, rename_detectors, set_stamp
 
 
 class ChunkWrite:
-    def __init__(self, records: Records, index: int) -> None:
-        self._records, self._index = records, index
-        self.previous = self.merged = records.read_chunk(index)
-        self.layers = records.read_layers(index, self.previous)
+    def __init__(self, records: Records, index: int, aliases: dict[str, str]) -> None:
+        self._records, self._index, self._stored = records, index, records.read_chunk(index)
+        self.previous = self.merged = self._stored and rename_detectors(self._stored, aliases)
+        self.layers = rename_layers(records.read_layers(index, self._stored), aliases)
         self.new_layers: list[Layer] = []  # `commit_layers` gives them their change_id
 
     def set_new_layers(self, new_layers: Sequence[Layer], stamp: int) -> None:
@@ -55,12 +56,12 @@ class ChunkWrite:
         else:
             new_layers = (replace(layer, change_id=change_id) for layer in self.new_layers)
             layers = combine_layers([*self.layers, *new_layers])
-        self._records.write_chunk(self._index, self.previous, self.merged, layers)
+        self._records.write_chunk(self._index, self._stored, self.merged, layers)
 
     def replace_layers(self, layers: Iterable[Layer]) -> OperationResult:
         combined = combine_layers(layers)
         merged = compute_readings(combined, self._records.interval_s)
-        self._records.write_chunk(self._index, self.previous, merged, combined)
+        self._records.write_chunk(self._index, self._stored, merged, combined)
         return count_differences(self.previous, merged)
 
     def count_readings(self) -> OperationResult:

@@ -5,7 +5,8 @@ and the union of two stores' layers has the writes of both. See journal/write-st
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import permutations
 
 import numpy as np
 from msgspec import Struct
@@ -21,6 +22,7 @@ from splitcast.storage.stamps import (
     encode_chunk,
     merge_newest,
     remove_tombstones,
+    rename_detectors,
 )
 
 WHOLE_INTERVALS = 0
@@ -45,6 +47,10 @@ def combine_layers(layers: Iterable[Layer]) -> list[Layer]:
     ]
 
 
+def rename_layers(layers: list[Layer], aliases: Mapping[str, str]) -> list[Layer]:
+    return [replace(layer, content=rename_detectors(layer.content, aliases)) for layer in layers]
+
+
 def compute_readings(layers: Sequence[Layer], interval_s: int) -> Chunk | None:
     """Return the newest whole value or complete sum of each cell, unless it was deleted."""
     contents = _list_contents(layers, WHOLE_INTERVALS)
@@ -58,17 +64,17 @@ def compute_readings(layers: Sequence[Layer], interval_s: int) -> Chunk | None:
 
 
 def compute_sums(layers: Sequence[Layer], interval_s: int) -> dict[int, StampedBlock]:
-    """Return the sums of the parts of each period_s."""
+    """Return the sums by period_s. Among several periods, the most recent set of parts counts."""
     periods = sorted({item.period_s for item in layers if item.period_s > 0 and not item.is_undone})
-    return {
-        period_s: sum_valid_parts(
-            _merge_contents(layers, period_s),
-            period_s,
-            interval_s,
-            _merge_contents(layers, BARRIERS),
-        )
-        for period_s in periods
-    }
+    sums, oldest = {}, {}
+    for period_s in periods:
+        parts, barriers = (_merge_contents(layers, each) for each in (period_s, BARRIERS))
+        sums[period_s], oldest[period_s] = sum_valid_parts(parts, period_s, interval_s, barriers)
+    for period_s, other_s in permutations(periods, 2):
+        own, other = oldest[period_s], oldest[other_s].align_cells(oldest[period_s])
+        masks = {key: stamps >= other.get_stamps(key) for key, stamps in own.stamps.items()}
+        sums[period_s] = sums[period_s].select_cells(masks)
+    return sums
 
 
 def create_barriers(

@@ -4,18 +4,25 @@ A stamp is derived from the chunk's version and the layer's position. It is belo
 format 3, and orders a store against its own backups.
 """
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
 from splitcast.region.readings import ReadingBlock
-from splitcast.storage.chunks import TOMBSTONE, Chunk
+from splitcast.storage.chunks import TOMBSTONE, Chunk, find_readings
 from splitcast.storage.layers import Layer, combine_layers, create_barriers
 from splitcast.storage.operations import Change
 from splitcast.storage.parts import mark_intervals
-from splitcast.storage.stamps import POST_BIT, STAMP_STEP, decode_chunk, set_stamp
+from splitcast.storage.stamps import (
+    POST_BIT,
+    STAMP_STEP,
+    decode_chunk,
+    encode_chunk,
+    find_newest_stamp,
+    set_stamp,
+)
 
 # Under these descriptions, a restore and a replica's merge stored acknowledged posts as an import.
 RECOVERY_DESCRIPTIONS = ("readings of the replaced store", "readings that a rollback had removed")
@@ -47,7 +54,7 @@ def convert_layers(
 
 
 def convert_parts(
-    parts: LegacyParts, period_s: int, current: Chunk | None, interval_s: int
+    parts: LegacyParts, period_s: int, current: Chunk | None, layers: list[Layer], interval_s: int
 ) -> list[Layer]:
     """Return the parts, and barriers for the complete ones whose sum is not the current value."""
     layer = Layer("", set_stamp(parts.content, 0), period_s=period_s)
@@ -55,7 +62,22 @@ def convert_parts(
     stored = decode_chunk(current).align_cells(marks)
     values = {key: np.fmax(stored.get_values(key), np.float32(TOMBSTONE)) for key in marks.values}
     block = ReadingBlock(marks.timestamps, marks.detector_ids, values)
-    return [layer, *create_barriers([layer], block, POST_BIT, interval_s)]
+    barriers = create_barriers([layer], block, POST_BIT, interval_s)
+    return [*_assign_parts(layer, layers, interval_s), *barriers]
+
+
+def _assign_parts(parts: Layer, layers: list[Layer], interval_s: int) -> Iterator[Layer]:
+    """Parts belong to the last post change that wrote their sum, so that its undo removes them."""
+    remaining = decode_chunk(parts.content)
+    for layer in reversed(layers):
+        if layer.change_id and not (layer.is_undone or layer.period_s):
+            sums = decode_chunk(layer.content).align_cells(remaining, interval_s)
+            is_own = find_readings(sums) & bool(find_newest_stamp(layer.content) & POST_BIT)
+            if own := encode_chunk(remaining.select_cells(dict.fromkeys(remaining.values, is_own))):
+                yield replace(parts, change_id=layer.change_id, content=own)
+            remaining = remaining.select_cells(dict.fromkeys(remaining.values, ~is_own))
+    if content := encode_chunk(remaining):
+        yield replace(parts, content=content)
 
 
 def _compute_stamp(version: int, position: int, is_post: bool) -> int:

@@ -81,6 +81,7 @@ class RequestRecord(OperationResult, frozen=True):
 class _Operation(Struct, frozen=True, kw_only=True, tag=True):
     time: float  # the proposer's wall clock; the store reads no clock
     request_id: str = ""  # "" is no id; an operation with a known id gets the first result
+    aliases: dict[str, str] = {}  # former detector ids, which are renamed in each written chunk
 
 
 class StoreReadings(_Operation, frozen=True, kw_only=True):
@@ -94,6 +95,7 @@ class StoreReadings(_Operation, frozen=True, kw_only=True):
     parts: tuple[ReadingParts, ...] = ()
     imported: bool = False  # exempt from retention
     is_split: bool = False  # the request has several operations
+    legacy_position: int = 0  # release 0.5.0 recorded this operation as REQUEST_ID-POSITION
     # Unless it is None, the first result of a request has its stamp. 0 selects the next one.
     stamp: int | None = None
 

@@ -10,11 +10,15 @@ from splitcast.storage.stamps import NO_STAMP, StampedBlock
 
 def sum_valid_parts(
     parts: StampedBlock, period_s: int, interval_s: int, barriers: StampedBlock
-) -> StampedBlock:
-    """Sum the parts that are not older than their cell of `barriers`, with their newest stamp."""
+) -> tuple[StampedBlock, StampedBlock]:
+    """Sum the parts that are not older than their cell of `barriers`.
+
+    Return the sums twice: with the stamp of their newest part, and with that of their oldest.
+    """
     barriers = barriers.align_cells(parts, interval_s)
     timestamps, starts = np.unique(parts.timestamps // interval_s * interval_s, return_index=True)
     sums = StampedBlock(timestamps, parts.detector_ids, {}, {})
+    oldest = StampedBlock(timestamps, parts.detector_ids, sums.values, {})
     for quantity in parts.values:
         inputs: list[Quantity] = [quantity, "flow"] if quantity == "speed" else [quantity]
         minimum = barriers.get_stamps(quantity)
@@ -22,10 +26,12 @@ def sum_valid_parts(
             {key: parts.stamps[key] >= minimum for key in inputs if key in parts.stamps}
         )
         values = sum_parts(ReadingParts(period_s, valid), interval_s).values[quantity]
-        stamps = np.maximum.reduceat(np.maximum.reduce(list(valid.stamps.values())), starts)
+        stamps = np.maximum.reduce(list(valid.stamps.values()))
         sums.values[quantity] = values
-        sums.stamps[quantity] = np.where(np.isnan(values), NO_STAMP, stamps)
-    return sums
+        for block, extreme in ((sums, np.maximum), (oldest, np.minimum)):
+            reduced = extreme.reduceat(stamps, starts)
+            block.stamps[quantity] = np.where(np.isnan(values), NO_STAMP, reduced)
+    return sums, oldest
 
 
 def mark_intervals(block: ReadingBlock, interval_s: int) -> ReadingBlock:

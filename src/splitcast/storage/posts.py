@@ -48,8 +48,17 @@ def plan_request(contents: list[ReadingParts], request_id: str = "") -> list[Sto
     ):
         return [replace(_plan_operation(contents), request_id=request_id)]
     request_id = request_id or secrets.token_hex(16)
+    # Release 0.5.0 had the same operations, without the parts whose sums the request has too.
+    legacy = [item for item in contents if bool(item.period_s) == bool(contents[0].period_s)]
+    was_split = sum(len(item.block.timestamps) for item in legacy) > MAX_OPERATION_ROW_COUNT
     return [
-        replace(_plan_operation([item]), request_id=request_id, is_split=True) for item in contents
+        replace(
+            _plan_operation([item]),
+            request_id=request_id,
+            is_split=True,
+            legacy_position=position if was_split and position < len(legacy) else 0,
+        )
+        for position, item in enumerate(contents)
     ]
 
 

@@ -71,7 +71,11 @@ class ReadingStore:
             commit_id, summary = records.transaction.id(), self._summary
         self.written_version = records.metadata.version
         posted = state_machine.posted_chunks
-        if posted and summary.commit_id == commit_id - 1 and summary.latest_timestamp:
+        is_next = (commit_id, self.written_version) == (
+            summary.commit_id + 1,
+            summary.metadata.version + 1,
+        )
+        if posted and is_next and summary.latest_timestamp:
             write = merge_chunks(posted) if len(posted) > 1 else posted[0]
             latest_timestamp = max(summary.latest_timestamp, write.get_last_timestamp())
             self._summary = _Summary(commit_id, records.metadata, latest_timestamp, write)

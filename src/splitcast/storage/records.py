@@ -188,7 +188,7 @@ class Records:
             period_s = decode_integer(key[-INTEGER_SIZE:])
             assert parts
             self.require_consistency(period_s > 0 and self.interval_s % period_s == 0)
-            converted = migration.convert_parts(parts, period_s, current, self.interval_s)
+            converted = migration.convert_parts(parts, period_s, current, layers, self.interval_s)
             layers = combine_layers([*layers, *converted])
         return layers
 

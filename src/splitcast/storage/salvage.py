@@ -10,6 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import numpy as np
 from msgspec import DecodeError, msgpack
 from msgspec.structs import replace
 
@@ -23,7 +24,7 @@ from splitcast.storage.operations import Change, FinalChange, RequestRecord
 from splitcast.storage.page_scan import PageScanner, ScannedValue
 from splitcast.storage.readings import MAX_CHUNKS_PER_TRANSACTION, ReadingStore
 from splitcast.storage.records import Metadata, Records, StoredLayers, decode_integer, get_key
-from splitcast.storage.stamps import find_newest_stamp
+from splitcast.storage.stamps import STAMP_STEP, decode_chunk, encode_chunk, find_newest_stamp
 
 INDEX_KEY_SIZE, PAIR_KEY_SIZE = 1 + keys.INTEGER_SIZE, 1 + 2 * keys.INTEGER_SIZE
 MAX_TIMESTAMP = 1 << 33  # a key with a later time is damaged
@@ -52,7 +53,7 @@ def salvage_store(directory: Path, target: ReadingStore, backup: ReadingStore) -
     """Fill the empty store `target`. No process may write to `directory` meanwhile."""
     path = directory / DATA_FILE
     with open(path if path.exists() else os.devnull, "rb") as file:
-        salvage = _Salvage(file.fileno(), target)
+        salvage = _Salvage(file.fileno(), target, backup)
         salvage.copy_records()
     with backup.open_records() as records:
         lost_indexes = [
@@ -72,8 +73,8 @@ def salvage_store(directory: Path, target: ReadingStore, backup: ReadingStore) -
 
 
 class _Salvage:
-    def __init__(self, descriptor: int, target: ReadingStore) -> None:
-        self._descriptor, self._target = descriptor, target
+    def __init__(self, descriptor: int, target: ReadingStore, backup: ReadingStore) -> None:
+        self._descriptor, self._target, self._backup = descriptor, target, backup
         self._candidates: dict[bytes, list[_Candidate]] = defaultdict(list)
         self.scanner = PageScanner(descriptor)
         self.versions: dict[int, int] = {}  # by chunk index, from the keys that have them
@@ -89,6 +90,9 @@ class _Salvage:
         self._metadata = self._read_newest(self._candidates[keys.METADATA_KEY], Metadata) or default
         chunks = (max(self._candidates[key]) for key in self._list_keys(keys.CHUNK_PREFIX))
         self.version = int(max([self._metadata.version, *(item.order[0] for item in chunks)]))
+        for index in [key for key, version in self.versions.items() if version > self.version]:
+            del self.versions[index]  # its key is damaged
+            self.lost_indexes.add(index)
         if not live_orders:  # any older copy of a chunk may then have readings that were removed
             self._metadata.rewrite_version = self.version + 1
 
@@ -117,7 +121,7 @@ class _Salvage:
                     chunk = compute_readings(layers, records.interval_s)
                     for parts, period_s in legacy_parts[index]:
                         layers += migration.convert_parts(
-                            parts, period_s, chunk, records.interval_s
+                            parts, period_s, chunk, layers, records.interval_s
                         )
                     for layer in layers:
                         _register_layer(records, layer)
@@ -144,11 +148,14 @@ class _Salvage:
         stored = self._read_record(get_key(keys.LAYERS_PREFIX, index), StoredLayers)
         self.lost_indexes.discard(index)
         current_version = chunk.version if chunk and is_current else -1
+        is_live = bool(candidates) and max(candidates).is_live
         if (
             stored
-            and is_current
-            and (stored.chunk_index is None or stored.chunk_version == current_version)
+            and chunk
+            and (is_current or is_live)
+            and (stored.chunk_index is None or stored.chunk_version == chunk.version)
         ):
+            self.lost_indexes.update(() if is_current else [index])
             return records.decode_layers(stored, chunk)
         layers = []
         if stored:
@@ -161,7 +168,24 @@ class _Salvage:
             self.history_indexes.add(index)
         if (is_expected or stored) and not is_current:
             self.lost_indexes.add(index)
+        if chunk and (index in self.history_indexes or not self.scanner.has_intact_tree):
+            chunk = self._remove_saved_cells(index, chunk)
         return [Layer("", chunk), *layers] if chunk else layers
+
+    def _remove_saved_cells(self, index: int, chunk: Chunk) -> Chunk | None:
+        """The backup supplies these with their changes, so that they can still be undone."""
+        with self._backup.open_records() as records:
+            if not records.has_key(get_key(keys.LAYERS_PREFIX, index)):
+                return chunk
+            block = decode_chunk(chunk)
+            saved = decode_chunk(records.read_chunk(index)).align_cells(block)
+        legacy_end = (self.version + 1) * STAMP_STEP
+        masks = {
+            key: (values != saved.get_values(key))
+            | (block.stamps[key] > np.maximum(saved.get_stamps(key), legacy_end))
+            for key, values in block.values.items()
+        }
+        return encode_chunk(block.select_cells(masks), chunk.imported)
 
     def _add_value(self, value: ScannedValue) -> None:
         key, prefix = value.key, value.key[:1]

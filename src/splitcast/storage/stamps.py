@@ -163,6 +163,20 @@ def merge_newest(chunks: Sequence[Chunk]) -> Chunk:
     return chunk or chunks[0]
 
 
+def rename_detectors(chunk: Chunk, aliases: Mapping[str, str]) -> Chunk:
+    """Merge the column of each alias into that of its id."""
+    if not aliases or aliases.keys().isdisjoint(chunk.get_block().detector_ids):
+        return chunk
+    block, renamed = decode_chunk(chunk), []
+    for is_alias in (False, True):
+        ids = tuple(key for key in block.detector_ids if (key in aliases) == is_alias)
+        part = block.align_cells(ReadingBlock(block.timestamps, ids, {}))
+        new_ids = tuple(aliases.get(key, key) for key in ids)
+        part = StampedBlock(part.timestamps, new_ids, part.values, part.stamps)
+        renamed.append(encode_chunk(part, chunk.imported))
+    return merge_newest(list(filter(None, renamed)) or [chunk])
+
+
 def find_newest_stamp(chunk: Chunk) -> int:
     return int(np.frombuffer(b"".join(chunk.stamps), RUN)["stamp"].max())
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from splitcast.storage.chunk_write import ChunkWrite, mark_layers, split_into_layers
 from splitcast.storage.chunks import Chunk, create_tombstones
-from splitcast.storage.layers import BARRIERS, Layer, can_expire
+from splitcast.storage.layers import BARRIERS, Layer, can_expire, rename_layers
 from splitcast.storage.operations import (
     Change,
     DeleteReadings,
@@ -80,13 +80,17 @@ class StateMachine:
         self, operation: StoreReadings, earlier: RequestRecord | None
     ) -> OperationResult:
         """All operations and attempts of a request write with the stamp of the first."""
-        records = self._records
+        records, position = self._records, operation.legacy_position
+        is_legacy = earlier and not earlier.stamp and position
+        if is_legacy and not records.read_request(f"{operation.request_id}-{position}"):
+            operation = replace(operation, request_id=f"{operation.request_id}-rest")
+            earlier = records.read_request(operation.request_id)
         request = earlier or RequestRecord(
             stamp=(operation.stamp or self._metadata.stamp) | POST_BIT
         )
         stamp, writes = request.stamp | POST_BIT, []
         for index, new_layers in self._split_operation(operation, stamp).items():
-            write = ChunkWrite(records, index)
+            write = ChunkWrite(records, index, operation.aliases)
             if earlier:
                 new_layers = remove_repeated_cells(
                     new_layers, write.layers, earlier, records.interval_s
@@ -111,7 +115,7 @@ class StateMachine:
     def _import_readings(self, operation: ImportReadings) -> OperationResult:
         stamp, writes, kept_count = self._metadata.stamp, [], 0
         for index, new_layers in self._split_operation(operation, stamp).items():
-            write = ChunkWrite(self._records, index)
+            write = ChunkWrite(self._records, index, operation.aliases)
             if not operation.overwrite:
                 others = [item for item in write.layers if item.change_id != operation.change_id]
                 new_layers, conflict_count = remove_overwriting_cells(
@@ -127,7 +131,7 @@ class StateMachine:
         records, span, stamp = self._records, (operation.start, operation.end), self._metadata.stamp
         writes, pending_count = [], 0
         for index in records.list_chunk_indexes(*span):
-            write = ChunkWrite(records, index)
+            write = ChunkWrite(records, index, operation.aliases)
             # Hidden readings get tombstones too, or undoing another change would reveal them.
             extent = mark_layers(write.layers, records.interval_s)
             if content := create_tombstones(extent, *span, operation.detector_ids):
@@ -198,8 +202,8 @@ class StateMachine:
                 )
         records.merge_requests(operation.requests)
         for index, data in operation.layers.items():
-            write = ChunkWrite(records, index)
-            saved_layers = msgpack.decode(data, type=list[Layer])
+            write = ChunkWrite(records, index, operation.aliases)
+            saved_layers = rename_layers(msgpack.decode(data, type=list[Layer]), operation.aliases)
             adopted = (records.adopt_layer(layer, write.layers) for layer in saved_layers)
             layers = write.layers
             if shift := self._metadata.stamp_shift:
@@ -230,9 +234,11 @@ class StateMachine:
     def _restore_values(self, operation: RestoreValues) -> OperationResult:
         stamp, writes, result = self._metadata.stamp, [], OperationResult()
         for index, data in operation.layers.items():
-            write = ChunkWrite(self._records, index)
+            write = ChunkWrite(self._records, index, operation.aliases)
             content, kept_count = select_restored_cells(
-                msgpack.decode(data, type=list[Layer]), write.previous, self._records.interval_s
+                rename_layers(msgpack.decode(data, type=list[Layer]), operation.aliases),
+                write.previous,
+                self._records.interval_s,
             )
             result += OperationResult(kept=kept_count)
             if content:
@@ -348,7 +354,7 @@ class StateMachine:
 
     def _read_change_chunks(self, operation: RevertChange | FinalizeChange) -> list[ChunkWrite]:
         indexes = self._records.list_indexes(LAYERS_PREFIX, operation.start, operation.end)
-        writes = (ChunkWrite(self._records, index) for index in indexes)
+        writes = (ChunkWrite(self._records, index, operation.aliases) for index in indexes)
         return [
             write
             for write in writes

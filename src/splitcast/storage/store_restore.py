@@ -17,7 +17,7 @@ from pathlib import Path
 from splitcast.errors import CorruptStoreError, InputError
 from splitcast.region.files import sync_directory
 from splitcast.region.site_configuration import SiteConfiguration
-from splitcast.storage.changes import ChangePlanner, OperationWriter
+from splitcast.storage.changes import ChangePlanner, OperationWriter, add_aliases
 from splitcast.storage.environment import DATA_FILE, has_store, replace_data_file
 from splitcast.storage.lock import lock_store
 from splitcast.storage.operations import MergeRecords, OperationResult
@@ -64,7 +64,7 @@ class StoreRestore:
             ChangePlanner(
                 store, len(configuration.manifest.sites[configuration.site_id].detectors)
             ),
-            writer,
+            add_aliases(writer, configuration.detector_aliases),
             self._backup,
             store.compute_expiry_end(configuration.settings.retention_days),
         )

@@ -1,4 +1,4 @@
-# ST43: `site delete` leaves the parts of incomplete readings
+# SC7: `site delete` leaves the parts of incomplete readings
 
 State: fixed
 
@@ -8,3 +8,5 @@ Found by the independent tester `store-changes`, a model.
 - **Cause:** the command did nothing if its count found no whole reading.
 - **Fix:** it counts incomplete readings too.
 - **Test:** `test_deletion_of_only_a_pending_part_takes_effect` in tests/cli/test_changes.py.
+
+Its two other cases are in bug-st10-stale-parts.md and bug-st40-repeated-post-defeats-undo.md.

@@ -1,4 +1,4 @@
-# ST42: a replica that was behind at the upgrade diverges
+# SC1: a replica that was behind at the upgrade diverges
 
 State: fixed
 
