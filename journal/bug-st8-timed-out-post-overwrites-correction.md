@@ -10,3 +10,6 @@ Found by the independent tester `clients`, a model.
   so the script's slow upload now gets 200, which it calls a failed setup. Cost: at one server, posts with common cells commit one at a
   time.
 - **Test:** `test_posts_take_effect_in_the_order_of_their_arrival` in tests/api/test_readings_endpoint.py.
+
+The independent tester `store-changes`, a model, noted that the stamp of an attempt that fails but is stored stays unknown. Once its repetition
+is confirmed, earlier posts get 503: `test_earlier_post_does_not_follow_a_correction_whose_first_reply_was_an_error`.

@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 from splitcast.api import readings_endpoint
+from splitcast.errors import ReplicaUnavailableError
 from splitcast.ingest.recent_rows import RecentRows
 from splitcast.storage import posts
 from splitcast.storage.changes import ChangePlanner, run_operations
@@ -202,4 +203,21 @@ def test_delayed_post_without_a_key_keeps_a_correction_at_another_replica(feed):
     feed.post_rows([(0, 2)], arrival_time=2)
     feed.backend.store_post = PostWriter(feed.store.apply_operation, 300).store_post
     feed.post_rows([(0, 1)], arrival_time=1)
+    assert feed.read_flows() == {0: 2}
+
+
+def test_earlier_post_does_not_follow_a_correction_whose_first_reply_was_an_error(feed):
+    def store_and_fail_once(operation):
+        result = feed.store.apply_operation(operation)
+        if errors:
+            raise errors.pop()
+        return result
+
+    errors = [ReplicaUnavailableError("injected")]
+    feed.backend.store_post = PostWriter(store_and_fail_once, 300).store_post
+    with pytest.raises(ReplicaUnavailableError, match="injected"):
+        feed.post_rows([(0, 2)], b"key", arrival_time=2)
+    feed.post_rows([(0, 2)], b"key", arrival_time=3)
+    with pytest.raises(ReplicaUnavailableError, match="later posts"):
+        feed.post_rows([(0, 1)], arrival_time=1)
     assert feed.read_flows() == {0: 2}

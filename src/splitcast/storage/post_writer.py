@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from splitcast.errors import StorageError
+from splitcast.errors import ReplicaUnavailableError
 from splitcast.region.readings import ReadingParts
 from splitcast.storage.changes import OperationWriter
 from splitcast.storage.operations import OperationResult
@@ -44,7 +44,8 @@ class PostWriter:
         self._condition = threading.Condition()
         self._committing_posts: list[Post] = []
         self._stored_posts: deque[tuple[float, int]] = deque()  # arrival time and stamp
-        self._forgotten_time = -float("inf")
+        self._attempt_times: dict[str, float] = {}  # by request id
+        self._forgotten_time = -float("inf")  # of the last arrival whose stamp is not recorded
 
     def store_post(
         self, contents: list[ReadingParts], request_id: str, arrival_time: float
@@ -58,9 +59,14 @@ class PostWriter:
         )
         first, *others = plan_request(contents, request_id)
         with self._exclude_overlapping_posts(post) as stamp:
+            first_time = self._record_attempt(request_id, arrival_time)
             result = self._writer(replace(first, stamp=stamp))
-            if result.stamp:
-                self._record_stamp(post, result.stamp)
+            with self._condition:
+                self._attempt_times.pop(request_id, None)
+                if result.stamp:
+                    self._record_stamp(post, result.stamp)
+                elif first_time < arrival_time:  # a failed attempt was stored
+                    self._forgotten_time = max(self._forgotten_time, first_time)
         for operation in others:  # they get the same stamp, and the sum of all results
             result = self._writer(operation)
         return result
@@ -83,7 +89,7 @@ class PostWriter:
     def _select_stamp(self, post: Post) -> int:
         """Return 0 unless a post that arrived later has been stored."""
         if post.arrival_time < self._forgotten_time:
-            raise StorageError("too many later posts were stored first; repeat the request")
+            raise ReplicaUnavailableError("later posts were stored first; repeat the request")
         if not self._stored_posts or self._stored_posts[-1][0] <= post.arrival_time:
             return 0
         upper = min(stamp for time, stamp in self._stored_posts if time > post.arrival_time)
@@ -91,12 +97,17 @@ class PostWriter:
         lower = max([previous_step, *(stamp for _, stamp in self._stored_posts if stamp < upper)])
         return lower + min((upper - lower) // 2, MAX_STAMP_INCREMENT)
 
-    def _record_stamp(self, post: Post, stamp: int) -> None:
+    def _record_attempt(self, request_id: str, arrival_time: float) -> float:
+        """Return the arrival time of the request's first attempt without a result."""
         with self._condition:
-            posts = self._stored_posts
-            insort(posts, (post.arrival_time, stamp))
-            while (
-                len(posts) > MAX_RECORDED_POST_COUNT
-                or posts[0][0] < post.arrival_time - MAX_RECORDED_AGE_S
-            ):
-                self._forgotten_time = posts.popleft()[0]
+            times = self._attempt_times
+            if len(times) >= MAX_RECORDED_POST_COUNT:
+                del times[next(iter(times))]
+            return times.setdefault(request_id, arrival_time)
+
+    def _record_stamp(self, post: Post, stamp: int) -> None:
+        posts = self._stored_posts
+        insort(posts, (post.arrival_time, stamp))
+        oldest_time = post.arrival_time - MAX_RECORDED_AGE_S
+        while len(posts) > MAX_RECORDED_POST_COUNT or posts[0][0] < oldest_time:
+            self._forgotten_time = max(self._forgotten_time, posts.popleft()[0])
