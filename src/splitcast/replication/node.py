@@ -133,7 +133,9 @@ class Node:
         if not (leader := self.get_trainer(now)) or leader.epoch != epoch or self.is_handing_over:
             return None
         self._step_time = now
-        return leader.append_entry(Entry(epoch, command, step=step))
+        index = leader.append_entry(Entry(epoch, command, step=step))
+        leader.commit_delays.observe_step(index, self.log.uncommitted_byte_count, now)
+        return index
 
     def publish_forecast(self, epoch: int, publication: Publication, now: float) -> None:
         if (leader := self.get_trainer(now)) and leader.epoch == epoch:
@@ -331,7 +333,7 @@ class Node:
 
     def _answer_vote_request(self, sender: str, request: VoteRequest, now: float) -> None:
         vote = self.log.vote
-        is_released = request.is_successor and request.epoch == vote.epoch + 1
+        is_released = request.is_successor and request.epoch - vote.epoch in (0, 1)
         is_bound = now < self._promise_expiry and self._promised_to != sender and not is_released
         is_candidate = self._campaign is not None and not self._campaign.is_prevote
         is_granted = (

@@ -22,18 +22,20 @@ from splitcast.storage.layers import (
     compute_readings,
     compute_sums,
     create_barriers,
+    find_valid_parts,
+    rename_layers,
 )
 from splitcast.storage.operations import OperationResult
 from splitcast.storage.parts import mark_intervals
 from splitcast.storage.records import Records
-from splitcast.storage.stamps import decode_chunk, encode_chunk, set_stamp
+from splitcast.storage.stamps import decode_chunk, encode_chunk, rename_detectors, set_stamp
 
 
 class ChunkWrite:
-    def __init__(self, records: Records, index: int) -> None:
-        self._records, self._index = records, index
-        self.previous = self.merged = records.read_chunk(index)
-        self.layers = records.read_layers(index, self.previous)
+    def __init__(self, records: Records, index: int, aliases: dict[str, str]) -> None:
+        self._records, self._index, self._stored = records, index, records.read_chunk(index)
+        self.previous = self.merged = self._stored and rename_detectors(self._stored, aliases)
+        self.layers = rename_layers(records.read_layers(index, self._stored), aliases)
         self.new_layers: list[Layer] = []  # `commit_layers` gives them their change_id
 
     def set_new_layers(self, new_layers: Sequence[Layer], stamp: int) -> None:
@@ -54,12 +56,12 @@ class ChunkWrite:
         else:
             new_layers = (replace(layer, change_id=change_id) for layer in self.new_layers)
             layers = combine_layers([*self.layers, *new_layers])
-        self._records.write_chunk(self._index, self.previous, self.merged, layers)
+        self._records.write_chunk(self._index, self._stored, self.merged, layers)
 
     def replace_layers(self, layers: Iterable[Layer]) -> OperationResult:
         combined = combine_layers(layers)
         merged = compute_readings(combined, self._records.interval_s)
-        self._records.write_chunk(self._index, self.previous, merged, combined)
+        self._records.write_chunk(self._index, self._stored, merged, combined)
         return count_differences(self.previous, merged)
 
     def count_readings(self) -> OperationResult:
@@ -78,6 +80,12 @@ class ChunkWrite:
             is_complete = find_readings(sums[layer.period_s].align_cells(marks))
             count += int(np.count_nonzero(find_readings(marks) & ~is_complete))
         return count
+
+    def count_unsummed_intervals(self, block: ReadingBlock) -> int:
+        """Count the cells of `block` that have a valid part, and no reading."""
+        has_part = find_valid_parts(self.layers, block, self._records.interval_s)
+        has_reading = find_readings(decode_chunk(self.previous).align_cells(block))
+        return int(np.count_nonzero(has_part & ~has_reading))
 
     def select_written_readings(self) -> Chunk | None:
         """Return the resulting readings of the intervals and detectors that get a value."""

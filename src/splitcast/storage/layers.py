@@ -5,7 +5,8 @@ and the union of two stores' layers has the writes of both. See journal/write-st
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import permutations
 
 import numpy as np
 from msgspec import Struct
@@ -15,11 +16,13 @@ from splitcast.region.readings import ReadingBlock
 from splitcast.storage.chunks import TOMBSTONE, Chunk
 from splitcast.storage.parts import sum_valid_parts
 from splitcast.storage.stamps import (
+    Mask,
     StampedBlock,
     decode_chunk,
     encode_chunk,
     merge_newest,
     remove_tombstones,
+    rename_detectors,
 )
 
 WHOLE_INTERVALS = 0
@@ -44,6 +47,10 @@ def combine_layers(layers: Iterable[Layer]) -> list[Layer]:
     ]
 
 
+def rename_layers(layers: list[Layer], aliases: Mapping[str, str]) -> list[Layer]:
+    return [replace(layer, content=rename_detectors(layer.content, aliases)) for layer in layers]
+
+
 def compute_readings(layers: Sequence[Layer], interval_s: int) -> Chunk | None:
     """Return the newest whole value or complete sum of each cell, unless it was deleted."""
     contents = _list_contents(layers, WHOLE_INTERVALS)
@@ -57,17 +64,17 @@ def compute_readings(layers: Sequence[Layer], interval_s: int) -> Chunk | None:
 
 
 def compute_sums(layers: Sequence[Layer], interval_s: int) -> dict[int, StampedBlock]:
-    """Return the sums of the parts of each period_s."""
+    """Return the sums by period_s. Among several periods, the most recent set of parts counts."""
     periods = sorted({item.period_s for item in layers if item.period_s > 0 and not item.is_undone})
-    return {
-        period_s: sum_valid_parts(
-            _merge_contents(layers, period_s),
-            period_s,
-            interval_s,
-            _merge_contents(layers, BARRIERS),
-        )
-        for period_s in periods
-    }
+    sums, oldest = {}, {}
+    for period_s in periods:
+        parts, barriers = (_merge_contents(layers, each) for each in (period_s, BARRIERS))
+        sums[period_s], oldest[period_s] = sum_valid_parts(parts, period_s, interval_s, barriers)
+    for period_s, other_s in permutations(periods, 2):
+        own, other = oldest[period_s], oldest[other_s].align_cells(oldest[period_s])
+        masks = {key: stamps >= other.get_stamps(key) for key, stamps in own.stamps.items()}
+        sums[period_s] = sums[period_s].select_cells(masks)
+    return sums
 
 
 def create_barriers(
@@ -93,6 +100,19 @@ def create_barriers(
         if content := encode_chunk(tombstones.select_cells(masks)):
             barriers.append(Layer("", content, period_s=BARRIERS))
     return barriers
+
+
+def find_valid_parts(layers: Sequence[Layer], block: ReadingBlock, interval_s: int) -> Mask:
+    """Return, on the axes of `block`, whether an interval has a part that no barrier covers."""
+    barriers = _merge_contents(layers, BARRIERS).align_cells(block)
+    has_part = np.zeros((len(block.timestamps), len(block.detector_ids)), np.bool_)
+    for period_s in {layer.period_s for layer in layers if layer.period_s > 0}:
+        parts = _merge_contents(layers, period_s)
+        for offset_s in range(0, interval_s, period_s):
+            axes = ReadingBlock(block.timestamps + offset_s, block.detector_ids, {})
+            for quantity, stamps in parts.align_cells(axes).stamps.items():
+                has_part |= stamps >= np.maximum(barriers.get_stamps(quantity), 0)
+    return has_part
 
 
 def has_imported_content(layers: Iterable[Layer]) -> bool:

@@ -71,7 +71,11 @@ class ReadingStore:
             commit_id, summary = records.transaction.id(), self._summary
         self.written_version = records.metadata.version
         posted = state_machine.posted_chunks
-        if posted and summary.commit_id == commit_id - 1 and summary.latest_timestamp:
+        is_next = (commit_id, self.written_version) == (
+            summary.commit_id + 1,
+            summary.metadata.version + 1,
+        )
+        if posted and is_next and summary.latest_timestamp:
             write = merge_chunks(posted) if len(posted) > 1 else posted[0]
             latest_timestamp = max(summary.latest_timestamp, write.get_last_timestamp())
             self._summary = _Summary(commit_id, records.metadata, latest_timestamp, write)
@@ -108,6 +112,10 @@ class ReadingStore:
 
     def get_applied_index(self) -> int:
         return self._get_summary().metadata.applied_index
+
+    def get_legacy_index(self) -> int:
+        """Return the last log index that an earlier release applied, with its own semantics."""
+        return self._get_summary().metadata.legacy_index
 
     def get_latest_timestamp(self, end: int | None = None) -> int | None:
         """Return the newest timestamp, among those before `end` if it is given."""
