@@ -162,6 +162,14 @@ def test_replay_origin_of_a_neighbor_outlasts_a_restart():
     assert restarted.get_forecast().origin == START_WALL - 300
 
 
+@pytest.mark.parametrize(("distance", "offset_s"), [(0, -300), (1, -600)])
+def test_replay_origin_that_a_silent_neighbor_has_relayed_expires(distance, offset_s):
+    driver = EngineDriver(replay=True).start_serving()
+    driver.deliver_live_embedding(FIRST, driver.step, START_WALL - 300, origin_distance=distance)
+    driver.run_steps(62)
+    assert driver.get_forecast().origin == START_WALL + offset_s
+
+
 def test_input_expires_200_ms_before_it_is_four_steps_old(driver):
     tag = driver.step
     driver.deliver_live_embedding(FIRST, tag)

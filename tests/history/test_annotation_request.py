@@ -98,3 +98,17 @@ def test_each_detector_is_confirmed_from_its_own_change_and_only_once():
     assert road.get_flags() == {}
     request = {"kind": "confirmed_level", "detectors": ["d0", "d5"]}
     assert plan_request(request, road.history)[1](content) == content
+
+
+def test_stuck_detector_is_confirmed_a_second_time():
+    road = Road(300)
+    road.annotate("confirmed_level", [3], road.now - 7 * DAY_S)
+    road.feed(HOUR_S, columns=[3], value=0)
+    annotation, _ = plan_request({"kind": "confirmed_level", "detectors": ["d3"]}, road.history)
+    assert annotation.start.timestamp() == road.now - HOUR_S
+
+
+def test_repeated_annotation_is_recognized_under_another_id():
+    annotation, transform = plan_request(EVENT | {"end": "2030-07-01T20:00", "note": "match"})
+    content = transform(b"").replace(annotation.id.encode(), b"former")
+    assert transform(content) == content

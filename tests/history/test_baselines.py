@@ -143,3 +143,10 @@ def test_served_occupancy_is_at_most_full(unit, limit):
     model = Estimates(*(np.full((1, 3), x * limit, np.float32) for x in (1.01, 0.9, 1.1)), None)
     served = adjust_forecasts(history, NOON, model, is_shared=False).estimates
     assert_allclose([item[0, 0] for item in served[:3]], [limit, 0.9 * limit, limit], rtol=1e-6)
+
+
+def test_small_typical_occupancy_of_many_days_is_precise():
+    history = History(create_parameters(target="occupancy", unit="fraction", interval_s=3600), "a")
+    values = {"occupancy": np.random.default_rng(0).normal(0.005, 5e-5, (168, 1)).astype("f4")}
+    history.add_readings(ReadingBlock(NOON + 3600 * np.arange(-168, 0), ("a",), values))
+    assert_allclose(predict_typical(history, NOON), 0.005, rtol=0.04)

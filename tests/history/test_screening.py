@@ -403,3 +403,10 @@ def test_closure_that_outlasts_the_window_has_no_flow():
     road.annotate("closure", [0], NOON, NOON + 9 * DAY_S)
     road.feed(6 * DAY_S, columns=[0], value=0)
     assert_array_equal(road.adjust_constant(50).values[0], 0)
+
+
+def test_detected_closure_goes_on_after_a_declared_part_of_it():
+    road = Road(300)
+    road.annotate("closure", [3], NOON + HOUR_S, NOON + 2 * HOUR_S)
+    road.feed(4 * HOUR_S, columns=slice(2, 5), value=0)
+    assert road.get_flags() == {"closed": road.ids[2:5]}

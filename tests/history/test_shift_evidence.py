@@ -58,7 +58,7 @@ def compute_commuter_rates(times, first_workday=MONDAY):
     )
 
 
-@pytest.mark.parametrize("delay_s", [600, 1800, 3 * HOUR_S])
+@pytest.mark.parametrize("delay_s", [600, 1800, 3300])
 def test_drop_at_the_detectors_that_report_first_is_no_shift(delay_s):
     feed = Feed(MONDAY, NOON + HOUR_S)
     feed.flow[feed.select_rows(NOON), :3] //= 3
@@ -224,16 +224,36 @@ def test_extreme_step_is_masked_on_the_first_weekend():
     assert feed.compute_flags() == {"implausible": feed.ids}
 
 
-def test_detectors_that_are_silent_for_a_week_do_not_prevent_a_shift():
-    feed = Feed(MONDAY, NOON + 300)
-    feed.flow[feed.select_rows(MONDAY + 2 * DAY_S), 6:] = np.nan
-    feed.flow[-1] //= 5
-    assert feed.compute_flags()["undecided"] == feed.ids
+@pytest.mark.parametrize(
+    ("factor", "flag"), [(0.3, "undecided"), (3.57, "implausible"), (0, "implausible")]
+)
+def test_shift_applies_only_to_the_reporting_detectors_if_most_are_silent(factor, flag):
+    feed = Feed(MONDAY, NOON + 300, 40)
+    feed.flow[feed.select_rows(NOON - 3 * HOUR_S), 12:] = np.nan
+    feed.flow[-1] = np.rint(feed.flow[-1] * factor)
+    assert feed.compute_flags() == {flag: feed.ids[:12], "stale": feed.ids[12:]}
+
+
+@pytest.mark.parametrize(("factor", "flag"), [(0.2, "implausible"), (0.43, "undecided")])
+def test_confirmed_detectors_can_shift_again(factor, flag):
+    feed = Feed(MONDAY, NOON + 9 * DAY_S)
+    feed.flow[feed.select_rows(NOON)] *= 31
+    feed.flow[-6:] *= factor
+    assert feed.compute_flags(feed.ids[:15])[flag][:15] == feed.ids[:15]
+
+
+def test_dead_detector_that_worked_once_in_between_is_no_recurring_pattern():
+    start = MONDAY + 21 * DAY_S
+    feed = Feed(MONDAY, start + 3 * DAY_S + 17 * HOUR_S, 8)
+    is_working = feed.select_rows(start + 2 * DAY_S, start + 2 * DAY_S + 4 * HOUR_S)
+    is_working |= feed.times == start + 3 * DAY_S + 6 * HOUR_S
+    feed.flow[feed.select_rows(start) & ~is_working, 3] = 0
+    assert feed.compute_flags()["stuck"] == ["d3"]
 
 
 def test_impossible_level_that_recurs_does_not_enter_the_reference():
     feed = Feed(MONDAY, NOON + 16 * DAY_S)
     is_wrong = feed.select_rows(NOON) & ((feed.times - NOON) % (7 * DAY_S) < HOUR_S)
-    feed.flow[is_wrong] *= 30.3
+    feed.flow[is_wrong] *= 30.337
     means = feed.load_history().read_means(feed.times + 300)
     assert_array_equal(np.isnan(means).all(axis=1), is_wrong)

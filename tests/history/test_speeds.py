@@ -5,6 +5,7 @@ import pytest
 from numpy.testing import assert_allclose
 
 from splitcast.history.adjustments import Estimates, adjust_forecasts
+from splitcast.history.annotation_request import AnnotationRequest, plan_annotation
 from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON
 from tests.history.test_disruptions import Region
 from tests.history.test_shift_evidence import Feed
@@ -53,3 +54,18 @@ def test_followed_speed_stays_between_the_present_and_the_typical_one(target, ja
     model = Estimates(*np.full((4, 16, 3), 7, np.float32))
     speeds = adjust_forecasts(feed.load_history(), NOON, model, is_shared=True).estimates.speed
     assert 35 < speeds.min() < speeds.max() < 106
+
+
+def test_steady_speed_in_a_queue_is_followed():
+    site = Region().site
+    block = site.generate_readings(3000, columns=slice(2, 5), speed=0.1)
+    block.values["speed"][:, 3] = 10
+    site.history.add_readings(block)
+    assert site.history.get_detector_flags(NOON + 3000) == {}
+
+
+def test_masked_speed_is_confirmed_from_its_start():
+    site = Region().site
+    site.feed(2 * HOUR_S, columns=slice(1), speed=1.8)
+    annotation, _ = plan_annotation(AnnotationRequest(kind="confirmed_level"), site.history)
+    assert (annotation.detectors, annotation.start.timestamp()) == (("a0",), NOON)

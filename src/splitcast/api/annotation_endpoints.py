@@ -11,6 +11,7 @@ from splitcast.region.annotations import (
     ANNOTATIONS_FILE,
     Annotation,
     AnnotationList,
+    find_annotation,
     read_annotations,
     remove_annotation,
 )
@@ -32,8 +33,7 @@ def add_annotation(call: Call) -> Annotation:
     request = call.parse_body(AnnotationRequest)
     annotation, transform = plan_annotation(request, call.backend.get_history())
     call.backend.update_file(ANNOTATIONS_FILE, transform)
-    stored = list_annotations(call).annotations  # a repeated request keeps its first start
-    return next((item for item in stored if item.id == annotation.id), annotation)
+    return find_annotation(list_annotations(call).annotations, annotation) or annotation
 
 
 def delete_annotation(call: Call) -> AnnotationList:

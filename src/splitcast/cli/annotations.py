@@ -15,6 +15,7 @@ from splitcast.region.annotations import (
     ANNOTATIONS_FILE,
     Annotation,
     decode_annotations,
+    find_annotation,
     read_annotations,
     remove_annotation,
 )
@@ -93,7 +94,8 @@ def _add_annotation(directory: Path, detectors: str | None, **fields: Any) -> No
     _, transform = plan_annotation(request, loader.history)
     edit_site(directory, partial(transform_file, name=ANNOTATIONS_FILE, transform=transform))
     for annotation in decode_annotations(transform(b"")):
-        click.echo(f"Added {_format_annotation(annotation)}")
+        stored = find_annotation(read_annotations(directory), annotation)
+        click.echo(f"Added {_format_annotation(stored or annotation)}")
 
 
 def _format_annotation(item: Annotation) -> str:

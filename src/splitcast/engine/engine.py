@@ -31,6 +31,7 @@ from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.publisher import ForecastPublisher, Publication
 from splitcast.engine.receiver import FrameReceiver
 from splitcast.engine.recovery import Recovery
+from splitcast.engine.replay_origin import RELAY_TIMEOUT_S
 from splitcast.engine.shedding import UpdateShedder
 from splitcast.engine.stash import Stash
 from splitcast.engine.trainer import SplitTrainer, TrainingStep
@@ -122,7 +123,7 @@ class Engine:
         self.publisher = ForecastPublisher(
             manifest, site_id, history, self.clock, options.strict_fallback
         )
-        origins = self.checkpoint.replay_origins
+        self._start_time, origins = now.monotonic, self.checkpoint.replay_origins
         self.publisher.replay_origins.restore_origins(origins, self.neighbors)
         self.serving_publisher = self.publisher  # a predecessor's, until a step is saved
         self.bucket = TokenBucket(options.budget_bytes_per_s, now.monotonic)
@@ -244,6 +245,9 @@ class Engine:
             self._select_messages(step, now, window)
             return None
 
+        if self.parameters.replay and (limit := now.monotonic - RELAY_TIMEOUT_S) > self._start_time:
+            silent_ids = {key for key, item in self.neighbors.items() if item.arrival < limit}
+            self.publisher.replay_origins.discard_relayed_origins(silent_ids)
         self._due_time = self._next_due_time
         self._next_due_time = self.clock.get_step_time(step + 1, self._phase)
         self.shedder.record_start(self._get_lateness(now))

@@ -8,6 +8,7 @@ from collections.abc import Container, Iterable
 from typing import NamedTuple
 
 MAX_DISTANCE = 64  # edges; twice the diameter of the reference region
+RELAY_TIMEOUT_S = 30.0  # longer than a restart
 
 
 class Origin(NamedTuple):
@@ -32,6 +33,14 @@ class ReplayOrigins:
     def replace_origin(self, origin: Origin) -> None:
         others = tuple(item for item in self.origins if item.neighbor_id != origin.neighbor_id)
         self.origins = (*others, origin) if origin.distance <= MAX_DISTANCE else others
+
+    def discard_relayed_origins(self, silent_ids: Container[object]) -> None:
+        """A silent neighbor cannot report that another site's reading was removed."""
+        self.origins = tuple(
+            item
+            for item in self.origins
+            if item.distance <= 1 or item.neighbor_id not in silent_ids
+        )
 
     def select_origin(self, own_time: int) -> Origin:
         return max((Origin(own_time), *self.origins), key=lambda item: (item.time, -item.distance))

@@ -120,10 +120,14 @@ def _group_by_level_start(
     """
     groups = dict.fromkeys(history.get_health(end).list_shift_starts(), detector_ids)
     if not groups:
-        masked_ids = history.get_detector_flags(end).get("implausible", ())
+        flags = history.get_detector_flags(end)
+        masked_ids = {
+            name for flag in ("implausible", "stuck", "closed") for name in flags.get(flag, ())
+        }
         for name in detector_ids:
             start = None if name in masked_ids else history.find_confirmation_time(name)
             start = start or _find_level_start(history, name, end)
+            start = min(start, history.find_speed_fault_start(name) or start)
             groups[start] = (*groups.get(start, ()), name)
     return {datetime.fromtimestamp(start, UTC): names for start, names in groups.items()}
 

@@ -7,6 +7,7 @@ from splitcast.history.arrays import (
     Integers,
     compute_quantiles,
     replace_nan,
+    round_geometrically,
     zero_missing,
 )
 from splitcast.history.history import History
@@ -27,6 +28,7 @@ MAX_SERVED_BIN_SHARE = 0.501  # two equal bins pass, despite rounding
 # The resolution of a served value's square root: about 2 of 100 vehicles, or 1 of 100 km/h.
 SERVED_ROOT_STEPS: dict[Quantity, float] = {"flow": 0.1, "speed": 0.05, "occupancy": 0.01}
 UNSMOOTHED_STEP_FACTOR = 3  # the values of consecutive days then differ by a single reading
+MIN_MATURE_DAYS, MATURE_RESOLUTION = 5, 1.02
 
 
 def compute_typical(
@@ -98,7 +100,7 @@ def predict_typical(history: History, origin: int) -> Floats:
 def round_served_values(
     history: History, values: Floats, quantity: Quantity, step_factors: Floats | float = 1
 ) -> Floats:
-    """Return values at the resolution that a read token may get. Flow is whole vehicles per bin.
+    """Round values [D, 3] to what a read token may get. Flow is whole vehicles per bin.
 
     With few days of history, an exact typical value is a known filter of readings that have few
     digits, which a client could invert.
@@ -112,6 +114,12 @@ def round_served_values(
     if quantity == "flow":
         np.divide(np.rint(rounded * grid.rows_per_bin), grid.rows_per_bin, rounded)
     elif quantity == "occupancy":
+        # Those steps are coarse for a small occupancy, and a mean of many days needs none.
+        resolution = MATURE_RESOLUTION ** (
+            UNSMOOTHED_STEP_FACTOR if grid.bin_s > MAX_SMOOTHING_S else 1
+        )
+        is_mature = history.get_detector_days()[:, None] >= MIN_MATURE_DAYS
+        np.copyto(rounded, round_geometrically(values, resolution), where=is_mature)
         np.minimum(rounded, get_full_occupancy(history), out=rounded)
     return rounded
 

@@ -51,7 +51,8 @@ class FeedHealth:
         is_present = values >= 0
         is_present[: max(self._stop_row - screened_stop_row, 0)] = False
         newest = _find_newest_causes(causes, is_present)
-        is_closed = is_present.any(axis=0) & (screener.state.closed_rows < self._stop_row)
+        self._is_silent = ~is_present.any(axis=0)
+        is_closed = ~self._is_silent & (screener.state.closed_rows < self._stop_row)
         if screener.periods and is_closed.any():  # a declaration also says when the road reopens
             origin_row = np.array(self._stop_row)
             is_closed &= ~mark_periods(screener.periods, "closure", origin_row, len(is_closed))
@@ -163,6 +164,8 @@ class FeedHealth:
         for quantity in {readings.target, "speed"} & readings.means.keys():
             shift = shifts.get(quantity)
             is_shifted = shift.mark_columns(width) if shift else np.zeros(width, np.bool_)
+            if 2 * self._is_silent.sum() >= width:  # the others do not speak for them
+                is_shifted &= ~self._is_silent
             if shift and not shift.is_wrong:
                 may_be_wrong = ~is_declared[:, None] & (shift.is_unit_sized > shift.is_explained)
                 first_rows = np.where(is_shifted, shift.first_row, event_rows)

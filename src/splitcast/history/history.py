@@ -11,6 +11,7 @@ from splitcast.history.feed_health import FeedHealth
 from splitcast.history.periods import mark_periods, resolve_annotations
 from splitcast.history.reports import ScreeningReport, Span, find_flag_start, find_suspect_spans
 from splitcast.history.screened_readings import ScreenedReadings
+from splitcast.history.screening.causes import FIRST_SUSPECT
 from splitcast.history.screening.closures import find_nearby_detectors
 from splitcast.history.screening.snapshot import decode_snapshot, encode_snapshot
 from splitcast.history.time_grid import DAY_S, TimeGrid
@@ -183,6 +184,10 @@ class History:
         """Return the days of usable readings of the detector that has the most."""
         return float(self._readings.get_observed_days().max())
 
+    def get_detector_days(self) -> Floats:
+        """Return [D]: the days of usable readings in the window."""
+        return self._readings.get_observed_days()
+
     def get_mean_values(self) -> Floats:
         """Return [D]: the mean usable reading of the window, NaN if there is none."""
         return self._readings.get_mean_values()
@@ -213,6 +218,18 @@ class History:
                     start = min(start, shift_start or start) if flag in SHIFT_FLAGS else start
                     starts.setdefault(flag, {})[detector_id] = start
         return starts
+
+    def find_speed_fault_start(self, detector_id: str) -> int | None:
+        """Return since when the detector's speeds beside another target are masked, if they are."""
+        readings, column = self._readings, self._columns[detector_id]
+        if readings.target == "speed" or not self.has_quantity("speed"):
+            return None
+        stop = readings.targets.latest_row + 1
+        rows = range(stop - readings.window_rows, stop)
+        causes, is_present = (array[:, column] for array in readings.read_speed_causes(rows))
+        last_usable = np.flatnonzero(is_present & (causes < FIRST_SUSPECT)).max(initial=-1)
+        masked = np.flatnonzero(is_present[last_usable + 1 :])
+        return rows[last_usable + 1 + masked[0]] * self.grid.interval_s if len(masked) else None
 
     def find_confirmation_time(self, detector_id: str) -> int | None:
         """Return the start of the detector's newest confirmed level, if it is in the window."""

@@ -120,7 +120,9 @@ class ScreenedReadings:
         start = int(toggled.min(initial=changed_row))
         state = self.screener.state
         target_row, speed_row = (
-            NO_ROW if self._is_suspended(level) else level.visible_row
+            min((x.first_row for x in self._list_shifts(level)), default=NO_ROW)
+            if level.shift
+            else level.visible_row
             for level in (state.level, state.speed_level)
         )
         shift_rows = target_row, speed_row
@@ -210,15 +212,12 @@ class ScreenedReadings:
         return average_present(values)
 
     def get_shifts(self) -> dict[Quantity, Shift]:
-        """Return the ongoing shifts of the target and of speed."""
+        """Return the newest ongoing shift of the target, and of speed."""
         state = self.screener.state
         levels: dict[Quantity, LevelState] = {"speed": state.speed_level}
         levels[self.target] = state.level
-        return {
-            quantity: level.shift
-            for quantity, level in levels.items()
-            if level.shift and not self._is_suspended(level)
-        }
+        shifts = {quantity: self._list_shifts(level) for quantity, level in levels.items()}
+        return {quantity: items[-1] for quantity, items in shifts.items() if items}
 
     def get_observed_days(self) -> Floats:
         """Return [D]: the days of usable readings in the window."""
@@ -237,10 +236,10 @@ class ScreenedReadings:
         rings = self.screener.causes, self.screener.speed_causes
         return any(ring.read_rows(rows).any() for ring in rings)
 
-    def _is_suspended(self, level: LevelState) -> bool:
-        """Return whether level has a shift whose readings have stopped while others go on."""
-        stop_row = self.screener.stop_row
-        return level.shift is not None and stop_row - level.shift.reading_row > self._run_rows
+    def _list_shifts(self, level: LevelState) -> list[Shift]:
+        """Omits a shift whose readings have stopped while others go on."""
+        first_row = self.screener.stop_row - self._run_rows
+        return [shift for shift in level.list_shifts(self._width) if shift.reading_row >= first_row]
 
     def _restore_snapshot(self, snapshot: Snapshot) -> None:
         periods, nearby = self.screener.periods, self.screener.nearby

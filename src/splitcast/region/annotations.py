@@ -52,7 +52,7 @@ def read_annotations(
 def insert_annotations(
     content: bytes, annotations: Sequence[Annotation], expiry: datetime, replaced_id: str = ""
 ) -> bytes:
-    """Return the file's content with those of `annotations` whose ids it lacks.
+    """Return the file's content with those of `annotations` that it lacks.
 
     Above MAX_ANNOTATIONS, the oldest closures and events that ended before `expiry` are removed.
     `content` must have `replaced_id`, or else `annotations`, as it does when a request is repeated.
@@ -61,13 +61,21 @@ def insert_annotations(
     if replaced_id and (replaced_id in ids or annotations[0].id not in ids):
         content = remove_annotation(content, replaced_id)
         ids.remove(replaced_id)
-    kept = [*decode_annotations(content), *(item for item in annotations if item.id not in ids)]
+    stored = decode_annotations(content)
+    kept = [*stored, *(item for item in annotations if not find_annotation(stored, item))]
     expired = [item for item in kept if item.id in ids and item.end and item.end < expiry]
     for item in expired[: max(len(kept) - MAX_ANNOTATIONS, 0)]:
         kept.remove(item)
     if len(kept) > MAX_ANNOTATIONS:
         raise InputError(f"the site has the maximum of {MAX_ANNOTATIONS} annotations; remove some")
     return encode_annotations(kept)
+
+
+def find_annotation(stored: Sequence[Annotation], annotation: Annotation) -> Annotation | None:
+    """Return the stored one that `annotation` repeats, by its id or by all of its other fields."""
+    return next(
+        (x for x in stored if x.id == annotation.id or x == replace(annotation, id=x.id)), None
+    )
 
 
 def remove_annotation(content: bytes, annotation_id: str) -> bytes:

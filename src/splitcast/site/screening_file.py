@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
 import xxhash
 
 from splitcast.errors import InputError
@@ -25,7 +26,6 @@ from splitcast.region.annotations import (
     read_annotations,
 )
 from splitcast.region.files import PRIVATE_MODE, replace_file
-from splitcast.storage.readings import ReadingStore
 
 SCREENING_FILE = "screening.msgpack"
 SCREENING_VERSION = 6  # raise it, with a migration, when a rule or the snapshot's layout changes
@@ -37,8 +37,8 @@ logger = logging.getLogger(__name__)
 
 
 class ScreeningFile:
-    def __init__(self, state_directory: Path, store: ReadingStore) -> None:
-        self._path, self._store = state_directory / SCREENING_FILE, store
+    def __init__(self, state_directory: Path) -> None:
+        self._path = state_directory / SCREENING_FILE
         self._delay_s = MIN_DELAY_S + DELAY_RANGE_S * compute_phase(str(state_directory))
         self._has_saved = False
 
@@ -53,8 +53,10 @@ class ScreeningFile:
         checksum, snapshot = content[:CHECKSUM_SIZE], content[CHECKSUM_SIZE:]
         if checksum == self._compute_checksum(history, snapshot):
             history.import_snapshot(snapshot)
-        elif checksum in (self._compute_former_checksum(x, history, snapshot) for x in (4, 5)):
-            history.import_snapshot(migrate_snapshot(snapshot, history.detector_ids))
+        else:
+            # The checksum of versions 4 and 5 depends on a past version of the store.
+            with suppress(msgspec.DecodeError, LookupError, TypeError, ValueError):
+                history.import_snapshot(migrate_snapshot(snapshot, history.detector_ids))
 
     def save_annotations(self, annotations: Sequence[Annotation]) -> None:
         path = self._path.with_name(ANNOTATIONS_FILE)
@@ -79,10 +81,3 @@ class ScreeningFile:
     def _compute_checksum(self, history: History, snapshot: bytes) -> bytes:
         scope = SCREENING_VERSION, history.parameters.target, history.parameters.interval_s
         return xxhash.xxh3_64_digest(repr(scope).encode() + snapshot)
-
-    def _compute_former_checksum(self, version: int, history: History, snapshot: bytes) -> bytes:
-        parameters = history.parameters
-        scope = (parameters.target, parameters.interval_s, history.detector_ids)
-        digest = xxhash.xxh3_64(repr((version, self._store.get_rewrite_version(), scope)).encode())
-        digest.update(snapshot)
-        return digest.digest()

@@ -32,9 +32,9 @@ class Carryover(NamedTuple):
 def find_masked_columns(state: ScreeningState) -> Booleans:
     """Return [2, D]: where the target, and speed beside it, are withheld from learning."""
     is_masked = np.zeros((2, len(state.is_excess)), np.bool_)
-    for mask, shift in zip(is_masked, (state.level.shift, state.speed_level.shift), strict=True):
-        if shift and (shift.is_wrong or shift.is_unit_sized):
-            mask |= shift.mark_columns(len(mask))
+    for mask, level in zip(is_masked, (state.level, state.speed_level), strict=True):
+        for shift in level.list_shifts(len(mask)):
+            mask |= shift.mark_columns(len(mask)) & (shift.is_wrong or shift.is_unit_sized)
     is_masked[0] |= state.is_excess | (state.zero_evidence >= STOPPED_EVIDENCE)
     if state.reference is not None:
         is_masked[0] |= state.reference.was_excessive
@@ -96,17 +96,20 @@ def rewind_carryover(carryover: Carryover, day: int, rows_per_day: int) -> Carry
     is_kept = find_masked_columns(state)
     for summary in summaries.values():
         is_kept |= (summary[[MEAN_FIELD, SPEED_FIELD]] >= 0).any(axis=1)
-    level, speed_level = (
-        item._replace(row=row - 1, shift=item.shift._replace(quorum_row=row - 1))
-        if item.shift and item.shift.first_row <= row
-        else LevelState()
-        for item in (state.level, state.speed_level)
-    )
     state = replace(
         state,
-        level=level,
-        speed_level=speed_level,
+        level=_rewind_level(state.level, row),
+        speed_level=_rewind_level(state.speed_level, row),
         repeat_evidence=np.zeros_like(state.repeat_evidence),
         closed_rows=np.full_like(state.closed_rows, NO_ROW),
     )
     return clear_columns(Carryover(row, state, summaries), ~is_kept)
+
+
+def _rewind_level(level: LevelState, row: int) -> LevelState:
+    if (shift := level.shift) is None or shift.first_row > row:
+        return LevelState()
+    inner = shift.confirmed_state and _rewind_level(shift.confirmed_state, row)
+    return level._replace(
+        row=row - 1, shift=shift._replace(quorum_row=row - 1, confirmed_state=inner)
+    )

@@ -34,9 +34,11 @@ def find_recurring_levels(
     is_same_weekday = np.isin(ages, WEEK_AGES)[:, None]
     for is_selected, day_count in ((is_recent, RECURRING_DAYS), (is_same_weekday, len(WEEK_AGES))):
         is_used = is_selected[:, :, None] & (seen >= 0) & is_candidate
-        first_counts = np.where(is_used, usual_counts, usual_counts[-1]).min(axis=0)
-        is_separate = (usual_counts * is_used).max(axis=0) - first_counts >= MIN_USUAL_HOURS
-        for is_unusual in (is_low, is_high):
+        previous_counts = np.maximum.accumulate(np.where(is_used, usual_counts, -MIN_USUAL_HOURS))
+        is_continued = is_used[1:] & (usual_counts[1:] - previous_counts[:-1] < MIN_USUAL_HOURS)
+        is_separate = ~is_continued.any(axis=0)
+        # Two rises a week apart may as well be a weekly fault of the feed.
+        for is_unusual in (is_low, is_high) if day_count == RECURRING_DAYS else (is_low,):
             is_recurring = is_separate & ((is_used & is_unusual).sum(axis=0) == day_count)
             np.copyto(levels, np.fmin.reduce(np.where(is_used, seen, np.nan)), where=is_recurring)
     # Nothing is due at an hour that has had no traffic on this weekday, but has had some since.

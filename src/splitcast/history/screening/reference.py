@@ -54,7 +54,7 @@ class Statistics(NamedTuple):
     floor: Floats  # the day's lowest reading, if it repeats
     is_excessive: Floats  # 1 in each hour of a day with over MAX_EXCESS_HOURS, else 0
     speed: Floats  # the mean, if speed is present beside another target
-    rejected: Floats  # the median, if most readings are masked without proof, and under the ceiling
+    rejected: Floats  # the median, if most readings are masked without proof of a fault
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,7 +75,6 @@ class Reference:
     was_excessive: Booleans  # [D] on one of the last three days
     free_speed: Floats  # [1, D] if speed is present beside another target
     is_supported: Booleans  # enough days show that a far higher value is no normal traffic
-    is_silent: Booleans  # [D] only other detectors were learned from in the last MATURE_DAYS
 
 
 def summarize_day(values: Floats, causes: Causes, speeds: Floats, ceiling: Floats) -> Floats:
@@ -108,7 +107,7 @@ def summarize_day(values: Floats, causes: Causes, speeds: Floats, ceiling: Float
             floor=np.where(has_floor, lowest, np.nan),
             is_excessive=np.tile(is_excessive.astype(np.float32), (HOURS, 1)),
             speed=sum_hours(np.fmax(speeds, 0)) / sum_hours(speeds >= 0),
-            rejected=_summarize_rejected(values, causes * ~(is_excessive | (values > ceiling))),
+            rejected=_summarize_rejected(values, causes * ~is_excessive),
         )
     return np.array(statistics)
 
@@ -163,6 +162,8 @@ def build_reference(
         days.mean, days.rejected, replace_nan(typical, median), is_same_type, ages
     )
     zero_rate[is_empty] = 1
+    if previous is not None:
+        recurring[recurring > previous.ceiling] = np.nan
     if not is_speed:
         typical, high = replace_nan(recurring.copy(), typical), np.fmax(high, recurring)
         rises = np.sqrt(recurring) - np.sqrt(np.roll(typical, 1, axis=0))
@@ -199,7 +200,6 @@ def build_reference(
     floor = floors[frequencies.argmax(axis=0), np.arange(len(peak))]
     floor[frequencies.max(axis=0) < 2] = np.nan
     was_excessive = (days.is_excessive[-4:, 0] > 0).sum(axis=0) > 0
-    is_silent = (days.mean[ages <= MATURE_DAYS] >= 0).sum(axis=(0, 1)) == 0
     return Reference(
         **hourly,
         peak=peak,
@@ -208,7 +208,6 @@ def build_reference(
         was_excessive=was_excessive,
         free_speed=free_speed,
         is_supported=is_supported | (peak >= 0),
-        is_silent=is_silent & ~is_silent.all(),
     )
 
 

@@ -346,8 +346,9 @@ class Screener:
         if is_empty is not None:
             trusted[is_empty], causes[is_empty] = 0, Cause.PLANNED
             is_present |= is_empty
-        if is_planned is not None:  # a declared closure replaces a detected one
-            trusted[is_planned[RECENT_ROWS:]] = np.inf
+        if is_planned is not None:  # traffic ends a run of zeros, but declared zeros prove nothing
+            sent = self._targets.read_rows(range(start, stop))
+            np.copyto(trusted, sent, where=is_planned[RECENT_ROWS:] & (sent > 0))
         is_stopped, zero_evidence = rules.sum_zero_evidence(
             trusted, np.minimum(typical, filled[:-1]), hours, shares, state.zero_evidence
         )
@@ -360,7 +361,7 @@ class Screener:
             is_low = trusted < state.reference.low[hours] * shares / 2
             is_reduced = ~is_stopped & (trusted > 0) & is_low
             if is_planned is not None:
-                is_reduced |= is_planned[RECENT_ROWS:]
+                is_reduced |= is_planned[RECENT_ROWS:] & ~is_stopped
             is_flowing = (filled[1:] > 0) & ~(is_stopped | is_reduced | is_stuck)
             is_blocked = np.zeros_like(is_stopped)
             if occupancies := self._readings.get("occupancy"):
@@ -369,6 +370,8 @@ class Screener:
                 is_stopped, all_stop_times, is_reduced, is_flowing, is_stuck, is_blocked
             )
             is_closed = find_closures(traffic, self.nearby)
+            if is_planned is not None:  # a declared closure replaces a detected one while it lasts
+                is_closed &= ~is_planned[RECENT_ROWS:]
             causes[is_stopped & (trusted == 0)] = Cause.DEAD
             causes[is_closed & ~is_ignored] = Cause.CLOSED
             closed_rows = np.where(
@@ -420,8 +423,6 @@ class Screener:
         reference, speed_level = state.reference, state.speed_level
         assert self._rules is not None
         hours = np.arange(start, rows.stop) % self._rows_per_day * HOURS // self._rows_per_day
-        if reference.is_silent.any():  # they do not count toward a majority
-            typical = np.where(reference.is_silent & np.isnan(values), np.float32(np.nan), typical)
         inputs = ShiftInputs(
             rows,
             values,
@@ -444,10 +445,11 @@ class Screener:
             )
             shifts, speed_level = self._speed_shifts.find_shifts(speed_inputs, speed_level)
             causes = find_speed_faults(
-                self._readings["speed"],
-                self._targets,
+                self._readings,
+                self._target,
                 rows,
                 reference.free_speed,
+                self.nearby,
                 self._grid.interval_s,
             )
             causes[shifts.is_shifted & (causes == Cause.NONE)] = Cause.SHIFTED
@@ -467,8 +469,7 @@ class Screener:
     def _read_free_speeds(self, reference: Reference, rows: range) -> tuple[Floats, Floats]:
         """Return the speeds beside another target, and the free-flow speeds."""
         speeds = self._readings["speed"].read_rows(rows).astype(np.float32)
-        is_absent = reference.is_silent & np.isnan(speeds)
-        return speeds, np.where(is_absent, np.float32(np.nan), reference.free_speed)
+        return speeds, reference.free_speed.repeat(len(rows), axis=0)
 
     def _convert_to_hours(self, rows: Integers) -> Floats:
         """Return the fractional hour of the day at the middle of the period that each row shows."""
@@ -483,4 +484,11 @@ def _confirm_columns(before: LevelState, after: LevelState, is_confirmed: Boolea
     if after.shift is None:
         return before
     columns = tuple(sorted({*after.shift.confirmed_columns, *is_confirmed.nonzero()[0].tolist()}))
-    return after._replace(shift=after.shift._replace(confirmed_columns=columns))
+    inner = after.shift.confirmed_state
+    if inner and not is_confirmed[list(after.shift.confirmed_columns)].all():
+        inner = _confirm_columns(inner, inner, is_confirmed)
+    else:
+        inner = None
+    return after._replace(
+        shift=after.shift._replace(confirmed_columns=columns, confirmed_state=inner)
+    )

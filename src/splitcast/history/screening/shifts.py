@@ -62,6 +62,7 @@ class Shift(NamedTuple):
     reading_row: int = 0  # the last row with a reading
     quorum_row: int = 0  # the last row with the readings of most detectors
     confirmed_columns: tuple[int, ...] = ()  # which have left the shift by a confirmed_level
+    confirmed_state: "LevelState | None" = None  # of those columns, which may shift again
 
     @property
     def is_explained(self) -> bool:
@@ -86,6 +87,19 @@ class LevelState(NamedTuple):
     has_reference: bool = False
     shift: Shift | None = None
     visible_row: int = NO_ROW  # the first row of an ongoing or accepted shift
+
+    def list_shifts(self, width: int) -> list[Shift]:
+        """Return the shift, then those of its confirmed columns, each limited to its own ones."""
+        if self.shift is None:
+            return []
+        inner, others = (
+            self.shift.confirmed_state,
+            self.shift.mark_columns(width).nonzero()[0].tolist(),
+        )
+        return [self.shift] + [
+            item._replace(confirmed_columns=(*item.confirmed_columns, *others))
+            for item in (inner.list_shifts(width) if inner else [])
+        ]
 
 
 class ShiftInputs(NamedTuple):
@@ -157,8 +171,20 @@ class ShiftFinder:
         masks, index = np.zeros((3, *shape), np.bool_), 0
         shifts = ShiftMasks(masks[0], masks[1], masks[2], np.ones(shape, np.float32))
         if columns:
-            index, state = self._classify_rows(_omit_columns(inputs, columns), 0, state, shifts)
-            masks[:, :, columns], shifts.factors[:, columns] = False, 1
+            assert state.shift is not None
+            is_shifted = state.shift.mark_columns(shape[1])
+            inner = state.shift.confirmed_state or LevelState()
+            outer_inputs = _select_inputs(inputs, len(inputs.rows), is_shifted)
+            index, state = self._classify_rows(outer_inputs, 0, state, shifts)
+            inner_shifts, inner = self.find_shifts(
+                _select_inputs(inputs, index, ~is_shifted), inner
+            )
+            for array, inner_array in zip(shifts, inner_shifts, strict=True):
+                np.copyto(array[:index], inner_array, where=~is_shifted)
+            if state.shift and state.shift.confirmed_columns:
+                state = state._replace(shift=state.shift._replace(confirmed_state=inner))
+            elif inner.shift:
+                state = inner
         if index < len(inputs.rows):
             _, state = self._classify_rows(inputs, index, state, shifts)
         return shifts, state
@@ -208,7 +234,10 @@ class ShiftFinder:
         return index, state
 
     def _measure_levels(self, inputs: ShiftInputs) -> Levels:
-        """Complete a row that lacks most detectors with their newest readings."""
+        """Complete a row that lacks most detectors with their newest readings.
+
+        A detector that has none within MAX_GAP_S is not late but silent, and does not count.
+        """
         rows, values, typical = inputs.rows, inputs.values, inputs.typical
         samples = measure_levels(values, typical, self._is_count)
         is_partial = ~samples.is_majority & (samples.detector_counts > 0)
@@ -217,9 +246,12 @@ class ShiftFinder:
         for index in (is_partial & (np.abs(samples.levels) > self._steps[1])).nonzero()[0].tolist():
             is_partial[index] = not self._is_rescaled(rows[index], samples.levels.item(index))
         age_limit = -(-MAX_READING_AGE_S // self._interval_s)
-        earlier_values, earlier_typical = inputs.read_rows(range(rows.start - age_limit, rows.stop))
-        values, typical = values.copy(), typical.copy()
-        for start in reversed(range(age_limit)):
+        gap_rows = MAX_GAP_S // self._interval_s + 1
+        earlier_values, earlier_typical = inputs.read_rows(range(rows.start - gap_rows, rows.stop))
+        totals = np.cumsum(earlier_values >= 0, axis=0)
+        is_silent = is_partial[:, None] & (totals[gap_rows:] == totals[:-gap_rows])
+        values, typical = values.copy(), np.where(is_silent, np.float32(np.nan), typical)
+        for start in reversed(range(gap_rows - age_limit, gap_rows)):
             span = slice(start, start + len(rows))
             is_filled = is_partial[:, None] & np.isnan(values) & (earlier_values[span] >= 0)
             np.copyto(values, earlier_values[span], where=is_filled)
@@ -464,13 +496,15 @@ class ShiftFinder:
         return range(first_row - 2 * count, first_row - count + 1)
 
 
-def _omit_columns(inputs: ShiftInputs, columns: list[int]) -> ShiftInputs:
-    factors = np.ones(inputs.values.shape[1], np.float32)
-    factors[columns] = np.nan
+def _select_inputs(inputs: ShiftInputs, row_count: int, is_selected: Booleans) -> ShiftInputs:
+    """Return the first row_count rows, with NaN outside the columns of is_selected [D]."""
+    factors = np.where(is_selected, np.float32(1), np.float32(np.nan))
 
     def read_rows(rows: range) -> tuple[Floats, Floats]:
         values, typical = inputs.read_rows(rows)
         return values * factors, typical * factors
 
-    values, typical = inputs.values * factors, inputs.typical * factors
-    return inputs._replace(values=values, typical=typical, read_rows=read_rows)
+    values, typical = inputs.values[:row_count] * factors, inputs.typical[:row_count] * factors
+    return inputs._replace(
+        rows=inputs.rows[:row_count], values=values, typical=typical, read_rows=read_rows
+    )

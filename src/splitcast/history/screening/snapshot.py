@@ -54,7 +54,10 @@ def decode_snapshot(content: bytes, detector_ids: tuple[str, ...]) -> Snapshot:
 
 def migrate_snapshot(content: bytes, detector_ids: tuple[str, ...]) -> bytes:
     """Convert a snapshot of version 4 or 5, which had other rules, to use its carryover."""
-    snapshot = msgspec.msgpack.decode(content) | {"detector_ids": detector_ids}
+    snapshot = msgspec.msgpack.decode(content)
+    if "detector_ids" in snapshot or snapshot["nearby"][1][0] != len(detector_ids):
+        raise ValueError(f"content is no former snapshot of {len(detector_ids)} detectors")
+    snapshot["detector_ids"] = detector_ids
     for day in snapshot["days"].values():
         day["checksum"] = 0
         if "speed_causes" not in day:  # version 4 has no Cause.SHIFTED
@@ -63,7 +66,6 @@ def migrate_snapshot(content: bytes, detector_ids: tuple[str, ...]) -> bytes:
     for state in snapshot["checkpoints"].values():
         if reference := state["reference"]:
             reference["is_supported"] = np.ones(reference["typical"][1], np.bool_)
-            reference["is_silent"] = np.zeros(len(detector_ids), np.bool_)
             reference.setdefault("free_speed", np.full((1, len(detector_ids)), np.nan, np.float32))
         if scale := state.get("scale"):  # version 4
             row, level, has_reference, baseline, count, total = scale

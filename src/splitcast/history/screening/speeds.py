@@ -11,6 +11,7 @@ from splitcast.region.manifest import Quantity
 
 MAX_SPEED_FACTOR = 1.5  # times the highest free-flow speed of the site
 MAX_CONSTANT_DEVIATION = 0.2  # from the free-flow speed; many sensors rest near it
+QUEUE_OCCUPANCY = 0.2  # as a fraction
 MIN_STUCK_ROWS, MIN_STUCK_S = 6, 1200
 
 
@@ -26,12 +27,19 @@ def find_empty_intervals(
 
 
 def find_speed_faults(
-    speeds: Ring, targets: Ring, rows: range, free_speeds: Floats, interval_s: int
+    readings: Mapping[Quantity, Ring],
+    target: Quantity,
+    rows: range,
+    free_speeds: Floats,
+    nearby: Integers,
+    interval_s: int,
 ) -> Causes:
     """Return the causes of speeds beside another target. free_speeds is [1, D].
 
-    A speed is stuck if it repeats far from the free-flow speed while the target varies.
+    A speed is stuck if it repeats far from the free-flow speed while the target varies, and
+    neither its occupancy nor a nearby detector shows a queue.
     """
+    speeds, targets = readings["speed"], readings[target]
     run_rows = max(MIN_STUCK_ROWS, MIN_STUCK_S // interval_s)
     span = range(rows.start - run_rows, rows.stop)
     values = speeds.read_rows(span).astype(np.float32)
@@ -45,5 +53,10 @@ def find_speed_faults(
         changes = np.cumsum(np.vstack([np.zeros_like(is_change[:1]), is_change]), axis=0)
         lengths = sum_runs(is_repeat.astype(np.int32), ~is_repeat, np.zeros(1, np.int32))
         is_varying = 2 * (changes[run_rows:] - changes[:-run_rows]) > run_rows
-        causes[(lengths[run_rows - 1 :] >= run_rows) & is_varying & (causes == 0)] = Cause.STUCK
+        is_slow = values[run_rows:] < (1 - MAX_CONSTANT_DEVIATION) * free_speeds
+        is_queue = np.pad(is_slow, ((0, 0), (0, 1)))[:, nearby].any(axis=2)
+        if target != "occupancy" and (occupancies := readings.get("occupancy")):
+            is_queue |= occupancies.read_rows(rows) >= QUEUE_OCCUPANCY
+        is_stuck = (lengths[run_rows - 1 :] >= run_rows) & is_varying & ~(is_slow & is_queue)
+        causes[is_stuck & (causes == Cause.NONE)] = Cause.STUCK
     return causes

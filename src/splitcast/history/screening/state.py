@@ -53,10 +53,8 @@ def select_state_columns(
         value = getattr(state, name)
         if isinstance(value, np.ndarray):
             changes[name] = select_columns(value, sources, getattr(empty, name).item())
-        elif isinstance(value, LevelState) and value.shift:
-            columns = np.flatnonzero(np.isin(sources, value.shift.confirmed_columns)).tolist()
-            shift = value.shift._replace(confirmed_columns=tuple(columns))
-            changes[name] = value._replace(shift=shift)
+        elif isinstance(value, LevelState):
+            changes[name] = _select_level_columns(value, sources)
         elif isinstance(value, Reference):
             arrays = {field.name: getattr(value, field.name) for field in fields(value)}
             for key, array in arrays.items():
@@ -67,3 +65,11 @@ def select_state_columns(
                 )
             changes[name] = Reference(**arrays)
     return replace(state, **changes)
+
+
+def _select_level_columns(level: LevelState, sources: Integers) -> LevelState:
+    if (shift := level.shift) is None:
+        return level
+    columns = tuple(np.flatnonzero(np.isin(sources, shift.confirmed_columns)).tolist())
+    inner = shift.confirmed_state and _select_level_columns(shift.confirmed_state, sources)
+    return level._replace(shift=shift._replace(confirmed_columns=columns, confirmed_state=inner))

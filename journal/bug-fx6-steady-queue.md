@@ -1,0 +1,11 @@
+# FX6: A queue at a steady speed is masked
+
+State: fixed
+
+Found by the independent tester `forecast-changes`, a model. It was forecast at 100 km/h for 10.
+
+**Cause.** The fix of PR11 ignored other evidence.
+
+**Fix.** A low speed is not stuck if its occupancy or a nearby detector shows a queue.
+
+**Test.** tests/history/test_speeds.py: `test_steady_speed_in_a_queue_is_followed`.
