@@ -14,6 +14,9 @@ script then measured 7,496 and 47,282 bytes. In the simulator, with 12 to 30 nei
 frame was below the threshold for handshakes, so the last edges never opened.
 
 **Still open,** as docs/promises.md says: packets that the network holds for longer than their connection lasts. The kernel answers them
-with resets after the socket is gone. That case and an outage during an OpenSSL 3.5 handshake were not attempted.
+with resets after the socket is gone. Keeping closed sockets behind a filter was tried in the simulator. For holds of 30, 40 and 60 s at
+25 neighbors it lowered the peak from 22,815, 31,265 and 60,943 bytes to 8,720, 17,999 and 47,677, so it was not built: the rest answers the held
+connection attempts, which have no socket. An outage during an OpenSSL 3.5 handshake was not attempted.
 
-**Test.** `test_hub_keeps_its_budget_when_only_its_own_packets_are_lost`.
+**Test.** `test_hub_keeps_its_budget_when_only_its_own_packets_are_lost`. `test_hub_keeps_its_budget_when_packets_are_held_for_longer_than_its_connections`
+is expected to fail.

@@ -10,7 +10,8 @@ Found by the independent tester `core`, a model: with 2 s of delay, 400 of 400 f
 since. An embedding expires when its sender's clock may have passed 3.9 steps after its tag, or by the earlier rule if that is sooner.
 A frame without an echo of this incarnation proves nothing, and its embedding is not used.
 
-**Cost.** Wire version 4, and 8 bytes per frame. The round trip counts as age, not only the one-way delay.
+**Cost.** Wire version 4, and 8 bytes per frame. The round trip counts as age, not only the one-way delay. In the simulator, forecasts use
+this share of neighbors at round trips of 0.45, 0.6, 1 and 2 s: 100, 88, 31 and 0%; before, 100, 97, 56 and 13%.
 
 **Tests.** `test_delay_that_the_echo_reveals_counts_as_age` in `tests/engine/test_receiver.py`. The simulator now checks real-time
 staleness under wrong wall clocks too.
