@@ -8,7 +8,8 @@ Found by the independent tester `membership`, a model: -10,367 steps in a region
 from an earlier checkpoint included that jump.
 
 **Fix.** The region clock follows a nominal time, 1.001 times the region's age by the wall clock. A start jumps to it, and a running site
-slews toward it. So a start moves nothing, and the estimate needs no checkpoint. Regions of earlier releases are at or below it, and jump once.
+slews toward it. So a start moves nothing, and the estimate needs no checkpoint. Regions of earlier releases are at or below it, and jump once,
+[14 days after the upgrade](bug-sx1-going-back-lowers-step.md).
 
 **Rejected on paper.** Without a margin, one host's drift takes the region ahead of the wall clock without bound. Jumping only at unanswered
 starts leaves a rollback after a jump that no neighbor saw. Jumping at every start makes each restart ripple through the region.

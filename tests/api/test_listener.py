@@ -115,3 +115,12 @@ def test_requests_that_clients_abandoned_during_a_pause_are_not_answered(api):
         time.sleep(1.1)  # the kernel measures their age
     assert api.send_request(encode_request()).status == 200
     assert api.server.counters.get_response_count() == 1
+
+
+def test_burst_of_handshakes_is_not_aborted(start_api):
+    api, client_hello = start_api(https=True), encode_client_hello()
+    clients = [api.connect(use_tls=False) for _ in range(limits.reserve_descriptors(1500) // 2)]
+    for client in clients:
+        client.socket.sendall(client_hello)
+        assert client.socket.recv(1) == HANDSHAKE_RECORD_TYPE
+    assert not api.server.counters.aborts_by_reason

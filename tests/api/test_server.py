@@ -2,7 +2,7 @@ import pytest
 
 from splitcast.api.server import ApiServer
 from splitcast.errors import InputError
-from tests.support.api import encode_request
+from tests.support.api import READINGS_CSV, encode_post, encode_request
 
 
 def test_reload_revokes_a_token_on_an_open_connection(api):
@@ -50,3 +50,16 @@ def test_occupied_port_is_named(api):
     port = api.backend.configuration.settings.api_port
     with pytest.raises(InputError, match=f"api_port {port}.*in use"):
         api.run_coroutine(ApiServer(api.backend).start())
+
+
+def test_post_with_a_new_token_waits_for_the_reload(api):
+    hold, token = api.loop.create_future(), "rotated-token-0123456789"
+    api.server.hold_requests(hold)
+    client, request = api.connect(), encode_post(token=token, headers=["Expect: 100-continue"])
+    assert client.send_request(request.removesuffix(READINGS_CSV)).status == 100
+    client.socket.sendall(READINGS_CSV)
+    api.backend.update_settings(write_tokens=(token,))
+    api.reload_server()
+    api.loop.call_soon_threadsafe(hold.set_result, None)
+    assert client.read_response().status == 200
+    assert api.send_request(encode_post()).status == 401

@@ -9,6 +9,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
+from splitcast.region.site_configuration import load_site_configuration
 from tests.support.cluster import (
     create_two_site_region,
     get_json,
@@ -110,3 +111,24 @@ def test_cluster_starts_the_valid_sites_and_the_other_once_it_is_repaired(tmp_pa
         wait_until(lambda: cluster.get_forecast("a"))
         path.write_text(content)
         wait_until(lambda: cluster.get_forecast("a")["mode"] == "joint")
+
+
+def test_block_does_not_wait_for_a_paused_server(cluster, site):
+    cluster.wait_until_joint()
+    os.kill(site.pid, signal.SIGSTOP)
+    try:
+        run_command("site", "block", site.directory, "b")
+        wait_until(
+            lambda: cluster.get_status("b")["neighbors"]["a"]["connection"] != "connected", 20
+        )
+    finally:
+        os.kill(site.pid, signal.SIGCONT)
+        run_command("site", "unblock", site.directory, "b")
+
+
+def test_restored_site_rejects_an_edit_before_its_first_start(site, tmp_path):
+    run_command("site", "backup", site.directory, tmp_path / "backup.zip")
+    run_command("site", "restore", tmp_path / "copy", tmp_path / "backup.zip")
+    path = tmp_path / "copy/region.toml"
+    path.write_text(path.read_text().replace('"UTC"', '"Asia/Tokyo"'))
+    assert load_site_configuration(path.parent).manifest.parameters.time_zone == "UTC"

@@ -1,7 +1,10 @@
 import pytest
+from msgspec.structs import replace
 
 from splitcast.engine.checkpoint import Provenance, SavedState, pack_arrays
 from splitcast.engine.recovery import POLL_INTERVAL_S
+from splitcast.engine.report import build_status
+from splitcast.model.config import ModelConfig
 from splitcast.protocol.clock import MAX_JUMP_S, Instant
 from splitcast.protocol.messages import (
     WIRE_VERSION,
@@ -10,6 +13,7 @@ from splitcast.protocol.messages import (
     decode_frames,
     decode_hello,
 )
+from splitcast.region.manifest import RegionParameters
 from tests.support.engine import FIRST, SECOND, EngineDriver
 
 
@@ -234,3 +238,60 @@ def test_restart_within_the_saved_slot_serves_without_waiting_for_the_next(
     restarted.engine.publish_step()
     forecast = restarted.get_forecast()
     assert (forecast and forecast.step) == (driver.step if is_resumed else None)
+
+
+def test_neighbor_with_the_same_wrong_wall_clock_does_not_confirm_it():
+    driver = start_driver(SavedState(), 400 * 86400)
+    driver.deliver_frame(FIRST, serving=False)
+    driver.deliver_frame(SECOND, wall=driver.now.wall - 400 * 86400)
+    assert driver.start_serving().step < 220
+
+
+def test_upgraded_site_keeps_the_steps_of_its_earlier_release_for_two_weeks(driver, monkeypatch):
+    age_s, created_at = 60 * 86400, driver.now.wall - 60 * 86400
+
+    def create_parameters(**fields):
+        return RegionParameters(**fields | {"created_at": int(created_at)})
+
+    monkeypatch.setattr("tests.support.engine.RegionParameters", create_parameters)
+    earlier = replace(driver.engine.checkpoint, region_time=age_s, nominal_start_time=None)
+    upgraded = EngineDriver(SavedState(Provenance.SAVED, earlier)).start_serving()
+    assert upgraded.step == pytest.approx(2 * age_s, abs=20)
+    for day_count, provenance, factor in (
+        (0.01, Provenance.SAVED, 1),
+        (0.01, Provenance.RESTORED, 1.001),
+        (15, Provenance.SAVED, 1.001),
+    ):
+        saved_state = SavedState(provenance, upgraded.engine.checkpoint)
+        step = start_driver(saved_state, day_count * 86400, site_count=1).start_serving().step
+        assert step == pytest.approx(2 * factor * (age_s + day_count * 86400), abs=20)
+
+
+def test_blocked_neighbor_leaves_the_forecast_and_origin_of_a_replaced_engine():
+    driver = EngineDriver(replay=True).start_serving()
+    own_origin = driver.get_forecast().origin
+    driver.deliver_live_embedding(FIRST, driver.step)
+    driver.run_steps()
+    assert driver.get_forecast().mode == "partial" and driver.get_forecast().origin > own_origin
+    driver.replace_engine()
+    driver.engine.discard_neighbor(FIRST, driver.now)
+    assert (driver.get_forecast().mode, driver.get_forecast().origin) == ("local_only", own_origin)
+    driver.run_steps()
+    assert driver.engine.checkpoint.replay_origins == ()
+
+
+@pytest.mark.parametrize(("low_count", "is_reported"), [(5, True), (0, False)])
+def test_site_without_flows_reports_that_it_shares_less(low_count, is_reported):
+    driver = EngineDriver(model=ModelConfig(low_count=low_count))
+    driver.history.has_quantity = lambda quantity: quantity == "speed"
+    codes = [item.code for item in build_status(driver.engine, driver.now).problem_details]
+    assert ("sharing_restricted" in codes) == is_reported
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SX1: 0.5.0 resumes below the jump")
+def test_steps_stay_those_of_the_earlier_release_after_two_weeks(driver):
+    earlier = replace(driver.engine.checkpoint, nominal_start_time=None)
+    upgraded = EngineDriver(SavedState(Provenance.SAVED, earlier)).start_serving()
+    upgraded.advance_time(15 * 86400)
+    upgraded.run_steps()
+    assert upgraded.step == pytest.approx(earlier.step + 2 * 15 * 86400, abs=20)

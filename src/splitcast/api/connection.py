@@ -167,7 +167,7 @@ class HttpConnection(asyncio.Protocol):
 
     def _admit_body(self, request: Request) -> None:
         self._router.admit_body(request)
-        self.is_authenticated = True
+        self.is_authenticated |= request.grant is not None
 
     def _answer_request(self, request: Request) -> None:
         response = self._router.answer_request(request)

@@ -15,8 +15,7 @@ from splitcast.api.tls import ServerContexts
 # A MemoryBIO never shrinks, so data passes through it in slices of this size.
 _SLICE_BYTES = 4096
 _MAX_RECORD_BYTES = 16384
-# OpenSSL's own memory during a handshake. It allocates the announced size of a ClientHello at once.
-_SESSION_BYTES = 48 * 1024
+# OpenSSL allocates the announced size of an incomplete ClientHello at once.
 _MAX_CLIENT_HELLO_BUFFER_BYTES = 176 * 1024
 
 
@@ -26,6 +25,7 @@ class HttpsConnection(HttpConnection):
     __slots__ = (
         "_contexts",
         "_handshake_bytes",
+        "_has_client_hello",
         "_is_session_closed",
         "_output",
         "_records",
@@ -39,6 +39,7 @@ class HttpsConnection(HttpConnection):
         self._uses_tls = True
         self._contexts = contexts
         self._handshake_bytes: int | None = 0  # None once the handshake is complete
+        self._has_client_hello = False
         self._is_session_closed = False  # by the client's close_notify or by a protocol error
 
     def data_received(self, data: bytes) -> None:
@@ -82,9 +83,10 @@ class HttpsConnection(HttpConnection):
             else:
                 self._start_session(data)
         except ssl.SSLWantReadError:
-            hello_bytes = 0 if self._output.pending else _MAX_CLIENT_HELLO_BUFFER_BYTES
+            self._has_client_hello |= bool(self._output.pending)
+            hello_bytes = 0 if self._has_client_hello else _MAX_CLIENT_HELLO_BUFFER_BYTES
             self._limiter.update_transfer(self, self._handshake_bytes)
-            self._limiter.update_handshake(self, _SESSION_BYTES + hello_bytes)
+            self._limiter.update_handshake(self, hello_bytes)
             raise
         self._handshake_bytes = None
         self._limiter.finish_transfer(self)

@@ -113,8 +113,9 @@ class ConnectionLimiter:
 
     def update_handshake(self, connection: LimitedConnection, byte_count: int) -> None:
         """Record OpenSSL's memory for a transfer. Over the limit, abort the oldest handshakes."""
-        if connection in self._transfers:
-            self._handshake_bytes += byte_count - self._handshakes.get(connection, 0)
+        self._handshake_bytes -= self._handshakes.pop(connection, 0)
+        if byte_count and connection in self._transfers:
+            self._handshake_bytes += byte_count
             self._handshakes[connection] = byte_count
         while (
             self._handshake_bytes + self._buffered_bytes > MAX_BUFFERED_BYTES

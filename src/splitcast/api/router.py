@@ -120,7 +120,12 @@ class Router:
 
     def admit_body(self, request: Request) -> None:
         """Raise HttpError unless the request's head permits it to send a body."""
-        if self._authorize_request(request).body is None:
+        try:
+            self._authorize_request(request)
+        except HttpError:
+            if not self.hold or self.hold.done():  # otherwise the token may be a new one
+                raise
+        if self._find_endpoint(request).body is None:
             message = f"this {request.method.decode()} request must not have a body"
             raise HttpError(HTTPStatus.BAD_REQUEST, message)
         if request.headers.get(b"content-encoding", b"identity").lower() != b"identity":

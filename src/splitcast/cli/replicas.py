@@ -101,6 +101,7 @@ def add_replica(
             raise InputError(f"replica {key} has this name or address; remove it first")
     copy_replica(directory, new_directory, added, peer_port=base_port, api_port=base_port + 1)
     write_api_identity(new_directory, [host])
+    load_site_configuration(new_directory).record_parameters()
     member = Member(host=host, port=added.port, is_voter=not serving_only)
     try:
         send_request(directory, settings, MemberChange(added.name, member))

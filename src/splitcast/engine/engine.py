@@ -97,6 +97,7 @@ class Engine:
             model_state=pack_arrays(self.model.get_state()),
             region_time=0.0,
             wall_time=parameters.created_at,
+            nominal_start_time=0.0,
         )
         self.clock = RegionClock(
             parameters.step_period_s, self.checkpoint.region_time, now.monotonic
@@ -109,8 +110,7 @@ class Engine:
             for name in manifest.sites[site_id].neighbors
         }
         self.layout_digests = compute_layout_digests(manifest, site_id, options.model.group_size)
-        # A site without neighbors has only its wall clock to catch up with.
-        provenance = saved_state.provenance if self.neighbors else Provenance.SAVED
+        provenance = saved_state.provenance
         self.recovery = Recovery(
             self.clock,
             parameters.created_at,
@@ -200,7 +200,8 @@ class Engine:
         """Stop using what `neighbor_id` has sent, in the current forecast too."""
         self.neighbors[neighbor_id].discard_messages()
         self._stash.discard_gradients(neighbor_id)
-        self._renew_inputs(now)
+        for publisher in {self.publisher, self.serving_publisher}:
+            publisher.discard_neighbor(neighbor_id, now)
 
     def answer_neighbor(self, neighbor_id: str, now: Instant) -> dict[str, bytes]:
         """Return a heartbeat, charged to the budget, if `neighbor_id` is recovering.
@@ -417,6 +418,7 @@ class Engine:
                 neighbor_id: now.monotonic + neighbor.clock_offset
                 for neighbor_id, neighbor in self.neighbors.items()
             },
+            nominal_start_time=self.recovery.nominal_start_time,
             replay_origins=self.publisher.replay_origins.origins,
             peer_records={name: neighbor.record for name, neighbor in self.neighbors.items()},
         )

@@ -129,6 +129,19 @@ class ForecastPublisher:
         self.snapshot = publication.snapshot
         self._publication = publication
 
+    def discard_neighbor(self, neighbor_id: str, now: Instant) -> None:
+        """Forget the origin of `neighbor_id`, and replace a forecast that has its embedding."""
+        neighbor_ids = self._site.neighbors
+        self.replay_origins.restore_origins(
+            self.replay_origins.origins, {*neighbor_ids} - {neighbor_id}
+        )
+        if snapshot := self.snapshot:
+            messages = [
+                None if name == neighbor_id else message
+                for name, message in zip(neighbor_ids, snapshot.live_messages, strict=True)
+            ]
+            self.publish(self._build_publication(snapshot._replace(live_messages=messages), now))
+
     def get_expiry_time(self) -> float:
         """Return the monotonic time at which an input of the current forecast becomes stale."""
         assert self._publication is not None

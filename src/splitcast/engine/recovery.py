@@ -12,13 +12,16 @@ from typing import NamedTuple
 
 from splitcast.engine.checkpoint import Checkpoint, Provenance
 from splitcast.engine.neighbor import Neighbor
-from splitcast.protocol.clock import Instant, RegionClock, extrapolate_region_time
+from splitcast.protocol.clock import MAX_JUMP_S, Instant, RegionClock, extrapolate_region_time
 from splitcast.protocol.messages import PeerRecord
 
 LISTEN_DURATION_S = 2.0
 POLL_INTERVAL_S = 0.1  # at which a listening site reads its neighbors' answers
 RESUMED_LISTEN_DURATION_S = 0.45  # for the handshakes that a pause has held up
-MAX_ANSWER_DELAY_S = 10.0  # a wall clock that is further ahead of all frames is wrong
+MAX_ANSWER_DELAY_S = 10.0  # a wall clock that is further ahead of a frame may be wrong
+# The jump to the nominal time waits this long after an upgrade, because an earlier release would
+# resume below it if the site went back.
+UPGRADE_PERIOD_S = 14 * 86400.0
 
 
 class LostSpan(NamedTuple):
@@ -46,6 +49,12 @@ class Recovery:
         self._saved_region_time = checkpoint.region_time
         self._saved_wall_time = checkpoint.wall_time
         self._provenance = provenance
+        self.nominal_start_time = 0.0
+        if provenance is Provenance.SAVED:
+            start_time = checkpoint.nominal_start_time
+            self.nominal_start_time = (
+                now.wall + UPGRADE_PERIOD_S if start_time is None else start_time
+            )
         self._deadline = self._initial_deadline = now.monotonic + LISTEN_DURATION_S
         self._poll_time = now.monotonic
         self._answered_ids: set[str] = set()  # neighbors whose time was adopted
@@ -59,7 +68,7 @@ class Recovery:
     def continue_from(self, previous: "Recovery") -> None:
         """Keep the progress of a replaced engine. Its answers may be from former neighbors."""
         self._deadline, self._initial_deadline = previous._deadline, previous._initial_deadline
-        self._poll_time = previous._poll_time
+        self._poll_time, self.nominal_start_time = previous._poll_time, previous.nominal_start_time
         self.remembered_step = previous.remembered_step
         self.remembered_record, self.lost_span = previous.remembered_record, previous.lost_span
         self._saved_step, self._saved_wall_time = previous._saved_step, previous._saved_wall_time
@@ -117,7 +126,10 @@ class Recovery:
         return True
 
     def get_nominal_time(self, now: Instant) -> float:
-        return extrapolate_region_time(0.0, self._select_wall_time(now) - self._created_at)
+        age_s = self._select_wall_time(now) - self._created_at
+        if 0 < self.nominal_start_time - now.wall <= 2 * UPGRADE_PERIOD_S:  # more is a clock error
+            return min(age_s, MAX_JUMP_S)
+        return extrapolate_region_time(0.0, age_s)
 
     def describe_wait(self) -> str:
         if self._needs_neighbor() and not self._has_serving_answer:
@@ -125,10 +137,11 @@ class Recovery:
         return "recovering: listening for neighbor clocks"
 
     def _select_wall_time(self, now: Instant) -> float:
-        """Return the local wall time, unless it is far ahead of that of every known neighbor."""
+        """Return the local wall time, unless it is far ahead of that of a neighbor."""
         skews = (neighbor.wall_clock_skew_s for neighbor in self._neighbors if neighbor.frame)
-        skew_s = max(skews, default=0.0)
+        skew_s = min(skews, default=0.0)
         return now.wall + skew_s if skew_s < -MAX_ANSWER_DELAY_S else now.wall
 
     def _needs_neighbor(self) -> bool:
-        return self._provenance in (Provenance.LOST, Provenance.RESTORED)
+        """A site without neighbors has only its wall clock to catch up with."""
+        return self._provenance in (Provenance.LOST, Provenance.RESTORED) and bool(self._neighbors)

@@ -73,6 +73,13 @@ def _list_problems(engine: Engine) -> Iterator[Problem]:
     if commit_error := engine.commit_error:
         message = f"training is suspended: {commit_error}"
         yield Problem("training_suspended", "critical", message, "free or replace the disk")
+    history, is_restricted = engine.history, engine.neighbors and engine.options.model.low_count
+    if is_restricted and history.latest_timestamp and not history.has_quantity("flow"):
+        message = (
+            "the readings have no flows, so this site sends only coarse embeddings and no gradients"
+        )
+        remedy = "post flows too, or set `[model] low_count = 0` if all of the roads are busy"
+        yield Problem("sharing_restricted", "info", message, remedy)
     if engine.outbox.saturation > 0.5:
         message = "most steps drop peer messages, which do not fit the byte budget"
         remedy = "raise `peer_budget_bytes_per_s` to apply more gradients"

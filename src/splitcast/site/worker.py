@@ -6,10 +6,10 @@ from contextlib import suppress
 
 from splitcast.api.request_parser import Request
 from splitcast.engine.status import SiteStatus
-from splitcast.errors import SplitcastError
+from splitcast.errors import InputError, SplitcastError
 from splitcast.problems import Problem
 from splitcast.region.replica_settings import read_replica_settings
-from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.region.site_configuration import SETTINGS_FILE, SiteConfiguration, read_settings
 from splitcast.site.channel import Channel
 from splitcast.site.fencing import Fence
 from splitcast.site.maintenance import Maintenance, request_maintenance
@@ -43,6 +43,7 @@ class Worker:
     ) -> None:
         self._has_new_configuration = False
         self._retry_time = math.inf  # of a configuration that could not be applied
+        self._settings_version = 0
         self._channel = channel
         self._lease_record = lease_record
         self._checkpoints = checkpoints = CheckpointStore(configuration.state_directory)
@@ -96,6 +97,7 @@ class Worker:
                 self._fence.observe_recovery(self._runtime.engine.recovery)
             if (now := read_monotonic()) >= step_time:
                 self._follow_configuration()
+                self._apply_new_blocks()
                 if self._backend.training is None or self._backend.training.is_trainer:
                     with suppress(TrainingEndedError):
                         self._runtime.run_step()
@@ -154,6 +156,19 @@ class Worker:
                 self._backend.configuration = configuration
         if CONFIGURATION_REJECTED.code in self._failures:
             self._retry_time = read_monotonic() + RECONFIGURATION_RETRY_PERIOD_S
+
+    def _apply_new_blocks(self) -> None:
+        """A block must not wait for the server, which may be paused or have just resumed (P6)."""
+        running = self._backend.configuration
+        if self._backend.training:
+            return  # a replica's blocks are the committed ones
+        with suppress(InputError, OSError):  # the server reports it
+            version = os.stat(f"{running.directory}/{SETTINGS_FILE}").st_ctime_ns
+            if version != self._settings_version:
+                self._settings_version = version
+                edited = apply_access_settings(running, read_settings(running.directory))
+                if edited.peers.keys() < running.peers.keys():
+                    self._runtime.reconfigure_peers(edited)
 
     def _start_replica(self) -> None:
         # A site without replicas does not pay for these modules.

@@ -216,6 +216,8 @@ def restore_backup(
         for name in sorted(result.restored_files, key=lambda name: name == SETTINGS_FILE):
             mode = result.index.members[name].mode & 0o666
             replace_file(site_directory / name, (staging / name).read_bytes(), mode)
+        if MANIFEST_FILE in result.restored_files:
+            load_site_configuration(site_directory).record_parameters()
         if result.weights_path and SETTINGS_FILE not in result.restored_files:
             with lock_site_files(site_directory):
                 _set_weights_source(site_directory, result.weights_path)

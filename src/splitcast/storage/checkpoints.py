@@ -122,7 +122,10 @@ class CheckpointStore:
         return total_s if start is None else total_s + time.monotonic() - start
 
     def set_provenance(self, provenance: Provenance) -> None:
-        self._commit_state(SavedState(provenance, self.load().checkpoint), ())
+        state = self.load()
+        if (checkpoint := state.checkpoint) and state.provenance is Provenance.RESTORED:
+            checkpoint = replace(checkpoint, nominal_start_time=0.0)  # it may lack a jump (P5)
+        self._commit_state(SavedState(provenance, checkpoint), ())
 
     def mark_restored(self) -> None:
         self.set_provenance(Provenance.RESTORED)

@@ -93,8 +93,8 @@ class PeerMachine:
 
     def set_neighbors(self, neighbor_ids: Collection[str], now: Instant) -> None:
         """Keep the edges to `neighbor_ids`. Those without a connection are dialed again soon."""
-        self.close_connections(removed_ids := self.edges.keys() - neighbor_ids, now)
-        for neighbor_id in removed_ids:
+        self.close_connections(self.edges.keys() - neighbor_ids, now)
+        for neighbor_id in self._engine.neighbors.keys() - neighbor_ids:
             self._engine.discard_neighbor(neighbor_id, now)
         edges = {}
         for neighbor_id in neighbor_ids:

@@ -84,6 +84,7 @@ const PROBLEM_ADVICE = {
     "Forecasts ignore those readings, and each detector's chart shades them. Nothing is needed unless a detector stays flagged.",
   rows_rejected:
     "Those rows are not stored. The site's reply to the feed names each one. Correct the feed or the detector list, and send them again.",
+  sharing_restricted: "Without vehicle counts, this site shares less with its neighbors.",
   peer_budget_saturated:
     "Forecasts are not affected, but the site learns more slowly from its neighbors. Raise peer_budget_bytes_per_s in site.toml if the link allows it.",
 };

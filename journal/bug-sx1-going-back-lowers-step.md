@@ -1,0 +1,16 @@
+# SX1: going back to 0.5.0 lowered the step
+
+State: partly fixed
+
+Found by the independent tester `serving-changes`, a model: -10,365 steps in a region of 60 days.
+
+**Cause.** The fix of [SV31](bug-sv31-new-member-moves-step.md) jumped to the nominal time at the upgrade, and 0.5.0 resumes below that.
+
+**Fix.** An upgraded site with its saved state omits the 0.1% for 14 days; its checkpoint has the end of that period. A restored, lost or
+new site still jumps, since only that bounds the leads that 0.5.0 left in a region.
+
+**Still open.** Going back lowers the step after such a jump, or after 14 days. Within the 14 days, an unnoticed rollback of a disk to before a jump lowers
+it if no neighbor answers, as in 0.5.0. No rule avoids both, because the earlier release cannot learn of a jump.
+`test_steps_stay_those_of_the_earlier_release_after_two_weeks` is expected to fail.
+
+**Test.** `test_upgraded_site_keeps_the_steps_of_its_earlier_release_for_two_weeks`.

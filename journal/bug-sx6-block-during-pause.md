@@ -1,0 +1,11 @@
+# SX6: a resumed site sent a frame to a neighbor that was blocked meanwhile
+
+State: fixed
+
+Found by the independent tester `serving-changes`, a model: in 7 of 8 attempts.
+
+**Cause.** The worker ran its overdue step before the server had read the files.
+
+**Fix.** Before each step, the worker checks site.toml with one `stat`, and applies new blocks itself.
+
+**Test.** `test_block_does_not_wait_for_a_paused_server`.
