@@ -112,7 +112,7 @@ def test_head_limit_is_exact(api, encode, size, expected):
 
 def test_memory_limit_counts_the_buffers_of_unfinished_handshakes(start_api):
     api = start_api(https=True)
-    for _ in range(200):
+    for _ in range(250):  # 186 fit
         api.connect(use_tls=False).socket.sendall(b"\x16\x03\x01\x00\x04\x01\x02\x00\x00")
     wait_until(lambda: api.server.counters.aborts_by_reason["memory_limit"] >= 50, 20)
     assert api.send_request(encode_request()).status == 200
