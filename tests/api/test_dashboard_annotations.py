@@ -84,6 +84,15 @@ def test_every_view_shows_a_closure_at_the_horizons_of_the_api(api, url, page, p
     expect(page.locator("#findings")).not_to_contain_text("declare the closure")
 
 
+def test_quiet_road_is_not_shown_as_closed_before_its_closure(api, url, page):
+    api.backend.forecast.values[1] = 0
+    post_annotation(api, 40, 90)
+    apply_annotations(api.backend, api.backend.forecast)
+    page.goto(f"{url}#token={READ_TOKEN}&detector=b")
+    expect(page.locator("#horizons td:nth-child(2)")).to_have_text(["0", "0", "Closed"])
+    expect(page.locator("#map .detector[data-level=closed]")).to_have_count(0)
+
+
 def test_chart_omits_a_cancelled_closure(api, url, page):
     site = ArchivingSite(api.backend.configuration, api.backend.history)
     for minute in range(-9, 0):

@@ -1,5 +1,6 @@
 from contextlib import ExitStack
 
+from splitcast.region.files import lock_file
 from splitcast.region.manifest_file import read_manifest
 from tests.support.cluster import create_region, start_command
 
@@ -15,3 +16,9 @@ def test_concurrent_commands_lose_no_change(tmp_path):
     manifest = read_manifest(path)
     assert list(manifest.sites) == [kept_id]
     assert manifest.revision == previous.revision + len(removed_ids)
+
+
+def test_link_suggestions_do_not_wait_for_the_command_that_reads_them(tmp_path):
+    path = create_region(tmp_path, "--no-history") / "region.toml"
+    with lock_file(path), start_command("region", "suggest-links", path) as process:
+        assert process.wait(60) == (0 if read_manifest(path).coordinates else 1)

@@ -85,7 +85,7 @@ def remove_link(manifest_path: Path, ends: tuple[str, str]) -> None:
 
 
 @click.command()
-@manifest_argument
+@click.argument("manifest_path", metavar="MANIFEST", type=EXISTING_FILE)  # a reader needs no lock
 @click.option(
     "--max-distance",
     "max_distance_m",

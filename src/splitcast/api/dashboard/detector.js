@@ -269,11 +269,12 @@ export class DetectorPanel {
 
   #renderTable() {
     const { forecast, formatter, origin, selectedId: id, deviations } = this.#view;
+    const { flags } = deviations.get(id);
     const rows = forecast.horizons_min.map((horizon, index) => {
       const getField = (field) => forecast[field]?.[id]?.[index];
       const formatField = (field) => formatter.formatValue(getField(field));
       const time = origin + 60 * horizon;
-      const isClosed = isClosedAt(getField("forecasts"), deviations.get(id).flags);
+      const isClosed = isClosedAt(getField("forecasts"), getField("upper"), flags);
       const hasInterval = Number.isFinite(getField("lower")) && !isClosed;
       const row = createRow(
         `${origin > 0 ? formatter.formatClock(time) : ""} (+${horizon} min)`,

@@ -21,11 +21,12 @@ function groupAnnotations(annotations, origin) {
   return groups;
 }
 
-// `value` is the forecast of one horizon. Inside a declared closure it is 0, or null for a speed.
-// Any other closure lasts until traffic returns.
-export function isClosedAt(value, flags) {
+// `value` and `upper` are those of one horizon. Inside a declared closure both are 0, or null for a
+// speed, whereas a quiet road has an interval. Any other closure lasts until traffic returns.
+export function isClosedAt(value, upper, flags) {
   if (!flags.includes("planned")) return flags.includes("closed");
-  return value === 0 || (value === null && !flags.includes("no_readings"));
+  if (value === null) return !flags.includes("no_readings");
+  return value === 0 && (upper === 0 || flags.includes("closed"));
 }
 
 // Returns a Map by detector id. `ratio` is relative to the typical value, or to a floor where that
@@ -54,7 +55,7 @@ export function computeDeviations(forecast, horizonIndex, allAnnotations = []) {
       let direction = ratio === null ? "unknown" : "normal";
       if (Math.abs(ratio) >= UNUSUAL_RATIO) direction = ratio < 0 ? "below" : "above";
       let level = congestion >= LIKELY_CONGESTION ? "congested" : direction;
-      if (isClosedAt(value, notes.flags)) level = direction = "closed";
+      if (isClosedAt(value, getValue("upper", id), notes.flags)) level = direction = "closed";
       notes.isClosureDeclared = notes.annotations.some(
         ({ kind, start }) => kind === "closure" && start < origin + forecast.interval_s,
       );
