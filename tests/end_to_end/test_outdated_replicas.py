@@ -110,7 +110,8 @@ def test_commands_at_a_replica_that_is_behind(site, tmp_path):
     site.kill_replicas(outdated, newer)
     assert f"{get_name(newer)} has a newer log" in get_refusal(*recover)
     run_command("replica", "recover", newer.directory, "--yes")
-    assert ",41," in export_readings(newer)
+    assert "may be outdated" in get_refusal("site", "export", newer.directory)
+    assert ",41," in run_command("site", "export", newer.directory, "--allow-outdated").stdout
     card = read_card(Path(newer.directory) / "card.toml")
     assert (card.peer_port + 1, card.replica_addresses) == (int(newer.url.split(":")[-1]), ())
 
@@ -183,7 +184,7 @@ def test_last_copy_is_not_set_aside_and_an_intact_one_comes_back(site):
     assert len(list(first.parent.glob("readings.corrupt-*"))) == 2
 
 
-def test_trainer_with_outdated_files_hands_over_and_is_not_relied_on(site):
+def test_trainer_with_outdated_files_hands_over_and_is_not_relied_on(site, tmp_path):
     trainer, followers = wait_for_roles(site.replicas)
     origins_path = Path(trainer.directory) / ".shared-files.json"
     run_command("site", "add-token", trainer.directory, "first")  # its files are now written
@@ -192,6 +193,8 @@ def test_trainer_with_outdated_files_hands_over_and_is_not_relied_on(site):
     run_command("site", "add-token", followers[0].directory, "second")
     wait_until(lambda: "trainer" in map(get_role, followers))
     wait_for_problem(followers[0], "replica_disk_failed", trainer)
+    assert "may be outdated" in get_refusal("site", "backup", trainer.directory, tmp_path)
+    assert "second" in run_command("site", "list-tokens", trainer.directory).stdout
     limits = 0, resource.RLIM_INFINITY
     psutil.Process(site.get_pid(trainer)).rlimit(resource.RLIMIT_FSIZE, limits)
     remove = "replica", "remove", followers[0].directory
@@ -252,6 +255,9 @@ def get_first_post_status(site, replica):
 def test_image_from_before_the_first_replica_confirms_nothing(tmp_path):
     with run_site(tmp_path, 1) as site:
         first = roll_back_to_a_site_without_replicas(site, tmp_path)
+        assert get_first_post_status(site, first) != 200
+        assert site.wait_for_exit(first) == 1
+        (Path(first.directory) / ".generation.toml").unlink()  # as if it were restored again
         assert get_first_post_status(site, first) != 200
         assert site.wait_for_exit(first) == 1
         cause = "from before the site got replicas"

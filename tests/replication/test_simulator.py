@@ -16,7 +16,7 @@ from splitcast.replication.handover import Succession
 from splitcast.replication.leader import Leader
 from splitcast.replication.leases import LeaseGrantor, LeaseHolder, Publication
 from splitcast.replication.log import Log
-from splitcast.replication.messages import Handover, Proposal
+from splitcast.replication.messages import Handover, Proposal, Standing
 from splitcast.replication.node import Node
 from splitcast.replication.requests import Requests
 from splitcast.simulation.replicas import driver
@@ -194,6 +194,73 @@ def test_starved_trainer_keeps_its_epoch():
         )
     simulator.run_events()
     assert len(epochs) == 1
+
+
+def start_site(reader_count=0):
+    """Return the driver after 4 s, a function that runs it until a time, and its voters."""
+    site = Simulator(Schedule(0, 3, reader_count, (), fault_end=60)).driver
+
+    def run_until(time):
+        while site.time < time:
+            site.run_next_event()
+            site.checker.check_replicas(site.replicas.values(), site.time)
+
+    run_until(4)
+    voters = list(site.replicas.values())[:3]
+    return site, run_until, sorted(voters, key=lambda each: each is not site.find_leader())
+
+
+def restart_replica(site, replica, disk):
+    replica.stop_server()
+    replica.disk = disk
+    site.start_replica(replica)
+
+
+@pytest.mark.parametrize(
+    "is_move_recorded",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, reason="RC1: no voter knows of the move")
+        ),
+    ],
+)
+def test_voter_on_its_former_machine_is_not_verified(is_move_recorded):
+    site, run_until, (trainer, moved, lagging) = start_site()
+    former_disk = moved.disk  # which its machine's witness still confirms
+    lagging.full_end = 0 if is_move_recorded else 7
+    restart_replica(site, moved, former_disk.limit_standing(Standing.SUSPECT))
+    run_until(6.5)
+    lagging.stop_server()
+    run_until(9)
+    trainer.stop_server()
+    restart_replica(site, moved, former_disk)
+    site.start_replica(lagging)
+    run_until(15)
+    assert site.find_leader() is None
+
+
+def test_voter_with_a_full_disk_completes_an_election_of_all_voters():
+    site, run_until, (trainer, _, full) = start_site()
+    full.full_end = 60
+    run_until(6)
+    restart_replica(site, trainer, trainer.disk.limit_standing(Standing.ADMITTED))
+    step = site.checker.highest_step
+    run_until(11)
+    assert site.checker.highest_step > step + 2
+
+
+@pytest.mark.parametrize("is_voter_newer", [False, True])
+def test_survivors_learn_whose_log_is_newer_even_without_a_vote(is_voter_newer):
+    site, run_until, (*lost, voter) = start_site(reader_count=1)
+    outdated, newer = (voter, site.replicas["r3"])[:: -1 if is_voter_newer else 1]
+    outdated.stop_server()
+    run_until(6)
+    for replica in lost:
+        replica.stop_server()
+    site.start_replica(outdated)
+    run_until(14)
+    assert outdated.disk.load_log().get_newer_replica() == newer.name
 
 
 def run_with_full_followers(is_leader_restarted):

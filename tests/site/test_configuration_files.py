@@ -4,6 +4,7 @@ import itertools
 import math
 import re
 from contextlib import closing
+from importlib.resources import files
 from pathlib import Path
 
 import pytest
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 
 from splitcast.cluster.inventory import build_inventory
 from splitcast.region.annotations import read_annotations
+from splitcast.region.certificates import generate_peer_identity, read_certificate
 from splitcast.region.manifest_file import read_manifest
 from splitcast.region.site_configuration import (
     load_site_configuration,
@@ -246,3 +248,21 @@ def test_unreadable_file_that_lacks_a_change_fails_the_update(site):
     site.replicas[1].update_files(site.configuration)
     with pytest.raises(IsADirectoryError):
         site.update_files()
+
+
+@pytest.mark.parametrize("has_key", [False, True])
+def test_unusable_identity_is_not_shared(site, has_key):
+    paths = [directory / "identity.pem" for directory in site.directories]
+    content, foreign = paths[0].read_bytes(), generate_peer_identity().encode_pem()
+    paths[0].write_bytes(foreign if has_key else read_certificate(paths[0]).encode())
+    site.update_files()
+    assert paths[1].read_bytes() == content
+
+
+@pytest.mark.xfail(strict=True, reason="RC7: the path is shared, but the weights file is not")
+def test_weights_that_only_one_machine_has_stop_no_other_replica(site, tmp_path):
+    path = tmp_path / "own.npz"
+    path.write_bytes((files("splitcast.model") / "weights/joint.npz").read_bytes())
+    edit_settings(site.directories[0], model={"weights": str(path)})
+    site.update_files()
+    assert read_settings(site.directories[1]).model.get("weights") != str(path)

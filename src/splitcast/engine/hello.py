@@ -46,7 +46,9 @@ def accept_hello(engine: Engine, neighbor_id: str, hello: Hello) -> None:
     ):
         if 0 < epoch < newest_epoch:
             raise EpochError(f"{subject} is in epoch {epoch}, but has been in epoch {newest_epoch}")
-    neighbor.record = replace(neighbor.record, epoch=hello.epoch)
+    # Epoch 0 is recorded only with a saved step, which an outdated image never sends.
+    neighbor.epoch = hello.epoch
+    neighbor.record = replace(neighbor.record, epoch=hello.epoch or neighbor.record.epoch)
     neighbor.manifest_revision = hello.manifest_revision
     neighbor.removal_revision = hello.removal_revision
     # The edge stays open with another layout, because recovery needs its clocks and steps (P5).

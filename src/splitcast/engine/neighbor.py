@@ -13,6 +13,7 @@ MAX_MONOTONIC_S = 2.0**42  # in microseconds, it fits a frame's int64
 class Neighbor:
     def __init__(self, clock_offset: float, record: PeerRecord) -> None:
         self.record = record
+        self.epoch = record.epoch  # of its newest connection
         self.frame: Frame | None = None  # the newest accepted frame
         self.arrival = -math.inf  # its monotonic arrival time
         self.wall_clock_skew_s = 0.0

@@ -98,7 +98,7 @@ class FrameReceiver:
                     self._buffer_message(neighbor_id, frame, message, clock_step, arrival)
                 if message.step > neighbor.record.saved_step:
                     neighbor.record = PeerRecord(
-                        neighbor.record.epoch, frame.incarnation, message.step, int(frame.wall)
+                        neighbor.epoch, frame.incarnation, message.step, int(frame.wall)
                     )
         return True
 

@@ -90,10 +90,6 @@ class Follower:
         self.has_lost_commits = False
         self._matched_index, self.needs_snapshot = base.index, False
 
-    def record_admission(self) -> None:
-        if self.has_caught_up and self._log.vote.standing is not Standing.VERIFIED:
-            self._log.vote = replace(self._log.vote, standing=Standing.VERIFIED)
-
     def build_acknowledgment(
         self, health: Health, configuration_version: Position, now: float
     ) -> Acknowledgment:
@@ -109,6 +105,7 @@ class Follower:
             matched_entry=matched_entry,
             durable_index=min(self._matched_index, log.durable_index),
             probe_sent_at=self._probe_sent_at,
+            admission=log.vote.admission,
             is_verified=is_verified,
             is_admitted=is_verified and self.has_caught_up,
             lease_generation=self.leases.generation,

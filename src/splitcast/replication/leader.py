@@ -123,7 +123,7 @@ class Leader:
         group, name = self._log.group, change.name
         if change.member is None and name in group.members:
             members = {key: member for key, member in group.members.items() if key != name}
-            group = Group(members, removed_names=(*group.removed_names, name))
+            group = replace(group, members=members, removed_names=(*group.removed_names, name))
             writers = self._find_writing_replicas(now)
             if 2 * len(writers.intersection(group.list_voters())) > len(group.list_voters()):
                 self._change_group(group)
@@ -178,8 +178,8 @@ class Leader:
         """Act on all changes. The lease must not have expired before `now`."""
         self._commit_entries()
         self.commit_delays.observe_commit(self._log.commit_index, now)
-        self._admit_voters()
         self._update_followers()
+        self._admit_voters()
         self._renew_lease(now)
         if self.is_ready:
             self.access.advance_state(self._log.configuration, now)
@@ -263,6 +263,12 @@ class Leader:
             if member.is_voter and not member.has_vote and name in admitted:
                 members = group.members | {name: replace(member, has_vote=True)}
                 self._change_group(replace(group, members=members))
+                return
+        for name in group.list_voters():
+            state = self._log.vote if name == self._name else self.followers[name].acknowledgment
+            if state and state.admission > group.admissions.get(name, (0, 0)):
+                admissions = group.admissions | {name: state.admission}
+                self._change_group(replace(group, admissions=admissions))
                 return
 
     def _select_entries(self, progress: Progress, now: float) -> list[Entry]:

@@ -18,6 +18,7 @@ class VoteRecord(Struct, frozen=True):
     is_removed: bool = False
     # The end of a newer log and its replica, as seen without a leader. `replica recover` reads it.
     newer_log: tuple[Position, str] | None = None
+    admission: Position = (0, 0)  # see `Group`
 
 
 class StoreMark(Struct, frozen=True):
@@ -111,6 +112,18 @@ class Log:
         """Return the name of a replica whose log is known to be newer than this one."""
         newer_log = self.vote.newer_log
         return newer_log[1] if newer_log and newer_log[0] > self.get_last_position() else None
+
+    def limit_standing(self, name: str, standing: Standing, admission: Position) -> Standing:
+        """A voter is not verified if it has been admitted with another disk since."""
+        is_replaced = admission < self.group.admissions.get(name, admission)
+        return min(standing, Standing.ADMITTED) if is_replaced else standing
+
+    def record_admission(self, name: str) -> None:
+        """This replica, `name`, has every committed entry."""
+        vote = self.vote
+        if self.limit_standing(name, vote.standing, vote.admission) is not Standing.VERIFIED:
+            admission = vote.epoch, self.last_index
+            self.vote = replace(vote, standing=Standing.VERIFIED, admission=admission)
 
     def get_entry(self, index: int) -> Entry:
         assert index > self.base.index

@@ -31,6 +31,8 @@ class Group(Struct, frozen=True):
     members: dict[str, Member] = {}
     is_founding: bool = False  # a voter has yet to be admitted, so the log holds no data
     removed_names: tuple[str, ...] = ()  # never used again
+    # Where each voter last became verified. A former machine has a witness, but an earlier one.
+    admissions: dict[str, Position] = {}
 
     def list_voters(self) -> list[str]:
         return [name for name, member in self.members.items() if member.has_vote]
@@ -82,6 +84,9 @@ class Vote(_Message, frozen=True):
     request: VoteRequest
     is_granted: bool
     standing: Standing
+    admission: Position  # see `Group`
+    last_entry: Position
+    is_durable: bool  # False from a failed disk; the vote then only shows that its log is no newer
 
 
 class Append(_Message, frozen=True):
@@ -112,6 +117,7 @@ class Acknowledgment(_Message, frozen=True):
     matched_entry: Position  # up to which the log equals the leader's
     durable_index: int
     probe_sent_at: float  # of the newest probe that has arrived
+    admission: Position  # see `Group`
     is_verified: bool  # it may serve
     is_admitted: bool  # it has caught up with this leader too
     lease_generation: int

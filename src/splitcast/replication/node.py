@@ -37,7 +37,7 @@ from splitcast.replication.handover import Succession
 from splitcast.replication.health import Health
 from splitcast.replication.leader import Leader
 from splitcast.replication.leases import Publication, ReadLease
-from splitcast.replication.log import Log, Write
+from splitcast.replication.log import Log, VoteRecord, Write
 from splitcast.replication.messages import (
     AccessGrant,
     Acknowledgment,
@@ -323,8 +323,9 @@ class Node:
             self._acknowledge_append(self.follower, now)
 
     def _acknowledge_append(self, follower: Follower, now: float) -> None:
-        follower.record_admission()
-        self.has_caught_up |= follower.has_caught_up
+        if follower.has_caught_up:
+            self.has_caught_up = True
+            self.log.record_admission(self.name)
         self._send_acknowledgment(follower, now)
 
     def _send_acknowledgment(self, follower: Follower, now: float) -> None:
@@ -351,11 +352,20 @@ class Node:
             self._make_promise(sender, now)
             if not self.log.is_vote_durable():
                 self._deferred_vote = sender, request
-                return
-        answer = Vote(self.log.vote.epoch, request, is_granted, self.log.vote.standing)
+                if not self._is_disk_stalled(now):
+                    return
+        vote, last_entry = self.log.vote, self.log.get_last_position()
+        is_durable = not self._is_disk_stalled(now)
+        answer = Vote(
+            vote.epoch, request, is_granted, vote.standing, vote.admission, last_entry, is_durable
+        )
         self.outbox.append((sender, answer))
 
+    def _is_disk_stalled(self, now: float) -> bool:
+        return now - self.health.write_time > self.timing.lease_s
+
     def _receive_vote(self, sender: str, vote: Vote, now: float) -> None:
+        self._record_newer_log(sender, vote.last_entry, now)
         if (campaign := self._campaign) and campaign.is_answered_by(vote):
             campaign.record_vote(sender, vote)
             if not (vote.is_granted or campaign.is_prevote) and vote.epoch == campaign.epoch:
@@ -374,12 +384,11 @@ class Node:
             return
         if now >= self._vote_time:
             self._vote_time = now + self._draw_vote_delay()
-            is_disk_stalled = now - self.health.write_time > timing.lease_s
-            if self.name not in log.group.list_voters():  # its request only elicits a Removal
+            if self.name not in log.group.list_voters():  # it asks for a Removal or a newer log
                 self._vote_time = now + timing.election_timeout_s
-                request = VoteRequest(0, True, now, (0, 0))
+                request = VoteRequest(0, True, now, log.get_last_position())
                 self.outbox += [(voter, request) for voter in log.group.list_voters()]
-            elif not (self._campaign or is_disk_stalled):
+            elif not (self._campaign or self._is_disk_stalled(now)):
                 self._campaign = Campaign(log.vote.epoch + 1, is_prevote=True, started_at=now)
             self._request_votes(now)
         if self._campaign and (self._campaign.is_prevote or log.is_vote_durable()):
@@ -408,10 +417,21 @@ class Node:
     def _count_votes(self, campaign: Campaign, now: float) -> None:
         timing, log = self.timing, self.log
         votes = campaign.get_promises(now - timing.lease_s * timing.drift_factor)
-        standings = {voter: vote.standing for voter, vote in votes.items()}
-        standings[self.name] = log.vote.standing
-        is_early = len(standings) == 1 and now < self._sole_election_time
-        if not (is_verified_quorum if is_early else is_quorum)(log.group, standings):
+        states: dict[str, Vote | VoteRecord] = {**votes, self.name: log.vote}
+        present = {
+            name: log.limit_standing(name, state.standing, state.admission)
+            for name, state in states.items()
+        }
+        standings = {
+            name: standing
+            for name, standing in present.items()
+            if name == self.name or campaign.is_prevote or votes[name].is_durable
+        }
+        is_early = len(present) == 1 and now < self._sole_election_time
+        has_majority = 2 * len(standings) > len(log.group.list_voters())
+        if not (
+            has_majority and (is_verified_quorum if is_early else is_quorum)(log.group, present)
+        ):
             return
         if not campaign.is_prevote:
             promise_times = {voter: vote.request.sent_at for voter, vote in votes.items()}
@@ -428,7 +448,7 @@ class Node:
     ) -> None:
         timing, log, handover = self.timing, self.log, campaign.handover
         self._campaign, self.has_caught_up = None, True
-        log.vote = replace(log.vote, standing=Standing.VERIFIED)
+        log.record_admission(self.name)
         is_recent = now - self._step_time < timing.max_forecast_age_s
         step = log.find_last_step() if is_recent else None
         served = self._previous_lease.publication if self._previous_lease else None

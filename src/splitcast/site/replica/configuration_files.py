@@ -16,14 +16,17 @@ from msgspec.structs import replace
 
 from splitcast.engine.model_settings import parse_model_settings
 from splitcast.errors import InputError
+from splitcast.region.certificates import read_certificate
 from splitcast.region.files import PRIVATE_MODE, PUBLIC_MODE, replace_file, sync_directory
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
-from splitcast.region.membership import CARD_FILE
+from splitcast.region.membership import CARD_FILE, read_card
 from splitcast.region.parameters import validate_parameter_change
 from splitcast.region.replica_settings import ORIGINS_FILE
 from splitcast.region.site_configuration import (
+    IDENTITY_FILE,
     SETTINGS_FILE,
     SiteSettings,
+    compute_fingerprint,
     read_recorded_parameters,
     read_settings,
     select_peers,
@@ -222,6 +225,11 @@ class ConfigurationFiles:
         try:
             if key == f"{documents.SETTING_PREFIX}model":
                 parse_model_settings(json.decode(value or b"{}"))
+            elif key == documents.FILE_PREFIX + IDENTITY_FILE:
+                certificates = read_card(self._directory / CARD_FILE).certificates
+                own = compute_fingerprint(read_certificate(self._directory / IDENTITY_FILE))
+                if own not in map(compute_fingerprint, certificates):
+                    return f"{CARD_FILE} does not list the certificate of {IDENTITY_FILE}"
             elif key == documents.FILE_PREFIX + MANIFEST_FILE:
                 manifest = read_manifest(self._directory / MANIFEST_FILE)
                 if self._site_id not in manifest.sites:

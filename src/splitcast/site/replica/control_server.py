@@ -38,6 +38,8 @@ async def answer_request(
             case ChangeReadings() | Barrier():
                 data = msgpack.encode(request)
                 result = (await service.submit_request(request.command_id, data, *_TIMEOUTS)).result
+                if isinstance(request, Barrier):
+                    await configuration.wait_for_files()
             case MemberChange():
                 outcome = await service.submit_request(create_command_id(), request, *_TIMEOUTS)
                 if outcome.status == "conflict":

@@ -25,7 +25,6 @@ from splitcast.region.annotations import (
     encode_annotations,
     read_annotations,
 )
-from splitcast.region.certificates import read_certificate
 from splitcast.region.detector_details import DETAILS_FILE, read_detector_details
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.membership import CARD_FILE, read_card
@@ -39,6 +38,7 @@ from splitcast.region.site_configuration import (
     read_settings,
 )
 from splitcast.replication.configuration import BLOCK_PREFIX, GRANT_PREFIX, Values
+from splitcast.transport.identity import TlsIdentity
 
 LOCAL_SETTINGS = ("peer_host", "peer_port", "api_host", "api_port", "https")
 TOKEN_SETTINGS = ("read_tokens", "write_tokens", "operator_tokens")
@@ -49,7 +49,8 @@ Value = TypeVar("Value")
 
 _VALIDATORS: dict[str, Callable[[Path], object]] = {  # each gets the directory
     MANIFEST_FILE: lambda directory: read_manifest(directory / MANIFEST_FILE),
-    IDENTITY_FILE: lambda directory: read_certificate(directory / IDENTITY_FILE),
+    IDENTITY_FILE: lambda directory: TlsIdentity(directory / IDENTITY_FILE, {}),
+    NEXT_IDENTITY_FILE: lambda directory: TlsIdentity(directory / NEXT_IDENTITY_FILE, {}),
     CARD_FILE: lambda directory: read_card(directory / CARD_FILE),
     SOURCES_FILE: read_saved_descriptions,
     DETAILS_FILE: read_detector_details,

@@ -1,5 +1,6 @@
 """How a command changes a site: directly, or on a replicated site through its log."""
 
+import os
 import tempfile
 import time
 from collections.abc import Callable
@@ -36,6 +37,7 @@ from splitcast.site.replica.control import (
     REQUEST_TIMEOUT_S,
     ChangeConfiguration,
     GetStatus,
+    ReplicaUnreachableError,
     find_running_replicas,
     send_request,
     send_when_started,
@@ -44,6 +46,7 @@ from splitcast.storage.lock import is_site_running, lock_site_directory
 from splitcast.storage.operations import Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.replica_log import read_log
+from splitcast.storage.witness import WITNESS_DIRECTORY
 from splitcast.storage.writer_process import WriterProcess
 
 Result = TypeVar("Result")
@@ -81,9 +84,14 @@ def edit_site(
 
 
 def read_site(directory: Path, read_files: Callable[[Path], Result]) -> Result:
-    """Call `read_files` with `directory`, or for a stopped replica, with a running one's files."""
+    """Call `read_files` with `directory`, or with a copy of the site's files if it is outdated."""
     replica = read_replica_settings(directory)
-    if replica and not is_site_running(directory) and (other := _find_other(directory, replica)):
+    if replica and is_site_running(directory):
+        with suppress(ReplicaUnreachableError):
+            own = send_request(directory, replica, GetStatus()).status.replicas.get(replica.name)
+            if own and own.fault == "disk_failed":
+                return edit_site(directory, read_files, replica)
+    elif replica and (other := _find_other(directory, replica)):
         with suppress(StorageError):  # without a majority, no files are known to be newer
             return edit_site(directory, read_files, other)
     return read_files(directory)
@@ -115,10 +123,6 @@ def update_replica_stores(directory: Path, is_read_only: bool = False) -> None:
         cause, log = "is stopped", _read_log(directory)
         if _is_unstarted(log) and not find_running_replicas(directory, log.group):
             return
-        if is_read_only and log.mark and log.group.list_voters() == [replica.name]:
-            unapplied = log.list_entries(log.mark.index + 1, log.last_index)
-            if not any(entry.is_awaited for entry in unapplied):
-                return
     remedy = "run the command on a replica that is running and current"
     raise InputError(
         f"nothing was {'read' if is_read_only else 'changed'}, because replica {replica.name} "
@@ -187,7 +191,9 @@ def _edit_copy(
     directory: Path, current: Configuration, settings: SiteSettings, edit: Callable[[Path], Result]
 ) -> tuple[Result, Edits]:
     values = current.get_values()
-    with tempfile.TemporaryDirectory(dir=directory, prefix=".edit-") as copy_name:
+    # The copy has secrets, so it must reach no other disk. This one may be full.
+    parent = WITNESS_DIRECTORY if os.access(WITNESS_DIRECTORY, os.W_OK) else directory
+    with tempfile.TemporaryDirectory(dir=parent, prefix=".edit-") as copy_name:
         copy = Path(copy_name)
         for name, file_values in documents.group_by_file(values).items():
             (copy / name).write_bytes(documents.encode_file(name, file_values, settings))
