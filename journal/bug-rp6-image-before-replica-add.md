@@ -9,9 +9,9 @@ Cause: The image has no `replica.toml`, and neighbors never refused epoch 0. The
 
 Fix: The second case ends with RP5's rule. For the first, a starting site holds its requests for the worker until its
 neighbors have answered, for at most 2 s. If one remembers a trainer of a later generation, the site records that in
-`.generation.toml`, exits, and refuses starts and commands until `replica recover --accept-loss`. A restore into a new
-directory starts a later generation. A trainer signs its incarnation with the peer key, since a neighbor could otherwise
-stop any site by inventing a record.
+`.generation.toml`, exits, and refuses starts and commands until `replica recover --yes --accept-loss`. A restore into a
+new directory starts a later generation. A trainer signs its incarnation with the peer key, since a neighbor could
+otherwise stop any site by inventing a record.
 
 An unverified sole voter waits 3 s, needs the votes of pending voters, and never elects itself once an unknown voter has
 contacted it.

@@ -7,8 +7,7 @@ Found by the independent tester `replicas`, a model. At a replica that was stopp
 
 Cause: Only commands that change readings waited for the replica to catch up.
 
-Fix: `export`, `backup` and `changes` pass the same barrier, and refuse at a stopped replica unless it is the sole voter
-and has applied its log.
+Fix: `export`, `backup` and `changes` pass the same barrier, and refuse at a stopped replica.
 
 Cost: reading a stopped or failed replica needs `--allow-outdated`, even if the whole site is stopped, since it cannot
 know that it stopped last.

@@ -22,7 +22,7 @@ class OutdatedSiteError(InputError):
         super().__init__(
             f"{directory} is from before the site got replicas, and lacks their changes; replace "
             "it by `replica remove` and `replica add` at one of them or, if all are lost for good, "
-            "run `replica recover --accept-loss` here"
+            "run `replica recover --yes --accept-loss` here"
         )
 
 

@@ -118,17 +118,19 @@ def test_commands_at_a_replica_that_is_behind(site, tmp_path):
 
 def test_query_at_a_follower_has_what_it_has_only_just_applied(site):
     trainer, (follower, _) = wait_for_roles(site.replicas)
-    timestamp = int(time.time()) // 60 * 60 - 60
+    answers = {}
     with closing(ReadingStore(Path(follower.directory) / "state", 60)) as store:
         for flow in range(20, 26):
-            version = store.get_version()
+            version, timestamp = store.get_version(), int(time.time()) // 60 * 60 - 60
             rows = "".join(f"{timestamp - 60 * index},a0,{flow}\n" for index in range(8))
             body = f"timestamp,detector_id,flow\n{rows}"  # the answer is a mean of 5 minutes
             post = partial(send_request, trainer, "/v1/readings", body, "text/csv")
             wait_until(lambda post=post: post().status == 200)
             wait_until(lambda version=version: store.get_version() > version)
-            response = send_request(follower, "/v1/actuals", token=follower.operator_token)
-            assert response.status == 503 or response.json()["actuals"]["a0"] in (flow, None)
+            query = partial(send_request, follower, "/v1/actuals", token=follower.operator_token)
+            answers[flow] = wait_until(lambda query=query: query().json().get("actuals"))["a0"]
+    assert any(answers.values())  # None is possible while the origin moves
+    assert all(answer in (flow, None) for flow, answer in answers.items())
 
 
 def test_lost_store_needs_consent_and_is_reported_by_later_trainers(site, tmp_path):
@@ -153,6 +155,17 @@ def test_lost_store_needs_consent_and_is_reported_by_later_trainers(site, tmp_pa
     site.kill_replicas(survivor)
     successor, _ = wait_for_roles(added)
     wait_until(lambda: "readings_lost" in list_problem_codes(successor))
+
+
+def test_only_voter_exits_if_its_reading_store_is_missing(tmp_path):
+    with run_site(tmp_path, 2) as site:
+        voter, (removed,) = wait_for_roles(site.replicas)
+        run_command("replica", "remove", voter.directory, get_name(removed))
+        confirm_reading(voter, 41)
+        stop_replicas(site, voter)
+        shutil.rmtree(Path(voter.directory) / "state/readings")
+        site.start_replicas(voter)
+        assert site.wait_for_exit(voter) == 1
 
 
 def test_last_copy_is_not_set_aside_and_an_intact_one_comes_back(site):
@@ -263,7 +276,7 @@ def test_image_from_before_the_first_replica_confirms_nothing(tmp_path):
         cause = "from before the site got replicas"
         assert cause in get_refusal("site", "run", first.directory)
         assert cause in get_refusal("site", "export", first.directory)
-        run_command("replica", "recover", first.directory, "--accept-loss")
+        run_command("replica", "recover", first.directory, "--yes", "--accept-loss")
         site.start_replicas(first)
         wait_until_mode(first, "joint")
 

@@ -71,6 +71,8 @@ def test_site_waits_for_the_last_holder_of_rolled_back_changes(site, tmp_path):
         assert post_reading(rolled_back, TIMESTAMP + 60, 42).status == 503
         assert get_token_status(rolled_back, revoked) != 200
         time.sleep(0.1)
+    refused = run_command("replica", "remove", rolled_back.directory, get_name(holder), check=False)
+    assert "the site has no trainer" in refused.stderr
     site.start_replicas(holder)
     wait_for_roles(site.replicas)
     for replica in site.replicas:

@@ -56,7 +56,7 @@ BROKEN_BUILDS = {
         "build_acknowledgment",
         "min(self._matched_index, log.durable_index)",
         "self._matched_index",
-        439,
+        769,
     ),
     "vote_without_admission": (
         election,
@@ -238,6 +238,17 @@ def test_voter_on_its_former_machine_is_not_verified(is_move_recorded):
     site.start_replica(lagging)
     run_until(15)
     assert site.find_leader() is None
+
+
+def test_stores_of_another_upgrade_index_are_valid_again_without_that_trainer(monkeypatch):
+    site, run_until, (trainer, *_) = start_site()
+    monkeypatch.setattr(driver.Driver, "_fetch_snapshot", lambda *_: None)
+    trainer.core.applier._legacy_index = 7
+    run_until(5)
+    trainer.stop_server()
+    step = site.checker.highest_step
+    run_until(10)
+    assert site.checker.highest_step > step + 2
 
 
 def test_voter_with_a_full_disk_completes_an_election_of_all_voters():

@@ -121,7 +121,13 @@ def add_replica(
 def remove_replica(directory: Path, name: str) -> None:
     """Remove replica NAME from the running site. DIRECTORY is that of any running replica."""
     settings = _read_settings(directory)
-    members = send_request(directory, settings, GetStatus()).status.replicas
+    status = send_request(directory, settings, GetStatus()).status
+    if status.role == "unreachable":
+        raise InputError(
+            "nothing was changed, because the site has no trainer; `site doctor` names the voters "
+            "that an election needs, and the remedy if they are lost"
+        )
+    members = status.replicas
     if name not in members:
         raise InputError(f"the site has no replica {name!r:.100}; it has {', '.join(members)}")
     voters = {key: member for key, member in members.items() if member.has_vote and key != name}
@@ -166,7 +172,7 @@ def recover_site(directory: Path, yes: bool, accept_loss: bool) -> None:
     try:
         settings = _read_settings(directory)
     except OutdatedSiteError:
-        if not accept_loss:
+        if not (yes and accept_loss):
             raise
         start_generation(directory)
         click.echo("The site has no replicas now. Start it, and send recent readings again.")

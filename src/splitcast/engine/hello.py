@@ -41,7 +41,7 @@ def accept_hello(engine: Engine, neighbor_id: str, hello: Hello) -> None:
     if hello.receiver_record.epoch > engine.recovery.remembered_record.epoch:
         engine.recovery.remembered_record = hello.receiver_record
     for subject, epoch, newest_epoch in (
-        ("the neighbor", hello.epoch, neighbor.record.epoch),
+        ("the neighbor", hello.epoch, neighbor.epoch),
         ("this site", engine.options.epoch, hello.receiver_record.epoch),
     ):
         if 0 < epoch < newest_epoch:

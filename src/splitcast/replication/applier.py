@@ -73,6 +73,7 @@ class Applier:
         self._retry_time = self._fetch_time = -math.inf
         self._flush_time = now + retention.flush_period_s
         self._legacy_index = 0  # see StoreMark
+        self._suspended_index: int | None = None  # `applied_index` while the leader's differs
         self._unflushed_bytes = 0
         self._scanned_index = self._awaited_index = 0
         self._preserved_position: Position | None = None  # the end of the log that is set aside
@@ -97,6 +98,7 @@ class Applier:
 
     def detach_worker(self) -> None:
         self._has_worker, self._job, self.applied_index, self.snapshot = False, None, None, None
+        self._suspended_index = None
         self._node.health.apply_time = math.inf
 
     def request_flush(self) -> None:
@@ -157,11 +159,14 @@ class Applier:
     def _compare_legacy_index(self) -> None:
         """Stores that were upgraded at different entries differ, so the leader's replace others."""
         leader, follower = self._node.leader, self._node.follower
+        is_different = follower and follower.legacy_index not in (None, self._legacy_index)
+        if self._suspended_index is not None and not is_different:  # that leader is gone
+            self.applied_index, self._suspended_index = self._suspended_index, None
         if leader:
             is_valid = self.applied_index is not None and not self.is_corrupt
             leader.legacy_index = self._legacy_index if is_valid else None
-        elif follower and follower.legacy_index not in (None, self._legacy_index) and not self._job:
-            self.applied_index = None
+        elif is_different and self.applied_index is not None and not self._job:
+            self.applied_index, self._suspended_index = None, self.applied_index
 
     def _scan_entries(self) -> None:
         log = self._log
@@ -202,6 +207,7 @@ class Applier:
             if self.applied_index is not None and not self.is_corrupt:
                 self.snapshot = None
             elif log.durable_index >= base.index and log.durable_mark == log.mark:
+                self._suspended_index = None
                 return InstallSnapshot(name)
             else:
                 log.set_mark(log.mark, is_urgent=True)
@@ -213,7 +219,7 @@ class Applier:
             return PreserveState(log.base.index + 1, entries, values)
         else:
             follower.reset_log(base)
-            self.applied_index = self._preserved_position = None
+            self.applied_index = self._suspended_index = self._preserved_position = None
             self._scanned_index = self._awaited_index = base.index
         return None
 

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from splitcast.api.backend import Tags
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
-from splitcast.errors import ReplicaUnavailableError
+from splitcast.errors import ReplicaUnavailableError, StorageError
 from splitcast.region.replica_settings import REPLICATION_IDENTITY_FILE, ReplicaSettings
 from splitcast.region.site_configuration import SiteConfiguration, SiteSettings
 from splitcast.replication import leases
@@ -126,6 +126,11 @@ class Replica:
     def attach_worker(self, stores: StoreMark) -> None:
         """`stores` says what a starting worker has found in them."""
         is_valid = stores.includes_mark(self._service.node.log.mark or stores)
+        if not is_valid and self.get_group().list_voters() == [self._settings.name]:
+            raise StorageError(
+                "a store of the site's only voter is lost or outdated; stop all replicas, "
+                "and run `replica recover` on a serving one, or with --accept-loss on this one"
+            )
         self._service.attach_worker(is_valid, stores.legacy_index)
 
     async def stop_replica(self) -> None:
