@@ -396,3 +396,6 @@ def test_follower_that_was_upgraded_at_another_entry_takes_a_snapshot():
     while site.time < 5 and not different.applier.has_lost_stores:
         site.run_next_event()
     assert different.node.health.needs_repair and not equal.applier.has_lost_stores
+    while site.time < 8:
+        site.run_next_event()
+    assert (different.applier._legacy_index, different.applier.has_lost_stores) == (0, False)
