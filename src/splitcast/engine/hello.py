@@ -41,12 +41,14 @@ def accept_hello(engine: Engine, neighbor_id: str, hello: Hello) -> None:
     if hello.receiver_record.epoch > engine.recovery.remembered_record.epoch:
         engine.recovery.remembered_record = hello.receiver_record
     for subject, epoch, newest_epoch in (
-        ("the neighbor", hello.epoch, neighbor.record.epoch),
+        ("the neighbor", hello.epoch, neighbor.epoch),
         ("this site", engine.options.epoch, hello.receiver_record.epoch),
     ):
         if 0 < epoch < newest_epoch:
             raise EpochError(f"{subject} is in epoch {epoch}, but has been in epoch {newest_epoch}")
-    neighbor.record = replace(neighbor.record, epoch=hello.epoch)
+    # Epoch 0 is recorded only with a saved step, which an outdated image never sends.
+    neighbor.epoch = hello.epoch
+    neighbor.record = replace(neighbor.record, epoch=hello.epoch or neighbor.record.epoch)
     neighbor.manifest_revision = hello.manifest_revision
     neighbor.removal_revision = hello.removal_revision
     # The edge stays open with another layout, because recovery needs its clocks and steps (P5).
