@@ -324,11 +324,12 @@ def test_key_rotation_replaces_an_operator_token_that_follows_from_the_key():
     assert token != derived_token and "operator token" in output
 
 
-def test_sites_that_a_moved_detector_links_become_neighbors():
+@pytest.mark.parametrize("order", ["cb", "bc"])
+def test_sites_that_a_moved_detector_links_become_neighbors(order):
     for site_id, rows in (("b", "b2"), ("c", "c1\nc2\nb1")):
         Path("new.csv").write_text(f"detector_id\n{rows}\n")
         invoke(enrollment.update_site, f"{site_id} --detectors new.csv")
-    publish_card("c", "b/card.toml")
+    publish_card(order[0], f"{order[1]}/card.toml")
     assert read_manifest(MANIFEST).sites["c"].neighbors == ("a",)
 
 

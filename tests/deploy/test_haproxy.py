@@ -1,6 +1,7 @@
 """deploy/haproxy.cfg in front of an HTTPS server with configurable delays."""
 
 import ssl
+import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -80,3 +81,12 @@ def test_an_export_and_a_large_chunked_post_may_exceed_the_usual_timeout(server)
         wait_until(lambda: get_status_code(address, "/readyz") == 200)
         codes = pool.map(get_status_code, [address] * 2, paths, [None, [bytes(2**21)]])
         assert (list(codes), sorted(server.paths)) == ([200, 200], paths)
+
+
+@pytest.mark.xfail(strict=True, reason="TC5: HAProxy requires the file for any resolver")
+def test_proxy_starts_without_resolv_conf(server):
+    prefix = "unshare", "-m", "sh", "-c", 'mount -t tmpfs none /etc && exec "$@"', "sh"
+    if subprocess.call([*prefix, "true"]):
+        pytest.skip("cannot create a mount namespace")
+    with run_haproxy([server.address] * 3, server.ca_file, prefix) as address:
+        wait_until(lambda: get_status_code(address, "/v1/forecast") == 200, 3)

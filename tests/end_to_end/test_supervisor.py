@@ -1,3 +1,4 @@
+import fcntl
 import json
 import os
 import shutil
@@ -203,3 +204,12 @@ def test_a_stalled_inventory_write_delays_no_restart(tmp_path):
         with lock_file(tmp_path / ".cluster.json.lock"):
             killed_pid = cluster.send_signal("a", signal.SIGKILL)
             wait_until(lambda: (site := find_site_processes().get(path)) and site.pid != killed_pid)
+
+
+def test_stalled_output_of_the_supervisor_delays_no_restart(tmp_path):
+    path = create_two_site_region(tmp_path).resolve() / "sites/a"
+    reader, writer = os.pipe()
+    os.write(writer, bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ)))
+    with open(writer), start_command("cluster", "up", tmp_path, stderr=writer), open(reader):
+        (killed := wait_until(lambda: find_site_processes().get(path))).kill()
+        wait_until(lambda: (site := find_site_processes().get(path)) and site.pid != killed.pid)

@@ -55,7 +55,7 @@ def run_proxy(directory, configuration):
 
 
 @contextmanager
-def run_haproxy(replica_addresses, ca_file):
+def run_haproxy(replica_addresses, ca_file, prefix=()):
     """Yield the address at which deploy/haproxy.cfg will listen."""
     executable_path = shutil.which("haproxy", path=f"{os.environ['PATH']}:/usr/sbin")
     if not executable_path:
@@ -63,7 +63,7 @@ def run_haproxy(replica_addresses, ca_file):
     address = f"127.0.0.1:{reserve_ports(1)}"
     environment = {f"REPLICA_{number}": each for number, each in enumerate(replica_addresses, 1)}
     environment |= {"LISTEN_ADDRESS": address, "SITE_CA_FILE": ca_file}
-    command = [executable_path, "-f", HAPROXY_CONFIGURATION]
+    command = [*prefix, executable_path, "-f", HAPROXY_CONFIGURATION]
     with subprocess.Popen(command, env=environment) as process:
         try:
             yield address

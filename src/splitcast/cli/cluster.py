@@ -11,6 +11,7 @@ import click
 from splitcast.cli.options import directory_argument
 from splitcast.cluster.inventory import build_inventory, encode_inventory
 from splitcast.cluster.supervisor import Supervisor
+from splitcast.site.logs import BackgroundHandler
 
 
 def parse_cpu_list(text: str) -> list[int]:
@@ -39,7 +40,9 @@ def start_cluster(
     directory: Path, host: str | None, no_restart: bool, cpus: list[int] | None
 ) -> None:
     """Start and supervise the sites until SIGINT or SIGTERM."""
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
+    logging.basicConfig(
+        level=logging.INFO, format="%(asctime)s %(message)s", handlers=[BackgroundHandler()]
+    )
     received_signals: list[int] = []
     stop_signals = [signal.SIGINT, signal.SIGTERM]
     if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # nohup ignores it

@@ -46,12 +46,16 @@ def add_sites(
     if not links and (replace_links or not card_paths):
         raise click.UsageError("pass at least one CARD, or --links; --replace-links needs --links")
     manifest = previous = read_manifest(manifest_path)
-    errors = []
+    cards, errors = [], []
     for card_path in card_paths:
         try:
-            manifest = membership.add_site(
-                manifest, membership.read_card(card_path), replace_identity
-            )
+            cards.append(membership.read_card(card_path))
+        except InputError as error:
+            errors.append(str(error))
+    listed_ids = {key for card in {x.site_id: x for x in cards}.values() for key in card.detectors}
+    for card in cards:
+        try:
+            manifest = membership.add_site(manifest, card, replace_identity, listed_ids)
         except InputError as error:
             errors.append(str(error))
     errors += membership.list_id_collisions(manifest)

@@ -1,11 +1,13 @@
 """Supervised `splitcast site run` processes and their log files."""
 
 import ctypes
+import logging
 import os
 import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Sequence
 from contextlib import suppress
@@ -21,6 +23,7 @@ MAX_LOG_BYTES = 2_000_000
 STOP_TIMEOUT_S = 10.0
 STOP_POLL_PERIOD_S = 0.1
 
+logger = logging.getLogger(__name__)
 _orphaned_group_ids: set[int] = set()  # process groups whose server has exited
 
 
@@ -101,17 +104,28 @@ def start_processes(processes: Sequence[SiteProcess], colocated_count: int) -> N
     # The launcher's children become children of this process when it exits.
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
     paths = [path for process in processes for path in (process.directory, process.log_path)]
-    launcher = subprocess.run(
-        [*LAUNCHER_COMMAND, *paths],
-        env=os.environ | {COLOCATED_COUNT_VARIABLE: str(colocated_count)},
-        stdin=subprocess.DEVNULL,
-        stdout=subprocess.PIPE,
-        process_group=0,
-    )
+    # A write to this process's stderr that waits for the disk would block the launcher's start.
+    error_reader, error_writer = os.pipe()
+    threading.Thread(target=_log_lines, args=(error_reader,), daemon=True).start()
+    with open(error_writer, "wb") as error_file:
+        launcher = subprocess.run(
+            [*LAUNCHER_COMMAND, *paths],
+            env=os.environ | {COLOCATED_COUNT_VARIABLE: str(colocated_count)},
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=error_file,
+            process_group=0,
+        )
     for process, pid in zip(processes, launcher.stdout.split(), strict=False):
         process.attach_pid(int(pid))
     if launcher.returncode:
         raise OSError(f"the site launcher exited with status {launcher.returncode}")
+
+
+def _log_lines(descriptor: int) -> None:
+    with open(descriptor, errors="replace") as file:
+        for line in file:
+            logger.warning("%s", line.rstrip())
 
 
 def stop_processes(processes: Sequence[SiteProcess], signals: Sequence[signal.Signals]) -> None:

@@ -38,6 +38,19 @@ logger = logging.getLogger(__name__)
 
 
 @dataclass
+class _ExitCause:
+    """Reads the site's log in the thread that formats the message, since its disk may stall."""
+
+    process: SiteProcess
+
+    def __str__(self) -> str:
+        try:
+            return f": {self.process.read_last_log_line()}"
+        except OSError as error:
+            return f"; its log is unreadable: {error}"
+
+
+@dataclass
 class SupervisedSite:
     """A site, or one of its replicas."""
 
@@ -57,7 +70,7 @@ class SupervisedSite:
             self.start_time = now + self.restart_delay_s if restart else float("inf")
             self.restart_delay_s = min(2 * self.restart_delay_s, MAX_RESTART_DELAY_S)
             self.may_be_running = exit_status == "1"
-            cause = f": {self.process.read_last_log_line()}" if exit_status == "1" else ""
+            cause = _ExitCause(self.process) if exit_status == "1" else ""
             logger.warning("site %s exited with status %s%s", self.name, exit_status, cause)
 
 

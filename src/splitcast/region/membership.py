@@ -64,8 +64,16 @@ def validate_identities(manifest: Manifest) -> None:
                 raise InputError(f"sites {owner_id!r} and {site_id!r} list the same certificate")
 
 
-def add_site(manifest: Manifest, card: SiteCard, replace_identity: bool = False) -> Manifest:
-    """Add or update a site. It keeps its neighbors; links of retired detectors are removed."""
+def add_site(
+    manifest: Manifest,
+    card: SiteCard,
+    replace_identity: bool = False,
+    retained_ids: Collection[str] = (),
+) -> Manifest:
+    """Add or update a site. It keeps its neighbors; links of retired detectors are removed.
+
+    `retained_ids` are not retired, because the caller adds their new owner too.
+    """
     previous = manifest.sites.get(card.site_id)
     if previous and not replace_identity and not {*previous.certificates} & {*card.certificates}:
         raise InputError(
@@ -81,7 +89,7 @@ def add_site(manifest: Manifest, card: SiteCard, replace_identity: bool = False)
         for source, target, distance_m in map(astuple, manifest.links)
     )
     manifest = replace(manifest, links=links, coordinates=manifest.coordinates | coordinates)
-    return _replace_sites(manifest, manifest.sites | {card.site_id: entry})
+    return _replace_sites(manifest, manifest.sites | {card.site_id: entry}, retained_ids)
 
 
 def remove_site(manifest: Manifest, site_id: str) -> Manifest:
@@ -167,8 +175,10 @@ def _require_sites(manifest: Manifest, site_ids: Iterable[str]) -> None:
             raise InputError(f"the manifest does not list site {site_id!r}")
 
 
-def _replace_sites(manifest: Manifest, sites: dict[str, SiteEntry]) -> Manifest:
-    owners = get_detector_owners(replace(manifest, sites=sites))
+def _replace_sites(
+    manifest: Manifest, sites: dict[str, SiteEntry], retained_ids: Collection[str] = ()
+) -> Manifest:
+    owners = {*get_detector_owners(replace(manifest, sites=sites)), *retained_ids}
     links = tuple(
         link
         for link in manifest.links
