@@ -13,3 +13,6 @@ with the header. Of a detector's several columns, the bare id wins, then a total
 refused.
 
 **Tests.** `tests/ingest/test_evidence_scope.py`.
+
+**Limit.** Looking for later headers took 11 s in a request of 200,000 header-like lines. A request is now refused after
+30,000 cells in rows without a timestamp (`test_request_of_header_like_lines_is_refused`).

@@ -2,6 +2,7 @@
 
 import re
 
+import numpy as np
 import pytest
 
 from splitcast.errors import InputError
@@ -24,6 +25,7 @@ def test_speeds_are_not_converted_while_the_stored_unit_is_unspecified(tmp_path)
     parameters = create_parameters(speed_unit="unspecified")
     parsed = parse_body(TABLE, parameters=parameters)
     assert (parsed.accepted_count, parsed.get_reply()["ignored_values"]) == (2, {"speed": 2})
+    assert np.isnan(parsed.merge_blocks().values.get("speed", np.nan)).all()
     (tmp_path / "counts.csv").write_text(TABLE)
     with pytest.raises(InputError, match="cannot convert mph to the region's speed_unit"):
         parse_paths([tmp_path / "counts.csv"], parameters)
@@ -43,3 +45,9 @@ def test_manifest_without_a_speed_unit_does_not_claim_one(tmp_path):
     path = create_manifest(tmp_path)
     path.write_text(re.sub(r"speed_unit = .*\n", "", path.read_text()))
     assert read_manifest(path).parameters.speed_unit == "unspecified"
+
+
+@pytest.mark.xfail(strict=True, reason="IX10: 0.5.0 wrote unspecified even if it stored km/h")
+def test_feed_in_mph_keeps_its_speeds_after_an_upgrade():
+    parsed = parse_body(TABLE, parameters=create_parameters(speed_unit="unspecified"))
+    assert not parsed.get_reply().get("ignored_values")

@@ -9,8 +9,10 @@ HEADER, ROW = ["Time", "Detector", "Flow"], [f"{DAY} 08:00", "a", 300]
 
 @pytest.fixture
 def read_sheets(tmp_path):
-    def read_workbook(*sheets):
-        content = create_workbook({f"Sheet{index}": rows for index, rows in enumerate(sheets)})
+    def read_workbook(*sheets, **options):
+        content = create_workbook(
+            {f"Sheet{index}": rows for index, rows in enumerate(sheets)}, **options
+        )
         (tmp_path / "counts.xlsx").write_bytes(content)
         return parse_paths([tmp_path / "counts.xlsx"], QUARTER_HOURS)[0].merge_blocks()
 
@@ -61,3 +63,24 @@ def test_numeric_cell_proves_no_decimal_mark_for_a_text(read_sheets):
 def test_time_cell_of_24_hours_is_an_end_time(read_sheets):
     rows = [[DAY, (quarter / 96, "time"), "a", quarter] for quarter in (95, 96)]
     assert get_cells(read_sheets([["Date", *HEADER], *rows])) == {(930, "a"): 95, (945, "a"): 96}
+
+
+@pytest.mark.parametrize("flow", [0, 20, 60, 600])
+def test_percent_label_holds_in_a_workbook_without_percent_formats(read_sheets, flow):
+    rows = [[*HEADER, "Occupancy (%)"], [*ROW[:2], flow, 0.6]]
+    block = read_sheets(rows, number_formats={"general": 0})
+    assert block.values["occupancy"].item() == pytest.approx(0.006)
+
+
+def test_percent_label_is_overridden_only_if_the_flows_disprove_it(read_sheets):
+    header = [*HEADER, "Occupancy (%)"]
+    block = read_sheets([header, [*ROW[:2], 20, 0.6]])
+    assert block.values["occupancy"].item() == pytest.approx(0.006)
+    with pytest.raises(InputError, match="--occupancy-unit"):
+        read_sheets([header, [*ROW[:2], 60, 0.6]])
+
+
+@pytest.mark.xfail(strict=True, reason="IX6: number formats are known per workbook, not per cell")
+def test_percent_format_of_another_column_needs_no_option(read_sheets):
+    rows = [[*HEADER, "Occupancy (%)", "Trucks"], [*ROW[:2], 60, 0.6, (0.1, "percent")]]
+    assert read_sheets(rows).values["occupancy"].item() == pytest.approx(0.006)

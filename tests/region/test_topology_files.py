@@ -57,3 +57,9 @@ def test_doubtful_detector_list_is_refused(tmp_path, text, message):
     (tmp_path / "detectors.csv").write_text(text)
     with pytest.raises(InputError, match=message):
         read_detectors(tmp_path / "detectors.csv", "s")
+
+
+def test_role_words_in_ignored_columns_are_no_header(tmp_path):
+    path = tmp_path / "detectors.csv"
+    path.write_text("detector_id,site_id,type,maintainer\na,s,Loop,Operator\n")
+    assert read_detectors(path).site_detectors == {"s": ("a",)}

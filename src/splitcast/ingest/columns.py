@@ -68,6 +68,12 @@ ROLE_PATTERNS = {
     "minute": ["minute|min|mi|mm"],
     "second": ["second|sec|ss"],
 }
+# Measurements that feeds have beside the quantities, and that are never read.
+UNREAD_MEASUREMENT_PATTERN = re.compile(
+    r"(?<![a-z])(class|classification|length|weight|axle|gap|headway|density|queue|delay|temp"
+    r"|temperature|truck|car|bus|buses|van|bike|bicycle|motorcycle|pedestrian|heavy|hgv|lgv|lkw"
+    r"|pkw)s?(?![a-z])"
+)
 START_WORD = "(start|begin|from|von)"
 END_NAME_PATTERN = re.compile(
     rf"^(?!.*{START_WORD})(\w+_)?(end|ending|endtime|ende|bis|eind|fin|to|until|stop)(_|$)"

@@ -180,7 +180,7 @@ def _split_any_rows(
         return batch
 
     for number, row in replace(table, header=("",) * column_count).iterate_rows():
-        header = sections.parse_header(row)
+        header = sections.parse_header(row, number)
         if rows and (header or len(rows) * column_count > MAX_BLOCK_CELL_COUNT):
             yield pop_batch()
         if header:

@@ -39,7 +39,7 @@ def read_csv(stream: IO[bytes], context: ReadContext) -> SampleSet:
 
 def read_text(text: IO[str], context: ReadContext, is_worksheet: bool = False) -> SampleSet:
     head = _read_head(text, context.source, bool(context.description.no_header))
-    table = find_header(head, context)
+    table = replace(find_header(head, context), has_times=True)
     title = "\n".join(line[:MAX_TITLE_LINE_LENGTH] for line in table.title.splitlines())
     rows = list(islice(table.iterate_rows(), MAX_HEAD_LINE_COUNT))
     header = Header(table.header, context, [cells for _, cells in rows], title)
@@ -50,7 +50,12 @@ def read_text(text: IO[str], context: ReadContext, is_worksheet: bool = False) -
         header, skipped_line_count = merged, line_number
     layout = find_layout(header)
     layout.facts.has_hidden_formats = is_worksheet
-    table = replace(table, header_line_number=skipped_line_count, title=title)
+    table = replace(
+        table,
+        header_line_number=skipped_line_count,
+        title=title,
+        has_times=not layout.time.stated_date,
+    )
 
     def open_batches() -> Generator[CellBatch, None, None]:
         text.seek(0)

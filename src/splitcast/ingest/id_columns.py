@@ -1,12 +1,13 @@
 """Finds detector ids, also of several parts such as "K7/D1", by comparing cells with the site's."""
 
+import re
 from collections import Counter, defaultdict
 from collections.abc import Collection, Iterable, Sequence
 from itertools import permutations
 
 from splitcast.errors import InputError
 from splitcast.ingest.cells import quote_text
-from splitcast.ingest.columns import QUANTITY_WORDS, Header, match_roles
+from splitcast.ingest.columns import QUANTITY_WORDS, UNREAD_MEASUREMENT_PATTERN, Header, match_roles
 from splitcast.ingest.labels import parse_unit, remove_brackets
 from splitcast.ingest.samples import QUANTITIES
 from splitcast.ingest.source import format_option
@@ -16,6 +17,7 @@ from splitcast.region.table import normalize_column_name, unescape_formula
 SEPARATORS = ("/", "_", "-", ":", ".", " ", "|")
 MAX_CANDIDATE_COUNT = 12
 MIN_COUNTER_TIME_COUNT = 4
+ROAD_TYPE_PATTERN = re.compile(r"[(\[](high|low)[ -](speed|occupancy)[)\]]", re.IGNORECASE)
 
 
 def match_detector_columns(header: Header) -> dict[int, str]:
@@ -38,6 +40,7 @@ def find_redundant_columns(header: Header, columns: dict[int, str], target: Quan
     Examples are "a (speed)", and "a (ramp)" beside "a".
     """
     redundant: set[int] = set()
+    ambiguous_indexes = []  # the remark may be a name or another quantity
     groups: dict[str, dict[int, int]] = defaultdict(dict)  # detector id -> column -> rank
     for index, detector_id in columns.items():
         remark = unescape_formula(header.labels[index])[len(detector_id) :]
@@ -46,12 +49,23 @@ def find_redundant_columns(header: Header, columns: dict[int, str], target: Quan
         is_label = words[-1] in QUANTITY_WORDS or match_roles("_".join(words))  # not "Speed Road"
         if quantities and target not in quantities and is_label:
             redundant.add(index)
+            if not match_roles("_".join(words)):
+                ambiguous_indexes.append(index)
             continue
         is_whole = any(role == "total" for role, _ in match_roles("_".join(words)))
         is_whole |= words == [target] or bool(
             parse_unit(remark, target).unit and "lane" not in words
         )
         groups[detector_id][index] = 2 if not remark else is_whole
+    for index in [key for key in ambiguous_indexes if groups and columns[key] not in groups]:
+        if not ROAD_TYPE_PATTERN.search(header.labels[index]):
+            raise InputError(
+                f"{header.source}: column {quote_text(header.labels[index])} may not hold "
+                f"{target}; rename it {quote_text(columns[index])}, or list it in "
+                f"{format_option('ignore_columns')}"
+            )
+        redundant.remove(index)
+        groups[columns[index]][index] = 0
     for detector_id, ranks in groups.items():
         best_rank = max(ranks.values())
         best = [index for index, rank in ranks.items() if rank == best_rank]
@@ -81,6 +95,7 @@ def check_row_numbers(header: Header, index: int, times: list[int], used: list[i
         key
         for key in header.list_available().difference(used)
         if not match_roles(header.labels[key])
+        and not _is_measurement(header.labels[key])
         and 2 * sum(row[key] in header.known_ids for row in header.rows) > len(cells)
         and len({*zip(row_times, (row[key] for row in header.rows), strict=True)}) >= len(cells)
         and (len(cells) > 2 or not all(cell in header.known_ids for cell in cells))
@@ -142,6 +157,11 @@ def find_prefix_column(header: Header, indexes: list[int]) -> list[int]:
         f"{header.source}: the columns are named after the last part of detector ids; give the "
         f"first part with {format_option('detector_column')} or {format_option('detector')}"
     )
+
+
+def _is_measurement(label: str) -> bool:
+    word = normalize_column_name(remove_brackets(label)).rstrip("_0123456789").rpartition("_")[2]
+    return word in QUANTITY_WORDS or bool(UNREAD_MEASUREMENT_PATTERN.fullmatch(word))
 
 
 def _count_matches(

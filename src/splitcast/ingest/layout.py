@@ -243,7 +243,9 @@ def _find_unit(layout: Layout, header: Header, quantity: Quantity) -> None:
     if getattr(header.description, f"{quantity}_unit"):
         return
     if stated.is_understood and not stated.unit and header.title:
-        stated, name = titles.parse_title_unit(header.title, quantity), header.title.strip()
+        default_unit = header.context.stored_units.get("speed", "km/h")
+        stated = titles.parse_title_unit(header.title, quantity, default_unit)
+        name = header.title.strip()
         if facts.is_matrix and not stated.unit:
             _check_title_quantity(header, quantity)
         facts.period_s = facts.period_s or stated.period_s

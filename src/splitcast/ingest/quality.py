@@ -39,7 +39,11 @@ def find_quality_columns(header: columns.Header, others: Iterable[int]) -> dict[
     stated_indexes = set(indexes if header.is_stated("quality") else ())
     for index in sorted(header.list_available() | stated_indexes):
         label, name, is_stated = header.cells[index], names[index], index in stated_indexes
-        if index in indexes or (stated_indexes and re.fullmatch(columns.QUALITY_COLUMN, name)):
+        if index in indexes or (
+            stated_indexes
+            and re.fullmatch(columns.QUALITY_COLUMN, name)
+            and not columns.UNREAD_MEASUREMENT_PATTERN.search(name)
+        ):
             found[index] = QualityColumn(label, name, None, is_stated)
         splits = [(name[: gap.start()], name[gap.end() :]) for gap in re.finditer("_", name)]
         for subject, rest in [split[::-1] for split in reversed(splits)] + splits:

@@ -3,16 +3,21 @@
 import re
 from collections import deque
 from collections.abc import Sequence
+from functools import cached_property
 from itertools import zip_longest
 
+from splitcast.errors import InputError
+from splitcast.ingest.columns import END_NAME_PATTERN, MAX_LABEL_LENGTH, match_roles
 from splitcast.ingest.header_row import is_other_header
+from splitcast.ingest.labels import SYMBOL_WORDS
 from splitcast.ingest.layout import Layout
 from splitcast.ingest.sample_set import ReadContext
 from splitcast.ingest.titles import MAX_TITLE_LINE_LENGTH, parse_title_statements
-from splitcast.region.table import Table, clean_labels
+from splitcast.region.table import Table, clean_labels, normalize_column_name
 
 TIME_CELL_PATTERN = re.compile(r"^\d|\d,? \d\d?:\d\d|, \d{4}$")
 MAX_TITLE_LINE_COUNT = 20
+MAX_REQUEST_LABEL_COUNT = 30_000  # cells of later titles and changed headers; each is slow to parse
 
 
 class Sections:
@@ -23,6 +28,8 @@ class Sections:
         self.error = ""  # why the rows of the present section cannot be read
         self._table, self._context, self._header = table, context, table.header
         self._has_title_date = bool(layout.time.stated_date)
+        self._is_matrix = layout.facts.is_matrix
+        self._label_count, self._header_line_number = 0, table.header_line_number
         self._title_lines: deque[str] = deque(maxlen=MAX_TITLE_LINE_COUNT)
 
     def get_time_index(self) -> int:
@@ -33,7 +40,7 @@ class Sections:
         labels = (not TIME_CELL_PATTERN.search(text) for text in times if not text[:1].isdigit())
         return not (self.error or self._header[self.get_time_index()] in times or any(labels))
 
-    def parse_header(self, row: list[str]) -> tuple[str, ...] | None:
+    def parse_header(self, row: list[str], line_number: int) -> tuple[str, ...] | None:
         """Return the labels if `row` is a header, and remember it if it may be a title."""
         index = self.get_time_index()
         if self._context.description.no_header:
@@ -46,30 +53,59 @@ class Sections:
             self._title_lines.clear()
             return None
         labels = clean_labels([row[0].removeprefix("\ufeff").strip('"'), *row[1:]])
-        if is_other_header(labels, self._header, self._context):
+        if labels == self._header:
+            return labels
+        self._count_labels(labels)
+        # Directly under the header, a row that repeats some labels holds types or translations.
+        is_renamed = (
+            line_number > self._header_line_number + 1
+            and labels[index] == self._header[index] != ""
+            and sum(new == old != "" for new, old in zip(labels, self._header, strict=False)) > 1
+        )
+        if is_renamed or is_other_header(labels, self._header, self._context):
             return labels
         self._title_lines.append(self._table.delimiter.join(row)[:MAX_TITLE_LINE_LENGTH])
         return None
 
-    def start_section(self, header: Sequence[str], line_number: int) -> None:
-        pairs = list(
-            zip_longest(
-                *(map(str.lower, item) for item in (self._table.header, header)), fillvalue=""
+    def _count_labels(self, labels: Sequence[str]) -> None:
+        self._label_count += sum(map(bool, labels))
+        if self._context.max_cell_count and self._label_count > MAX_REQUEST_LABEL_COUNT:
+            raise InputError(
+                f"{self._table.source} has more than {MAX_REQUEST_LABEL_COUNT:,} cells in rows "
+                "without a timestamp; remove those rows or use `splitcast site import`"
             )
-        )
+
+    @cached_property
+    def _first_statements(self) -> set[object]:
+        return parse_title_statements(self._table.title, self._has_title_date)
+
+    def start_section(self, header: Sequence[str], line_number: int) -> None:
+        self._header_line_number = line_number
+        if header == self._header and not (self.error or self._title_lines):
+            return
+        names = (map(_normalize_spelling, item) for item in (self._table.header, header))
+        pairs = list(zip_longest(*names, fillvalue=""))
         old, new = map(list, zip(*pairs, strict=True))
-        is_same = all(label in (first_label, "") for first_label, label in pairs)
+        read_labels = {old[index] for index in self.positions}
+        is_same = all(
+            label in (first_label, "")
+            or not (
+                self._is_matrix
+                or index in self.positions
+                or label in read_labels
+                or _may_have_role(header[index])
+            )
+            for index, (first_label, label) in enumerate(pairs)
+        )
         is_reordered = sorted(old) == sorted(new) and all(
             new[: len(self._header)].count(old[index]) == 1 for index in self.positions
         )
         problem = "" if is_same or is_reordered else "has other columns"
         if self._title_lines:
-            first, later = (
-                parse_title_statements(title, self._has_title_date)
-                for title in (self._table.title, "\n".join(self._title_lines))
-            )
+            later = parse_title_statements("\n".join(self._title_lines), self._has_title_date)
             self._title_lines.clear()
-            problem = "states another unit, zone or date" if later - first else problem
+            if later - self._first_statements:
+                problem = "states another unit, zone or date"
         self.error = problem and (
             f"the table at line {line_number} {problem} than the first; make it a separate input"
         )
@@ -78,3 +114,17 @@ class Sections:
             self.positions = {
                 key: key if is_same else new.index(old[key]) for key in self.positions
             }
+
+
+def _normalize_spelling(label: str) -> str:
+    """Map "Detector ID" to "detector_id". Punctuation is kept in a label that may be an id."""
+    if match_roles(label[:MAX_LABEL_LENGTH]) and not re.search(r"\d", label):
+        return normalize_column_name(label.translate(SYMBOL_WORDS)).replace("_", "")
+    return label.lower()
+
+
+def _may_have_role(label: str) -> bool:
+    """Return whether a column with this label may change the meaning of its row."""
+    name = normalize_column_name(label[:MAX_LABEL_LENGTH])
+    has_role = any(map(match_roles, [name, *name.split("_")]))
+    return has_role or name in ("zone", "offset") or bool(END_NAME_PATTERN.search(name))

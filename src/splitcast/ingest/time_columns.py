@@ -23,6 +23,7 @@ CLOCK_CELL_PATTERN = re.compile(r"\d\d?:\d\d.*")
 MIDNIGHT_PATTERN = re.compile(r"[ T](0?0:00(:00)?\b(?!:)|12:00(:00)? ?AM).*", re.IGNORECASE)
 INSTANT_CELL_PATTERN = re.compile(r"\d{10}(\d{3})?|.*\d(Z|\+\d\d:?\d\d|:\d\d:[\d.]+-\d\d:?\d\d)")
 ZONE_CELL_PATTERN = re.compile(r"\(?[A-Za-z]{2}|[+-]\d\d:?\d\d$")
+DISTRICT_PATTERN = re.compile(r"\b([Ww]est|Est|[Ww]et)\b")  # in upper case, these are also zones
 NUMBER_PATTERN = re.compile(r"\d{1,5}([.,]\d+)?")
 
 
@@ -134,10 +135,7 @@ def find_time_zone(header: Header, columns: TimeColumns) -> tzinfo | None:
             index
             for index in sorted(header.list_available())
             if header.cells[index].lower() in ("zone", "offset")
-            and any(
-                ZONE_CELL_PATTERN.match(row[index]) and mentions_time_zone(row[index][:100])
-                for row in header.rows
-            )
+            and _has_zone_cells({row[index][:100] for row in header.rows} - {""})
         ]
         columns.zone = next(iter(indexes), None)
         return titles.parse_title_time_zone(header.title, header.context.default_time_zone)
@@ -146,6 +144,13 @@ def find_time_zone(header: Header, columns: TimeColumns) -> tzinfo | None:
         if 2 * sum(bool(INSTANT_CELL_PATTERN.fullmatch(cell[:100])) for cell in cells) > len(cells):
             return None  # the rows need no zone
         raise InputError(f"{header.source}: {describe_zone_error(str(error))}") from error
+
+
+def _has_zone_cells(cells: set[str]) -> bool:
+    """Return whether a column that is only called `zone` or `offset` holds time zones."""
+    texts = {DISTRICT_PATTERN.sub("", cell) for cell in cells if ZONE_CELL_PATTERN.match(cell)}
+    zones = set(filter(mentions_time_zone, texts))
+    return bool(zones) and (zones == texts or zones != {"WEST"})
 
 
 def _find_dates(header: Header) -> list[int]:

@@ -10,7 +10,11 @@ from splitcast.ingest.cells import quote_text
 from splitcast.ingest.source import format_option
 
 OFFSET = r"([+-]) ?(\d\d?)(?::?([0-5]\d))?(?![.,]?\d)"
-UTC_PATTERN = re.compile(r"(?<![a-z])(utc|gmt|zulu)(?![a-z])|(^|[ (\[_])z[)\]]?$", re.IGNORECASE)
+UTC_PATTERN = re.compile(
+    r"(?<![a-z])(utc|gmt|zulu)(?![a-z])"
+    r"|(^\W*|[(\[_]|(time|stamp|date|start|end|\bin|\bare) )z[)\]]?$",
+    re.IGNORECASE,
+)
 OFFSET_PATTERN = re.compile(
     rf"(?:^|utc ?|gmt ?|[(\[/]| (?=[+-]\d\d:?\d\d)){OFFSET}(?! ?(min|s\b))", re.IGNORECASE
 )
@@ -26,6 +30,15 @@ ABBREVIATION_PATTERN = re.compile(
 SEASON_PATTERN = re.compile(
     r"(?<!no )(?<!without )(\bdst\b|daylight|summer ?time|sommerzeit)|[a-z] standard time",
     re.IGNORECASE,
+)
+DST = r"(dst|daylight[ -]savings?( time)?|summer ?time)"
+LOCAL_TIME_PATTERN = re.compile(
+    rf"local( time)?(\W+((with|including|incl\.?|observing|adjusted for) {DST}"
+    rf"|{DST} (is )?(observed|applied|applies|adjusted|included)))?",
+    re.IGNORECASE,
+)
+NO_DST_PATTERN = re.compile(
+    rf"\b(not?|never|without) (adjust|correct)\w+ for {DST}|{DST} (is )?not \w+", re.IGNORECASE
 )
 WORD_BOUNDARY_PATTERN = re.compile(r"(?<=[a-z])(?=[A-Z])|(?<=UTC|GMT)(?=[A-Z][a-z])")
 MINUS_SIGNS = str.maketrans("\u2212\u2013\u00a0", "-- ")
@@ -55,6 +68,7 @@ def parse_time_zone(label: str) -> tzinfo | None:
     if offsets and (match := WINDOWS_PATTERN.search(label)):
         return _find_city_zone(match[1], min(offsets))
     names = {match[0].upper() for match in ABBREVIATION_PATTERN.finditer(words)}
+    words = (NO_DST_PATTERN if offsets else LOCAL_TIME_PATTERN).sub("", words)
     is_seasonal = SEASON_PATTERN.search(words) or (names and offsets == {timedelta()})
     if is_seasonal or len(names) > len(offsets) or len(offsets) > 1:
         raise ValueError(label)
@@ -66,9 +80,21 @@ def parse_time_zone(label: str) -> tzinfo | None:
 def parse_zone_name(text: str) -> tzinfo | None:
     """Like parse_time_zone, for a text that must name a zone. None means local time."""
     zone = parse_time_zone(text)
-    if zone is None and not re.fullmatch(r"\W*(local( time)?)?\W*", text, re.IGNORECASE):
+    if zone is None and re.search(r"\w", LOCAL_TIME_PATTERN.sub("", text)):
+        raise ValueError(text)
+    if re.fullmatch(r"[+-]\d{3}", text):  # minutes, or hours and minutes
         raise ValueError(text)
     return zone
+
+
+def match_local_offset(text: str, local_time: datetime) -> tzinfo | None:
+    """Return the offset of the aware `local_time` if `text` states it, as "CEST" or "7200" may."""
+    for time in (local_time, local_time.replace(fold=1)):
+        offset = time.utcoffset() or timedelta()
+        numbers = [f"{offset.total_seconds() / unit_s:g}" for unit_s in (1, 60, 3600)]
+        if text.upper().removeprefix("+").removesuffix(".0") in (time.tzname(), *numbers):
+            return timezone(offset)
+    return None
 
 
 def mentions_time_zone(text: str) -> bool:

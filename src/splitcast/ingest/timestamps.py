@@ -14,7 +14,7 @@ from splitcast.history.time_grid import DAY_S
 from splitcast.ingest.cells import MAX_QUOTED_LENGTH, TextIndex, quote_text
 from splitcast.ingest.evidence import Evidence
 from splitcast.ingest.source import DateOrder, SourceDescription, format_option
-from splitcast.ingest.time_zones import describe_zone_error, parse_zone_name
+from splitcast.ingest.time_zones import describe_zone_error, match_local_offset, parse_zone_name
 
 MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 EPOCH = datetime(1970, 1, 1)
@@ -153,7 +153,11 @@ class TimeParser:
             try:
                 zone = parse_zone_name(zone_name) or zone
             except ValueError:
-                raise ValueError(describe_zone_error(zone_name)) from None
+                wall_time_s = self._get_day(date_text, zone)[0] + clock.seconds
+                local_time = datetime(1970, 1, 1, tzinfo=zone) + timedelta(seconds=wall_time_s)
+                if not (offset := match_local_offset(zone_name, local_time)):
+                    raise ValueError(describe_zone_error(zone_name)) from None
+                zone = offset
         midnight, day_offset_s = self._get_day(date_text, zone)
         local_s = midnight + round(clock.seconds)
         offset_s = day_offset_s if clock.utc_offset_s is None else clock.utc_offset_s

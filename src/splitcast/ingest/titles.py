@@ -2,7 +2,7 @@
 
 import re
 from datetime import tzinfo
-from itertools import pairwise
+from itertools import filterfalse, pairwise
 
 from splitcast.ingest.labels import StatedUnit, parse_unit
 from splitcast.ingest.time_zones import parse_time_zone, parse_zone_name
@@ -26,13 +26,21 @@ SUBJECTS: dict[Quantity, str] = {
 }
 ANY_SUBJECT = r"units?|values|data|readings|einheit|werte"
 # These describe one figure, and never the rows.
-CONSTANT_PATTERN = re.compile(r"capacity|limit|threshold|design|saturation|\ba?a[dw]t\b|\bdtv\b")
+CONSTANT_PATTERN = re.compile(
+    r"(?<![a-z])(capacity|(speed)?limit|threshold|design|saturation|a?a[dw]t|dtv)s?(?![a-z])"
+)
 STATISTIC_PATTERN = re.compile(r"peak|\bmax|\bminimum|percentile|\bv?85|(high|low|busi)est|daily")
 UNIT_END = r"""[)\]"]*[\s:=,;|"]*"""
-FIGURE = r"\d[\d.,]*+(?<!\.\d{4})(?![-/:]\d|\s?(min|" + "|".join(MONTHS) + "))"
+# The second group is set if the number is not the whole cell, as in "2 directions".
+FIGURE_PATTERN = re.compile(rf"{UNIT_END}(\d(?:[.,]?\d)*+)([-/:]\w| ?[a-z])?")
 EXPORT_PATTERN = re.compile(
     r"export|print|creat|generat|download|updat|modif|issued|retriev|extract|saved|install"
     r"|\b(run|report|query|system|server|current)[ _](date|time|on|at)\b|erstellt|druck|\bstand\b",
+    re.IGNORECASE,
+)
+EXPORT_TIME_PATTERN = re.compile(
+    rf"({EXPORT_PATTERN.pattern})[a-z]*([ _/&]+(date|and|at|on|local|time(stamp)?)\b)*([ _]?zone)?"
+    rf"|\btime(stamp)? (of )?(\w+ )?({EXPORT_PATTERN.pattern})",
     re.IGNORECASE,
 )
 ZONE_STATEMENT_PATTERN = re.compile(
@@ -49,34 +57,61 @@ DATE_PATTERN = re.compile(
     re.IGNORECASE,
 )
 CLOCK_PATTERN = re.compile(r"(?<![-+\u2212\d])(?<![-+] )\d\d?:\d\d")
+# Numbers that describe the table's extent, and are no value of a quantity.
+EXTENT_PATTERN = re.compile(
+    rf"{DATE_PATTERN.pattern}|\b\d\d?[- ]{MONTH}[- ]\d{{2,4}}|\b\d\d?:\d\d"
+    r"|\b\d{1,3}[- ]?(min(ute)?|sec(ond)?|hour|day|week|lane)s?\b"
+)
+PLACEHOLDER = "\0"  # replaces a date or an extent
 
 
-def parse_title_unit(title: str, quantity: Quantity) -> StatedUnit:
-    """Return the unit of the rows. It is not understood if it may also be that of a figure."""
+def parse_title_unit(title: str, quantity: Quantity, default_unit: str = "") -> StatedUnit:
+    """Return the unit of the rows. It is not understood if it may also be that of a figure.
+
+    That ambiguity is irrelevant for `default_unit`, which the rows have without a statement.
+    """
     units = set()
     for line, next_line in pairwise([*title.splitlines(), ""]):
         for match in re.finditer(UNIT_PATTERNS[quantity], line, re.IGNORECASE):
-            before = re.split(r"[;,|\t.] ?(?=[a-z])", line[: match.start()].lower())[-1]
-            figures = re.findall(r"\d[\d.,]*(?=\s?$)", before)
-            if figure := re.match(f"{UNIT_END}({FIGURE})", line[match.end() :].lower()):
-                figures.append(figure[1])
-            is_statistic = STATISTIC_PATTERN.search(before)
-            subject = rf"^\W*$|\b({SUBJECTS[quantity]}|{ANY_SUBJECT})\b"
-            is_about_rows = re.search(subject, before) and not is_statistic
-            may_be_year = all(re.fullmatch(r"20\d\d,*", item) for item in figures)
-            if CONSTANT_PATTERN.search(before) or (figures and not (may_be_year and is_about_rows)):
-                continue
-            column = len(DELIMITER_PATTERN.findall(line[: match.start()]))
-            cell_below = "".join(DELIMITER_PATTERN.split(next_line)[column : column + 1])
-            has_figure_below = re.fullmatch(r"\W*\d[\d.]*\W*", cell_below)
-            rest = DATE_PATTERN.sub("", line[match.end() :])
-            has_later_figure = re.search(
-                r"^[)\]]?\s?[:=]\s?\w|[:=,;|\t]\s?(?!20\d\d\b)\d", rest
-            ) or (not is_about_rows and re.search(r"\d", rest))
-            if figures or is_statistic or has_figure_below or has_later_figure:
+            unit = parse_unit(match[0], quantity)
+            is_row_unit = _is_row_unit(match, next_line, quantity)
+            if is_row_unit is None and unit.unit != default_unit:
                 return StatedUnit(is_understood=False)
-            units.add(parse_unit(match[0], quantity))
+            if is_row_unit is not False:
+                units.add(unit)
     return StatedUnit(is_understood=False) if len(units) > 1 else next(iter(units), StatedUnit())
+
+
+def _is_row_unit(match: re.Match[str], next_line: str, quantity: Quantity) -> bool | None:
+    """Return True if the unit `match` describes the rows, False if a figure, None if ambiguous."""
+    prefix = match.string[: match.start()].lower()
+    before = re.split(r"[;,|\t.] ?(?=[a-z])", prefix)[-1]
+    rest = EXTENT_PATTERN.sub(PLACEHOLDER, match.string[match.end() :].lower())
+    subject, figure = rf"\b({SUBJECTS[quantity]}|{ANY_SUBJECT})\b", FIGURE_PATTERN.match(rest)
+    column = len(DELIMITER_PATTERN.findall(prefix))
+    cell_below = "".join(DELIMITER_PATTERN.split(next_line)[column : column + 1])
+    has_figure_below = re.fullmatch(r"\W*\d[\d.]*\W*", cell_below)
+    declaration = rf"(^\W*|[-\u2013:] )((all )?{subject}(?<=s)( are)? in |({subject} )?units?\W+)$"
+    if re.search(declaration, before):
+        is_column_label = has_figure_below and before.endswith(" in ")
+        return None if figure or is_column_label else True
+    figures = re.findall(r"\d[\d.,]*(?=\s?$)", before)
+    if constant := CONSTANT_PATTERN.search(before):
+        has_value = figures or figure or has_figure_below
+        return None if re.search(subject, before[constant.end() :]) and not has_value else False
+    is_statistic = STATISTIC_PATTERN.search(before)
+    if figure and (is_statistic or not figure[2]):
+        figures.append(figure[1])
+    is_about_rows = re.search(rf"^\W*$|{subject}", before) and not is_statistic
+    may_be_year = all(re.fullmatch(r"20\d\d,*", item) for item in figures)
+    if figures and not (may_be_year and is_about_rows):
+        return False
+    has_later_figure = re.search(r"^[)\]]?\s?[:=]\s?\w|[:=,;|\t]\s?(?!20\d\d\b)\d", rest) or (
+        not is_about_rows and re.search(r"\d", rest)
+    )
+    return (
+        None if figure or figures or is_statistic or has_figure_below or has_later_figure else True
+    )
 
 
 def find_title_quantities(title: str) -> set[Quantity]:
@@ -108,16 +143,22 @@ def parse_title_time_zone(title: str, default_name: str) -> tzinfo | None:
     for line in title.splitlines():
         matches = ZONE_STATEMENT_PATTERN.finditer(line)
         if match := next((item for item in matches if item["name"]), None):
-            if not EXPORT_PATTERN.search(re.split(r"[;,|\t\d]", line[: match.end()])[-1]):
-                text = line[match.end() :].lstrip(' :=,;|\t"')
-                zones.add(parse_zone_name(re.split(r'[;|\t"]|,(?! )', text)[0]))
+            text = re.split(r'[;|\t"]|,(?! )', line[match.end() :].lstrip(' :=,;|\t"'))[0]
+            # The name may also precede the keyword: "in the UTC time zone".
+            before = re.split(rf"[{DELIMITERS}]|{CLOCK_PATTERN.pattern}.*", line[: match.start()])
+            zone = parse_zone_name(text) if re.search(r"\w", text) else parse_time_zone(before[-1])
+            (mentioned if _is_export_time(match) else zones).add(zone)
             continue
-        for clause in re.split(r"[;.,] (?=[A-Za-z])", DATE_PATTERN.sub("", line)):
-            if EXPORT_PATTERN.search(clause):
+        for clause in re.split(r"[;.,] (?=[A-Za-z])", DATE_PATTERN.sub(PLACEHOLDER, line)):
+            has_clock = CLOCK_PATTERN.search(clause)
+            for match in filterfalse(_is_export_time, ZONE_STATEMENT_PATTERN.finditer(clause)):
+                text = re.sub(r"^( are)? \w+ed(?= in )", "", clause[match.end() :])
+                zone = parse_time_zone(CLOCK_PATTERN.split(EXPORT_PATTERN.split(text)[0])[0])
+                is_single_time = has_clock and match[0].lower() in ("time", "timestamp", "zeit")
+                (mentioned if is_single_time else zones).add(zone)
+            has_time = has_clock or re.search(rf"(?i){PLACEHOLDER}|time|zeit|\bdate", clause)
+            if has_time and EXPORT_PATTERN.search(clause):
                 continue
-            match = ZONE_STATEMENT_PATTERN.search(clause)
-            if match and not CLOCK_PATTERN.search(clause):
-                zones.add(parse_time_zone(clause[match.end() :]))
             for text in ZONE_MENTION_PATTERN.findall(clause):
                 is_whole = re.fullmatch(r"(zone)?\W*", clause.replace(text, ""), re.IGNORECASE)
                 (zones if is_whole else mentioned).add(parse_time_zone(text))
@@ -126,6 +167,12 @@ def parse_title_time_zone(title: str, default_name: str) -> tzinfo | None:
     if len(zones) > 1 or doubtful:
         raise ValueError(" and ".join(sorted(doubtful or map(str, zones))))
     return next(iter(zones), None)
+
+
+def _is_export_time(keyword: re.Match[str]) -> bool:
+    """Return whether `keyword` is a part of a phrase such as "print time" or "time of export"."""
+    phrases = EXPORT_TIME_PATTERN.finditer(keyword.string)
+    return any(phrase.start() <= keyword.start() < phrase.end() for phrase in phrases)
 
 
 def find_title_dates(title: str) -> set[str]:

@@ -27,12 +27,13 @@ class UnitColumns:
         mismatches = {}
         for quantity in quantities:
             key = index, quantity
-            units = {
-                text: parse_unit(text[:MAX_UNIT_LENGTH], quantity)
-                for text in texts[:MAX_UNIT_COUNT]
-            }
+            parts = {text: _select_unit(text, quantity) for text in texts[:MAX_UNIT_COUNT]}
+            units = {text: parse_unit(part, quantity) for text, part in parts.items()}
             for text, unit in units.items():
-                if key not in self._first_units and _find_subject(text, quantities) == quantity:
+                if (
+                    key not in self._first_units
+                    and _find_subject(parts[text], quantities) == quantity
+                ):
                     self._first_units[key] = unit
                     self._adopt_unit(quantity, unit, text)
             if first_unit := self._first_units.get(key):
@@ -70,9 +71,16 @@ class UnitColumns:
             )
 
 
+def _select_unit(text: str, quantity: Quantity) -> str:
+    """Remove the units of other quantities from a list such as "veh/h, km/h"."""
+    parts = re.split(r" ?[,;|&] ?| and ", text[:MAX_UNIT_LENGTH])
+    if len(parts) > 1:
+        parts = [part for part in parts if _find_subject(part, QUANTITIES) in (quantity, None)]
+    return " ".join(parts)
+
+
 def _find_subject(text: str, quantities: tuple[Quantity, ...]) -> Quantity | None:
     """Return the quantity whose unit `text` is. An unknown unit is that of the first quantity."""
-    text = text[:MAX_UNIT_LENGTH]
     for quantity in reversed(QUANTITIES):  # km/h would also pass for a flow per hour
         if parse_unit(text, quantity).unit and quantity in quantities:
             return quantity

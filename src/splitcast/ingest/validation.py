@@ -20,6 +20,7 @@ from splitcast.region.manifest import UNITS, UNSPECIFIED_UNIT, Quantity
 MAXIMUM_VALUES: dict[Quantity, int] = {"flow": 100, "speed": 250, "occupancy": 100}
 MAX_FRACTION_OUTLIER_SHARE = 0.01
 MAX_PASSAGE_S = 10.0  # a moving vehicle covers a detector for 0.15 to 3 s; 100 times that is longer
+MAX_FRACTION_PASSAGE_S = 2.0  # a hundredth of it is too short even for the mean of many lanes
 MAX_QUEUE_SPEED, MIN_FREE_SPEED = 10, 40  # in km/h or mph
 MAX_VEHICLE_LENGTH_M, MIN_HIGHWAY_SPEED = 100, 70  # no queue forms at a signal at this speed
 UNIT_FACTORS = {"mph": 1.609344, "m/s": 3.6, "percent": 0.01}  # to the default unit
@@ -118,9 +119,10 @@ def infer_small_occupancy_unit(
     """Return the unit of occupancies up to 1, or None if the flows and speeds leave it open.
 
     Read as a fraction, a percentage means that each vehicle stood on its detector. `default` is
-    the unit of an input without vehicles. Flows that are rates count per `denominator_s`.
+    the unit of an input without vehicles; it is None under a percent label, which holds unless the
+    flows disprove it. Flows that are rates count per `denominator_s`.
     """
-    counts = np.zeros(4, np.int64)
+    counts = np.zeros(5, np.int64)
     for samples in windows:
         flows, speeds, occupancies = samples["flow"], samples["speed"], samples["occupancy"]
         periods_s = denominator_s or periods.get_periods(samples)
@@ -133,12 +135,17 @@ def infer_small_occupancy_unit(
         is_long = has_vehicles & (occupancies.clip(0, 1) * periods_s / max_passages_s > flows)
         masks = (
             has_vehicles,
+            has_vehicles & (occupancies.clip(0, 1) * periods_s / MAX_FRACTION_PASSAGE_S < flows),
             is_long,
             is_long & (speeds < MAX_QUEUE_SPEED),
             is_long & (speeds > MIN_FREE_SPEED) & (speeds <= MAXIMUM_VALUES["speed"]),
         )
         counts += [np.count_nonzero(mask) for mask in masks]
-    row_count, long_count, slow_count, fast_count = counts.tolist()
+    row_count, short_count, long_count, slow_count, fast_count = counts.tolist()
+    if default is None:
+        if 2 * (long_count - slow_count) > row_count:
+            return "percent"
+        return "fraction" if 2 * short_count > row_count else None
     if 2 * (long_count - slow_count) <= row_count:
         return "fraction" if row_count else default
     return "percent" if 2 * fast_count > row_count else None
@@ -162,7 +169,8 @@ def clean_values(samples: Samples, sample_set: SampleSet, target: Quantity) -> S
             if is_ambiguous and not context.max_cell_count:
                 raise InputError(
                     f"cannot convert {unit} to the region's speed_unit, which is "
-                    f"{UNSPECIFIED_UNIT}; set it in region.toml to that of the stored speeds"
+                    f"{UNSPECIFIED_UNIT}; set it in region.toml to that of the stored speeds, "
+                    "which is km/h if earlier inputs stated their unit"
                 )
         values = _convert_unit(raw_values, unit, stored_unit, periods)
         is_error_code = np.zeros(len(samples), np.bool_)

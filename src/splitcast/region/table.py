@@ -21,6 +21,9 @@ FORMULA_START = r"""(?=['"\s]{0,255}[=+\-@]|['"\s]{256})"""  # bounded, so the t
 LINE_BREAK_PATTERN = re.compile(r"\r\n?|\n")
 LINE_PATTERN = re.compile(r"([^\r\n]*)(?:\r\n?|\n|\Z)")
 QUOTED_TEXT = '(?:[^"]++|"")*+'
+TIME_CELL_PATTERN = re.compile(
+    rf'(?<![^{DELIMITERS}])[ "]*(\d{{1,4}}[-/.]\d\d?[-/.]\d\d|\d\d?:\d\d|1\d{{9}})'
+)
 AMBIGUOUS_NUMBER_PATTERN = re.compile(r"[1-9]\d{0,2}([.,])\d{3}")
 # A mark that cannot group thousands, as in "12,5" or "0.125".
 DECIMAL_MARK_PATTERN = re.compile(r"(?:(?<=^0)(?=.\d+$)|(?=.(?:\d\d?|\d{4,})$))[.,]", re.MULTILINE)
@@ -34,6 +37,7 @@ class Table:
     header_line_number: int
     body: str  # the text after the header
     title: str = ""  # the text before the header
+    has_times: bool = False  # each row has a time or a date
 
     @cached_property
     def columns(self) -> tuple[str, ...]:
@@ -84,13 +88,20 @@ def _contains_rows(prefix: str, cell: str, suffix: str, table: Table) -> bool:
     """Return whether the first line of a quoted cell and a later one are both complete rows."""
     minimum = min(len(table.header) - 1, (prefix + suffix).count(table.delimiter))
     lines = LINE_BREAK_PATTERN.split(prefix + cell + suffix)
+    has_time = any(map(TIME_CELL_PATTERN.search, (prefix, suffix)))
+    if (
+        table.has_times
+        and has_time
+        and sum(bool(TIME_CELL_PATTERN.search(line)) for line in lines) == 1
+    ):
+        return False
     first_count, *counts = (line.count(table.delimiter) for line in lines)
     return min(first_count, max(counts)) >= max(minimum, 1)
 
 
 def normalize_column_name(name: str) -> str:
     """Map "Detector ID", "detector-id" and "DetectorId" to "detector_id"."""
-    separated = re.sub(r"(?<=[a-z])(?=[A-Z])|(?<=[A-Z]{3})(?=[A-Z][a-z])", "_", name)
+    separated = re.sub(r"(?<=[a-z])(?=[A-Z])|(?<=UTC|GMT)(?=[A-Z][a-z])", "_", name)
     return re.sub(r"[\W_]+", "_", separated.lower()).strip("_")
 
 

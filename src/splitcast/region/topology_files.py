@@ -213,6 +213,14 @@ def _visit_rows(
         names = tuple(map(normalize_column_name, cells))
         if names == table.columns:
             continue
+        id_names = tuple(names[indexes[role]] for role in required_roles)
+        if not any(match_columns(id_names, role) for role in patterns):
+            # In other columns, words such as "Loop" and "Operator" are ordinary values.
+            names = tuple(
+                name
+                for name in names
+                if name in patterns or name in table.columns or name.endswith("id")
+            )
         if score_header(names) >= header_score:
             row.errors.append(SECOND_HEADER_MESSAGE)
         for role, index in indexes.items():

@@ -1,0 +1,16 @@
+# IX3: Numbered detectors in a column `id` are refused
+
+State: partly fixed
+
+**Found by** the independent tester `ingest-changes`, a model. A post of `{id, timestamp, flow, trucks}` got 400
+whenever the truck counts resembled detector ids.
+
+**Cause.** The fix of IN16 took any unread column of such numbers for the true detector column.
+
+**Fix.** A column that is named after a measurement is no candidate.
+
+**Open.** Such a column with an unknown name, and consecutive ids with four or more different times, still need
+`detector_column`. These inputs equal those of IN16, where accepting them stores readings under the wrong detector,
+which is worse.
+
+**Tests.** `tests/ingest/test_ordinary_tables.py` (`test_numbered_detectors_*`, with the expected failures).
