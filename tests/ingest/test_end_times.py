@@ -39,6 +39,23 @@ def test_hour_24_in_a_single_column_proves_end_times(time):
     assert read_flows(["time,id,flow", *rows], 3600) == {"22:00+0100": 23, "23:00+0100": 24}
 
 
+@pytest.mark.parametrize("interval_s", [900, 3600])
+def test_range_across_the_autumn_change_proves_no_utc_offset(interval_s):
+    def format_row(index):
+        start, end = (
+            datetime.fromtimestamp(first + item * interval_s, BERLIN) for item in (index, index + 1)
+        )
+        return f"{start:%F,%H:%M}-{end:%H:%M},a,{index + 1}"
+
+    first = datetime.fromisoformat(f"{AUTUMN}T00:00+02:00").timestamp()
+    indexes = range(25 * 3600 // interval_s)
+    flows = read_flows(["date,time,id,flow", *map(format_row, indexes)], interval_s)
+    assert flows == {
+        f"{datetime.fromtimestamp(first + index * interval_s, BERLIN):%H:%M%z}": index + 1
+        for index in indexes
+    }
+
+
 def test_whole_day_without_a_midnight_needs_the_time_position():
     rows = [f"@,{format_quarter(index)},a,1" for index in range(1, 96)]
     assert "--time-position" in describe_refusal(" / ".join(["date,time,id,flow", *rows]))

@@ -46,6 +46,7 @@ CLOCK_PATTERN = re.compile(
 )
 CLOCK_RANGE_PATTERN = re.compile(rf"T?{CLOCK}\s?(?:[-\u2013]|to)\s?{CLOCK}", re.IGNORECASE)
 NEGATIVE_OFFSET_PATTERN = re.compile(r"-((0[1-9]|1[0-2]):?00|0[239]:?30)$")
+MAX_REPEATED_HOUR = 3
 RANGE_PATTERN = re.compile(r"(.*?\d:\d\d[^/]*?)(?:/|\s[-\u2013]\s)(P.*|.*\d[-/.]\d.*\d:\d\d.*)")
 NUMBER_PATTERN = re.compile(r"(\d+)([.,]\d*)?")
 PERIOD_PATTERN = re.compile(
@@ -263,7 +264,9 @@ class TimeParser:
             return True
         if match[3] or match[4]:
             return False
-        if (int(match[1]), match[2]) >= (int(match[5]), match[6]):
+        # When clocks go back, a range such as 02:45-02:00 does not end after its start.
+        may_be_clock_change = int(match[1]) == int(match[5]) <= MAX_REPEATED_HOUR
+        if (int(match[1]), match[2]) >= (int(match[5]), match[6]) and not may_be_clock_change:
             self._evidence.add_proof("time_suffix", "offset", text)
         if not (suffix := self._evidence.require_value("time_suffix")) and text[0] != "T":
             raise ValueError(
