@@ -12,13 +12,16 @@ taken over all detectors.
 
 | Case | Now |
 |---|---|
-| KD1, KD2: parts or totals in one JSON body, or in under six rows | Summed or rejected as in CSV. Three rows on a usual grid suffice. |
-| KD1, KD2: one row per request | `ingest/recent_rows.py` rejects the feed once four rows show parts, or six live rows totals. The rows before that stay stored, also after each restart. |
+| KD1, KD2: parts or totals in one JSON body, or in under six rows | Summed or rejected as in CSV. Fewer than six totals are still stored as whole intervals. |
+| KD1, KD2: one row per request | `ingest/recent_rows.py` rejects the feed once four rows show parts. The rows before that stay stored, also after each restart. Totals are still stored as whole intervals. |
 | KD3: rows between two quotes | A quote that is not closed properly, or that encloses whole rows, is a part of its cell. |
 | KD11: two lanes of one detector | Refused if half of that detector's timestamps, and at least three, conflict. One repeated row is still a correction. |
 | KD12: the hours 1 to 23 as ends | A whole day without a midnight needs `--time-position`. A shorter span shows nothing, and is read as starts. |
 | KD13: 0.3% at 120 km/h | A percentage, since a fraction implies vehicles over 100 m long. Without flows there is no evidence. |
 | KD23: evenly spaced corrections | Still rejected. The message names the option's value. |
+
+**Failed attempts.** Inferring totals from earlier requests (IX5), or from three rows (IX8), rejected healthy feeds. Both
+were undone.
 
 **No fix is possible** for the rest, because two inputs with the same bytes need different results. Six corrections two
 minutes apart equal six totals of two minutes, so one of the two must state its period, and rejecting loses nothing. A
@@ -26,8 +29,7 @@ first row at :00 equals a whole interval, and must be stored when it is acknowle
 bad row, which must not change a confirmed reading; release 0.4.0 summed such rows and misread
 (journal/inferring-less.md).
 
-**Cost.** Evenly spaced corrections in JSON, and a live feed that samples one interval in every few, need
-`source_interval`.
+**Cost.** Evenly spaced corrections in JSON need `source_interval`.
 
-**Tests.** `tests/ingest/test_periods.py`, which has the two expected failures, `tests/ingest/test_end_times.py`,
+**Tests.** `tests/ingest/test_periods.py`, which has the expected failures, `tests/ingest/test_end_times.py`,
 `tests/ingest/test_evidence_scope.py` (`test_stray_quotes_*`) and `tests/ingest/test_occupancy_unit.py`.

@@ -1,6 +1,6 @@
 # IN6: Rows are stored for another period than the input shows
 
-State: fixed
+State: partly fixed
 
 **Found by** the independent tester `feeds`, a model. `veh/min` left every row pending. One extra row, a change of
 period within a file or a coarser column of a wide table stored totals as single intervals. A duration of 240 s was
@@ -16,18 +16,22 @@ JSON follows the same rules. Only ranges and end columns are rounded.
 **Failed attempt.** At first, any three short gaps in series proved a finer period. With 5% of misaligned rows, long
 finer files then lost 35% to 44% of their intervals as `incomplete`. Such gaps must now be most of their kind.
 
-**Measured** on random inputs with 60 intervals per period and no misaligned rows, as inputs with a wrong value:
+**Measured** on random inputs of 15 hours per period in a 900 s region, as inputs with a wrong value, of 250 each:
 
-| Input | Missing rows | Inputs | 0.5.0 | Now |
-|---|---|---|---|---|
-| Two periods | 0% | 249 | 83 | 0 |
-| Two periods | 10% | 249 | 75 | 1 |
-| Two periods | 40% | 258 | 173 | 9 |
-| Coarser | 40% | 237 | 54 | 0 |
-| Finer | 40% | 246 | 2 | 0 |
+| Input | Missing rows | 0.5.0 | Now |
+|---|---|---|---|
+| Two periods | 0% | 33 | 0 |
+| Two periods | 10% | 26 | 4 |
+| Two periods | 40% | 113 | 37 |
+| Coarser | 40% | 85 | 61 |
+| Finer | 40% | 9 | 3 |
 
-**Cost.** An input with gaps is sorted twice. Extra rows exactly in the middle of two consecutive intervals now count as
-parts: with 5% of misaligned rows, 8 of 352 otherwise whole inputs got a wrong sum, and none in 0.5.0. A feed that sends
-single parts labelled `veh/min` needs `--source-interval`.
+**Remainder.** Where many rows are missing, a short series of another period is still stored as whole intervals. Rules
+that needed fewer rows cut the 61 to 5, but rejected healthy feeds, and were removed (IX8).
 
-**Tests.** `tests/ingest/test_periods.py` and `tests/ingest/test_round_trip.py`.
+**Cost.** An input with gaps is sorted twice. Four evenly spaced extra rows count as parts (IX7). A very sparse detector
+is slightly more often taken for a coarser one (IX8). A feed that sends single parts labelled `veh/min` needs
+`--source-interval`.
+
+**Tests.** `tests/ingest/test_round_trip.py` and `tests/ingest/test_periods.py`, with the expected failure
+`test_short_coarse_series_with_missing_rows_is_rejected`.

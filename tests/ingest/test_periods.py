@@ -34,12 +34,11 @@ def list_flows(parsed):
     }
 
 
-def post_singly(seconds, delay_s=60, row_count=1, **query):
+def post_singly(seconds, delay_s=60, **query):
     """Post each row when it is `delay_s` old, and return the flows that are stored."""
     recent_rows, flows = RecentRows(), {}
-    for index, item in enumerate(seconds, 1):
-        rows = (f"{START + each},a,10\n" for each in seconds[:index][-row_count:])
-        body = io.BytesIO(f"time,id,flow\n{''.join(rows)}".encode())
+    for item in seconds:
+        body = io.BytesIO(f"time,id,flow\n{START + item},a,10\n".encode())
         arguments = create_configuration(), START + item + delay_s, recent_rows
         flows |= list_flows(parse_readings_request(body, "text/csv", query, *arguments))
     return flows
@@ -68,7 +67,8 @@ def test_future_row_still_shows_the_spacing():
         (60, [0, 30], {0: 20}),
         (900, [0, 300], {}),
         (900, [0, 300, 600, 900], {0: 30}),
-        (60, range(0, 900, 300), {}),
+        (60, range(0, 1800, 300), {}),
+        (60, range(0, 3600, 300), {}),
         (60, range(0, 720, 120), {}),
         (60, range(0, 900, 45), {}),
         (60, [*range(0, 86400, 900), 43260], {}),
@@ -141,10 +141,44 @@ def test_two_lanes_of_one_detector_among_many_are_refused(is_json):
         parse_body(json.dumps({"readings": records}) if is_json else "\n".join(lines))
 
 
-def test_single_rows_are_rejected_once_they_show_another_period():
+def test_single_rows_are_rejected_once_they_show_a_finer_period():
     assert list(post_singly(range(0, 3600, 30))) == [0, 60]
-    assert list(post_singly(range(0, 7200, 300), delay_s=310)) == [0, 300, 600, 900, 1200]
-    assert max(post_singly(range(0, 7200, 300), delay_s=310, row_count=2)) == 1200
+
+
+@pytest.mark.parametrize("replica_count", [2, 3, 5])
+def test_replica_accepts_its_share_of_a_load_balanced_feed(replica_count):
+    seconds = range(0, 7200, 60 * replica_count)
+    assert post_singly(seconds) == dict.fromkeys(seconds, 10)
+
+
+@pytest.mark.parametrize(
+    "offsets", [(300, 600), (450, 1350), (450, 1350, 2250), (60, 120, 180), (300, 600, 9300, 9600)]
+)
+def test_extra_rows_change_no_whole_interval(offsets):
+    expected = dict.fromkeys(range(0, 36000, 900), 10)
+    seconds = sorted([*expected, *(18000 + offset for offset in offsets)])
+    parsed = parse_seconds(seconds, 900)
+    assert list_flows(parsed) == expected
+    assert parsed.rejection_counts == {"misaligned": len(offsets)}
+
+
+def test_two_extra_rows_of_a_live_feed_reject_no_whole_interval():
+    expected = dict.fromkeys(range(0, 1200, 60), 10)
+    assert post_singly(sorted([*expected, 630, 690])) == expected
+
+
+@pytest.mark.parametrize("indexes", [(0, 2, 4), (0, 2, 4, 6, 8), (0, 2, 6, 12, 16, 22)])
+@pytest.mark.parametrize("is_wide", [False, True])
+def test_short_batch_keeps_the_rows_of_a_detector_with_gaps(indexes, is_wide):
+    lines = ["time,a,b" if is_wide else "time,id,flow"]
+    for index in range(indexes[-1] + 2):
+        time, flow = START + 900 * index, 7 if index in indexes else ""
+        lines.append(f"{time},100,{flow}" if is_wide else f"{time},a,100")
+        if flow and not is_wide:
+            lines.append(f"{time},b,{flow}")
+    parsed = parse_body("\n".join(lines), parameters=create_parameters(interval_s=900))
+    cells = get_cells(parsed.merge_blocks())
+    assert [cells.get((15 * index, "b")) for index in indexes] == [7] * len(indexes)
 
 
 def test_single_rows_are_accepted_again_once_the_feed_is_corrected():
@@ -161,6 +195,29 @@ def test_single_bad_row_or_old_corrections_reject_no_later_row():
 @pytest.mark.xfail(strict=True, reason="IN14: the first rows of a feed cannot show their period")
 def test_first_part_without_a_stated_period_is_not_stored_as_an_interval():
     assert post_singly([0, 30]) in ({}, {0: 20})
+
+
+@pytest.mark.xfail(strict=True, reason="IN14: single totals look like a feed with missing rows")
+def test_single_totals_are_not_stored_as_intervals():
+    assert 6900 not in post_singly(range(0, 7200, 300), delay_s=310)
+
+
+@pytest.mark.xfail(strict=True, reason="IN14: under six totals look like a batch with missing rows")
+@pytest.mark.parametrize("row_count", [3, 5])
+def test_few_totals_are_not_stored_as_intervals(row_count):
+    parsed = parse_seconds(range(0, 300 * row_count, 300))
+    assert (list_flows(parsed), parsed.rejection_counts) == ({}, {"wrong_interval": row_count})
+
+
+@pytest.mark.xfail(strict=True, reason="IN6: missing rows hide the period of a short series")
+def test_short_coarse_series_with_missing_rows_is_rejected():
+    assert list_flows(parse_seconds([900 * index for index in (0, 1, 3, 6, 7, 9, 12, 14)])) == {}
+
+
+@pytest.mark.xfail(strict=True, reason="IN6: four evenly spaced extra rows look like parts")
+def test_run_of_extra_rows_changes_no_whole_interval():
+    expected = dict.fromkeys(range(0, 3600, 60), 10)
+    assert list_flows(parse_seconds(sorted([*expected, 630, 690, 750, 810]))) == expected
 
 
 @pytest.mark.xfail(strict=True, reason="IN14: evenly spaced corrections look like coarser totals")

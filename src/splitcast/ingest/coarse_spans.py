@@ -6,7 +6,6 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
-from splitcast.history.time_grid import HOUR_S
 from splitcast.ingest.gaps import (
     GAP_TYPE,
     MAX_TIMESTAMP,
@@ -23,7 +22,6 @@ from splitcast.ingest.samples import Samples
 from splitcast.ingest.source import MAX_PERIOD_S
 
 MIN_COARSE_ROW_COUNT = 6  # fewer may be a few late or corrected readings
-MIN_ALIGNED_ROW_COUNT = 3
 MIN_SPARSE_GAP_COUNT = 12  # of a coarse series with many missing rows
 MAX_CHANCE = 1e-4  # that a detector's missing rows alone produce a span
 MAX_CANDIDATE_COUNT = 8  # periods per detector
@@ -92,8 +90,7 @@ def _infer_periods(gaps: Gaps, all_counts: Counter[int], interval_s: int) -> NDA
     dense_count = sum(count for gap_s, count in all_counts.items() if gap_s <= interval_s)
     is_coarse = (
         mode > interval_s * (1 + MAX_JITTER)
-        and gaps["count"][is_similar].sum()
-        >= _get_minimum_counts(gaps["start"][is_similar], mode).max()
+        and gaps["count"][is_similar].sum() >= MIN_COARSE_ROW_COUNT - 1
         and (gaps["count"] @ is_similar + gaps["count"] @ is_multiple) >= all_counts.total()
     )
     if is_coarse and dense_count <= max(1, all_counts.total() / 10):
@@ -113,11 +110,8 @@ def _find_series(
     series = is_first.cumsum() - 1
     lengths = np.bincount(series, gaps["count"])
     exact_counts = np.bincount(series, gaps["count"] * is_exact)
-    is_regular = exact_counts >= _get_minimum_counts(gaps["start"][is_first], period_s)
+    is_regular = exact_counts >= MIN_COARSE_ROW_COUNT - 1
     is_regular |= (exact_counts > 1) & (lengths >= MIN_SPARSE_GAP_COUNT)
-    is_regular |= (exact_counts > 0) & (
-        lengths >= max(all_counts.total(), MIN_COARSE_ROW_COUNT - 1)
-    )
     # The detector's other gaps show how often missing rows begin or extend such a series.
     other_count = all_counts.total() - lengths[is_regular].sum()
     multiple_count = sum(count for gap_s, count in all_counts.items() if gap_s % period_s == 0)
@@ -133,10 +127,3 @@ def _find_series(
     return np.asarray(
         indexes[is_regular[series] & ((previous == following) | (period_s > interval_s))]
     )
-
-
-def _get_minimum_counts(starts: NDArray[np.int64], period_s: int) -> NDArray[np.int64]:
-    """Return the gaps that show `period_s`: fewer on a usual grid, such as the quarter hours."""
-    is_usual = period_s % 300 == 0 and HOUR_S % period_s == 0
-    is_aligned = is_usual & (starts % period_s == 0)
-    return np.where(is_aligned, MIN_ALIGNED_ROW_COUNT, MIN_COARSE_ROW_COUNT) - 1

@@ -23,6 +23,7 @@ from splitcast.region.manifest import Quantity
 DEFAULT_INTERVAL_S = 60
 MIN_FINE_GAP_COUNT = 3  # one misaligned row between two whole intervals makes two short gaps
 LONG_RUN_GAP_COUNT = 8
+MIN_PART_COUNT = 4  # misaligned rows in one run; fewer among whole intervals are bad rows
 # Readings at half the interval have half of their timestamps between interval starts.
 MIN_FINE_SAMPLE_SHARE = 0.4
 
@@ -165,12 +166,23 @@ class _Spacing:
 
     def _is_proved(self, detector: int, gap_s: int) -> bool:
         """Return whether the short gap `gap_s` forms series more often than bad rows would."""
+        run_length = self._longest_runs[detector, gap_s]
+        part_count = run_length - run_length * gap_s // self._interval_s
+        if part_count < MIN_PART_COUNT and self._has_mostly_whole_intervals(detector):
+            return False
         minimum = max(MIN_FINE_GAP_COUNT, self.gap_counts[detector][gap_s] // 2 + 1)
         series_counts = self._series_counts[detector]
         return (
-            self._longest_runs[detector, gap_s] >= LONG_RUN_GAP_COUNT
+            run_length >= LONG_RUN_GAP_COUNT
             or self._run_counts[detector][gap_s] >= minimum
             or series_counts[gap_s] >= max(minimum, series_counts.total() / 4)
+        )
+
+    def _has_mostly_whole_intervals(self, detector: int) -> bool:
+        counts = self.gap_counts[detector]
+        short_count = sum(count for gap_s, count in counts.items() if gap_s < self._interval_s)
+        return 2 * short_count <= counts.total() and bool(
+            self.misaligned_counts[detector] < MIN_FINE_SAMPLE_SHARE * self.row_counts[detector]
         )
 
     def _is_one_bad_row(self, counts: Counter[int]) -> bool:

@@ -1,6 +1,8 @@
-"""The spacing of a feed that sends few rows per detector and request, and states no period."""
+"""Detects a feed that sends the parts of an interval in separate requests, and states no period.
 
-import math
+Only misaligned rows are evidence. Long gaps are none, since a replica receives only some requests.
+"""
+
 import threading
 from collections import Counter
 from itertools import pairwise
@@ -9,13 +11,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.ingest.coarse_spans import MIN_COARSE_ROW_COUNT
-from splitcast.ingest.periods import MIN_FINE_GAP_COUNT
+from splitcast.ingest.periods import MIN_FINE_GAP_COUNT, MIN_FINE_SAMPLE_SHARE
 from splitcast.ingest.sample_set import SampleSet
 from splitcast.ingest.samples import Samples
 from splitcast.ingest.source import format_option
 
 ROW_COUNT = 12  # remembered per detector
-MAX_LIVE_DELAY_S = 1800  # from the end of a period to its arrival; older rows may be corrections
 
 
 class RecentRows:
@@ -32,7 +33,7 @@ class RecentRows:
         self, samples: Samples, is_whole: NDArray[np.bool_], sample_set: SampleSet, interval_s: int
     ) -> Samples:
         """Remember the rows, and reject those that pass for whole intervals but are none."""
-        detector_ids, now = sample_set.context.detectors.known_ids, sample_set.context.now
+        detector_ids = sample_set.context.detectors.known_ids
         if (detector_ids, interval_s) != (self._detector_ids, self._interval_s):
             self._detector_ids, self._interval_s = detector_ids, interval_s
             self._timestamps = np.zeros((len(detector_ids), ROW_COUNT), np.int64)
@@ -50,9 +51,9 @@ class RecentRows:
             history = np.column_stack([self._timestamps[detectors], samples["timestamp"][indexes]])
             is_new = history[:, -1] > history[:, -2]
             self._timestamps[detectors[is_new]] = history[is_new, 1:]
-            is_irregular = (np.diff(history[:, -3:]) != interval_s).any(axis=1)
-            for row in np.flatnonzero(is_irregular & is_whole[indexes]):
-                periods[indexes[row]] = self._infer_period(history[row], now)
+            has_misaligned = (history % interval_s).any(axis=1)
+            for row in np.flatnonzero(has_misaligned & is_whole[indexes]):
+                periods[indexes[row]] = self._infer_period(history[row])
         return sample_set.findings.reject_samples(
             samples,
             periods > 0,
@@ -64,16 +65,16 @@ class RecentRows:
             ),
         )
 
-    def _infer_period(self, history: NDArray[np.int64], now: float) -> int:
+    def _infer_period(self, history: NDArray[np.int64]) -> int:
         """Return the period of the last row of `history`, or 0 if it may be the interval."""
         timestamp, interval_s = int(history[-1]), self._interval_s
         times: list[int] = [*history[(history > 0) & (history < timestamp)].tolist(), timestamp]
+        if sum(time % interval_s > 0 for time in times) < MIN_FINE_SAMPLE_SHARE * len(times):
+            return 0
         counts = Counter(later - earlier for earlier, later in pairwise(times))
         for gap_s, count in counts.items():
             if gap_s < interval_s and count >= MIN_FINE_GAP_COUNT:
                 recent = (time for time in times[:-1] if time > timestamp - 2 * interval_s)
                 if any(time % interval_s for time in recent):
                     return gap_s
-        gap_s = math.gcd(*counts)
-        is_coarse = gap_s > interval_s and counts[gap_s] >= MIN_COARSE_ROW_COUNT - 1
-        return gap_s if is_coarse and now - timestamp - gap_s < MAX_LIVE_DELAY_S else 0
+        return 0
