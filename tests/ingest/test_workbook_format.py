@@ -9,10 +9,8 @@ HEADER, ROW = ["Time", "Detector", "Flow"], [f"{DAY} 08:00", "a", 300]
 
 @pytest.fixture
 def read_sheets(tmp_path):
-    def read_workbook(*sheets, **options):
-        content = create_workbook(
-            {f"Sheet{index}": rows for index, rows in enumerate(sheets)}, **options
-        )
+    def read_workbook(*sheets):
+        content = create_workbook({f"Sheet{index}": rows for index, rows in enumerate(sheets)})
         (tmp_path / "counts.xlsx").write_bytes(content)
         return parse_paths([tmp_path / "counts.xlsx"], QUARTER_HOURS)[0].merge_blocks()
 
@@ -68,16 +66,16 @@ def test_time_cell_of_24_hours_is_an_end_time(read_sheets):
 @pytest.mark.parametrize("flow", [0, 20, 60, 600])
 def test_percent_label_holds_in_a_workbook_without_percent_formats(read_sheets, flow):
     rows = [[*HEADER, "Occupancy (%)"], [*ROW[:2], flow, 0.6]]
-    block = read_sheets(rows, number_formats={"general": 0})
+    block = read_sheets(rows)
     assert block.values["occupancy"].item() == pytest.approx(0.006)
 
 
 def test_percent_label_is_overridden_only_if_the_flows_disprove_it(read_sheets):
-    header = [*HEADER, "Occupancy (%)"]
-    block = read_sheets([header, [*ROW[:2], 20, 0.6]])
+    header = [*HEADER, "Occupancy (%)", "Trucks"]
+    block = read_sheets([header, [*ROW[:2], 20, 0.6, (0.1, "percent")]])
     assert block.values["occupancy"].item() == pytest.approx(0.006)
     with pytest.raises(InputError, match="--occupancy-unit"):
-        read_sheets([header, [*ROW[:2], 60, 0.6]])
+        read_sheets([header, [*ROW[:2], 60, 0.6, (0.1, "percent")]])
 
 
 @pytest.mark.xfail(strict=True, reason="IX6: number formats are known per workbook, not per cell")

@@ -30,14 +30,14 @@ def describe_refusal(text, **options):
     return " ".join(parsed.describe_rejections())
 
 
-def create_workbook(sheets, number_formats=NUMBER_FORMATS):
+def create_workbook(sheets):
     """Return an .xlsx file. A cell is a text, a number, or a number and its NUMBER_FORMATS key."""
     files = {
         f"xl/sheet{index}.xml": _format_sheet(rows) for index, rows in enumerate(sheets.values())
     }
     targets = [("worksheet", name.removeprefix("xl/")) for name in files]
     names = "".join(f'<sheet name="{name}" r:id="r{index}"/>' for index, name in enumerate(sheets))
-    styles = "".join(f'<xf numFmtId="{number}"/>' for number in number_formats.values())
+    styles = "".join(f'<xf numFmtId="{number}"/>' for number in NUMBER_FORMATS.values())
     files |= {
         "_rels/.rels": _format_relationships([("officeDocument", "xl/workbook.xml")]),
         "xl/_rels/workbook.xml.rels": _format_relationships(targets),

@@ -83,6 +83,7 @@ class Sections:
         self._header_line_number = line_number
         if header == self._header and not (self.error or self._title_lines):
             return
+        self._count_labels(header if self._title_lines else ())
         names = (map(_normalize_spelling, item) for item in (self._table.header, header))
         pairs = list(zip_longest(*names, fillvalue=""))
         old, new = map(list, zip(*pairs, strict=True))

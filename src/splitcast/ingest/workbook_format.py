@@ -20,15 +20,12 @@ from splitcast.ingest.size_limit import check_memory
 from splitcast.ingest.source import format_option
 from splitcast.ingest.time_columns import DATE_CELL_PATTERN
 from splitcast.ingest.timestamps import format_clock
+from splitcast.ingest.workbook_styles import may_have_percent_formats
 from splitcast.region.table import find_decimal_marks
 
 BYTES_PER_XML_BYTE = 3
 HALF_SECOND = timedelta(seconds=0.5)
 MIN_DAILY_VALUE_COUNT = 12
-STYLE_MEMBERS = frozenset(["xl/styles.xml", "styles.xml", "content.xml"])
-PERCENT_FORMAT_PATTERN = re.compile(
-    rb"""numFmtId=["'](9|10)["']|formatCode=[^<>%]{0,255}%|percentage-style|type=["']percentage"""
-)
 # The kinds of cells: a date, a time and a number. Any other is "s".
 CELL_PATTERNS = {
     "d": DATE_CELL_PATTERN,
@@ -44,7 +41,7 @@ def read_workbook(stream: IO[bytes], context: ReadContext) -> SampleSet:
         if zipfile.is_zipfile(stream):
             xml_size = sum(member.file_size for member in zipfile.ZipFile(stream).infolist())
             check_memory(source, xml_size * BYTES_PER_XML_BYTE)
-        has_percent_formats = _may_have_percent_formats(stream)
+        has_percent_formats = may_have_percent_formats(stream)
         stream.seek(0)
         with CalamineWorkbook.from_filelike(stream) as workbook:
             names, stated_name = workbook.sheet_names, context.description.sheet
@@ -74,15 +71,6 @@ def read_workbook(stream: IO[bytes], context: ReadContext) -> SampleSet:
         raise errors[name]
     sample_sets[name].facts.has_hidden_formats &= has_percent_formats
     return sample_sets[name]
-
-
-def _may_have_percent_formats(stream: IO[bytes]) -> bool:
-    """Return False if an .xlsx or .ods file has no percent format. Calamine returns no formats."""
-    if not zipfile.is_zipfile(stream):
-        return True
-    with zipfile.ZipFile(stream) as archive:
-        names = STYLE_MEMBERS.intersection(archive.namelist())
-        return not names or any(PERCENT_FORMAT_PATTERN.search(archive.read(name)) for name in names)
 
 
 def _may_be_reading(shape: str, known_shapes: set[str]) -> bool:
