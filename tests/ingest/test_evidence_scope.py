@@ -261,6 +261,17 @@ def test_stray_quotes_and_headers_across_blocks(tmp_path, monkeypatch, has_arrow
     assert (get_cells(parsed.merge_blocks()), parsed.rejection_counts) == (expected, {})
 
 
+@pytest.mark.parametrize("has_arrow", [True, False])
+def test_text_in_the_time_column_needs_no_row_by_row_split(tmp_path, monkeypatch, has_arrow):
+    monkeypatch.setattr(csv_cells, "find_spec", lambda _: has_arrow)
+    monkeypatch.delattr(csv_cells, "_split_any_rows")
+    lines = [f"{START - 900 * index},a,9" for index in range(6000)]
+    lines[300], lines[5000] = "NULL,a,9", "Total,a,900"
+    (tmp_path / "counts.csv").write_text("\n".join(["time,id,flow", *lines]))
+    [parsed] = parse_paths([tmp_path / "counts.csv"], QUARTER_HOURS)
+    assert (parsed.accepted_count, parsed.rejection_counts) == (5998, {"invalid_timestamp": 2})
+
+
 def test_datetime64_needs_and_uses_a_time_zone(tmp_path):
     times = np.array(["2024-03-14T09:00"], "datetime64[s]")
     np.savez(path := tmp_path / "counts.npz", timestamps=times, detector_ids=["a"], flow=[[9]])

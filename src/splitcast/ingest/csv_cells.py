@@ -24,6 +24,7 @@ BLOCK_LENGTH = 1 << 16  # characters; short, since splitting holds the GIL
 ARROW_BLOCK_LENGTH = 1 << 21
 MAX_BLOCK_CELL_COUNT = 1 << 21  # short rows under a wide header are padded
 MAX_LINE_LENGTH = 1 << 18
+MAX_LABEL_SHARE = 0.05  # of a block's rows; more are not worth testing twice
 
 
 def iterate_batches(
@@ -64,15 +65,29 @@ def _split_blocks(
             columns = _split_with_arrow(table, positions)
         columns = columns or _split_regular_rows(table, positions)
         times = columns[positions[0]] if columns else None
-        is_regular = times and sections.has_only_readings(times.texts)
-        rows = _number_rows(table, line_count, times) if times and is_regular else None
-        if columns and rows is not None:
+        rows = _number_rows(table, line_count, times) if times and not sections.error else None
+        if columns and times and rows is not None and _is_one_section(table, sections, rows, times):
             yield CellBatch(
                 rows, {key: columns[index] for key, index in sections.positions.items()}
             )
         else:
             yield from _split_any_rows(table, sections, bool(context.description.no_header))
         line_number += line_count
+
+
+def _is_one_section(
+    table: Table, sections: Sections, rows: NDArray[np.int32], times: Column
+) -> bool:
+    """Return whether a block is known to have no header, empty row or trailing title."""
+    if not (indexes := sections.find_label_indexes(times.texts)):
+        return True
+    is_label = np.isin(times.codes, indexes)
+    if is_label[-1] or is_label.mean() > MAX_LABEL_SHARE:
+        return False
+    lines = io.StringIO(table.body, newline="").readlines()
+    selected = {lines[index] for index in (rows[is_label] - table.header_line_number - 1).tolist()}
+    table = replace(table, header=("",) * len(table.header), body="".join(selected))
+    return sum(not sections.is_header(row) for _, row in table.iterate_rows()) == len(selected)
 
 
 def _number_rows(table: Table, line_count: int, column: Column) -> NDArray[np.int32] | None:

@@ -28,10 +28,21 @@ class Sections:
     def get_time_index(self) -> int:
         return next(iter(self.positions.values()))
 
-    def has_only_readings(self, times: list[str]) -> bool:
-        """Return whether no cell of the time column may belong to a title or a header."""
-        labels = (not TIME_CELL_PATTERN.search(text) for text in times if not text[:1].isdigit())
-        return not (self.error or self._header[self.get_time_index()] in times or any(labels))
+    def find_label_indexes(self, times: list[str]) -> list[int]:
+        """Return the indexes of the `times` that may belong to a title or a header."""
+        label = self._header[self.get_time_index()]
+        return [
+            index
+            for index, text in enumerate(times)
+            if text == label or not (text[:1].isdigit() or TIME_CELL_PATTERN.search(text))
+        ]
+
+    def is_header(self, row: list[str]) -> bool:
+        return is_other_header(self._clean_labels(row), self._header, self._context)
+
+    @staticmethod
+    def _clean_labels(row: list[str]) -> tuple[str, ...]:
+        return clean_labels([row[0].removeprefix("\ufeff").strip('"'), *row[1:]])
 
     def parse_header(self, row: list[str]) -> tuple[str, ...] | None:
         """Return the labels if `row` is a header, and remember it if it may be a title."""
@@ -45,7 +56,7 @@ class Sections:
         ):
             self._title_lines.clear()
             return None
-        labels = clean_labels([row[0].removeprefix("\ufeff").strip('"'), *row[1:]])
+        labels = self._clean_labels(row)
         if is_other_header(labels, self._header, self._context):
             return labels
         self._title_lines.append(self._table.delimiter.join(row)[:MAX_TITLE_LINE_LENGTH])
