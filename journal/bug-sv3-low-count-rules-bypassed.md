@@ -9,6 +9,6 @@ They also judged a group by its mean count, so one busy member uncovered two qui
 
 **Fix.** The rules get the measured means, and judge each detector. A value needs 3 busy contributors or 12 of any kind, in each row.
 
-**Cost.** A group with a quiet member and fewer than 3 busy ones now joins the merged group.
+**Cost.** A group with a quiet member and fewer than 3 busy ones now joins the merged group. The MAE on LUZERN stays 7.776 (one seed).
 
 **Tests.** `test_quiet_group_of_a_busy_site_is_zero_on_the_wire` and `test_too_few_or_low_count_detectors_send_zeros`.

@@ -122,7 +122,7 @@ def backfill_until_refused(site: Site, region: Region) -> tuple[int, dict]:
     end = (region.created_at // DAY_S - 40) * DAY_S
     with SiteClient(site, timeout_s=15.0) as client:
         for start in range(end - MAX_BACKFILL_DAYS * DAY_S, end, DAY_S):
-            flows = dict.fromkeys(range(start, start + DAY_S, 900), 7.0)
+            flows = dict.fromkeys(range(start, start + DAY_S, region.interval_s), 7.0)
             status, reply = client.post_readings(site.detectors[0], flows)
             if status != 200:
                 break
