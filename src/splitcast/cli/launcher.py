@@ -12,6 +12,7 @@ import os
 import signal
 import sys
 import threading
+from importlib import import_module
 from typing import NoReturn
 
 from setproctitle import setproctitle
@@ -26,6 +27,7 @@ LOG_OPEN_TIMEOUT_S = 5.0
 
 def launch_sites(directories: list[str], log_paths: list[str]) -> NoReturn:
     import_command(SITE_COMMANDS["run"])
+    import_module("numpy.ma")  # NumPy would import it in each worker, at the first use
     parse_model_settings({})  # loads the shipped weights, which the sites then share
     site_count = len(directories)
     pids = memoryview(mmap.mmap(-1, 4 * site_count)).cast("i")  # shared with the workers
