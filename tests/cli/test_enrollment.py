@@ -324,6 +324,17 @@ def test_key_rotation_replaces_an_operator_token_that_follows_from_the_key():
     assert token != derived_token and "operator token" in output
 
 
+def test_new_owner_of_a_former_id_does_not_inherit_its_coordinates():
+    Path("old.csv").write_text("detector_id,latitude,longitude\nb1,52.0,5.0\nb2,52.001,5.0\n")
+    Path("new.csv").write_text("detector_id\nb1\n")
+    invoke(enrollment.update_site, "b --detectors old.csv")
+    publish_card("b")
+    invoke(enrollment.update_site, "b --detectors old.csv --qualify-ids")
+    invoke(enrollment.update_site, "c --detectors new.csv")
+    publish_card("b", "c/card.toml")
+    assert "b1" not in read_manifest(MANIFEST).coordinates
+
+
 @pytest.mark.parametrize("order", ["cb", "bc"])
 def test_sites_that_a_moved_detector_links_become_neighbors(order):
     for site_id, rows in (("b", "b2"), ("c", "c1\nc2\nb1")):

@@ -2,8 +2,10 @@
 
 Detector "a" has a wrong part in minute 0. Detector "b" has a correction of the minutes 100 to 102
 with the id "key", of whose three operations the last is missing, and a later one of minute 101.
+The directories 1 to 3 are other stores, which `write_stages` describes.
 """
 
+import shutil
 import tarfile
 import tempfile
 from contextlib import closing
@@ -12,6 +14,7 @@ from pathlib import Path
 import numpy as np
 
 from splitcast.region.readings import ReadingBlock, ReadingParts
+from splitcast.storage.changes import ChangePlanner, run_operations
 from splitcast.storage.operations import StoreReadings
 from splitcast.storage.readings import ReadingStore
 
@@ -39,8 +42,32 @@ def write_store(directory):
             store.apply_operation(StoreReadings(time=START, **fields))
 
 
+def write_stages(directory):
+    """1: wrong parts and a wrong import. 2: a corrected part, and an undo. 3: the right import."""
+    with closing(ReadingStore(directory / "3", 60)) as store:
+        planner, writer = ChangePlanner(store, 1), store.apply_operation
+
+        def post_parts(block):
+            parts = (ReadingParts(30, block),)
+            writer(StoreReadings(time=START, block=create_block([], "a", 0), parts=parts))
+
+        for flow in (1, 2):
+            run_operations(writer, planner.plan_import([create_block([12_000], "a", flow)], ""))
+        post_parts(create_block([0, 30], "a", 5))
+        post_parts(ReadingBlock(np.array([START]), ("a", "b"), {"flow": np.float32([[900, 900]])}))
+        blocks = [create_block([6000], "a", 1), create_block([6000], "b", 99)]
+        run_operations(writer, planner.plan_import(blocks, ""))
+        shutil.copytree(directory / "3", directory / "1")
+        post_parts(create_block([0], "a", 6))
+        run_operations(writer, planner.plan_reversal(store.list_changes()[-1], True))
+        shutil.copytree(directory / "3", directory / "2")
+        run_operations(writer, planner.plan_import(blocks[:1], ""))
+
+
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as name:
         write_store(Path(name))
+        write_stages(Path(name))
         with tarfile.open(Path(__file__).with_name("0.5.0-store.tar.xz"), "w:xz") as archive:
-            archive.add(Path(name, "readings"), "readings")
+            for path in sorted(Path(name).iterdir()):
+                archive.add(path, path.name)

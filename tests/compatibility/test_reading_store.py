@@ -60,3 +60,63 @@ def test_damaged_version_key_loses_nothing(tmp_path, byte_index):
     assert losses.reading_spans == losses.history_spans == []
     with closing(ReadingStore(site / "state", 60)) as store:
         assert get_cells(*store.read_blocks()) == expected
+
+
+@pytest.fixture
+def site(tmp_path):
+    """It has no readings. 1.zip and 2.zip beside it are backups of those stages."""
+    site = create_sites(tmp_path) / "north"
+    with open_fixture(site.parent):
+        for stage in "12":
+            copy_stage(site, stage)
+            create_backup(site, site.with_name(f"{stage}.zip"))
+    shutil.rmtree(site / "state/readings")
+    return site
+
+
+def copy_stage(site, stage):
+    shutil.rmtree(site / "state/readings", ignore_errors=True)
+    shutil.copytree(site.with_name(stage) / "readings", site / "state/readings")
+
+
+def open_store(site):
+    return closing(ReadingStore(site / "state", 60))
+
+
+def post_second_part(store, detector_id):
+    part = ReadingParts(30, create_flows({(START + 30, detector_id): 5}))
+    store.apply_operation(plan_post(create_block([]), [part]))
+    return get_cells(*store.read_blocks()).get((0, detector_id))
+
+
+def test_older_backup_does_not_redo_an_undone_import(site):
+    with open_store(site) as store:
+        store.write_block(create_block([500], flow=1), imported=False)
+    for name in ("2.zip", "1.zip"):
+        restore_backup(site.with_name(name), site)
+    with open_store(site) as store:
+        assert (100, "b") not in get_cells(*store.read_blocks())
+
+
+def test_salvage_keeps_a_value_that_the_backup_has_in_an_undone_import(site):
+    copy_stage(site, "3")
+    with open_store(site) as store, store.environment.begin_write() as transaction:
+        transaction.put([key for key, _ in transaction.cursor() if key[:1] == b"l"][1], b"x")
+    restore_backup(site.with_name("1.zip"), site)
+    with open_store(site) as store:
+        assert get_cells(*store.read_blocks(START + 6000, end=START + 6060)) == {(100, "a"): 1}
+
+
+def test_undo_removes_a_pending_part(site):
+    copy_stage(site, "1")
+    with open_store(site) as store:
+        operations = ChangePlanner(store, 1).plan_reversal(store.list_changes()[0], True)
+        run_operations(store.apply_operation, operations)
+        assert post_second_part(store, "b") is None
+
+
+def test_corrected_part_of_the_backup_replaces_that_of_an_older_store(site):
+    copy_stage(site, "1")
+    restore_backup(site.with_name("2.zip"), site, overwrite=True)
+    with open_store(site) as store:
+        assert post_second_part(store, "a") == 11

@@ -247,6 +247,7 @@ class Scenario:
         if request_id:
             order = model.request_orders.setdefault(request_id, order)
         update_times = {item.change_id: item.updated_at for item in self._list_changes()}
+        counts = {item.change_id: item.overwritten for item in self._list_changes()}
         self._run_plan(lambda _: [operation])
         changes = [
             item
@@ -262,6 +263,18 @@ class Scenario:
             if write.order >= order and write.change_id in {None, *own_ids, *model.final_ids}
         }
         new_values = {key: value for key, value in values.items() if key not in written}
+        if (
+            changes
+            and changes[0].overwritten == counts.get(change_id, 0)
+            and change_id not in own_ids
+        ):
+            repeated = {
+                (write.cell, write.offset_s)
+                for write in model.list_active_writes()
+                if write.kind == "post" and write.change_id in counts
+            }
+            added = {key: new_values.pop(key) for key in new_values.keys() - repeated}
+            model.add_writes(order, "post", None, added)
         model.add_writes(order, "post", change_id, new_values)
 
     def _create_values(self, offsets):

@@ -23,7 +23,7 @@ from splitcast.region.site_configuration import (
     write_settings,
 )
 from splitcast.storage.backup import create_backup, open_backup, restore_backup
-from splitcast.storage.changes import ChangePlanner, run_operations
+from splitcast.storage.changes import ChangePlanner, plan_post, run_operations
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
@@ -381,11 +381,14 @@ def test_a_lost_weights_file_is_reported_and_prevents_no_backup(site, weights_pa
     assert "lacks the file" in caplog.text and str(weights_path) in caplog.text
 
 
-def test_undo_history_of_the_backup_replaces_a_corrupt_one(site, tmp_path):
+@pytest.mark.parametrize("aliases", [{}, {"a": "north/a"}])
+def test_undo_history_of_the_backup_replaces_a_corrupt_one(site, tmp_path, monkeypatch, aliases):
     run_plan(site, lambda planner: planner.plan_import([create_block([0, 1], flow=99)], ""))
     backup_path = create_backup(site, tmp_path)[0]
-    write_flow(site, [1], 7)
+    monkeypatch.setattr("splitcast.region.site_configuration.build_aliases", lambda *_: aliases)
     with closing(ReadingStore(site / "state", 60)) as store:
+        block = create_block([1], [aliases.get("a", "a")], flow=7)
+        store.apply_operation(replace(plan_post(block), aliases=aliases))
         change = store.list_changes()[0]
         with store.environment.begin_write() as transaction:
             transaction.put(next(key for key, _ in transaction.cursor() if key[:1] == b"l"), b"x")

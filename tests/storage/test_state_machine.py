@@ -300,3 +300,12 @@ def test_write_overwrites_the_value_of_a_former_id(store):
     assert (result.added, result.overwritten) == (0, 1)
     revert_change(store, result.change_id)
     assert read_cells(store) == get_cells(create_block([0, 1], ["north/a", "b"], flow=1))
+
+
+def test_undo_keeps_what_later_posts_of_a_growing_file_have_added(store):
+    post_block(store, create_block([0], flow=1))
+    (change_id,) = {
+        post_block(store, create_block(range(end), flow=9)).change_id for end in range(1, 50)
+    }
+    revert_change(store, change_id)
+    assert read_cells(store) == {(0, "a"): 1} | get_cells(create_block(range(1, 49), flow=9))

@@ -88,7 +88,8 @@ def add_site(
         Link(ids.get(source, source), ids.get(target, target), distance_m)
         for source, target, distance_m in map(astuple, manifest.links)
     )
-    manifest = replace(manifest, links=links, coordinates=manifest.coordinates | coordinates)
+    renamed = {ids.get(key, key): value for key, value in manifest.coordinates.items()}
+    manifest = replace(manifest, links=links, coordinates=renamed | coordinates)
     return _replace_sites(manifest, manifest.sites | {card.site_id: entry}, retained_ids)
 
 

@@ -17,6 +17,7 @@ from splitcast.storage.operations import Change
 from splitcast.storage.parts import mark_intervals
 from splitcast.storage.stamps import (
     POST_BIT,
+    RUN,
     STAMP_STEP,
     decode_chunk,
     encode_chunk,
@@ -26,6 +27,7 @@ from splitcast.storage.stamps import (
 
 # Under these descriptions, a restore and a replica's merge stored acknowledged posts as an import.
 RECOVERY_DESCRIPTIONS = ("readings of the replaced store", "readings that a rollback had removed")
+MAX_LEGACY_STAMP = 1 << 56
 
 
 class LegacyParts(Struct, array_like=True):
@@ -37,7 +39,9 @@ def convert_chunk(chunk: Chunk) -> Chunk:
     return chunk if chunk.stamps else set_stamp(chunk, _compute_stamp(chunk.version, 0, True))
 
 
-def convert_change(change: Change) -> Change:
+def convert_change(change: Change, legacy_version: int) -> Change:
+    """The store's last rewrite in format 2 orders the state of its changes among its backups."""
+    change = change if change.stamp else replace(change, reversal_stamp=legacy_version)
     return replace(change, kind="post") if change.description in RECOVERY_DESCRIPTIONS else change
 
 
@@ -63,21 +67,38 @@ def convert_parts(
     values = {key: np.fmax(stored.get_values(key), np.float32(TOMBSTONE)) for key in marks.values}
     block = ReadingBlock(marks.timestamps, marks.detector_ids, values)
     barriers = create_barriers([layer], block, POST_BIT, interval_s)
-    return [*_assign_parts(layer, layers, interval_s), *barriers]
+    return [*_assign_parts(layer, current, layers, interval_s), *barriers]
 
 
-def _assign_parts(parts: Layer, layers: list[Layer], interval_s: int) -> Iterator[Layer]:
-    """Parts belong to the last post change that wrote their sum, so that its undo removes them."""
+def _assign_parts(
+    parts: Layer, current: Chunk | None, layers: list[Layer], interval_s: int
+) -> Iterator[Layer]:
+    """Parts belong to the last post change that wrote their sum, so that its undo removes them.
+
+    So do the pending parts in its rows and columns, as in format 2.
+    """
     remaining = decode_chunk(parts.content)
     for layer in reversed(layers):
         if layer.change_id and not (layer.is_undone or layer.period_s):
             sums = decode_chunk(layer.content).align_cells(remaining, interval_s)
-            is_own = find_readings(sums) & bool(find_newest_stamp(layer.content) & POST_BIT)
+            axes, times = layer.content.get_block(), remaining.timestamps // interval_s * interval_s
+            is_covered = np.isin(times, axes.timestamps)[:, None] & np.isin(
+                remaining.detector_ids, axes.detector_ids
+            )
+            is_pending = ~find_readings(decode_chunk(current).align_cells(remaining, interval_s))
+            is_own = find_readings(sums) | (is_covered & is_pending)
+            is_own &= bool(find_newest_stamp(layer.content) & POST_BIT)
             if own := encode_chunk(remaining.select_cells(dict.fromkeys(remaining.values, is_own))):
                 yield replace(parts, change_id=layer.change_id, content=own)
             remaining = remaining.select_cells(dict.fromkeys(remaining.values, ~is_own))
     if content := encode_chunk(remaining):
         yield replace(parts, content=content)
+
+
+def find_legacy_stamp(layers: Iterable[Layer]) -> int:
+    """Return the newest stamp from format 2. It orders two stores' parts, which all have 0."""
+    runs = np.frombuffer(b"".join(data for layer in layers for data in layer.content.stamps), RUN)
+    return int(runs["stamp"].max(initial=0, where=runs["stamp"] < MAX_LEGACY_STAMP))
 
 
 def _compute_stamp(version: int, position: int, is_post: bool) -> int:

@@ -261,7 +261,7 @@ class Records:
 
     def read_change(self, change_id: str) -> Change | None:
         change = self._read_record(CHANGE_PREFIX + change_id.encode(), Change)
-        return change and migration.convert_change(change)
+        return change and migration.convert_change(change, self.metadata.legacy_version)
 
     def write_change(self, change: Change) -> None:
         self._write_record(
@@ -270,7 +270,10 @@ class Records:
 
     def list_changes(self) -> list[Change]:
         """Return the changes, oldest first, including those that `is_listed` hides from users."""
-        changes = map(migration.convert_change, self._list_named(CHANGE_PREFIX, Change))
+        changes = (
+            migration.convert_change(change, self.metadata.legacy_version)
+            for change in self._list_named(CHANGE_PREFIX, Change)
+        )
         return sorted(changes, key=lambda change: change.created_at)
 
     def read_final_change(self, change_id: str) -> FinalChange | None:

@@ -55,7 +55,6 @@ class Restoration:
             self._create_merge = partial(
                 MergeRecords, stamp=records.metadata.stamp, history_id=records.metadata.history_id
             )
-            self._legacy_version = records.metadata.legacy_version
             self._changes = {item.change_id: item for item in records.list_changes()}
             self._final_changes = {item.change_id: item for item in records.list_final_changes()}
 
@@ -64,15 +63,11 @@ class Restoration:
         result = OperationResult()
         with self._store.open_records() as records:
             changes = {item.change_id: item for item in records.list_changes()}
-            legacy_version = records.metadata.legacy_version  # orders reversals without stamps
             final_ids = {item.change_id for item in records.list_final_changes()}
             request_ids = dict(records.read_requests()).keys()
         for change_id, change in changes.items():
             saved = self._changes.get(change_id)
-            order = change.reversal_stamp, legacy_version
-            newer = (
-                saved if saved and (saved.reversal_stamp, self._legacy_version) > order else None
-            )
+            newer = saved if saved and saved.reversal_stamp > change.reversal_stamp else None
             state = newer or self._final_changes.get(change_id)
             if state and state.is_undone != change.is_undone:
                 result += self._revert_change(change)

@@ -19,12 +19,18 @@ from splitcast.storage import records as keys
 from splitcast.storage.chunks import Chunk
 from splitcast.storage.commit_marker import CommitMarker
 from splitcast.storage.environment import DATA_FILE
-from splitcast.storage.layers import Layer, combine_layers, compute_readings
+from splitcast.storage.layers import Layer, combine_layers, compute_readings, rename_layers
 from splitcast.storage.operations import Change, FinalChange, RequestRecord
 from splitcast.storage.page_scan import PageScanner, ScannedValue
 from splitcast.storage.readings import MAX_CHUNKS_PER_TRANSACTION, ReadingStore
 from splitcast.storage.records import Metadata, Records, StoredLayers, decode_integer, get_key
-from splitcast.storage.stamps import STAMP_STEP, decode_chunk, encode_chunk, find_newest_stamp
+from splitcast.storage.stamps import (
+    STAMP_STEP,
+    decode_chunk,
+    encode_chunk,
+    find_newest_stamp,
+    rename_detectors,
+)
 
 INDEX_KEY_SIZE, PAIR_KEY_SIZE = 1 + keys.INTEGER_SIZE, 1 + 2 * keys.INTEGER_SIZE
 MAX_TIMESTAMP = 1 << 33  # a key with a later time is damaged
@@ -49,11 +55,13 @@ class _Candidate(NamedTuple):
     size: int
 
 
-def salvage_store(directory: Path, target: ReadingStore, backup: ReadingStore) -> Losses:
+def salvage_store(
+    directory: Path, target: ReadingStore, backup: ReadingStore, aliases: dict[str, str]
+) -> Losses:
     """Fill the empty store `target`. No process may write to `directory` meanwhile."""
     path = directory / DATA_FILE
     with open(path if path.exists() else os.devnull, "rb") as file:
-        salvage = _Salvage(file.fileno(), target, backup)
+        salvage = _Salvage(file.fileno(), target, backup, aliases)
         salvage.copy_records()
     with backup.open_records() as records:
         lost_indexes = [
@@ -73,7 +81,10 @@ def salvage_store(directory: Path, target: ReadingStore, backup: ReadingStore) -
 
 
 class _Salvage:
-    def __init__(self, descriptor: int, target: ReadingStore, backup: ReadingStore) -> None:
+    def __init__(
+        self, descriptor: int, target: ReadingStore, backup: ReadingStore, aliases: dict[str, str]
+    ) -> None:
+        self._aliases = aliases
         self._descriptor, self._target, self._backup = descriptor, target, backup
         self._candidates: dict[bytes, list[_Candidate]] = defaultdict(list)
         self.scanner = PageScanner(descriptor)
@@ -100,7 +111,9 @@ class _Salvage:
         with self._target.open_records(is_read_only=False) as records:
             records.import_metadata(replace(self._metadata, version=self.version, request_count=0))
             for _, change in self._read_records(keys.CHANGE_PREFIX, Change):
-                records.write_change(change)
+                records.write_change(
+                    migration.convert_change(change, records.metadata.legacy_version)
+                )
             for _, final in self._read_records(keys.FINAL_CHANGE_PREFIX, FinalChange):
                 records.write_final_change(final)
             requests = self._read_records(keys.REQUEST_PREFIX, RequestRecord)
@@ -169,16 +182,19 @@ class _Salvage:
         if (is_expected or stored) and not is_current:
             self.lost_indexes.add(index)
         if chunk and (index in self.history_indexes or not self.scanner.has_intact_tree):
-            chunk = self._remove_saved_cells(index, chunk)
+            chunk = self._remove_saved_cells(records, index, chunk)
         return [Layer("", chunk), *layers] if chunk else layers
 
-    def _remove_saved_cells(self, index: int, chunk: Chunk) -> Chunk | None:
+    def _remove_saved_cells(self, records: Records, index: int, chunk: Chunk) -> Chunk | None:
         """The backup supplies these with their changes, so that they can still be undone."""
-        with self._backup.open_records() as records:
-            if not records.has_key(get_key(keys.LAYERS_PREFIX, index)):
+        with self._backup.open_records() as backup:
+            if not backup.has_key(get_key(keys.LAYERS_PREFIX, index)):
                 return chunk
-            block = decode_chunk(chunk)
-            saved = decode_chunk(records.read_chunk(index)).align_cells(block)
+            layers = backup.read_layers(index, backup.read_chunk(index))
+        layers = [each for item in layers if (each := records.adopt_layer(item, []))]
+        readings = compute_readings(rename_layers(layers, self._aliases), records.interval_s)
+        block = decode_chunk(rename_detectors(chunk, self._aliases))
+        saved = decode_chunk(readings).align_cells(block)
         legacy_end = (self.version + 1) * STAMP_STEP
         masks = {
             key: (values != saved.get_values(key))

@@ -16,6 +16,7 @@ from splitcast.storage.stamps import (
     StampedBlock,
     decode_chunk,
     encode_chunk,
+    merge_newest,
 )
 
 Masks = dict[Quantity, Mask]
@@ -74,6 +75,19 @@ def have_common_cells(first: Layer, second: Layer) -> bool:
     block = first.content.get_block()
     other = decode_chunk(second.content).align_cells(block)
     return bool((find_readings(block) & find_readings(other)).any())
+
+
+def select_common_cells(
+    new_layers: Sequence[Layer], layers: Sequence[Layer], is_common: bool
+) -> list[Layer]:
+    """Return the cells of `new_layers` that `layers` have too, or else the others."""
+
+    def compute_masks(block: StampedBlock, period_s: int) -> Masks:
+        contents = [layer.content for layer in layers if layer.period_s == period_s]
+        stored = decode_chunk(merge_newest(contents) if contents else None).align_cells(block)
+        return {key: (stored.get_stamps(key) != NO_STAMP) == is_common for key in block.values}
+
+    return _select_layers(new_layers, compute_masks)
 
 
 def select_restored_cells(

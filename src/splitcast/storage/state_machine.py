@@ -1,6 +1,6 @@
 """Applies one operation to a reading store's records. It reads no clock and refuses nothing."""
 
-from itertools import count
+from itertools import chain, count
 
 import xxhash
 from msgspec import msgpack
@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from splitcast.storage.chunk_write import ChunkWrite, mark_layers, split_into_layers
 from splitcast.storage.chunks import Chunk, create_tombstones
 from splitcast.storage.layers import BARRIERS, Layer, can_expire, rename_layers
+from splitcast.storage.migration import find_legacy_stamp
 from splitcast.storage.operations import (
     Change,
     DeleteReadings,
@@ -104,6 +105,12 @@ class StateMachine:
             return result
         self.posted_chunks = list(filter(None, map(ChunkWrite.select_written_readings, writes)))
         change = self._select_post_change(operation, request, writes, result) if writes else None
+        if change and not (
+            result.overwritten or operation.is_split or change.change_id in request.change_ids
+        ):
+            change.added -= result.added  # a repetition joins without the cells that it adds
+            for write in writes:
+                write.limit_change(self._partition_layers(write)[0])
         result = self._commit_writes(writes, change, result, operation.time)
         if operation.request_id:
             if change and change.change_id not in request.change_ids:
@@ -212,7 +219,8 @@ class StateMachine:
                     replace(layer, content=shift.shift_chunk(layer.content, saved_chunks))
                     for layer in layers
                 ]
-            result += write.replace_layers([*layers, *filter(None, adopted)])
+            sides = sorted((layers, [*filter(None, adopted)]), key=find_legacy_stamp, reverse=True)
+            result += write.replace_layers(chain(*sides))
         return result
 
     def _advance_stamp(self, operation: MergeRecords) -> None:
@@ -312,14 +320,19 @@ class StateMachine:
             is_listed=is_listed,
         )
 
-    def _repeats_post_change(self, write: ChunkWrite, result: OperationResult) -> bool:
-        """Unless the repetition of a wrong post is a change too, no undo removes its values."""
+    def _partition_layers(self, write: ChunkWrite) -> tuple[list[Layer], list[Layer]]:
+        """Return the layers of listed post changes that are not undone, and the others."""
         posted: list[Layer] = []
         others: list[Layer] = []
         for layer in write.layers:
             change = self._records.read_change(layer.change_id) if layer.change_id else None
             is_post = change and change.kind == "post" and change.is_listed and not layer.is_undone
             (posted if is_post else others).append(layer)
+        return posted, others
+
+    def _repeats_post_change(self, write: ChunkWrite, result: OperationResult) -> bool:
+        """Unless the repetition of a wrong post is a change too, no undo removes its values."""
+        posted, others = self._partition_layers(write)
         if not any(have_common_cells(old, new) for old in posted for new in write.new_layers):
             return False
         # A post that adds readings must cover a replaced value, or a sliding window never stops.

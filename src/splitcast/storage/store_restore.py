@@ -81,7 +81,9 @@ class StoreRestore:
             return ReadingsResult()
         if corruption := self._find_corruption():
             with self._create_store() as copy:
-                losses = salvage_store(self._directory, copy, self._backup)
+                losses = salvage_store(
+                    self._directory, copy, self._backup, self._configuration.detector_aliases
+                )
                 result = self.restore_open_store(copy, copy.apply_operation)
             return ReadingsResult(result.merged, result.reverted, corruption, losses)
         with closing(self._open_store()) as store:
@@ -93,7 +95,9 @@ class StoreRestore:
             result = ReadingsResult()
         elif corruption := self._find_corruption():
             with lock_store(self._directory, fcntl.LOCK_EX), self._create_store() as copy:
-                losses = salvage_store(self._directory, copy, self._backup)
+                losses = salvage_store(
+                    self._directory, copy, self._backup, self._configuration.detector_aliases
+                )
                 result = self._restore_with_consent(copy, overwrite)
                 self._replace_store(copy, create_archive() / self._directory.name)
             result.corruption, result.losses = corruption, losses
