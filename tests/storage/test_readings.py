@@ -8,10 +8,12 @@ import numpy as np
 import pytest
 
 from splitcast.errors import CorruptStoreError, StorageError
-from splitcast.storage.changes import ChangePlanner, run_operations
+from splitcast.storage.changes import ChangePlanner, plan_post, run_operations
 from splitcast.storage.commit_marker import CommitMarker
+from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.records import CHUNK_PREFIX
+from splitcast.storage.writer_process import WriterProcess
 from tests.support.readings import START, create_block, get_cells
 
 WRITE_READING = f"""
@@ -151,3 +153,16 @@ def test_marker_is_durable_when_a_write_returns(store, tmp_path, monkeypatch):
     for minute in range(2):
         store.write_block(create_block([minute], flow=1), imported=False)
     assert synced_ids == [1, 2]
+
+
+def test_writer_process_reports_a_failure_at_opening_without_a_traceback(tmp_path, capfd):
+    with (
+        closing(ReadingStore(tmp_path / "state", 60)) as store,
+        closing(WriterProcess(store)) as writer,
+        closing(CommitMarker(store.environment.directory)) as marker,
+        lock_site_directory(tmp_path),
+    ):
+        marker.write_id(9)
+        with pytest.raises(CorruptStoreError, match="0 of 9 confirmed commits"):
+            writer.apply_operation(plan_post(create_block([0], flow=1)))
+    assert capfd.readouterr().err == ""

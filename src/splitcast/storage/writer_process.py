@@ -8,7 +8,7 @@ import os
 import pickle
 import subprocess
 import sys
-from contextlib import closing, suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from splitcast.errors import SplitcastError, StorageError
@@ -54,13 +54,17 @@ class WriterProcess:
 
 
 def _serve_operations(state_directory: Path, interval_s: int) -> None:
+    """The store is opened for the first operation, so that a failure becomes its reply."""
+    store = None
     with (
-        closing(ReadingStore(state_directory, interval_s)) as store,
+        ExitStack() as stack,
         suppress(EOFError, pickle.UnpicklingError, BrokenPipeError),  # the command has ended
     ):
         while True:
             operation = pickle.load(sys.stdin.buffer)
             try:
+                if store is None:
+                    stack.callback((store := ReadingStore(state_directory, interval_s)).close)
                 reply = pickle.dumps(store.apply_operation(operation))
             except SplitcastError as error:
                 reply = pickle.dumps(error)
