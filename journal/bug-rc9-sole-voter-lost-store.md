@@ -9,4 +9,4 @@ Cause: Only a trainer gives snapshots, and no other replica can become one.
 
 Fix: It exits, and names `replica recover` as the remedy.
 
-Test: `tests/end_to_end/test_outdated_replicas.py::test_only_voter_exits_if_its_reading_store_is_missing`.
+Test: `tests/end_to_end/test_outdated_replicas.py::test_only_voter_exits_if_a_store_is_missing`.

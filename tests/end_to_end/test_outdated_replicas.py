@@ -7,12 +7,14 @@ import time
 from contextlib import closing
 from functools import partial
 from pathlib import Path
+from types import SimpleNamespace
 
 import psutil
 import pytest
 from msgspec.structs import replace
 
 from splitcast.region.membership import read_card
+from splitcast.site.replica.editing import edit_site
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.replica_log import read_log
 from tests.support.cluster import (
@@ -157,15 +159,27 @@ def test_lost_store_needs_consent_and_is_reported_by_later_trainers(site, tmp_pa
     wait_until(lambda: "readings_lost" in list_problem_codes(successor))
 
 
-def test_only_voter_exits_if_its_reading_store_is_missing(tmp_path):
+def test_only_voter_exits_if_a_store_is_missing(tmp_path):
     with run_site(tmp_path, 2) as site:
         voter, (removed,) = wait_for_roles(site.replicas)
         run_command("replica", "remove", voter.directory, get_name(removed))
         confirm_reading(voter, 41)
         stop_replicas(site, voter)
-        shutil.rmtree(Path(voter.directory) / "state/readings")
-        site.start_replicas(voter)
-        assert site.wait_for_exit(voter) == 1
+        for store, survivor in (("checkpoints", "this one"), ("readings", "a serving one")):
+            shutil.rmtree(Path(voter.directory) / "state" / store)
+            assert f"`replica recover` on {survivor}" in get_refusal("site", "run", voter.directory)
+
+
+def test_commands_with_full_volumes(site, monkeypatch):
+    trainer, (full, other) = wait_for_roles(site.replicas)
+    with monkeypatch.context() as full_memory:
+        full_memory.setattr(shutil, "disk_usage", lambda _: SimpleNamespace(free=0))
+        assert edit_site(Path(full.directory), lambda files: str(files.parent)) == full.directory
+    limits = 0, resource.RLIM_INFINITY
+    psutil.Process(site.get_pid(full)).rlimit(resource.RLIMIT_FSIZE, limits)
+    wait_for_problem(trainer, "replica_disk_failed", full)
+    site.kill_replicas(trainer, other)
+    assert run_command("site", "token", full.directory, "read").stdout.strip() == full.read_token
 
 
 def test_last_copy_is_not_set_aside_and_an_intact_one_comes_back(site):

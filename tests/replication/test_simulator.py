@@ -251,10 +251,16 @@ def test_stores_of_another_upgrade_index_are_valid_again_without_that_trainer(mo
     assert site.checker.highest_step > step + 2
 
 
-def test_voter_with_a_full_disk_completes_an_election_of_all_voters():
-    site, run_until, (trainer, _, full) = start_site()
+@pytest.mark.parametrize("has_longest_log", [False, True])
+def test_voter_with_a_full_disk_completes_an_election_of_all_voters(has_longest_log):
+    site, run_until, (trainer, other, full) = start_site()
     full.full_end = 60
+    run_until(5)
+    if has_longest_log:
+        trainer.stall_end = 6.5
+        other.stop_server()
     run_until(6)
+    site.start_replica(other)
     restart_replica(site, trainer, trainer.disk.limit_standing(Standing.ADMITTED))
     step = site.checker.highest_step
     run_until(11)
@@ -272,6 +278,30 @@ def test_survivors_learn_whose_log_is_newer_even_without_a_vote(is_voter_newer):
     site.start_replica(outdated)
     run_until(14)
     assert outdated.disk.load_log().get_newer_replica() == newer.name
+
+
+def test_entries_that_are_only_in_memory_make_no_survivor_newer():
+    site, run_until, (*lost, full) = start_site(reader_count=1)
+    full.full_end, serving = 60, site.replicas["r3"]
+    run_until(6)
+    serving.stop_server()
+    run_until(8)
+    for replica in lost:
+        replica.stop_server()
+    site.start_replica(serving)
+    run_until(16)
+    assert [each.core.node.log.get_newer_replica() for each in (full, serving)] == ["r3", None]
+
+
+def test_serving_survivors_compare_their_logs():
+    site, run_until, voters = start_site(reader_count=2)
+    site.replicas["r3"].stop_server()
+    run_until(6)
+    for replica in voters:
+        replica.stop_server()
+    site.start_replica(site.replicas["r3"])
+    run_until(14)
+    assert site.replicas["r3"].disk.load_log().get_newer_replica() == "r4"
 
 
 def run_with_full_followers(is_leader_restarted):

@@ -266,3 +266,12 @@ def test_weights_that_only_one_machine_has_stop_no_other_replica(site, tmp_path)
     edit_settings(site.directories[0], model={"weights": str(path)})
     site.update_files()
     assert read_settings(site.directories[1]).model.get("weights") != str(path)
+
+
+def test_card_and_key_of_another_site_are_not_shared(site, tmp_path):
+    names = "card.toml", "identity.pem"
+    contents = [(site.directories[1] / name).read_bytes() for name in names]
+    for name in names:
+        (site.directories[0] / name).write_bytes((tmp_path / "sites/b" / name).read_bytes())
+    site.update_files()
+    assert [(site.directories[1] / name).read_bytes() for name in names] == contents

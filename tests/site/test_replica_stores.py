@@ -53,5 +53,6 @@ def test_snapshot_replaces_a_corrupt_checkpoint_store_and_has_the_screening_stat
     source.create_snapshot("snapshot", 2)
     (tmp_path / "r1" / TRANSFER_DIRECTORY).rename(tmp_path / "r2" / TRANSFER_DIRECTORY)
     target.run_job(InstallSnapshot("snapshot"))
+    assert (checkpoints.directory / "lock.mdb").exists()  # a start on a full disk needs it
     assert checkpoints.verify_content() == 2
     assert (tmp_path / "r2/screening.msgpack").read_bytes() == b"state"

@@ -108,10 +108,14 @@ class Log:
     def get_last_position(self) -> Position:
         return (self._entries[-1] if self._entries else self.base).epoch, self.last_index
 
+    def get_durable_position(self) -> Position:
+        """Return the end of what a stop would keep."""
+        return self.get_position(self.durable_index) or (0, 0)
+
     def get_newer_replica(self) -> str | None:
         """Return the name of a replica whose log is known to be newer than this one."""
         newer_log = self.vote.newer_log
-        return newer_log[1] if newer_log and newer_log[0] > self.get_last_position() else None
+        return newer_log[1] if newer_log and newer_log[0] > self.get_durable_position() else None
 
     def limit_standing(self, name: str, standing: Standing, admission: Position) -> Standing:
         """A voter is not verified if it has been admitted with another disk since."""

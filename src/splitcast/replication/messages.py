@@ -85,7 +85,7 @@ class Vote(_Message, frozen=True):
     is_granted: bool
     standing: Standing
     admission: Position  # see `Group`
-    last_entry: Position
+    durable_entry: Position
     is_durable: bool  # False from a failed disk; the vote then only shows that its log is no newer
 
 

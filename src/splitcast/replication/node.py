@@ -280,7 +280,7 @@ class Node:
         """Only after a failed election, since the write would delay one."""
         log = self.log
         known = max(
-            log.get_last_position(), log.vote.newer_log[0] if log.vote.newer_log else (0, 0)
+            log.get_durable_position(), log.vote.newer_log[0] if log.vote.newer_log else (0, 0)
         )
         if position > known and now > self._promise_expiry + self.timing.lease_s:
             log.vote = replace(log.vote, newer_log=(position, name))
@@ -337,9 +337,12 @@ class Node:
         is_released = request.is_successor and request.epoch - vote.epoch in (0, 1)
         is_bound = now < self._promise_expiry and self._promised_to != sender and not is_released
         is_candidate = self._campaign is not None and not self._campaign.is_prevote
+        position = self.log.get_last_position()
+        if self._is_disk_stalled(now):  # it cannot campaign, and has acknowledged no later entry
+            position = self.log.get_position(self.log.durable_index) or position
         is_granted = (
             not (self.leader or is_bound or (is_candidate and request.is_prevote))
-            and request.last_entry >= self.log.get_last_position()
+            and request.last_entry >= position
             and (
                 request.epoch > vote.epoch
                 or (request.epoch == vote.epoch and vote.voted_for in (None, sender))
@@ -354,10 +357,10 @@ class Node:
                 self._deferred_vote = sender, request
                 if not self._is_disk_stalled(now):
                     return
-        vote, last_entry = self.log.vote, self.log.get_last_position()
+        vote, position = self.log.vote, self.log.get_durable_position()
         is_durable = not self._is_disk_stalled(now)
         answer = Vote(
-            vote.epoch, request, is_granted, vote.standing, vote.admission, last_entry, is_durable
+            vote.epoch, request, is_granted, vote.standing, vote.admission, position, is_durable
         )
         self.outbox.append((sender, answer))
 
@@ -365,7 +368,7 @@ class Node:
         return now - self.health.write_time > self.timing.lease_s
 
     def _receive_vote(self, sender: str, vote: Vote, now: float) -> None:
-        self._record_newer_log(sender, vote.last_entry, now)
+        self._record_newer_log(sender, vote.durable_entry, now)
         if (campaign := self._campaign) and campaign.is_answered_by(vote):
             campaign.record_vote(sender, vote)
             if not (vote.is_granted or campaign.is_prevote) and vote.epoch == campaign.epoch:
@@ -386,8 +389,8 @@ class Node:
             self._vote_time = now + self._draw_vote_delay()
             if self.name not in log.group.list_voters():  # it asks for a Removal or a newer log
                 self._vote_time = now + timing.election_timeout_s
-                request = VoteRequest(0, True, now, log.get_last_position())
-                self.outbox += [(voter, request) for voter in log.group.list_voters()]
+                request = VoteRequest(0, True, now, log.get_durable_position())
+                self.outbox += [(name, request) for name in log.group.members if name != self.name]
             elif not (self._campaign or self._is_disk_stalled(now)):
                 self._campaign = Campaign(log.vote.epoch + 1, is_prevote=True, started_at=now)
             self._request_votes(now)

@@ -115,6 +115,7 @@ class CheckpointStore:
             store._commit_state(state, records)
         self._saved = None
         self.environment.replace_data(store.directory / DATA_FILE)
+        self.environment.get_commit_id()  # creates the lock file, which a full disk would prevent
 
     def get_commit_time_s(self) -> float:
         """Return the wall time spent in commits, the running one included. Thread-safe."""

@@ -225,6 +225,9 @@ class ConfigurationFiles:
         try:
             if key == f"{documents.SETTING_PREFIX}model":
                 parse_model_settings(json.decode(value or b"{}"))
+            elif key == documents.FILE_PREFIX + CARD_FILE:
+                if read_card(self._directory / CARD_FILE).site_id != self._site_id:
+                    return f"{CARD_FILE} is not the card of site {self._site_id!r}"
             elif key == documents.FILE_PREFIX + IDENTITY_FILE:
                 certificates = read_card(self._directory / CARD_FILE).certificates
                 own = compute_fingerprint(read_certificate(self._directory / IDENTITY_FILE))

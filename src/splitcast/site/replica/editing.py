@@ -1,6 +1,7 @@
 """How a command changes a site: directly, or on a replicated site through its log."""
 
 import os
+import shutil
 import tempfile
 import time
 from collections.abc import Callable
@@ -37,7 +38,6 @@ from splitcast.site.replica.control import (
     REQUEST_TIMEOUT_S,
     ChangeConfiguration,
     GetStatus,
-    ReplicaUnreachableError,
     find_running_replicas,
     send_request,
     send_when_started,
@@ -48,6 +48,8 @@ from splitcast.storage.readings import ReadingStore
 from splitcast.storage.replica_log import read_log
 from splitcast.storage.witness import WITNESS_DIRECTORY
 from splitcast.storage.writer_process import WriterProcess
+
+MIN_COPY_SPACE_BYTES = 32 << 20
 
 Result = TypeVar("Result")
 
@@ -87,9 +89,10 @@ def read_site(directory: Path, read_files: Callable[[Path], Result]) -> Result:
     """Call `read_files` with `directory`, or with a copy of the site's files if it is outdated."""
     replica = read_replica_settings(directory)
     if replica and is_site_running(directory):
-        with suppress(ReplicaUnreachableError):
-            own = send_request(directory, replica, GetStatus()).status.replicas.get(replica.name)
-            if own and own.fault == "disk_failed":
+        with suppress(StorageError):
+            status = send_request(directory, replica, GetStatus()).status
+            own = status.replicas.get(replica.name)
+            if own and own.fault == "disk_failed" and status.role != "unreachable":
                 return edit_site(directory, read_files, replica)
     elif replica and (other := _find_other(directory, replica)):
         with suppress(StorageError):  # without a majority, no files are known to be newer
@@ -192,7 +195,9 @@ def _edit_copy(
 ) -> tuple[Result, Edits]:
     values = current.get_values()
     # The copy has secrets, so it must reach no other disk. This one may be full.
-    parent = WITNESS_DIRECTORY if os.access(WITNESS_DIRECTORY, os.W_OK) else directory
+    is_usable = os.access(WITNESS_DIRECTORY, os.W_OK)
+    has_space = is_usable and shutil.disk_usage(WITNESS_DIRECTORY).free >= MIN_COPY_SPACE_BYTES
+    parent = WITNESS_DIRECTORY if has_space else directory
     with tempfile.TemporaryDirectory(dir=parent, prefix=".edit-") as copy_name:
         copy = Path(copy_name)
         for name, file_values in documents.group_by_file(values).items():

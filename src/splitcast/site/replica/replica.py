@@ -125,11 +125,15 @@ class Replica:
 
     def attach_worker(self, stores: StoreMark) -> None:
         """`stores` says what a starting worker has found in them."""
-        is_valid = stores.includes_mark(self._service.node.log.mark or stores)
+        mark = self._service.node.log.mark or stores
+        is_valid = stores.includes_mark(mark)
         if not is_valid and self.get_group().list_voters() == [self._settings.name]:
+            store, survivor = "checkpoint", "this one, which has all readings"
+            if stores.readings_version < mark.readings_version:
+                store, survivor = "reading", "a serving one, or with --accept-loss on this one"
             raise StorageError(
-                "a store of the site's only voter is lost or outdated; stop all replicas, "
-                "and run `replica recover` on a serving one, or with --accept-loss on this one"
+                f"the {store} store of the only voter is lost or outdated; stop all replicas, "
+                f"and run `replica recover` on {survivor}"
             )
         self._service.attach_worker(is_valid, stores.legacy_index)
 
