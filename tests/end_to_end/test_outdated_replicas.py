@@ -168,6 +168,12 @@ def test_only_voter_exits_if_a_store_is_missing(tmp_path):
         for store, survivor in (("checkpoints", "this one"), ("readings", "a serving one")):
             shutil.rmtree(Path(voter.directory) / "state" / store)
             assert f"`replica recover` on {survivor}" in get_refusal("site", "run", voter.directory)
+            if store == "checkpoints":
+                run_command("replica", "recover", voter.directory, "--yes")
+                site.start_replicas(voter)
+                wait_for_roles([voter])
+                assert ",41," in export_readings(voter)
+                stop_replicas(site, voter)
 
 
 def test_commands_with_full_volumes(site, monkeypatch):
