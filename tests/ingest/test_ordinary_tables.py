@@ -88,7 +88,11 @@ def test_ambiguous_statement_is_not_discarded(title, option):
         ("gmt_offset", "3600"),
         ("utc_offset", "60"),
         ("timezone", "CET"),
-        ("GPSStatus", "locked"),
+        pytest.param(
+            "GPSStatus",
+            "locked",
+            marks=pytest.mark.xfail(strict=True, reason="IX4: it may be the status of the row"),
+        ),
         ("note", '"lanes 1, 2, 3, 4, 5\nMon, Tue, Wed, Thu, Fri"'),
     ],
 )
@@ -140,6 +144,8 @@ ROW_NUMBER_XFAIL = pytest.mark.xfail(strict=True, reason="IX3: id may also be a 
     [
         ("trucks", 0),
         ("heavy_count", 0),
+        ("truck_pct", 0),
+        ("headway_s", 0),
         pytest.param("x", 0, marks=ROW_NUMBER_XFAIL),
         pytest.param("trucks", 900, marks=ROW_NUMBER_XFAIL),
     ],

@@ -162,6 +162,19 @@ def test_extra_rows_change_no_whole_interval(offsets):
     assert parsed.rejection_counts == {"misaligned": len(offsets)}
 
 
+def test_missing_parts_do_not_hide_a_change_of_period():
+    parts = [30 * index for index in range(60, 84) if index % 8 != 3]
+    expected = dict.fromkeys(range(0, 1800, 60), 10)
+    parsed = parse_seconds([*expected, *parts])
+    assert list_flows(parsed) == expected | {item - 30: 20 for item in parts if item % 60}
+
+
+@pytest.mark.xfail(strict=True, reason="IY6: under four adjacent parts look like extra rows")
+def test_few_parts_after_a_change_of_period_are_not_stored_as_intervals():
+    parsed = parse_seconds([*range(0, 1800, 60), *range(1800, 1980, 30)])
+    assert list_flows(parsed).get(1800) != 10
+
+
 def test_two_extra_rows_of_a_live_feed_reject_no_whole_interval():
     expected = dict.fromkeys(range(0, 1200, 60), 10)
     assert post_singly(sorted([*expected, 630, 690])) == expected

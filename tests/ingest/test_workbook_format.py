@@ -72,10 +72,21 @@ def test_percent_label_holds_in_a_workbook_without_percent_formats(read_sheets, 
 
 def test_percent_label_is_overridden_only_if_the_flows_disprove_it(read_sheets):
     header = [*HEADER, "Occupancy (%)", "Trucks"]
-    block = read_sheets([header, [*ROW[:2], 20, 0.6, (0.1, "percent")]])
+    block = read_sheets([[*header, "Speed"], [*ROW[:2], 20, 0.6, (0.1, "percent"), 80]])
     assert block.values["occupancy"].item() == pytest.approx(0.006)
     with pytest.raises(InputError, match="--occupancy-unit"):
         read_sheets([header, [*ROW[:2], 60, 0.6, (0.1, "percent")]])
+
+
+def test_long_passages_without_speeds_prove_no_percentages(read_sheets):
+    with pytest.raises(InputError, match="--occupancy-unit"):
+        read_sheets([[*HEADER, "Occupancy (%)"], [*ROW[:2], 30, (0.45, "percent")]])
+
+
+@pytest.mark.xfail(strict=True, reason="IY4: number formats are known per workbook, not per cell")
+def test_small_percentage_with_a_high_flow_is_no_fraction(read_sheets):
+    rows = [[*HEADER, "Occupancy (%)", "Trucks"], [*ROW[:2], 300, 0.6, (0.1, "percent")]]
+    assert read_sheets(rows).values["occupancy"].item() == pytest.approx(0.006)
 
 
 @pytest.mark.xfail(strict=True, reason="IX6: number formats are known per workbook, not per cell")

@@ -7,7 +7,13 @@ from itertools import permutations
 
 from splitcast.errors import InputError
 from splitcast.ingest.cells import quote_text
-from splitcast.ingest.columns import QUANTITY_WORDS, UNREAD_MEASUREMENT_PATTERN, Header, match_roles
+from splitcast.ingest.columns import (
+    QUANTITY_WORDS,
+    UNIT,
+    UNREAD_MEASUREMENT_PATTERN,
+    Header,
+    match_roles,
+)
 from splitcast.ingest.labels import parse_unit, remove_brackets
 from splitcast.ingest.samples import QUANTITIES
 from splitcast.ingest.source import format_option
@@ -160,8 +166,13 @@ def find_prefix_column(header: Header, indexes: list[int]) -> list[int]:
 
 
 def _is_measurement(label: str) -> bool:
-    word = normalize_column_name(remove_brackets(label)).rstrip("_0123456789").rpartition("_")[2]
-    return word in QUANTITY_WORDS or bool(UNREAD_MEASUREMENT_PATTERN.fullmatch(word))
+    name = normalize_column_name(remove_brackets(label)).rstrip("_0123456789")
+    for word in reversed(name.split("_")):
+        if word in QUANTITY_WORDS or UNREAD_MEASUREMENT_PATTERN.fullmatch(word):
+            return True
+        if not re.fullmatch(UNIT, f"_{word}"):
+            break
+    return False
 
 
 def _count_matches(

@@ -23,7 +23,7 @@ from splitcast.region.manifest import Quantity
 DEFAULT_INTERVAL_S = 60
 MIN_FINE_GAP_COUNT = 3  # one misaligned row between two whole intervals makes two short gaps
 LONG_RUN_GAP_COUNT = 8
-MIN_PART_COUNT = 4  # misaligned rows in one run; fewer among whole intervals are bad rows
+MIN_PART_COUNT = 4  # misaligned rows in one cluster; fewer among whole intervals are bad rows
 # Readings at half the interval have half of their timestamps between interval starts.
 MIN_FINE_SAMPLE_SHARE = 0.4
 
@@ -100,6 +100,7 @@ class _Spacing:
         self._series_counts: GapCounts = defaultdict(Counter)  # of consecutive short gaps
         self._run_counts: GapCounts = defaultdict(Counter)  # of those that are also equal
         self._longest_runs: Counter[tuple[int, int]] = Counter()  # by detector and gap
+        self._largest_clusters: Counter[tuple[int, int]] = Counter()  # likewise
         self._grids = np.full(detector_count, interval_s, np.int64)  # divides every timestamp
         self._first_start = 0
         for gaps in iterate_gaps(self._count_rows()):
@@ -110,6 +111,14 @@ class _Spacing:
                 series = is_boundary.cumsum()
                 is_long_series = np.bincount(series, is_short)[series] >= MIN_FINE_GAP_COUNT
                 count_gaps(self._series_counts, gaps[is_short & is_long_series])
+                # A missing part makes one long gap, so only two in sequence end a cluster.
+                is_boundary[1:] &= ~is_short[:-1] | (np.diff(gaps["detector"]) != 0)
+                keys = is_boundary.cumsum() * interval_s + gaps["seconds"]
+                indexes = np.flatnonzero(is_short & is_long_series)
+                _, first, sizes = np.unique(keys[indexes], return_index=True, return_counts=True)
+                for gap, size in zip(gaps[indexes[first]], sizes.tolist(), strict=True):
+                    pair = int(gap["detector"]), int(gap["seconds"])
+                    self._largest_clusters[pair] = max(self._largest_clusters[pair], size)
                 runs = merge_equal_gaps(gaps[is_short])
                 for key, _, gap_s, count in runs[runs["count"] >= MIN_FINE_GAP_COUNT].tolist():
                     self._run_counts[key][gap_s] += count
@@ -167,7 +176,8 @@ class _Spacing:
     def _is_proved(self, detector: int, gap_s: int) -> bool:
         """Return whether the short gap `gap_s` forms series more often than bad rows would."""
         run_length = self._longest_runs[detector, gap_s]
-        part_count = run_length - run_length * gap_s // self._interval_s
+        cluster_size = self._largest_clusters[detector, gap_s]
+        part_count = cluster_size - cluster_size * gap_s // self._interval_s
         if part_count < MIN_PART_COUNT and self._has_mostly_whole_intervals(detector):
             return False
         minimum = max(MIN_FINE_GAP_COUNT, self.gap_counts[detector][gap_s] // 2 + 1)

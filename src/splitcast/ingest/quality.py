@@ -42,7 +42,8 @@ def find_quality_columns(header: columns.Header, others: Iterable[int]) -> dict[
         if index in indexes or (
             stated_indexes
             and re.fullmatch(columns.QUALITY_COLUMN, name)
-            and not columns.UNREAD_MEASUREMENT_PATTERN.search(name)
+            # "gap" may also mean missing data, as in gap_filled.
+            and set(columns.UNREAD_MEASUREMENT_PATTERN.findall(name)) <= {"gap"}
         ):
             found[index] = QualityColumn(label, name, None, is_stated)
         splits = [(name[: gap.start()], name[gap.end() :]) for gap in re.finditer("_", name)]

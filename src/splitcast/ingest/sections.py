@@ -15,7 +15,7 @@ from splitcast.ingest.sample_set import ReadContext
 from splitcast.ingest.titles import MAX_TITLE_LINE_LENGTH, parse_title_statements
 from splitcast.region.table import Table, clean_labels, normalize_column_name
 
-TIME_CELL_PATTERN = re.compile(r"^\d|\d,? \d\d?:\d\d|, \d{4}$")
+TIME_CELL_PATTERN = re.compile(r"^\d|\d,?\s{1,3}\d\d?:\d\d|, \d{4}$")
 MAX_TITLE_LINE_COUNT = 20
 MAX_REQUEST_LABEL_COUNT = 30_000  # cells of later titles and changed headers; each is slow to parse
 

@@ -150,7 +150,8 @@ def _has_zone_cells(cells: set[str]) -> bool:
     """Return whether a column that is only called `zone` or `offset` holds time zones."""
     texts = {DISTRICT_PATTERN.sub("", cell) for cell in cells if ZONE_CELL_PATTERN.match(cell)}
     zones = set(filter(mentions_time_zone, texts))
-    return bool(zones) and (zones == texts or zones != {"WEST"})
+    may_be_districts = all(DISTRICT_PATTERN.search(zone.title()) for zone in zones)
+    return bool(zones) and (zones == texts or not may_be_districts)
 
 
 def _find_dates(header: Header) -> list[int]:

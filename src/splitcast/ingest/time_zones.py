@@ -91,7 +91,8 @@ def match_local_offset(text: str, local_time: datetime) -> tzinfo | None:
     """Return the offset of the aware `local_time` if `text` states it, as "CEST" or "7200" may."""
     for time in (local_time, local_time.replace(fold=1)):
         offset = time.utcoffset() or timedelta()
-        numbers = [f"{offset.total_seconds() / unit_s:g}" for unit_s in (1, 60, 3600)]
+        # JavaScript's getTimezoneOffset returns minutes with the opposite sign.
+        numbers = [f"{offset.total_seconds() / unit_s:g}" for unit_s in (1, 60, -60, 3600)]
         if text.upper().removeprefix("+").removesuffix(".0") in (time.tzname(), *numbers):
             return timezone(offset)
     return None

@@ -5,7 +5,7 @@ from datetime import tzinfo
 from itertools import filterfalse, pairwise
 
 from splitcast.ingest.labels import StatedUnit, parse_unit
-from splitcast.ingest.time_zones import parse_time_zone, parse_zone_name
+from splitcast.ingest.time_zones import mentions_time_zone, parse_time_zone, parse_zone_name
 from splitcast.ingest.timestamps import MONTHS
 from splitcast.region.manifest import Quantity
 from splitcast.region.table import DELIMITERS
@@ -45,12 +45,15 @@ EXPORT_TIME_PATTERN = re.compile(
 )
 ZONE_STATEMENT_PATTERN = re.compile(
     r"\b(?:(?P<name>time[ _]?zone|zeitzone|tz|utc[ _]offset)( is| used)?"
+    r"|(?P<extent>time[ _](range|series|period|interval)s?)"
     r"|time(stamp)?s?|zeit(en|angaben)?|(data|counts|flows|volumes|values)(?= in | ?[(\[]))\b",
     re.IGNORECASE,
 )
 ZONE_MENTION_PATTERN = re.compile(
-    r"\b[A-Z]\w+/[A-Z][\w/+-]+|\b(?:UTC|GMT)\b(?: ?[-+\u2212] ?\d[\d:]*|(?! [A-Za-z]{3}))"
+    r"\b[A-Z]\w+/[A-Z][\w/+-]+|\b(?:UTC|GMT)\b(?: ?[-+\u2212] ?\d[\d:]*)?"
 )
+# The text after a keyword such as "times" in which a zone is unambiguously that of the rows.
+STATEMENT_SCOPE_PATTERN = re.compile(r"^.{0,20}[\w/+:-]*")
 MONTH = f"(?:{'|'.join(MONTHS)})[a-z]*"
 DATE_PATTERN = re.compile(
     rf"\d{{1,4}}[-/._]\d\d?[-/._]\d{{1,4}}|\b\d\d? {MONTH} \d{{4}}|\b{MONTH} \d\d?, \d{{4}}",
@@ -95,16 +98,16 @@ def _is_row_unit(match: re.Match[str], next_line: str, quantity: Quantity) -> bo
     if re.search(declaration, before):
         is_column_label = has_figure_below and before.endswith(" in ")
         return None if figure or is_column_label else True
-    figures = re.findall(r"\d[\d.,]*(?=\s?$)", before)
-    if constant := CONSTANT_PATTERN.search(before):
-        has_value = figures or figure or has_figure_below
-        return None if re.search(subject, before[constant.end() :]) and not has_value else False
-    is_statistic = STATISTIC_PATTERN.search(before)
+    figures = re.findall(r"(?<!\w)(?<![a-z]-)\d[\d.,]*(?=\s?$)", before)
+    is_constant = CONSTANT_PATTERN.search(before)
+    if is_constant and has_figure_below:
+        return False
+    is_statistic = is_constant or STATISTIC_PATTERN.search(before)
     if figure and (is_statistic or not figure[2]):
         figures.append(figure[1])
     is_about_rows = re.search(rf"^\W*$|{subject}", before) and not is_statistic
-    may_be_year = all(re.fullmatch(r"20\d\d,*", item) for item in figures)
-    if figures and not (may_be_year and is_about_rows):
+    year_pattern = r"20\d\d,*" if is_about_rows else r"20[1-4]\d,*"
+    if not all(re.fullmatch(year_pattern, item) for item in figures):
         return False
     has_later_figure = re.search(r"^[)\]]?\s?[:=]\s?\w|[:=,;|\t]\s?(?!20\d\d\b)\d", rest) or (
         not is_about_rows and re.search(r"\d", rest)
@@ -146,19 +149,24 @@ def parse_title_time_zone(title: str, default_name: str) -> tzinfo | None:
             text = re.split(r'[;|\t"]|,(?! )', line[match.end() :].lstrip(' :=,;|\t"'))[0]
             # The name may also precede the keyword: "in the UTC time zone".
             before = re.split(rf"[{DELIMITERS}]|{CLOCK_PATTERN.pattern}.*", line[: match.start()])
-            zone = parse_zone_name(text) if re.search(r"\w", text) else parse_time_zone(before[-1])
-            (mentioned if _is_export_time(match) else zones).add(zone)
+            if re.search(r"\w", text):
+                zone, is_adjacent = parse_zone_name(text), True
+            else:
+                zone = parse_time_zone(before[-1])
+                is_adjacent = not re.search(r"\w", ZONE_MENTION_PATTERN.split(before[-1])[-1])
+            (zones if is_adjacent and not _is_export_time(match) else mentioned).add(zone)
             continue
-        for clause in re.split(r"[;.,] (?=[A-Za-z])", DATE_PATTERN.sub(PLACEHOLDER, line)):
-            has_clock = CLOCK_PATTERN.search(clause)
+        for part in re.split(r"[;.,] (?=[A-Za-z])", DATE_PATTERN.sub(PLACEHOLDER, line)):
+            clause = ZONE_MENTION_PATTERN.sub(_remove_export_zone, part)
+            has_instant = CLOCK_PATTERN.search(clause) or (
+                PLACEHOLDER in clause and EXPORT_PATTERN.search(clause)
+            )
             for match in filterfalse(_is_export_time, ZONE_STATEMENT_PATTERN.finditer(clause)):
-                text = re.sub(r"^( are)? \w+ed(?= in )", "", clause[match.end() :])
-                zone = parse_time_zone(CLOCK_PATTERN.split(EXPORT_PATTERN.split(text)[0])[0])
-                is_single_time = has_clock and match[0].lower() in ("time", "timestamp", "zeit")
-                (mentioned if is_single_time else zones).add(zone)
-            has_time = has_clock or re.search(rf"(?i){PLACEHOLDER}|time|zeit|\bdate", clause)
-            if has_time and EXPORT_PATTERN.search(clause):
-                continue
+                text = CLOCK_PATTERN.split(clause[match.end() :])[0]
+                is_adjacent = mentions_time_zone(STATEMENT_SCOPE_PATTERN.findall(text)[0])
+                is_single_time = has_instant and match[0].lower() in ("time", "timestamp", "zeit")
+                zone = parse_time_zone(text)
+                (zones if is_adjacent and not is_single_time else mentioned).add(zone)
             for text in ZONE_MENTION_PATTERN.findall(clause):
                 is_whole = re.fullmatch(r"(zone)?\W*", clause.replace(text, ""), re.IGNORECASE)
                 (zones if is_whole else mentioned).add(parse_time_zone(text))
@@ -169,9 +177,28 @@ def parse_title_time_zone(title: str, default_name: str) -> tzinfo | None:
     return next(iter(zones), None)
 
 
+def _remove_export_zone(mention: re.Match[str]) -> str:
+    """Return "" if the zone `mention` is attached to the single time of an export, else itself."""
+    before, after = mention.string[: mention.start()], mention.string[mention.end() :]
+    if ZONE_STATEMENT_PATTERN.match(after.lstrip()):  # "UTC timestamps"
+        return mention[0]
+    text = before + after
+    clock_count, date_count = (
+        len(re.findall(r"\d(?::\d\d)+(?:\+\d\d:\d\d)?", text)),
+        text.count(PLACEHOLDER),
+    )
+    phrases = list(EXPORT_TIME_PATTERN.finditer(before))
+    if not phrases or max(clock_count, date_count) != 1:
+        return mention[0]
+    phrase, rest = phrases[-1][0].lower(), before[phrases[-1].end() :].lower()
+    is_label = re.search(r"time|\bdate|(ed| at| on)$", phrase)
+    follows_clock = re.search(r"\d:\d\d[\d.]*( ?[ap]m| uhr)?\W*$", rest)
+    return "" if follows_clock or (is_label and re.fullmatch(r"\w*( in)?\W*", rest)) else mention[0]
+
+
 def _is_export_time(keyword: re.Match[str]) -> bool:
     """Return whether `keyword` is a part of a phrase such as "print time" or "time of export"."""
-    phrases = EXPORT_TIME_PATTERN.finditer(keyword.string)
+    phrases = () if keyword["extent"] else EXPORT_TIME_PATTERN.finditer(keyword.string)
     return any(phrase.start() <= keyword.start() < phrase.end() for phrase in phrases)
 
 

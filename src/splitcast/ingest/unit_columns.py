@@ -5,7 +5,7 @@ import re
 from splitcast.errors import InputError
 from splitcast.ingest.cells import quote_text
 from splitcast.ingest.evidence import Evidence
-from splitcast.ingest.labels import StatedUnit, is_unit, parse_unit
+from splitcast.ingest.labels import StatedUnit, get_unit_seconds, is_unit, parse_unit
 from splitcast.ingest.sample_set import ReadContext
 from splitcast.ingest.samples import QUANTITIES, InputFacts
 from splitcast.ingest.source import format_option
@@ -74,9 +74,12 @@ class UnitColumns:
 def _select_unit(text: str, quantity: Quantity) -> str:
     """Remove the units of other quantities from a list such as "veh/h, km/h"."""
     parts = re.split(r" ?[,;|&] ?| and ", text[:MAX_UNIT_LENGTH])
-    if len(parts) > 1:
-        parts = [part for part in parts if _find_subject(part, QUANTITIES) in (quantity, None)]
-    return " ".join(parts)
+    if len(parts) == 1:
+        return parts[0]
+    selected = [part for part in parts if _find_subject(part, QUANTITIES) in (quantity, None)]
+    if selected != parts:  # each part is a whole unit, so "min" is that of a duration
+        selected = [part for part in selected if not get_unit_seconds(part.lower())]
+    return " ".join(selected)
 
 
 def _find_subject(text: str, quantities: tuple[Quantity, ...]) -> Quantity | None:

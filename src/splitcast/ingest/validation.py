@@ -142,13 +142,11 @@ def infer_small_occupancy_unit(
         )
         counts += [np.count_nonzero(mask) for mask in masks]
     row_count, short_count, long_count, slow_count, fast_count = counts.tolist()
+    if 2 * (long_count - slow_count) > row_count:
+        return "percent" if 2 * fast_count > row_count else None
     if default is None:
-        if 2 * (long_count - slow_count) > row_count:
-            return "percent"
         return "fraction" if 2 * short_count > row_count else None
-    if 2 * (long_count - slow_count) <= row_count:
-        return "fraction" if row_count else default
-    return "percent" if 2 * fast_count > row_count else None
+    return "fraction" if row_count else default
 
 
 def clean_values(samples: Samples, sample_set: SampleSet, target: Quantity) -> Samples:

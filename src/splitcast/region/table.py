@@ -101,7 +101,7 @@ def _contains_rows(prefix: str, cell: str, suffix: str, table: Table) -> bool:
 
 def normalize_column_name(name: str) -> str:
     """Map "Detector ID", "detector-id" and "DetectorId" to "detector_id"."""
-    separated = re.sub(r"(?<=[a-z])(?=[A-Z])|(?<=UTC|GMT)(?=[A-Z][a-z])", "_", name)
+    separated = re.sub(r"(?<=[a-z])(?=[A-Z])|(?<=[A-Z]{3})(?=[A-Z][a-z])", "_", name)
     return re.sub(r"[\W_]+", "_", separated.lower()).strip("_")
 
 
