@@ -196,6 +196,12 @@ def test_starved_trainer_keeps_its_epoch():
     assert len(epochs) == 1
 
 
+@pytest.mark.xfail(strict=True, reason="LD1: forecasts are not renewed until a fault is detected")
+def test_forecasts_are_renewed_within_two_seconds_while_the_trainer_fails():
+    fault = Fault("stall_worker", time=4, duration_s=7, targets_leader=True, event_count=None)
+    assert run_schedule(Schedule(0, 3, 0, (fault,), fault_end=12)).max_training_gap_s <= 2
+
+
 def start_site(reader_count=0):
     """Return the driver after 4 s, a function that runs it until a time, and its voters."""
     site = Simulator(Schedule(0, 3, reader_count, (), fault_end=60)).driver

@@ -250,6 +250,22 @@ def test_follower_with_a_stalled_disk_does_not_answer_from_its_stores(
     assert read_flow(follower) == 9
 
 
+@pytest.mark.xfail(strict=True, reason="LD2: a replica whose disk stalls for seconds answers 503")
+def test_request_outlasts_a_slow_update_of_the_files(trainer, monkeypatch):
+    configuration, disk_ready = trainer.replica.configuration, threading.Event()
+    wait_until(lambda: configuration.has_current_files)
+    monkeypatch.setattr(configuration.files, "update_files", lambda _: disk_ready.wait())
+    loop, configuration._written = configuration.service.loop, None
+    try:
+        waiting = asyncio.run_coroutine_threadsafe(configuration.wait_for_files(), loop)
+        with pytest.raises(TimeoutError):
+            waiting.result(timeout=30)
+    finally:
+        monkeypatch.undo()
+        disk_ready.set()
+        configuration.update_needed.set()
+
+
 def test_oversized_command_is_refused(trainer):
     with pytest.raises(InputError, match="send fewer readings"):
         trainer.channel.call_method(Replica.commit_command, ChangeReadings("id", bytes(17 << 20)))
