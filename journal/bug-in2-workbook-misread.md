@@ -13,8 +13,6 @@ header. The workbook library returns no number formats.
 are CSV records, not lines. Under a percent label, values that are all up to 1 are checked against flows and speeds, and
 refused if those do not decide. The number 1 among times of day is 24:00.
 
-**Rejected.** Reading `styles.xml` would cover only `.xlsx`.
-
 **Cost.** A workbook with a summary of times and numbers on another worksheet needs `--sheet`.
 
 **Tests.** `tests/ingest/test_workbook_format.py`.

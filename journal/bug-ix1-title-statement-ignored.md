@@ -8,7 +8,7 @@ times too high, and `Traffic data export - all times in UTC` stored times 2 hour
 **Cause.** The fixes of IN1 and IN8 discarded a statement near any number, or near a word such as `export` or `Limited`.
 
 **Fix.** A unit describes the rows, describes a figure, or is ambiguous, which refuses the input. Durations, dates and
-lane counts are no figures. An export word applies only to the time that it is attached to.
+lane counts are no figures. IY1 and IY2 cover the titles that this fix missed.
 
 **Cost.** `Export time zone: UTC` and `Traffic export (UTC)` need `--time-zone` outside a UTC region.
 

@@ -1,6 +1,6 @@
 # IX4: Ordinary columns are misread
 
-State: fixed
+State: partly fixed
 
 **Found by** the independent tester `ingest-changes`, a model. `Zone Z` meant UTC, `veh/h, km/h` stated no unit, and `a
 (High Speed)` was dropped. The district `West`, `gmt_offset` in seconds, `GPSStatus`, a two-line note and a respelled
@@ -10,8 +10,10 @@ later header rejected rows.
 
 **Fix.** `Z` is a zone only alone, in brackets or after a word for time. A zone cell that is not unique is accepted if
 it equals the region's abbreviation or offset at that time. A unit cell is split by quantity. A detector's only column
-with an ambiguous remark is read if that is a road type, and otherwise refused. Only `UTC` and `GMT` are split off a
-name. A line of a quoted cell is a hidden row only if it has a time. Later headers are compared by the columns that are
+with an ambiguous remark is read if that is a road type, and otherwise refused.
+A line of a quoted cell is a hidden row only if it has a time. Later headers are compared by the columns that are
 read; one that renames the value column, which 0.5.0 also read as flows, rejects its rows.
+
+**Open.** `GPSStatus` needs `ignore_columns`: exempting it also ignored `VDSStatus=error` (IY3).
 
 **Tests.** `tests/ingest/test_ordinary_tables.py`.

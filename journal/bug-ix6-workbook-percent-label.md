@@ -11,7 +11,10 @@ label.
 **Fix.** The label holds in an `.xlsx` or `.ods` file without a percent format. In other workbooks the values are
 fractions only if percentages would mean under 0.02 s per vehicle.
 
-**Open.** Formats are not known per cell. An `.xls` file, or one with a percent format anywhere, needs
+**Open.** Only `.xlsx` formats are known per column (IY4). An `.xls` file, or an `.ods` file with a percent format anywhere, needs
 `--occupancy-unit` if its flows do not decide.
 
-**Tests.** `tests/ingest/test_workbook_format.py` (`test_percent_*`, with the expected failure).
+**Cost.** A percent-formatted 30% with 100 vehicles per 15 minutes at 15 km/h needs the option too.
+
+**Tests.** `tests/ingest/test_workbook_format.py` (`test_percent_*`, and the expected failure
+`test_format_of_another_ods_column_is_irrelevant`).

@@ -11,6 +11,8 @@ tripled a reading. Extra rows in the middle of two consecutive intervals doubled
 Of 500 random inputs of 60 intervals, 5% of which have an extra row in the middle, none is misread (17 before). If 30%
 of the rows are also missing, 1 is (23 before, none in 0.5.0).
 
+**Cost.** A short change of period with missing rows is detected less often (IY6).
+
 **Remainder.** Four evenly spaced extra rows are still summed, unlike in 0.5.0. Their timestamps equal those of a change
 of period. Undoing IN6 would store the first part of each interval after such a change as the whole, which is worse.
 

@@ -1,3 +1,6 @@
+import io
+from zipfile import ZipFile
+
 import pytest
 
 from splitcast.errors import InputError
@@ -71,11 +74,51 @@ def test_percent_label_holds_in_a_workbook_without_percent_formats(read_sheets, 
 
 
 def test_percent_label_is_overridden_only_if_the_flows_disprove_it(read_sheets):
-    header = [*HEADER, "Occupancy (%)", "Trucks"]
-    block = read_sheets([[*header, "Speed"], [*ROW[:2], 20, 0.6, (0.1, "percent"), 80]])
+    header = [*HEADER, "Occupancy (%)", "Speed"]
+    block = read_sheets([header, [*ROW[:2], 20, (0.6, "percent"), 80]])
     assert block.values["occupancy"].item() == pytest.approx(0.006)
     with pytest.raises(InputError, match="--occupancy-unit"):
-        read_sheets([header, [*ROW[:2], 60, 0.6, (0.1, "percent")]])
+        read_sheets([header[:-1], [*ROW[:2], 60, (0.6, "percent")]])
+
+
+def read_occupancy(path):
+    return parse_paths([path], QUARTER_HOURS)[0].merge_blocks().values["occupancy"].item()
+
+
+@pytest.mark.parametrize("first_column", ["A", "B", "AB"])
+@pytest.mark.parametrize(
+    ("cells", "expected"), [([(0.6, "percent"), 0.1], 0.6), ([0.6, (0.1, "percent")], 0.006)]
+)
+def test_percent_format_is_found_after_empty_columns(tmp_path, first_column, cells, expected):
+    content = create_workbook({"Counts": [[*HEADER, "Occupancy (%)", "Trucks"], ROW + cells]})
+    path = tmp_path / "counts.xlsx"
+    with ZipFile(io.BytesIO(content)) as source, ZipFile(path, "w") as target:
+        for name in source.namelist():
+            text = source.read(name).decode()
+            for row in (1, 2):
+                text = text.replace("<row><c ", f'<row r="{row}"><c r="{first_column}{row}" ', 1)
+            target.writestr(name, text)
+    assert read_occupancy(path) == pytest.approx(expected)
+
+
+ODS_XFAIL = pytest.mark.xfail(strict=True, reason="IX6, IY4: formats are known only per file")
+
+
+@pytest.mark.parametrize("flow", [60, 300])
+@pytest.mark.parametrize("value_type", ["float", pytest.param("percentage", marks=ODS_XFAIL)])
+def test_format_of_another_ods_column_is_irrelevant(tmp_path, flow, value_type):
+    text = '<table:table-cell office:value-type="string" office:string-value="{}"/>'.format
+    number = '<table:table-cell office:value-type="{}" office:value="{}"/>'.format
+    rows = [
+        map(text, [*HEADER, "Occupancy (%)", "Trucks"]),
+        [*map(text, ROW[:2]), number("float", flow), number("float", 0.6), number(value_type, 0.1)],
+    ]
+    table = "".join(f"<table:table-row>{''.join(row)}</table:table-row>" for row in rows)
+    with ZipFile(path := tmp_path / "counts.ods", "w") as archive:
+        archive.writestr("mimetype", "application/vnd.oasis.opendocument.spreadsheet")
+        archive.writestr("META-INF/manifest.xml", "<manifest/>")
+        archive.writestr("content.xml", f'<table:table table:name="Counts">{table}</table:table>')
+    assert read_occupancy(path) == pytest.approx(0.006)
 
 
 def test_long_passages_without_speeds_prove_no_percentages(read_sheets):
@@ -83,13 +126,11 @@ def test_long_passages_without_speeds_prove_no_percentages(read_sheets):
         read_sheets([[*HEADER, "Occupancy (%)"], [*ROW[:2], 30, (0.45, "percent")]])
 
 
-@pytest.mark.xfail(strict=True, reason="IY4: number formats are known per workbook, not per cell")
 def test_small_percentage_with_a_high_flow_is_no_fraction(read_sheets):
     rows = [[*HEADER, "Occupancy (%)", "Trucks"], [*ROW[:2], 300, 0.6, (0.1, "percent")]]
     assert read_sheets(rows).values["occupancy"].item() == pytest.approx(0.006)
 
 
-@pytest.mark.xfail(strict=True, reason="IX6: number formats are known per workbook, not per cell")
 def test_percent_format_of_another_column_needs_no_option(read_sheets):
     rows = [[*HEADER, "Occupancy (%)", "Trucks"], [*ROW[:2], 60, 0.6, (0.1, "percent")]]
     assert read_sheets(rows).values["occupancy"].item() == pytest.approx(0.006)

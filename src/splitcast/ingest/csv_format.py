@@ -50,6 +50,7 @@ def read_text(text: IO[str], context: ReadContext, is_worksheet: bool = False) -
         header, skipped_line_count = merged, line_number
     layout = find_layout(header)
     layout.facts.has_hidden_formats = is_worksheet
+    layout.facts.occupancy_columns = layout.value_columns.get("occupancy", [])
     table = replace(
         table,
         header_line_number=skipped_line_count,

@@ -47,6 +47,7 @@ class InputFacts:
     period_s: int | None = None
     has_combined_lanes: bool = False  # by the format, which has also removed the error codes
     has_hidden_formats: bool = False  # a worksheet's cell that shows 12% is the number 0.12
+    occupancy_columns: list[int] = field(default_factory=list)  # of a table
     literal_values: set[float] = field(default_factory=set)  # spelled so as to be no error code
     is_end_time: bool = False
     is_matrix: bool = False  # a missing value is then an empty cell, not a rejected row

@@ -9,7 +9,7 @@ from dataclasses import replace
 from datetime import date, datetime, time, timedelta
 from typing import IO
 
-from python_calamine import CalamineError, CalamineWorkbook
+from python_calamine import CalamineError, CalamineSheet, CalamineWorkbook
 
 from splitcast.errors import InputError
 from splitcast.ingest.csv_format import MAX_HEAD_LINE_COUNT, read_text
@@ -41,14 +41,16 @@ def read_workbook(stream: IO[bytes], context: ReadContext) -> SampleSet:
         if zipfile.is_zipfile(stream):
             xml_size = sum(member.file_size for member in zipfile.ZipFile(stream).infolist())
             check_memory(source, xml_size * BYTES_PER_XML_BYTE)
-        has_percent_formats = may_have_percent_formats(stream)
         stream.seek(0)
         with CalamineWorkbook.from_filelike(stream) as workbook:
             names, stated_name = workbook.sheet_names, context.description.sheet
-            sample_sets, errors, row_shapes = {}, {}, {}
+            sample_sets, errors, row_shapes, first_columns = {}, {}, {}, {}
             for name in [name for name in names if stated_name in (None, name)]:
                 with tempfile.TemporaryFile("w+", encoding="utf-8", newline="") as text:
-                    sheet_context, row_shapes[name] = _write_sheet(workbook, name, text, context)
+                    sheet = workbook.get_sheet_by_name(name, load_merged_cells=False)
+                    first_columns[name] = sheet.start[1] if sheet.start else 0
+                    sheet_context, row_shapes[name] = _write_sheet(sheet, text, context)
+                    del sheet  # frees its cells before the text is parsed
                     try:
                         sample_sets[name] = read_text(text, sheet_context, is_worksheet=True)
                     except InputError as error:
@@ -69,7 +71,14 @@ def read_workbook(stream: IO[bytes], context: ReadContext) -> SampleSet:
         )
     if (name := next(iter(data_names or errors))) in errors:
         raise errors[name]
-    sample_sets[name].facts.has_hidden_formats &= has_percent_formats
+    facts, (low_count, count) = sample_sets[name].facts, sample_sets[name].occupancy_counts
+    if (
+        facts.has_hidden_formats
+        and facts.units.get("occupancy") == "percent"
+        and low_count == count
+    ):
+        columns = {first_columns[name] + index for index in facts.occupancy_columns}
+        facts.has_hidden_formats = may_have_percent_formats(stream, columns)
     return sample_sets[name]
 
 
@@ -79,10 +88,9 @@ def _may_be_reading(shape: str, known_shapes: set[str]) -> bool:
 
 
 def _write_sheet(
-    workbook: CalamineWorkbook, name: str, text: IO[str], context: ReadContext
+    sheet: CalamineSheet, text: IO[str], context: ReadContext
 ) -> tuple[ReadContext, Counter[str]]:
     """Write a worksheet as CSV. Return its context, and the cell kinds of its first rows."""
-    sheet = workbook.get_sheet_by_name(name, load_merged_cells=False)
     writer, shapes = csv.writer(text), Counter[str]()
     marks: set[str] = set()
     for index, row in enumerate(sheet.iter_rows() if sheet.height else ()):
