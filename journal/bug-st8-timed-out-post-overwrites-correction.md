@@ -11,5 +11,5 @@ Found by the independent tester `clients`, a model.
   time.
 - **Test:** `test_posts_take_effect_in_the_order_of_their_arrival` in tests/api/test_readings_endpoint.py.
 
-The independent tester `store-changes`, a model, noted that the stamp of an attempt that fails but is stored stays unknown. Once its repetition
-is confirmed, earlier posts get 503: `test_earlier_post_does_not_follow_a_correction_whose_first_reply_was_an_error`.
+The independent tester `store-changes`, a model, noted that the stamp of an attempt that fails but is stored stays unknown. After such a failure,
+earlier posts that have not begun get 503: `test_earlier_post_does_not_follow_a_correction_whose_first_reply_was_an_error`.

@@ -93,6 +93,32 @@ def test_quiet_road_is_not_shown_as_closed_before_its_closure(api, url, page):
     expect(page.locator("#map .detector[data-level=closed]")).to_have_count(0)
 
 
+@pytest.mark.xfail(strict=True, reason="TC6: the forecast does not name its closed horizons")
+def test_quiet_road_is_not_shown_as_closed_after_its_closure(api, url, page):
+    api.backend.forecast.values[1] = 0
+    post_annotation(api, -10, 24)
+    apply_annotations(api.backend, api.backend.forecast)
+    page.goto(f"{url}#token={READ_TOKEN}&detector=b")
+    cells = page.locator("#horizons td:nth-child(2)")
+    expect(cells).to_have_count(3)
+    assert cells.all_inner_texts() == ["Closed", "0", "0"]
+
+
+@pytest.mark.xfail(strict=True, reason="TC6: the flag `planned` does not name the kind")
+def test_chart_shows_a_detected_closure_during_an_event(api, url, page):
+    post_annotation(api, -60, 60, kind="event")
+    site = ArchivingSite(api.backend.configuration, api.backend.history)
+    for minute in range(-9, 0):
+        flags = {"closed": ["b"], "planned": ["b"]}
+        site.record_forecast(ORIGIN + 60 * minute, 0, detector_flags=flags)
+    site.recorder.close_store()
+    page.goto(f"{url}#token={OPERATOR_TOKEN}")
+    expect(page.locator("#detector-name")).to_have_text("Ring north")
+    wait_until(lambda: hover_chart(page, -20) or "Stuck" in page.inner_text("#tooltip"))
+    wait_until(lambda: hover_chart(page, -5) or "Stuck" not in page.inner_text("#tooltip"))
+    assert "closed" in page.inner_text("#tooltip")
+
+
 def test_chart_omits_a_cancelled_closure(api, url, page):
     site = ArchivingSite(api.backend.configuration, api.backend.history)
     for minute in range(-9, 0):

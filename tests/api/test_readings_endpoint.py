@@ -206,7 +206,10 @@ def test_delayed_post_without_a_key_keeps_a_correction_at_another_replica(feed):
     assert feed.read_flows() == {0: 2}
 
 
-def test_earlier_post_does_not_follow_a_correction_whose_first_reply_was_an_error(feed):
+@pytest.mark.parametrize("is_repeated", [True, False])
+def test_earlier_post_does_not_follow_a_correction_whose_first_reply_was_an_error(
+    feed, is_repeated
+):
     def store_and_fail_once(operation):
         result = feed.store.apply_operation(operation)
         if errors:
@@ -217,7 +220,8 @@ def test_earlier_post_does_not_follow_a_correction_whose_first_reply_was_an_erro
     feed.backend.store_post = PostWriter(store_and_fail_once, 300).store_post
     with pytest.raises(ReplicaUnavailableError, match="injected"):
         feed.post_rows([(0, 2)], b"key", arrival_time=2)
-    feed.post_rows([(0, 2)], b"key", arrival_time=3)
+    if is_repeated:
+        feed.post_rows([(0, 2)], b"key", arrival_time=3)
     with pytest.raises(ReplicaUnavailableError, match="later posts"):
         feed.post_rows([(0, 1)], arrival_time=1)
     assert feed.read_flows() == {0: 2}

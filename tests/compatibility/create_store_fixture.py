@@ -2,7 +2,7 @@
 
 Detector "a" has a wrong part in minute 0. Detector "b" has a correction of the minutes 100 to 102
 with the id "key", of whose three operations the last is missing, and a later one of minute 101.
-The directories 1 to 3 are other stores, which `write_stages` describes.
+The directories 1 to 4 are other stores, which `write_stages` describes.
 """
 
 import shutil
@@ -43,7 +43,10 @@ def write_store(directory):
 
 
 def write_stages(directory):
-    """1: wrong parts and a wrong import. 2: a corrected part, and an undo. 3: the right import."""
+    """1: wrong parts and a wrong import. 2: a corrected part, and an undo. 3: the right import.
+
+    4: all changes are finalized.
+    """
     with closing(ReadingStore(directory / "3", 60)) as store:
         planner, writer = ChangePlanner(store, 1), store.apply_operation
 
@@ -62,6 +65,8 @@ def write_stages(directory):
         run_operations(writer, planner.plan_reversal(store.list_changes()[-1], True))
         shutil.copytree(directory / "3", directory / "2")
         run_operations(writer, planner.plan_import(blocks[:1], ""))
+    with closing(ReadingStore(shutil.copytree(directory / "3", directory / "4"), 60)) as store:
+        run_operations(store.apply_operation, ChangePlanner(store, 1).plan_retention(0, 1e10))
 
 
 if __name__ == "__main__":

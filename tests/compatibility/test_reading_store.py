@@ -120,3 +120,11 @@ def test_corrected_part_of_the_backup_replaces_that_of_an_older_store(site):
     restore_backup(site.with_name("2.zip"), site, overwrite=True)
     with open_store(site) as store:
         assert post_second_part(store, "a") == 11
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ST13: format 2 kept no trace of it")
+def test_older_backup_does_not_revive_what_format_2_has_finalized_as_undone(site):
+    copy_stage(site, "4")
+    restore_backup(site.with_name("1.zip"), site)
+    with open_store(site) as store:
+        assert (100, "b") not in get_cells(*store.read_blocks())

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from splitcast.errors import ReplicaUnavailableError
+from splitcast.errors import ReplicaUnavailableError, StorageError
 from splitcast.region.readings import ReadingParts
 from splitcast.storage.changes import OperationWriter
 from splitcast.storage.operations import OperationResult
@@ -44,7 +44,6 @@ class PostWriter:
         self._condition = threading.Condition()
         self._committing_posts: list[Post] = []
         self._stored_posts: deque[tuple[float, int]] = deque()  # arrival time and stamp
-        self._attempt_times: dict[str, float] = {}  # by request id
         self._forgotten_time = -float("inf")  # of the last arrival whose stamp is not recorded
 
     def store_post(
@@ -59,14 +58,15 @@ class PostWriter:
         )
         first, *others = plan_request(contents, request_id)
         with self._exclude_overlapping_posts(post) as stamp:
-            first_time = self._record_attempt(request_id, arrival_time)
-            result = self._writer(replace(first, stamp=stamp))
-            with self._condition:
-                self._attempt_times.pop(request_id, None)
-                if result.stamp:
+            try:
+                result = self._writer(replace(first, stamp=stamp))
+            except StorageError:  # it may be stored all the same, with an unknown stamp
+                with self._condition:
+                    self._forgotten_time = max(self._forgotten_time, arrival_time)
+                raise
+            if result.stamp:
+                with self._condition:
                     self._record_stamp(post, result.stamp)
-                elif first_time < arrival_time:  # a failed attempt was stored
-                    self._forgotten_time = max(self._forgotten_time, first_time)
         for operation in others:  # they get the same stamp, and the sum of all results
             result = self._writer(operation)
         return result
@@ -96,14 +96,6 @@ class PostWriter:
         previous_step = (upper - POST_BIT - 1) // STAMP_STEP * STAMP_STEP + POST_BIT
         lower = max([previous_step, *(stamp for _, stamp in self._stored_posts if stamp < upper)])
         return lower + min((upper - lower) // 2, MAX_STAMP_INCREMENT)
-
-    def _record_attempt(self, request_id: str, arrival_time: float) -> float:
-        """Return the arrival time of the request's first attempt without a result."""
-        with self._condition:
-            times = self._attempt_times
-            if len(times) >= MAX_RECORDED_POST_COUNT:
-                del times[next(iter(times))]
-            return times.setdefault(request_id, arrival_time)
 
     def _record_stamp(self, post: Post, stamp: int) -> None:
         posts = self._stored_posts
