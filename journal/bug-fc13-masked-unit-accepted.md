@@ -13,4 +13,4 @@ A masked detector keeps its carryover through any change; another loses it only 
 that was masked for a whole window needs `confirm-level` even after the wrong history is deleted.
 
 **Test.** tests/history/test_carryover.py: `test_wrong_unit_that_fills_the_window_stays_masked`.
-tests/site/test_screening_file.py: `test_file_outlasts_a_change_of_detectors`.
+tests/site/test_screening_file.py: `test_file_outlasts_a_rewrite_and_a_change_of_detectors`.

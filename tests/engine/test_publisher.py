@@ -170,6 +170,14 @@ def test_replay_origin_that_a_silent_neighbor_has_relayed_expires(distance, offs
     assert driver.get_forecast().origin == START_WALL + offset_s
 
 
+@pytest.mark.xfail(strict=True, reason="FY8: a silent relay may hide the removal of a reading")
+def test_replay_origin_outlasts_a_stopped_relay():
+    driver = EngineDriver(replay=True).start_serving()
+    driver.deliver_live_embedding(FIRST, driver.step, START_WALL - 300, origin_distance=1)
+    driver.run_steps(62)
+    assert driver.get_forecast().origin == START_WALL - 300
+
+
 def test_input_expires_200_ms_before_it_is_four_steps_old(driver):
     tag = driver.step
     driver.deliver_live_embedding(FIRST, tag)

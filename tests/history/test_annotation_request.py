@@ -112,3 +112,11 @@ def test_repeated_annotation_is_recognized_under_another_id():
     annotation, transform = plan_request(EVENT | {"end": "2030-07-01T20:00", "note": "match"})
     content = transform(b"").replace(annotation.id.encode(), b"former")
     assert transform(content) == content
+
+
+def test_confirmation_is_not_repeated_during_a_declared_closure():
+    road = Road(300)
+    road.annotate("confirmed_level", [3], road.now - DAY_S)
+    road.annotate("closure", [3], road.now, road.now + DAY_S)
+    annotation, _ = plan_request({"kind": "confirmed_level", "detectors": ["d3"]}, road.history)
+    assert annotation.start.timestamp() == road.now - DAY_S

@@ -150,3 +150,12 @@ def test_small_typical_occupancy_of_many_days_is_precise():
     values = {"occupancy": np.random.default_rng(0).normal(0.005, 5e-5, (168, 1)).astype("f4")}
     history.add_readings(ReadingBlock(NOON + 3600 * np.arange(-168, 0), ("a",), values))
     assert_allclose(predict_typical(history, NOON), 0.005, rtol=0.04)
+
+
+def test_typical_occupancy_of_a_single_weekend_day_is_coarse():
+    history, end = History(create_parameters(target="occupancy"), "a"), MONDAY + 6 * DAY_S + 7200
+    times = np.arange(MONDAY, end, 300)
+    values = np.random.default_rng(0).integers(2, 5, (len(times), 1)).astype(np.float32) / 100
+    history.add_readings(ReadingBlock(times, ("a",), {"occupancy": values}))
+    typical = np.unique([predict_typical(history, end + 300 * index) for index in range(60)])
+    assert np.diff(typical).min() > 2 * 0.01 / 9  # twice the step of the smoothed readings

@@ -410,3 +410,11 @@ def test_detected_closure_goes_on_after_a_declared_part_of_it():
     road.annotate("closure", [3], NOON + HOUR_S, NOON + 2 * HOUR_S)
     road.feed(4 * HOUR_S, columns=slice(2, 5), value=0)
     assert road.get_flags() == {"closed": road.ids[2:5]}
+
+
+def test_shift_omits_a_majority_in_a_declared_closure():
+    road = Road(300)
+    road.annotate("closure", slice(3, None), NOON, NOON + 2 * HOUR_S + 900)
+    road.feed(2 * HOUR_S)
+    road.feed(600, factor=0.31)
+    assert road.get_flags()["undecided"] == road.ids[:3]

@@ -257,3 +257,19 @@ def test_impossible_level_that_recurs_does_not_enter_the_reference():
     feed.flow[is_wrong] *= 30.337
     means = feed.load_history().read_means(feed.times + 300)
     assert_array_equal(np.isnan(means).all(axis=1), is_wrong)
+
+
+def test_shift_of_confirmed_detectors_leaves_the_others_flagged():
+    feed = Feed(MONDAY, NOON + 3 * DAY_S)
+    feed.flow[feed.select_rows(NOON)] //= 7
+    feed.flow[-3:, :3] //= 3
+    assert feed.compute_flags(feed.ids[:3]) == {"undecided": feed.ids}
+
+
+def test_moderate_weekly_rise_is_learned():
+    feed = Feed(MONDAY, NOON + 14 * DAY_S + 14 * HOUR_S)
+    is_raised = feed.select_rows(NOON) & (
+        (feed.times - NOON - 12 * HOUR_S) % (7 * DAY_S) < 3 * HOUR_S
+    )
+    feed.flow[is_raised] = feed.generator.poisson(260, feed.flow[is_raised].shape)
+    assert feed.compute_flags() == {}

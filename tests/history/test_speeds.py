@@ -6,6 +6,7 @@ from numpy.testing import assert_allclose
 
 from splitcast.history.adjustments import Estimates, adjust_forecasts
 from splitcast.history.annotation_request import AnnotationRequest, plan_annotation
+from splitcast.region.annotations import decode_annotations
 from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON
 from tests.history.test_disruptions import Region
 from tests.history.test_shift_evidence import Feed
@@ -58,7 +59,7 @@ def test_followed_speed_stays_between_the_present_and_the_typical_one(target, ja
 
 def test_steady_speed_in_a_queue_is_followed():
     site = Region().site
-    block = site.generate_readings(3000, columns=slice(2, 5), speed=0.1)
+    block = site.generate_readings(3000, columns=slice(2, 5), speed=0.1, occupancy=2)
     block.values["speed"][:, 3] = 10
     site.history.add_readings(block)
     assert site.history.get_detector_flags(NOON + 3000) == {}
@@ -69,3 +70,27 @@ def test_masked_speed_is_confirmed_from_its_start():
     site.feed(2 * HOUR_S, columns=slice(1), speed=1.8)
     annotation, _ = plan_annotation(AnnotationRequest(kind="confirmed_level"), site.history)
     assert (annotation.detectors, annotation.start.timestamp()) == (("a0",), NOON)
+
+
+def test_adjacent_stuck_speeds_are_no_queue():
+    site = Region().site
+    block = site.generate_readings(3000, occupancy=np.nan)
+    block.values["speed"][:, 3:5] = 10
+    site.history.add_readings(block)
+    assert site.history.get_detector_flags(NOON + 3000) == {"stuck": ["a3", "a4"]}
+
+
+def test_shift_of_speed_omits_a_majority_without_speeds():
+    feed = Feed(MONDAY, NOON + 900, 40)
+    feed.speed[feed.select_rows(NOON - 2 * HOUR_S), 12:] = np.nan
+    feed.speed[-3:] *= 0.3
+    assert feed.compute_flags() == {"undecided": feed.ids[:12]}
+
+
+def test_flow_is_confirmed_from_its_own_start_beside_an_older_speed_fault():
+    site = Region().site
+    site.feed(3 * DAY_S, columns=slice(1), speed=1.8)
+    site.feed(HOUR_S, columns=slice(1), speed=1.8, flow=9)
+    _, transform = plan_annotation(AnnotationRequest(kind="confirmed_level"), site.history)
+    site.history.set_annotations(decode_annotations(transform(b"")))
+    assert site.history.get_detector_flags(site.now) == {}

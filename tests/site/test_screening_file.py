@@ -1,14 +1,17 @@
 import gzip
+from contextlib import closing
 from datetime import UTC, datetime
 from pathlib import Path
 
 import numpy as np
 import pytest
+import xxhash
 
 from splitcast.history.history import History
 from splitcast.region.annotations import ANNOTATIONS_FILE, Annotation, encode_annotations
 from splitcast.site.screening_file import SCREENING_FILE, ScreeningFile
 from splitcast.site.screening_monitor import ScreeningMonitor
+from splitcast.storage.readings import ReadingStore
 from tests.history.support import NOON, add_flows, create_parameters
 
 PARAMETERS = create_parameters(history_days=2)
@@ -24,29 +27,36 @@ def generate_flows():
 def save_screening_file(directory):
     history = History(PARAMETERS, "abcd")
     add_flows(history, NOON, generate_flows())
-    ScreeningFile(directory).save_if_changed(history)
+    with closing(ReadingStore(directory, PARAMETERS.interval_s)) as store:
+        ScreeningFile(directory, store).save_if_changed(history)
+
+
+def read_former_file(version):
+    """Return what save_screening_file wrote in release 0.4.0 or 0.5.0."""
+    path = Path(__file__).with_name(f"screening-version-{version}.msgpack.gz")
+    return gzip.decompress(path.read_bytes())
 
 
 def load_masked_ids(directory, detector_ids="abcd"):
     history = History(PARAMETERS, detector_ids)
-    screening_file = ScreeningFile(directory)
-    screening_file.restore_history(history)
-    add_flows(history, NOON, generate_flows()[-3 * 288 :, : len(detector_ids)])
-    screening_file.save_if_changed(history)
+    with closing(ReadingStore(directory, PARAMETERS.interval_s)) as store:
+        screening_file = ScreeningFile(directory, store)
+        screening_file.restore_history(history)
+        add_flows(history, NOON, generate_flows()[-3 * 288 :, : len(detector_ids)])
+        screening_file.save_if_changed(history)
     return history.get_detector_flags(NOON).get("implausible", [])
 
 
 @pytest.mark.parametrize("detector_ids", [["a", "b", "c"], ["s/a", "s/b", "s/c", "s/d"]])
-def test_file_outlasts_a_change_of_detectors(tmp_path, detector_ids):
+def test_file_outlasts_a_rewrite_and_a_change_of_detectors(tmp_path, monkeypatch, detector_ids):
     save_screening_file(tmp_path)
+    monkeypatch.setattr(ReadingStore, "get_rewrite_version", lambda _: 7)
     assert load_masked_ids(tmp_path, detector_ids) == detector_ids
 
 
 @pytest.mark.parametrize("version", [4, 5])
 def test_former_version_is_migrated(tmp_path, version):
-    # What save_screening_file wrote in releases 0.4.0 and 0.5.0. A deletion outdates its checksum.
-    path = Path(__file__).with_name(f"screening-version-{version}.msgpack.gz")
-    (tmp_path / SCREENING_FILE).write_bytes(bytes(8) + gzip.decompress(path.read_bytes())[8:])
+    (tmp_path / SCREENING_FILE).write_bytes(read_former_file(version))
     assert load_masked_ids(tmp_path) == list("abcd")
     assert load_masked_ids(tmp_path, "abc") == list("abc")
 
@@ -61,11 +71,32 @@ def test_damaged_file_is_ignored(tmp_path):
 def test_new_history_gets_the_annotations_from_before_an_invalid_edit(tmp_path):
     start, end = (datetime.fromtimestamp(x, UTC) for x in (NOON, NOON + 7200))
     closure = Annotation(id="1", kind="closure", detectors=("a",), start=start, end=end)
-    (tmp_path / "state").mkdir()
     history, restarted = (History(PARAMETERS, "ab") for _ in range(2))
-    monitor = ScreeningMonitor(tmp_path, ScreeningFile(tmp_path / "state"), lambda: history)
-    for content in (encode_annotations([closure]), b"note = no string"):
-        (tmp_path / ANNOTATIONS_FILE).write_bytes(content)
-        monitor.observe_history(NOON)
-    ScreeningFile(tmp_path / "state").restore_history(restarted)
+    with closing(ReadingStore(tmp_path / "state", PARAMETERS.interval_s)) as store:
+        monitor = ScreeningMonitor(
+            tmp_path, ScreeningFile(tmp_path / "state", store), lambda: history
+        )
+        for content in (encode_annotations([closure]), b"note = no string"):
+            (tmp_path / ANNOTATIONS_FILE).write_bytes(content)
+            monitor.observe_history(NOON)
+        ScreeningFile(tmp_path / "state", store).restore_history(restarted)
     assert restarted.get_detector_flags(NOON)["closed"] == ["a"]
+
+
+def test_damaged_file_of_a_former_version_is_ignored(tmp_path):
+    content = bytearray(read_former_file(5))
+    content[-20] ^= 1
+    (tmp_path / SCREENING_FILE).write_bytes(content)
+    assert load_masked_ids(tmp_path) == []
+
+
+@pytest.mark.parametrize(
+    "saved_version",
+    [0, pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="FX10: it is not recorded"))],
+)
+def test_former_file_outlasts_a_deletion_after_the_upgrade(tmp_path, monkeypatch, saved_version):
+    snapshot = read_former_file(5)[8:]
+    scope = repr((5, saved_version, ("flow", 300, tuple("abcd")))).encode()
+    (tmp_path / SCREENING_FILE).write_bytes(xxhash.xxh3_64_digest(scope + snapshot) + snapshot)
+    monkeypatch.setattr(ReadingStore, "get_rewrite_version", lambda _: 7)
+    assert load_masked_ids(tmp_path) == list("abcd")

@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable
 from datetime import UTC, datetime, timedelta
 from functools import partial
+from itertools import compress
 from typing import Annotated
 
 import xxhash
@@ -121,14 +122,15 @@ def _group_by_level_start(
     groups = dict.fromkeys(history.get_health(end).list_shift_starts(), detector_ids)
     if not groups:
         flags = history.get_detector_flags(end)
-        masked_ids = {
-            name for flag in ("implausible", "stuck", "closed") for name in flags.get(flag, ())
-        }
+        masked_ids = {*flags.get("implausible", ()), *flags.get("stuck", ())}
+        masked_ids.update(compress(history.detector_ids, history.get_health(end).is_closed))
         for name in detector_ids:
             start = None if name in masked_ids else history.find_confirmation_time(name)
-            start = start or _find_level_start(history, name, end)
-            start = min(start, history.find_speed_fault_start(name) or start)
-            groups[start] = (*groups.get(start, ()), name)
+            starts = {start or _find_level_start(history, name, end)}
+            if speed_start := history.find_speed_fault_start(name):
+                starts = starts - {end} | {speed_start}
+            for start in starts:
+                groups[start] = (*groups.get(start, ()), name)
     return {datetime.fromtimestamp(start, UTC): names for start, names in groups.items()}
 
 

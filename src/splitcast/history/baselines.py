@@ -28,7 +28,7 @@ MAX_SERVED_BIN_SHARE = 0.501  # two equal bins pass, despite rounding
 # The resolution of a served value's square root: about 2 of 100 vehicles, or 1 of 100 km/h.
 SERVED_ROOT_STEPS: dict[Quantity, float] = {"flow": 0.1, "speed": 0.05, "occupancy": 0.01}
 UNSMOOTHED_STEP_FACTOR = 3  # the values of consecutive days then differ by a single reading
-MIN_MATURE_DAYS, MATURE_RESOLUTION = 5, 1.02
+MIN_MATURE_DAYS, MATURE_RESOLUTION = 4, 1.02
 
 
 def compute_typical(
@@ -36,12 +36,14 @@ def compute_typical(
     end_times: Integers,
     max_bin_share: float = 1,
     quantity: Quantity | None = None,
+    min_day_count: int = 0,
 ) -> Floats:
     """Return [len(end_times), D]: the usual mean of the bin that ends at each time, or NaN.
 
     It is a weighted mean of the same local time on earlier days. Each day is first clipped to the
     spread of the days of the same type, which bounds the influence of any one of them. It is NaN
-    where a single bin has more than `max_bin_share` of the weight.
+    where a single bin has more than `max_bin_share` of the weight, or where fewer than
+    `min_day_count` days of the same type have readings.
     """
     grid = history.grid
     first_ages = (
@@ -74,6 +76,8 @@ def compute_typical(
         limit = MAX_DEVIATIONS * spread
         days = np.fmin(np.fmax(days, np.fmin(low, median - limit)), np.fmax(high, median + limit))
         typical: Floats = (zero_missing(days) * weights).sum(axis=0) / weights.sum(axis=0)
+    if min_day_count:
+        typical[(similar_days >= 0).sum(axis=0) < min_day_count] = np.nan
     if max_bin_share < 1:
         bin_weights = (kernel[:, None, None, None] * presence).max(axis=0)
         largest = (bin_weights * similarity[:, :, None]).max(axis=0)
@@ -94,7 +98,16 @@ def predict_typical(history: History, origin: int) -> Floats:
     """
     end_times = origin + history.grid.label_ends_s
     values = compute_typical(history, end_times, MAX_SERVED_BIN_SHARE).T.copy()
-    return round_served_values(history, values, history.parameters.target)
+    values = round_served_values(history, values, history.parameters.target)
+    if history.parameters.target != "occupancy":
+        return values
+    # Those steps are coarse for a small occupancy, and a mean of several days allows finer ones.
+    mature = compute_typical(
+        history, end_times, MAX_SERVED_BIN_SHARE, None, MIN_MATURE_DAYS
+    ).T.copy()
+    exponent = UNSMOOTHED_STEP_FACTOR if history.grid.bin_s > MAX_SMOOTHING_S else 1
+    mature = round_geometrically(mature, MATURE_RESOLUTION**exponent)
+    return replace_nan(np.minimum(mature, get_full_occupancy(history)), values)
 
 
 def round_served_values(
@@ -114,12 +127,6 @@ def round_served_values(
     if quantity == "flow":
         np.divide(np.rint(rounded * grid.rows_per_bin), grid.rows_per_bin, rounded)
     elif quantity == "occupancy":
-        # Those steps are coarse for a small occupancy, and a mean of many days needs none.
-        resolution = MATURE_RESOLUTION ** (
-            UNSMOOTHED_STEP_FACTOR if grid.bin_s > MAX_SMOOTHING_S else 1
-        )
-        is_mature = history.get_detector_days()[:, None] >= MIN_MATURE_DAYS
-        np.copyto(rounded, round_geometrically(values, resolution), where=is_mature)
         np.minimum(rounded, get_full_occupancy(history), out=rounded)
     return rounded
 

@@ -51,8 +51,7 @@ class FeedHealth:
         is_present = values >= 0
         is_present[: max(self._stop_row - screened_stop_row, 0)] = False
         newest = _find_newest_causes(causes, is_present)
-        self._is_silent = ~is_present.any(axis=0)
-        is_closed = ~self._is_silent & (screener.state.closed_rows < self._stop_row)
+        is_closed = is_present.any(axis=0) & (screener.state.closed_rows < self._stop_row)
         if screener.periods and is_closed.any():  # a declaration also says when the road reopens
             origin_row = np.array(self._stop_row)
             is_closed &= ~mark_periods(screener.periods, "closure", origin_row, len(is_closed))
@@ -160,12 +159,16 @@ class FeedHealth:
         is_declared = (event_rows <= latest_row) & ~flags["stale"]
         has_ended = ~mark_periods(periods, "event", label_rows[0], width).T & is_declared[:, None]
         flags["disrupted"] = np.zeros(width, np.bool_)
-        is_followed = np.zeros(width, np.bool_)
+        is_followed = readings.find_followed_columns()
         for quantity in {readings.target, "speed"} & readings.means.keys():
             shift = shifts.get(quantity)
             is_shifted = shift.mark_columns(width) if shift else np.zeros(width, np.bool_)
-            if 2 * self._is_silent.sum() >= width:  # the others do not speak for them
-                is_shifted &= ~self._is_silent
+            span = range(self._stop_row - len(next_rows), self._stop_row)
+            if (
+                shift
+                and 2 * (is_silent := readings.find_silent_columns(quantity, span)).sum() >= width
+            ):
+                is_shifted &= ~is_silent  # the others do not speak for them
             if shift and not shift.is_wrong:
                 may_be_wrong = ~is_declared[:, None] & (shift.is_unit_sized > shift.is_explained)
                 first_rows = np.where(is_shifted, shift.first_row, event_rows)

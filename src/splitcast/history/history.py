@@ -184,10 +184,6 @@ class History:
         """Return the days of usable readings of the detector that has the most."""
         return float(self._readings.get_observed_days().max())
 
-    def get_detector_days(self) -> Floats:
-        """Return [D]: the days of usable readings in the window."""
-        return self._readings.get_observed_days()
-
     def get_mean_values(self) -> Floats:
         """Return [D]: the mean usable reading of the window, NaN if there is none."""
         return self._readings.get_mean_values()

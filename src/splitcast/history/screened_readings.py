@@ -219,6 +219,21 @@ class ScreenedReadings:
         shifts = {quantity: self._list_shifts(level) for quantity, level in levels.items()}
         return {quantity: items[-1] for quantity, items in shifts.items() if items}
 
+    def find_silent_columns(self, quantity: Quantity, span: range) -> Booleans:
+        """Return [D]: the detectors without a reading in span outside a declared closure."""
+        rows = np.arange(span.start, span.stop)
+        is_planned = mark_periods(self.screener.periods, "closure", rows, self._width)
+        is_present = (self._readings[quantity].read_rows(span) >= 0) & ~is_planned
+        return np.asarray(~is_present.any(axis=0))
+
+    def find_followed_columns(self) -> Booleans:
+        """Return [D]: the detectors in a followed shift that get_shifts omits for a newer one."""
+        state, is_followed = self.screener.state, np.zeros(self._width, np.bool_)
+        for level in (state.level, state.speed_level):
+            for shift in self._list_shifts(level)[:-1]:
+                is_followed |= shift.mark_columns(self._width) & (not shift.is_wrong)
+        return is_followed
+
     def get_observed_days(self) -> Floats:
         """Return [D]: the days of usable readings in the window."""
         counts = self.screener.state.usable_counts - self.screener.first_state.usable_counts

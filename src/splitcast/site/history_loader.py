@@ -112,7 +112,7 @@ def create_history_loader(configuration: SiteConfiguration, store: ReadingStore)
         history = History(
             manifest.parameters, detector_ids, manifest.links, configuration.detector_aliases
         )
-        ScreeningFile(configuration.state_directory).restore_history(history)
+        ScreeningFile(configuration.state_directory, store).restore_history(history)
         with suppress(InputError):  # ScreeningMonitor reports it
             history.set_annotations(read_annotations(configuration.directory))
         return history

@@ -11,7 +11,6 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
-import msgspec
 import xxhash
 
 from splitcast.errors import InputError
@@ -26,6 +25,7 @@ from splitcast.region.annotations import (
     read_annotations,
 )
 from splitcast.region.files import PRIVATE_MODE, replace_file
+from splitcast.storage.readings import ReadingStore
 
 SCREENING_FILE = "screening.msgpack"
 SCREENING_VERSION = 6  # raise it, with a migration, when a rule or the snapshot's layout changes
@@ -37,8 +37,8 @@ logger = logging.getLogger(__name__)
 
 
 class ScreeningFile:
-    def __init__(self, state_directory: Path) -> None:
-        self._path = state_directory / SCREENING_FILE
+    def __init__(self, state_directory: Path, store: ReadingStore) -> None:
+        self._path, self._store = state_directory / SCREENING_FILE, store
         self._delay_s = MIN_DELAY_S + DELAY_RANGE_S * compute_phase(str(state_directory))
         self._has_saved = False
 
@@ -53,10 +53,8 @@ class ScreeningFile:
         checksum, snapshot = content[:CHECKSUM_SIZE], content[CHECKSUM_SIZE:]
         if checksum == self._compute_checksum(history, snapshot):
             history.import_snapshot(snapshot)
-        else:
-            # The checksum of versions 4 and 5 depends on a past version of the store.
-            with suppress(msgspec.DecodeError, LookupError, TypeError, ValueError):
-                history.import_snapshot(migrate_snapshot(snapshot, history.detector_ids))
+        elif checksum in self._list_former_checksums(history, snapshot):
+            history.import_snapshot(migrate_snapshot(snapshot, history.detector_ids))
 
     def save_annotations(self, annotations: Sequence[Annotation]) -> None:
         path = self._path.with_name(ANNOTATIONS_FILE)
@@ -81,3 +79,12 @@ class ScreeningFile:
     def _compute_checksum(self, history: History, snapshot: bytes) -> bytes:
         scope = SCREENING_VERSION, history.parameters.target, history.parameters.interval_s
         return xxhash.xxh3_64_digest(repr(scope).encode() + snapshot)
+
+    def _list_former_checksums(self, history: History, snapshot: bytes) -> list[bytes]:
+        """Those include the store's rewrite version, which may have been 0 until the upgrade."""
+        scope = history.parameters.target, history.parameters.interval_s, history.detector_ids
+        return [
+            xxhash.xxh3_64_digest(repr((version, rewrite_version, scope)).encode() + snapshot)
+            for version in (4, 5)
+            for rewrite_version in {0, self._store.get_rewrite_version()}
+        ]

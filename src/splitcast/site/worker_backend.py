@@ -51,7 +51,7 @@ class WorkerBackend:
         self.write_lock = threading.Lock()  # no local write is in progress when replication starts
         self.recent_rows = RecentRows()
         self.switch_interval = SwitchInterval()
-        screening_file = ScreeningFile(configuration.state_directory)
+        screening_file = ScreeningFile(configuration.state_directory, readings)
         self.screening = ScreeningMonitor(configuration.directory, screening_file, self.get_history)
         self._loading_thread = futures.ThreadPoolExecutor(1, "loading")
         self._version_marker = open_version_marker(configuration.directory)

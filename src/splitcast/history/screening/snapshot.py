@@ -54,10 +54,7 @@ def decode_snapshot(content: bytes, detector_ids: tuple[str, ...]) -> Snapshot:
 
 def migrate_snapshot(content: bytes, detector_ids: tuple[str, ...]) -> bytes:
     """Convert a snapshot of version 4 or 5, which had other rules, to use its carryover."""
-    snapshot = msgspec.msgpack.decode(content)
-    if "detector_ids" in snapshot or snapshot["nearby"][1][0] != len(detector_ids):
-        raise ValueError(f"content is no former snapshot of {len(detector_ids)} detectors")
-    snapshot["detector_ids"] = detector_ids
+    snapshot = msgspec.msgpack.decode(content) | {"detector_ids": detector_ids}
     for day in snapshot["days"].values():
         day["checksum"] = 0
         if "speed_causes" not in day:  # version 4 has no Cause.SHIFTED
