@@ -209,3 +209,12 @@ def test_site_that_restarts_on_a_full_disk_serves(tmp_path, monkeypatch):
             runtime = open_runtime(stack, configuration)
             run_until([runtime], runtime.get_forecast)
         monkeypatch.setattr(CheckpointStore, "save", save_if_space_was_released)
+
+
+def test_worker_applies_a_block_that_comes_with_an_approval(configurations):
+    worker = MagicMock()
+    worker._backend.training = None
+    # The files approve "south" and not "east".
+    worker._backend.configuration = dataclasses.replace(configurations[0], peers={"east": None})
+    Worker._apply_new_blocks(worker)
+    assert worker._runtime.reconfigure_peers.call_args.args[0].peers.keys() == {"south"}

@@ -167,7 +167,7 @@ class Worker:
             if version != self._settings_version:
                 self._settings_version = version
                 edited = apply_access_settings(running, read_settings(running.directory))
-                if edited.peers.keys() < running.peers.keys():
+                if running.peers.keys() - edited.peers.keys():
                     self._runtime.reconfigure_peers(edited)
 
     def _start_replica(self) -> None:
