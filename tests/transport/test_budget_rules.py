@@ -111,3 +111,8 @@ def test_site_whose_certificate_is_refused_dials_slowly(site):
     edge = machine.edges["s001"]
     machine._close_connection(edge.connection, ssl.SSLCertVerificationError(), now)
     assert edge.state == "certificate_rejected" and edge.dial_time >= now.monotonic + 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SV28: a paused site looks dead")
+def test_copy_takes_no_edge_from_a_paused_site(site):
+    test_second_process_takes_no_edge_from_one_that_is_sending(site, 2, 0, is_replaced=False)
