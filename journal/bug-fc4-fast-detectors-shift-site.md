@@ -1,6 +1,6 @@
 # FC4: The detectors that report first shift the whole site
 
-State: fixed
+State: partly fixed
 
 Found by the independent tester `values`, a model. An incident at 3 of 40 detectors was served for all: 16 for 60.
 
@@ -9,6 +9,9 @@ Found by the independent tester `values`, a model. An incident at 3 of 40 detect
 **Fix.** A row that lacks most detectors is completed with their newest readings of 15 minutes. A minority starts a
 shift only with proof of a unit, and ends a followed one only after an hour. Quiet detectors, which have no ratio, can
 refute a shift by their sum. The cost is that a shift starts and ends only when most readings are in.
+
+**Open.** Since FX1, detectors that have been silent for an hour do not count. An incident at the few that still report is
+then a shift, though only of those few. The test's case of 3 hours is expected to fail.
 
 **Test.** tests/history/test_shift_evidence.py: `test_drop_at_the_detectors_that_report_first_is_no_shift`,
 `test_drop_at_the_only_busy_detectors_is_no_shift`.

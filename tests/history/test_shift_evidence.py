@@ -58,7 +58,12 @@ def compute_commuter_rates(times, first_workday=MONDAY):
     )
 
 
-@pytest.mark.parametrize("delay_s", [600, 1800, 3300])
+SILENT_MAJORITY = pytest.mark.xfail(strict=True, reason="FC4: silent detectors do not count")
+
+
+@pytest.mark.parametrize(
+    "delay_s", [600, 1800, 3300, pytest.param(3 * HOUR_S, marks=SILENT_MAJORITY)]
+)
 def test_drop_at_the_detectors_that_report_first_is_no_shift(delay_s):
     feed = Feed(MONDAY, NOON + HOUR_S)
     feed.flow[feed.select_rows(NOON), :3] //= 3
