@@ -1,11 +1,12 @@
 # FY6: Two stuck speed sensors confirm each other
 
-State: fixed
+State: open, attempt failed
 
-Found by the independent tester `serving-followup`, a model. Both were served at 10 km/h for 100.
+Found by the independent tester `serving-followup`, a model. Both were served at 10 km/h for 100, as in 0.5.0.
 
-**Cause.** The fix of FX6 took any lower speed nearby for a queue.
+**Cause.** The fix of FX6 takes any lower speed nearby for a queue.
 
-**Fix.** That speed must be congested and must vary, and a low occupancy overrides it.
+**Fix.** Requiring that speed to vary passed the script, but masked a real queue at a steady speed on 3 adjacent
+detectors, which the tester `forecast-final`, a model, found. That is worse, so it was undone.
 
-**Test.** tests/history/test_speeds.py: `test_adjacent_stuck_speeds_are_no_queue`.
+**Test.** Expected to fail: tests/history/test_speeds.py: `test_adjacent_stuck_speeds_are_no_queue`.

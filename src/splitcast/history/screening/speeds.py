@@ -5,14 +5,13 @@ from collections.abc import Mapping
 import numpy as np
 
 from splitcast.history.arrays import Booleans, Floats, Integers, sum_runs
-from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import Cause, Causes
 from splitcast.region.manifest import Quantity
 
 MAX_SPEED_FACTOR = 1.5  # times the highest free-flow speed of the site
 MAX_CONSTANT_DEVIATION = 0.2  # from the free-flow speed; many sensors rest near it
-FREE_OCCUPANCY, QUEUE_OCCUPANCY = 0.1, 0.2  # as fractions
+QUEUE_OCCUPANCY = 0.2  # as a fraction
 MIN_STUCK_ROWS, MIN_STUCK_S = 6, 1200
 
 
@@ -55,14 +54,9 @@ def find_speed_faults(
         lengths = sum_runs(is_repeat.astype(np.int32), ~is_repeat, np.zeros(1, np.int32))
         is_varying = 2 * (changes[run_rows:] - changes[:-run_rows]) > run_rows
         is_slow = values[run_rows:] < (1 - MAX_CONSTANT_DEVIATION) * free_speeds
-        is_congested = values[run_rows:] < CONGESTED_RATIO * free_speeds
-        is_congested &= lengths[run_rows - 1 :] < run_rows
-        is_queue = np.pad(is_congested, ((0, 0), (0, 1)))[:, nearby].any(axis=2)
-        if target != "occupancy" and (ring := readings.get("occupancy")):
-            occupancies = ring.read_rows(rows)
-            is_queue = (is_queue & ~(occupancies < FREE_OCCUPANCY)) | (
-                occupancies >= QUEUE_OCCUPANCY
-            )
+        is_queue = np.pad(is_slow, ((0, 0), (0, 1)))[:, nearby].any(axis=2)
+        if target != "occupancy" and (occupancies := readings.get("occupancy")):
+            is_queue |= occupancies.read_rows(rows) >= QUEUE_OCCUPANCY
         is_stuck = (lengths[run_rows - 1 :] >= run_rows) & is_varying & ~(is_slow & is_queue)
         causes[is_stuck & (causes == Cause.NONE)] = Cause.STUCK
     return causes
