@@ -225,3 +225,13 @@ def test_earlier_post_does_not_follow_a_correction_whose_first_reply_was_an_erro
     with pytest.raises(ReplicaUnavailableError, match="later posts"):
         feed.post_rows([(0, 1)], arrival_time=1)
     assert feed.read_flows() == {0: 2}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SE4: a split post is one change")
+def test_undo_keeps_what_a_large_repetition_has_added(feed, monkeypatch):
+    monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 1)
+    for rows in ([(0, 1)], [(0, 9)], [(0, 9), (5, 2)]):
+        feed.post_rows(rows)
+    for change in feed.store.list_changes():
+        undo_change(feed.store, change.change_id)
+    assert feed.read_flows() == {0: 1, 5: 2}

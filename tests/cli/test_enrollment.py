@@ -335,6 +335,16 @@ def test_new_owner_of_a_former_id_does_not_inherit_its_coordinates():
     assert "b1" not in read_manifest(MANIFEST).coordinates
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SE1: the rename takes them along")
+def test_new_owner_of_a_former_id_keeps_its_coordinates_if_its_card_is_first():
+    Path("old.csv").write_text("detector_id\nb1\nb2\n")
+    Path("new.csv").write_text("detector_id,latitude,longitude\nb1,52.0,5.0\n")
+    invoke(enrollment.update_site, "b --detectors old.csv --qualify-ids")
+    invoke(enrollment.update_site, "c --detectors new.csv")
+    publish_card("c", "b/card.toml")
+    assert "b1" in read_manifest(MANIFEST).coordinates
+
+
 @pytest.mark.parametrize("order", ["cb", "bc"])
 def test_sites_that_a_moved_detector_links_become_neighbors(order):
     for site_id, rows in (("b", "b2"), ("c", "c1\nc2\nb1")):

@@ -37,6 +37,13 @@ def write_store(directory):
         {"block": create_block([6060], "b", 2), "request_id": "key-1"},
         {"block": create_block([6060], "b", 3)},
     ]
+    for flow in (5, 900):  # a change that surrounds the pending part of a later post
+        flows = np.float32([[np.nan, flow], [flow, np.nan]])
+        posts.append(
+            {"block": ReadingBlock(START - np.array([6060, 6000]), ("a", "b"), {"flow": flows})}
+        )
+    part = ReadingParts(30, create_block([-6000], "b", 7))
+    posts.append({"block": create_block([], "a", 0), "parts": (part,)})
     with closing(ReadingStore(directory, 60)) as store:
         for fields in posts:
             store.apply_operation(StoreReadings(time=START, **fields))

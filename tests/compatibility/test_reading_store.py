@@ -128,3 +128,12 @@ def test_older_backup_does_not_revive_what_format_2_has_finalized_as_undone(site
     restore_backup(site.with_name("1.zip"), site)
     with open_store(site) as store:
         assert (100, "b") not in get_cells(*store.read_blocks())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SE2: format 2 has no part's origin")
+def test_undo_keeps_the_pending_part_of_a_later_post(store):
+    (change,) = (item for item in store.list_changes() if item.start < START)
+    run_operations(store.apply_operation, ChangePlanner(store, 1).plan_reversal(change, True))
+    part = ReadingParts(30, create_flows({(START - 5970, "b"): 5}))
+    store.apply_operation(plan_post(create_block([]), [part]))
+    assert get_cells(*store.read_blocks()).get((-100, "b")) == 12

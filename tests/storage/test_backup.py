@@ -395,3 +395,12 @@ def test_undo_history_of_the_backup_replaces_a_corrupt_one(site, tmp_path, monke
     restore_backup(backup_path, site)
     run_plan(site, lambda planner: planner.plan_reversal(change, True))
     assert read_flows(site / "state") == {0: 5, 1: 7}
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="SE3: replaced values count as stored")
+def test_repair_of_an_overwritten_chunk_needs_no_consent(site, tmp_path):
+    write_flow(site, [0, 1], 123.456)
+    backup_path = create_backup(site, tmp_path)[0]
+    corrupt_flow(site, 123.456)
+    restore_backup(backup_path, site)
+    assert read_flows(site / "state") == pytest.approx({0: 123.456, 1: 123.456})
