@@ -145,10 +145,21 @@ def test_served_occupancy_is_at_most_full(unit, limit):
     assert_allclose([item[0, 0] for item in served[:3]], [limit, 0.9 * limit, limit], rtol=1e-6)
 
 
-def test_small_typical_occupancy_of_many_days_is_precise():
+@pytest.mark.parametrize(
+    "day_count",
+    [
+        7,
+        pytest.param(
+            3, marks=pytest.mark.xfail(strict=True, reason="FX7: few days need coarse steps")
+        ),
+    ],
+)
+def test_small_typical_occupancy_of_many_days_is_precise(day_count):
     history = History(create_parameters(target="occupancy", unit="fraction", interval_s=3600), "a")
-    values = {"occupancy": np.random.default_rng(0).normal(0.005, 5e-5, (168, 1)).astype("f4")}
-    history.add_readings(ReadingBlock(NOON + 3600 * np.arange(-168, 0), ("a",), values))
+    values = {
+        "occupancy": np.random.default_rng(0).normal(0.005, 5e-5, (24 * day_count, 1)).astype("f4")
+    }
+    history.add_readings(ReadingBlock(NOON + 3600 * np.arange(-24 * day_count, 0), ("a",), values))
     assert_allclose(predict_typical(history, NOON), 0.005, rtol=0.04)
 
 

@@ -271,6 +271,7 @@ def test_shift_of_confirmed_detectors_leaves_the_others_flagged():
     assert feed.compute_flags(feed.ids[:3]) == {"undecided": feed.ids}
 
 
+@pytest.mark.xfail(strict=True, reason="FY7: a weekly rise looks like a weekly fault")
 def test_moderate_weekly_rise_is_learned():
     feed = Feed(MONDAY, NOON + 14 * DAY_S + 14 * HOUR_S)
     is_raised = feed.select_rows(NOON) & (

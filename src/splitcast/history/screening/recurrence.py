@@ -12,7 +12,6 @@ RECURRING_DAYS = 3  # of one type, in a row
 WEEK_AGES = (7, 14)
 MIN_USUAL_HOURS = 3  # between two occurrences
 LOW_RATIO, HIGH_RATIO = 0.08, 1.5  # to the typical value
-MAX_WEEKLY_RATIO = 6.0  # two larger rises a week apart are more likely a weekly fault of the feed
 
 
 def find_recurring_levels(
@@ -28,7 +27,6 @@ def find_recurring_levels(
         return levels, is_empty
     seen = np.where(rejected >= 0, rejected, means)
     is_low, is_high = seen <= LOW_RATIO * typical, seen > HIGH_RATIO * np.fmax(typical, 0)
-    is_moderate = is_high & (seen <= MAX_WEEKLY_RATIO * typical)
     is_usual = (means > 0) & np.isnan(rejected)
     usual_counts = is_usual.reshape(-1, typical.shape[1]).cumsum(axis=0).reshape(seen.shape)
     is_earlier = is_same_type & (ages[:, None] > 0)
@@ -39,7 +37,8 @@ def find_recurring_levels(
         previous_counts = np.maximum.accumulate(np.where(is_used, usual_counts, -MIN_USUAL_HOURS))
         is_continued = is_used[1:] & (usual_counts[1:] - previous_counts[:-1] < MIN_USUAL_HOURS)
         is_separate = ~is_continued.any(axis=0)
-        for is_unusual in (is_low, is_high if day_count == RECURRING_DAYS else is_moderate):
+        # Two rises a week apart may as well be a weekly fault of the feed.
+        for is_unusual in (is_low, is_high) if day_count == RECURRING_DAYS else (is_low,):
             is_recurring = is_separate & ((is_used & is_unusual).sum(axis=0) == day_count)
             np.copyto(levels, np.fmin.reduce(np.where(is_used, seen, np.nan)), where=is_recurring)
     # Nothing is due at an hour that has had no traffic on this weekday, but has had some since.
