@@ -227,7 +227,7 @@ def test_short_coarse_series_with_missing_rows_is_rejected():
     assert list_flows(parse_seconds([900 * index for index in (0, 1, 3, 6, 7, 9, 12, 14)])) == {}
 
 
-@pytest.mark.xfail(strict=True, reason="IN6: four evenly spaced extra rows look like parts")
+@pytest.mark.xfail(strict=True, reason="IX7: four evenly spaced extra rows look like parts")
 def test_run_of_extra_rows_changes_no_whole_interval():
     expected = dict.fromkeys(range(0, 3600, 60), 10)
     assert list_flows(parse_seconds(sorted([*expected, 630, 690, 750, 810]))) == expected

@@ -112,6 +112,8 @@ def _is_row_unit(match: re.Match[str], next_line: str, quantity: Quantity) -> bo
     has_later_figure = re.search(r"^[)\]]?\s?[:=]\s?\w|[:=,;|\t]\s?(?!20\d\d\b)\d", rest) or (
         not is_about_rows and re.search(r"\d", rest)
     )
+    if re.search(r"\d\s?$", before) and not re.search(r"\b[a-z]-?\d+\s?$", before):
+        return None  # the digits are a figure, unless they number a road such as A40
     return (
         None if figure or figures or is_statistic or has_figure_below or has_later_figure else True
     )
@@ -163,7 +165,9 @@ def parse_title_time_zone(title: str, default_name: str) -> tzinfo | None:
             )
             for match in filterfalse(_is_export_time, ZONE_STATEMENT_PATTERN.finditer(clause)):
                 text = CLOCK_PATTERN.split(clause[match.end() :])[0]
-                is_adjacent = mentions_time_zone(STATEMENT_SCOPE_PATTERN.findall(text)[0])
+                is_export_note = text.startswith(" (") and EXPORT_PATTERN.match(text, 2)
+                scope = STATEMENT_SCOPE_PATTERN.findall(text)[0]
+                is_adjacent = mentions_time_zone(scope) and not is_export_note
                 is_single_time = has_instant and match[0].lower() in ("time", "timestamp", "zeit")
                 zone = parse_time_zone(text)
                 (zones if is_adjacent and not is_single_time else mentioned).add(zone)
@@ -193,7 +197,7 @@ def _remove_export_zone(mention: re.Match[str]) -> str:
     phrase, rest = phrases[-1][0].lower(), before[phrases[-1].end() :].lower()
     is_label = re.search(r"time|\bdate|(ed| at| on)$", phrase)
     follows_clock = re.search(r"\d:\d\d[\d.]*( ?[ap]m| uhr)?\W*$", rest)
-    return "" if follows_clock or (is_label and re.fullmatch(r"\w*( in)?\W*", rest)) else mention[0]
+    return "" if follows_clock or (is_label and re.fullmatch(r"\w*\W*", rest)) else mention[0]
 
 
 def _is_export_time(keyword: re.Match[str]) -> bool:

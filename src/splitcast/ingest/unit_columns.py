@@ -78,7 +78,11 @@ def _select_unit(text: str, quantity: Quantity) -> str:
         return parts[0]
     selected = [part for part in parts if _find_subject(part, QUANTITIES) in (quantity, None)]
     if selected != parts:  # each part is a whole unit, so "min" is that of a duration
-        selected = [part for part in selected if not get_unit_seconds(part.lower())]
+        selected = [
+            part
+            for part in selected
+            if part.lower() == "hourly" or not get_unit_seconds(part.lower())
+        ]
     return " ".join(selected)
 
 
