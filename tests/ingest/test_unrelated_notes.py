@@ -62,3 +62,18 @@ def test_percent_format_of_another_worksheet_is_irrelevant(tmp_path):
     )
     block = parse_paths([path], QUARTER_HOURS)[0].merge_blocks()
     assert block.values["occupancy"].item() == pytest.approx(0.006)
+
+
+@pytest.mark.xfail(strict=True, reason="IZ1, IZ2, IZ3: the scope of a note is misjudged")
+@pytest.mark.parametrize(
+    ("title", "hour"),
+    [
+        ("Timestamps exported (UTC) for @", 8),
+        ("Timestamps (exported in UTC) / Europe/Berlin", 8),
+        ("Traffic counts [export 2026-06-16 UTC]", 9),
+        ("High Street-30 (mph)", 9),
+    ],
+)
+def test_other_spellings_of_a_note_are_read_correctly_or_refused(title, hour):
+    with suppress(InputError):
+        assert get_cells(read_block(title, hour), quantity="speed") == {(0, "a"): 50}
