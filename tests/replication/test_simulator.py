@@ -1,6 +1,7 @@
 """The simulator passes the protocol, and catches each safeguard's removal."""
 
 import inspect
+import itertools
 import math
 import textwrap
 from collections import Counter
@@ -13,6 +14,7 @@ from splitcast.replication.access import AccessGrantor
 from splitcast.replication.applier import Retention
 from splitcast.replication.follower import Follower
 from splitcast.replication.handover import Succession
+from splitcast.replication.health import CommitDelays
 from splitcast.replication.leader import Leader
 from splitcast.replication.leases import LeaseGrantor, LeaseHolder, Publication
 from splitcast.replication.log import Log
@@ -20,6 +22,7 @@ from splitcast.replication.messages import Handover, Proposal, Standing
 from splitcast.replication.node import Node
 from splitcast.replication.requests import Requests
 from splitcast.simulation.replicas import driver
+from splitcast.simulation.replicas.faults import FaultInjector
 from splitcast.simulation.replicas.schedule import Fault, Schedule, generate_schedule
 from splitcast.simulation.replicas.simulator import Simulator, run_schedule
 
@@ -122,6 +125,20 @@ def test_schedules_keep_the_promises(first_seed):
         assert outcome.counts["steps"] >= 2
 
 
+def test_schedules_roll_back_acknowledged_entries():
+    outcomes = [run_schedule(generate_schedule(seed)) for seed in range(8, 100, 10)]
+    assert [outcome.violation for outcome in outcomes] == [None] * 10
+    assert sum(outcome.counts["faults_lose_entries"] > 0 for outcome in outcomes) >= 5
+
+
+def test_skipped_rollback_is_not_counted(monkeypatch):
+    fault = Fault("lose_entries", time=6, duration_s=3, targets_leader=True, event_count=None)
+    schedule = Schedule(0, 3, 0, (fault,), fault_end=12)
+    assert run_schedule(schedule).counts["faults_lose_entries"] == 1
+    monkeypatch.setattr(FaultInjector, "_can_damage", lambda *_: False)
+    assert run_schedule(schedule).counts["faults_lose_entries"] == 0
+
+
 def test_follower_with_a_full_disk_bounds_its_memory_and_recovers(monkeypatch):
     monkeypatch.setattr(follower, "MAX_LOG_BYTES", 4000)
     monkeypatch.setattr(leader, "MAX_BATCH_BYTES", 20)
@@ -157,15 +174,7 @@ def test_successor_without_the_handover_waits_for_the_leases(monkeypatch):
     assert run_schedule(Schedule(0, 3, 0, (fault,), fault_end=12)).violation is None
 
 
-@pytest.mark.parametrize(
-    "cut_delay_s",
-    [
-        0.01,
-        pytest.param(
-            0, marks=pytest.mark.xfail(strict=True, reason="RP19: only the trainer has served it")
-        ),
-    ],
-)
+@pytest.mark.parametrize("cut_delay_s", [0.01, 0])
 def test_successor_serves_the_newest_forecast_of_the_last_step(cut_delay_s):
     site, renewed = Simulator(Schedule(0, 3, 0, (), fault_end=9)).driver, b"99 0"
     while site.checker.highest_step < 5:
@@ -181,7 +190,9 @@ def test_successor_serves_the_newest_forecast_of_the_last_step(cut_delay_s):
     site.call_at(site.time + 0.05, partial(site.run_core, trainer, trainer.core, renew_forecast))
     while site.find_leader() in (None, trainer) or not site.find_leader().ready.trainer_lease:
         site.run_next_event()
-    assert site.find_leader().ready.read_lease.publication[:2] == (5, renewed)
+    served = trainer.ready.read_lease.publication
+    assert site.find_leader().ready.read_lease.publication[:2] == served[:2]
+    assert (served[:2] == (5, renewed)) == (cut_delay_s > 0)
 
 
 @pytest.mark.xfail(strict=True, reason="RP25: a starved server looks like a paused one")
@@ -222,15 +233,7 @@ def restart_replica(site, replica, disk):
     site.start_replica(replica)
 
 
-@pytest.mark.parametrize(
-    "is_move_recorded",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, reason="RC1: no voter knows of the move")
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_move_recorded", [True, False])
 def test_voter_on_its_former_machine_is_not_verified(is_move_recorded):
     site, run_until, (trainer, moved, lagging) = start_site()
     former_disk = moved.disk  # which its machine's witness still confirms
@@ -244,6 +247,24 @@ def test_voter_on_its_former_machine_is_not_verified(is_move_recorded):
     site.start_replica(lagging)
     run_until(15)
     assert site.find_leader() is None
+
+
+@pytest.mark.parametrize("stop_delay_s", [0.5, 0.9, 1.1, 1.5])
+def test_moved_voter_commits_nothing_that_its_former_disk_could_outvote(stop_delay_s):
+    site, run_until, (trainer, moved, lagging) = start_site()
+    former_disk, moved.stall_end = moved.disk, 5.3
+    restart_replica(site, moved, former_disk.limit_standing(Standing.ADMITTED))
+    run_until(4 + stop_delay_s)
+    lagging.stop_server()
+    run_until(9)
+    trainer.stop_server()
+    restart_replica(site, moved, former_disk)
+    site.start_replica(lagging)
+    run_until(15)  # the checker raises if a trainer lacks a committed entry
+    step = site.checker.highest_step
+    site.start_replica(trainer)
+    run_until(20)
+    assert site.checker.highest_step > step
 
 
 def test_stores_of_another_upgrade_index_are_valid_again_without_that_trainer(monkeypatch):
@@ -366,18 +387,24 @@ def test_lost_proposal_does_not_follow_a_later_one(monkeypatch):
     assert commands.index(lost_commands[0]) < commands.index(lost_commands[0] + b"0000")
 
 
-def test_slow_connection_carries_each_command_once(monkeypatch):
+@pytest.mark.parametrize("seed", range(5))
+def test_slow_connection_carries_each_command_once(monkeypatch, seed):
+    # A handover refuses proposals, which must then be sent again.
+    monkeypatch.setattr(CommitDelays, "is_link_slow", lambda *_: False)
+    sequence = itertools.count()
     counts, send_message = Counter(), driver.Driver._send_message
 
     def send_slowly(self, sender, recipient, message):
         entries = [message] if isinstance(message, Proposal) else getattr(message, "entries", [])
         counts.update((sender, recipient, each.command) for each in entries if each.command)
-        is_slow = 4 < self.time < 12 and (entries or getattr(message, "is_probe", False))
+        is_slow = self.time > 4 and (entries or getattr(message, "is_probe", False))
         send_time = min(self.time + 3, 12 + self.time / 100) if is_slow else self.time
+        send_time += 1e-9 * next(sequence)  # a connection keeps the order of its messages
         self.call_at(send_time, partial(send_message, self, sender, recipient, message))
 
     monkeypatch.setattr(driver.Driver, "_send_message", send_slowly)
-    assert run_schedule(Schedule(0, 3, 0, (), fault_end=8, mean_delay_s=1e-12)).violation is None
+    schedule = Schedule(seed, 3, 0, (), fault_end=8, mean_delay_s=1e-12)
+    assert run_schedule(schedule).violation is None
     assert set(counts.values()) == {1}
 
 

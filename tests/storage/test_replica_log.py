@@ -75,6 +75,16 @@ def test_only_the_witness_of_its_last_write_verifies_a_log(tmp_path, monkeypatch
     assert restart_replica() is Standing.ADMITTED
 
 
+def test_witness_keeps_the_admissions_that_the_log_lacks(tmp_path, monkeypatch):
+    monkeypatch.setattr(witness_module, "WITNESS_DIRECTORY", tmp_path)
+    with closing(Witness(b"r1")) as witness, closing(ReplicaLogStore(tmp_path, witness)) as store:
+        witness.record_admissions({"r2": (3, 1000)})
+        store.reset_log(ADMITTED, build_first_base(Group()), StoreMark(1))
+        witness.record_admissions({"r2": (4, 7)})
+    with closing(Witness(b"r1")) as witness, closing(ReplicaLogStore(tmp_path, witness)) as store:
+        assert store.load_log().get_admission("r2") == (4, 7)
+
+
 def test_copied_state_is_suspect_until_it_is_admitted_again(tmp_path):
     with closing(ReplicaLogStore(tmp_path / "state")) as store:
         store.reset_log(ADMITTED, build_first_base(Group()), StoreMark(1))

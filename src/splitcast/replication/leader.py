@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from splitcast.replication.access import AccessGrantor
-from splitcast.replication.configuration import Change
+from splitcast.replication.configuration import Change, Position
 from splitcast.replication.election import get_majority_value
 from splitcast.replication.health import CommitDelays
 from splitcast.replication.leases import LeaseGrantor, Publication
@@ -22,6 +22,7 @@ from splitcast.replication.messages import (
     Outbox,
     Proposal,
     Removal,
+    Standing,
     Step,
 )
 from splitcast.replication.timing import Timing
@@ -30,6 +31,7 @@ MAX_BATCH_BYTES = 1 << 20
 MAX_COMMAND_BYTES = 16 << 20
 MAX_UNCOMMITTED_BYTES = 17 << 20  # a proposal that would exceed it waits at its replica
 WRITE_TEST_VALIDITY_S = 2.0  # of the entry by which voters show that they can write
+CONFIRMATION_DELAY_S = 0.001  # so that a heartbeat's time is later than what it confirms
 
 
 @dataclass
@@ -80,13 +82,15 @@ class Leader:
         self._timing = timing
         self._outbox = outbox
         self._inherited_step = inherited_step
-        self._heartbeat_time = -math.inf
+        self._heartbeat_time = self._confirmation_time = -math.inf
         self._awaited_indexes: deque[int] = deque()  # their proposers wait for the commit
         self._first_index = self.append_entry(Entry(self.epoch, change=first_change))
         self.read_index = self._first_index  # see `Append`
         self._proposal_numbers: dict[int, int] = {}  # by incarnation; see `Append`
         self._proposal_times: dict[int, float] = {}
         self._write_test = 0, -math.inf  # the index of an empty entry, and when it was appended
+        self._admission_times: dict[tuple[str, Position], float] = {}  # when each was first seen
+        self._renewal: tuple[Publication, float] | None = None  # with the time of its arrival
 
     @property
     def has_committed(self) -> bool:
@@ -103,6 +107,19 @@ class Leader:
         if entry.is_awaited or entry.group:
             self._awaited_indexes.append(self._log.last_index)
         return self._log.last_index
+
+    def publish_forecast(self, publication: Publication, now: float) -> None:
+        """A renewal within a step is not in the log, so a leader that is cut off serves none."""
+        self._renewal = None
+        if self.leases.active and self.leases.active.step == publication.step:
+            self._renewal = publication, now
+            self._request_confirmation(now)
+        else:
+            self.leases.publish(publication)
+
+    def cancel_publication(self) -> None:
+        self._renewal = None
+        self.leases.cancel_publication()
 
     def receive_proposal(self, proposal: Proposal, is_accepting: bool) -> None:
         """Its sender learns from the next `Append` whether it must be sent again."""
@@ -152,7 +169,8 @@ class Leader:
     def _change_group(self, group: Group) -> None:
         """Ignored unless the previous change is committed. At most one voter may differ."""
         if self._log.commit_index >= max(self._first_index, self._log.group_index):
-            self.append_entry(Entry(self.epoch, group=group))
+            admissions = {name: self._log.get_admission(name) for name in group.list_voters()}
+            self.append_entry(Entry(self.epoch, group=replace(group, admissions=admissions)))
 
     def receive_acknowledgment(self, sender: str, message: Acknowledgment, now: float) -> None:
         self.leases.observe_request(message, now)
@@ -176,6 +194,7 @@ class Leader:
 
     def advance_state(self, now: float) -> None:
         """Act on all changes. The lease must not have expired before `now`."""
+        self._observe_admissions(now)
         self._commit_entries()
         self.commit_delays.observe_commit(self._log.commit_index, now)
         self._update_followers()
@@ -186,12 +205,17 @@ class Leader:
         if self.is_ready and (step := self._inherited_step):
             self.leases.publish(Publication(step.number, step.forecast, input_expiry=-math.inf))
             self._inherited_step = None
+        if self._renewal and self._get_promise_time(math.inf) > self._renewal[1]:
+            self.leases.publish(self._renewal[0])
+            self._renewal = None
         is_heartbeat_due = self.leases.advance_switch(now) or now >= self._heartbeat_time
         while self._awaited_indexes and self._awaited_indexes[0] <= self._log.commit_index:
             self.read_index = self._awaited_indexes.popleft()
             is_heartbeat_due = True
         if is_heartbeat_due:
-            self._heartbeat_time = now + self._timing.heartbeat_period_s
+            is_later = now > self._confirmation_time
+            period_s = self._timing.heartbeat_period_s if is_later else CONFIRMATION_DELAY_S
+            self._heartbeat_time = now + period_s
         for name, progress in self.followers.items():
             if is_heartbeat_due:
                 self._send_append(name, progress, [], now)
@@ -223,13 +247,21 @@ class Leader:
             name: self.followers.get(name) or Progress() for name in names if name != self._name
         }
 
-    def _renew_lease(self, now: float) -> None:
+    def _request_confirmation(self, now: float) -> None:
+        self._heartbeat_time = min(self._heartbeat_time, now + CONFIRMATION_DELAY_S)
+        self._confirmation_time = now
+
+    def _get_promise_time(self, own_time: float) -> float:
+        """Return the time of the newest message that a majority has answered."""
         promise_times = [
-            now if voter == self._name else self.followers[voter].promised_at
+            own_time if voter == self._name else self.followers[voter].promised_at
             for voter in self._log.group.list_voters()
         ]
+        return get_majority_value(promise_times)
+
+    def _renew_lease(self, now: float) -> None:
         duration_s = self._timing.lease_s * self._timing.drift_factor
-        self.lease_expiry = max(self.lease_expiry, get_majority_value(promise_times) + duration_s)
+        self.lease_expiry = max(self.lease_expiry, self._get_promise_time(now) + duration_s)
 
     def _commit_entries(self) -> None:
         log = self._log
@@ -245,7 +277,38 @@ class Leader:
         durable_indexes = {name: each.durable_index for name, each in self.followers.items()}
         durable_indexes[self._name] = self._log.durable_index
         voters = group.list_voters()
-        return int(get_majority_value([durable_indexes.get(voter, 0) for voter in voters]))
+        counted = {name: durable_indexes[name] for name in voters if self._is_counted(name, voters)}
+        return int(get_majority_value([counted.get(voter, 0) for voter in voters]))
+
+    def _get_admission(self, name: str) -> Position | None:
+        """Return None unless that replica is durably verified."""
+        if name == self._name:
+            vote = self._log.durable_vote
+            return vote.admission if vote.standing is Standing.VERIFIED else None
+        request = self.followers[name].acknowledgment if name in self.followers else None
+        return request.admission if request and request.is_verified else None
+
+    def _observe_admissions(self, now: float) -> None:
+        for name, member in (self._log.committed_group.members | self._log.group.members).items():
+            admission = self._get_admission(name) if member.is_voter else None
+            if admission and (name, admission) not in self._admission_times:
+                self._admission_times[name, admission] = now
+                self._log.merge_admissions({name: admission})
+                self._request_confirmation(now)
+
+    def _is_counted(self, name: str, voters: list[str]) -> bool:
+        """Return whether every majority would refuse a former disk of this voter.
+
+        That disk lacks what this one writes, but its machine's witness may still confirm it.
+        """
+        admission = self._get_admission(name)
+        if admission is None or admission < self._log.get_admission(name):
+            return False
+        if admission == self._log.committed_group.admissions.get(name):
+            return True
+        time = self._admission_times.get((name, admission), math.inf)
+        informed = {key for key, progress in self.followers.items() if progress.promised_at > time}
+        return 2 * len(set(voters) - informed - {self._name} | {name}) <= max(len(voters), 2)
 
     def _may_receive_entries(self, name: str) -> bool:
         """A replica that alone had its removal would neither campaign nor vote for another."""
@@ -265,10 +328,8 @@ class Leader:
                 self._change_group(replace(group, members=members))
                 return
         for name in group.list_voters():
-            state = self._log.vote if name == self._name else self.followers[name].acknowledgment
-            if state and state.admission > group.admissions.get(name, (0, 0)):
-                admissions = group.admissions | {name: state.admission}
-                self._change_group(replace(group, admissions=admissions))
+            if self._log.get_admission(name) > group.admissions.get(name, (0, 0)):
+                self._change_group(group)
                 return
 
     def _select_entries(self, progress: Progress, now: float) -> list[Entry]:
@@ -315,5 +376,6 @@ class Leader:
             proposal_number=self.get_proposal_number(incarnation),
             proposal_sent_at=self._proposal_times.get(incarnation, -math.inf),
             legacy_index=self.legacy_index,
+            admissions=self._log.admissions,
         )
         self._outbox.append((name, message))

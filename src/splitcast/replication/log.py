@@ -81,6 +81,9 @@ class Log:
         self.mark = self.durable_mark = mark
         self.vote = self.durable_vote = vote
         self.base = base
+        # The newest admissions that this replica has heard of, even if its disk has failed. The
+        # driver stores them in the witness before it sends any message.
+        self.admissions: dict[str, Position] = {}
         self._entries = entries
         self.commit_index = self.durable_commit_index = commit_index
         self.configuration = self.find_configuration(commit_index)
@@ -117,9 +120,17 @@ class Log:
         newer_log = self.vote.newer_log
         return newer_log[1] if newer_log and newer_log[0] > self.get_durable_position() else None
 
+    def get_admission(self, name: str) -> Position:
+        return max(self.admissions.get(name, (0, 0)), self.group.admissions.get(name, (0, 0)))
+
+    def merge_admissions(self, admissions: dict[str, Position]) -> None:
+        for name, admission in admissions.items():
+            if admission > self.admissions.get(name, (0, 0)):
+                self.admissions = self.admissions | {name: admission}
+
     def limit_standing(self, name: str, standing: Standing, admission: Position) -> Standing:
         """A voter is not verified if it has been admitted with another disk since."""
-        is_replaced = admission < self.group.admissions.get(name, admission)
+        is_replaced = admission < self.get_admission(name)
         return min(standing, Standing.ADMITTED) if is_replaced else standing
 
     def record_admission(self, name: str) -> None:

@@ -87,6 +87,7 @@ class Vote(_Message, frozen=True):
     admission: Position  # see `Group`
     durable_entry: Position
     is_durable: bool  # False from a failed disk; the vote then only shows that its log is no newer
+    admissions: dict[str, Position] = {}  # see `Log`
 
 
 class Append(_Message, frozen=True):
@@ -106,6 +107,7 @@ class Append(_Message, frozen=True):
     proposal_number: int  # of the follower's last proposal that is in the log
     proposal_sent_at: float  # of its newest `Proposal` that has arrived
     legacy_index: int | None = None  # of the leader's stores, if they are valid; see `StoreMark`
+    admissions: dict[str, Position] = {}  # see `Log`
 
 
 class Acknowledgment(_Message, frozen=True):

@@ -139,7 +139,7 @@ class Node:
 
     def publish_forecast(self, epoch: int, publication: Publication, now: float) -> None:
         if (leader := self.get_trainer(now)) and leader.epoch == epoch:
-            leader.leases.publish(publication)
+            leader.publish_forecast(publication, now)
 
     def route_proposal(self, proposal: Proposal, now: float) -> None:
         self._check_leadership(now)
@@ -246,7 +246,7 @@ class Node:
             return
         self._succession.select_successor(now)
         if self.is_handing_over:
-            leader.leases.cancel_publication()
+            leader.cancel_publication()
         leader.advance_state(now)
         if leader.is_ready:
             access = leader.access
@@ -362,13 +362,14 @@ class Node:
         answer = Vote(
             vote.epoch, request, is_granted, vote.standing, vote.admission, position, is_durable
         )
-        self.outbox.append((sender, answer))
+        self.outbox.append((sender, replace(answer, admissions=self.log.admissions)))
 
     def _is_disk_stalled(self, now: float) -> bool:
         return now - self.health.write_time > self.timing.lease_s
 
     def _receive_vote(self, sender: str, vote: Vote, now: float) -> None:
         self._record_newer_log(sender, vote.durable_entry, now)
+        self.log.merge_admissions(vote.admissions)
         if (campaign := self._campaign) and campaign.is_answered_by(vote):
             campaign.record_vote(sender, vote)
             if not (vote.is_granted or campaign.is_prevote) and vote.epoch == campaign.epoch:

@@ -84,16 +84,19 @@ class ReplicaLogStore:
                 )
                 for index in self._read_indexes(records)
             ]
-        vote = header.vote
+        vote, admissions = header.vote, {}
         seal = self._seal_path.stat().st_ctime_ns if header.format_version == 1 else self._seal
         if header.seal != seal:
             vote = replace(vote, standing=min(vote.standing, Standing.SUSPECT))
         elif self._witness and self._witness.confirms_write(header.write_number):
             self._write_number = header.write_number
             self._witness.record_write(header.write_number)
+            admissions = self._witness.read_admissions()
         else:
             vote = replace(vote, standing=min(vote.standing, Standing.ADMITTED))
-        return Log(vote, base, entries, header.commit_index, header.mark)
+        log = Log(vote, base, entries, header.commit_index, header.mark)
+        log.merge_admissions(admissions)
+        return log
 
     def read_version_1_files(self) -> dict[str, tuple[int, bytes]]:
         with self._environment.begin_read() as transaction:

@@ -4,6 +4,7 @@ from dataclasses import dataclass, field, replace
 
 import msgspec
 
+from splitcast.replication.configuration import Position
 from splitcast.replication.log import Base, Log, StoreMark, VoteRecord, Write
 from splitcast.replication.messages import Entry, Standing
 
@@ -39,15 +40,18 @@ class Disk:
     commit_index: int = 0
     mark: StoreMark | None = field(default_factory=StoreMark)
     stores: Stores = Stores()
+    admissions: dict[str, Position] = field(default_factory=dict)  # of its machine's witness
 
     def limit_standing(self, limit: Standing) -> "Disk":
         """Do what a start does without the witness, or without the seal."""
         standing = min(self.vote.standing, limit)
-        return replace(self, vote=msgspec.structs.replace(self.vote, standing=standing))
+        vote = msgspec.structs.replace(self.vote, standing=standing)
+        return replace(self, vote=vote, admissions={})
 
     def load_log(self) -> Log:
-        entries = list(self.entries)
-        return Log(self.vote, self.base, entries, self.commit_index, self.mark)
+        log = Log(self.vote, self.base, list(self.entries), self.commit_index, self.mark)
+        log.merge_admissions(self.admissions)
+        return log
 
     def apply_write(self, write: Write) -> "Disk":
         kept = self.entries[: max(write.first_index - self.base.index - 1, 0)]

@@ -6,6 +6,7 @@ import math
 import random
 from collections import Counter
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 
 from splitcast.errors import CorruptStoreError
@@ -92,6 +93,8 @@ class Driver:
 
     def _perform_ready(self, replica: Replica, core: ReplicaCore, now: float) -> None:
         ready = replica.ready = core.take_ready(now)
+        if core.node.log.admissions is not replica.disk.admissions:
+            replica.disk = replace(replica.disk, admissions=core.node.log.admissions)
         for recipient, message in ready.messages:
             self._send_message(replica.name, recipient, message)
         if ready.write:

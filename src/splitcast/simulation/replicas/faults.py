@@ -72,7 +72,9 @@ class FaultInjector:
                     disks = target.old_disks if fault.kind == "old_disk" else [Disk()]
                     self._replace_disk(target, self._random.choice(disks), end_time)
             case "lose_entries":
-                is_injected = leader is not None and self._lose_entries(leader, fault)
+                is_injected = False  # it is counted with its rollback
+                if leader:
+                    self._lose_entries(leader, fault)
             case "add_replica" | "remove_replica":
                 is_added = fault.kind == "add_replica"
                 is_injected = leader is not None and self._change_group(leader, target, is_added)
@@ -116,13 +118,13 @@ class FaultInjector:
         stores = replace(disk.stores, is_corrupt=False)
         target.disk, target.is_damaged = replace(disk, stores=stores), True
 
-    def _lose_entries(self, leader: Replica, fault: Fault) -> bool:
+    def _lose_entries(self, leader: Replica, fault: Fault) -> None:
         """Stop one voter, then roll back a second while a third is unreachable."""
         assert leader.core is not None
         driver, names = self._driver, leader.core.node.log.group.list_voters()
         followers = [self._replicas[name] for name in names if name != leader.name]
         if len(followers) < 2:
-            return False
+            return
         lagging, follower = self._random.sample(followers, 2)
         holder, target = (follower, leader) if fault.targets_leader else (leader, follower)
         image = self._random.choice([*target.old_disks[-2:], target.disk])
@@ -136,10 +138,12 @@ class FaultInjector:
             else:
                 self._crash_replica(holder, return_time)
             if self._can_damage(target):
+                last_index = image.load_log().last_index
+                is_lost = last_index < target.disk.load_log().last_index
+                driver.counts["faults_lose_entries"] += is_lost
                 self._replace_disk(target, image, rollback_time)
 
         driver.call_at(rollback_time, roll_back_disk)
-        return True
 
     def _list_voter_sets(self) -> list[list[str]]:
         logs = [replica.core.node.log for replica in self._replicas.values() if replica.core]

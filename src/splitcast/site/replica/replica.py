@@ -84,7 +84,9 @@ class Replica:
         self._listener = open_replication_listener(configuration.settings.peer_host, settings.port)
         links = ReplicaLinks(directory, settings)
         identity = (directory / REPLICATION_IDENTITY_FILE).read_bytes() + settings.name.encode()
-        log_writer = LogWriter(state_directory, Witness(identity))
+        self._witness = Witness(identity)
+        self._recorded_admissions: object = None
+        log_writer = LogWriter(state_directory, self._witness)
         log = log_writer.open_log()
         migrate_files(directory, log_writer.store, log)
         self.site_settings: SiteSettings | None = None  # as committed; None until the first lease
@@ -293,6 +295,9 @@ class Replica:
         await self.configuration.update_file(name, transform)
 
     def _observe_ready(self, ready: Ready) -> None:
+        if (admissions := self._service.node.log.admissions) is not self._recorded_admissions:
+            self._witness.record_admissions(admissions)
+            self._recorded_admissions = admissions
         access, previous = ready.access_lease, self._service.access
         if access.expiry > -inf and (
             access.configuration is not previous.configuration or self.site_settings is None
