@@ -227,7 +227,21 @@ def test_earlier_post_does_not_follow_a_correction_whose_first_reply_was_an_erro
     assert feed.read_flows() == {0: 2}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SE4: a split post is one change")
+@pytest.mark.parametrize("row_count", [1, 2, 3, 100])
+@pytest.mark.parametrize("wrong_minute", [0, 5, 10])
+def test_one_undo_corrects_a_growing_file_of_any_size(feed, monkeypatch, row_count, wrong_minute):
+    monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", row_count)
+    expected, change_ids = dict.fromkeys([0, 5, 10], 1), set()
+    feed.post_rows(expected.items())
+    for minute in (10, 15, 20, 25):
+        expected[minute] = 1
+        change_ids.add(feed.post_rows((expected | {wrong_minute: 9}).items())["change_id"])
+    (change,) = feed.store.list_changes()
+    assert change_ids == {change.change_id}
+    undo_change(feed.store, change.change_id)
+    assert feed.read_flows() == expected
+
+
 def test_undo_keeps_what_a_large_repetition_has_added(feed, monkeypatch):
     monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 1)
     for rows in ([(0, 1)], [(0, 9)], [(0, 9), (5, 2)]):

@@ -302,6 +302,32 @@ def test_write_overwrites_the_value_of_a_former_id(store):
     assert read_cells(store) == get_cells(create_block([0, 1], ["north/a", "b"], flow=1))
 
 
+def test_undo_keeps_the_added_row_of_a_change_that_a_growing_file_has_sent_again(store):
+    post_block(store, create_block([0], flow=1))
+    for end in (2, 3):
+        change_id = post_block(store, create_block(range(end), flow=9)).change_id
+    revert_change(store, change_id)
+    assert read_cells(store) == {(0, "a"): 1, (1, "a"): 9, (2, "a"): 9}
+
+
+def test_hourly_repetitions_stay_in_the_changes_whose_values_they_repeat(store):
+    posts = [([0, 1], 1), ([0], 9), ([1], 9), ([0, 1, 2], 9), ([0, 1, 2, 3], 9)]
+    for hour, (minutes, flow) in enumerate(posts):
+        block = create_block(minutes, flow=flow)
+        store.apply_operation(StoreReadings(time=START + 3600 * hour, block=block))
+    first, _ = store.list_changes()
+    revert_change(store, first.change_id)
+    assert read_cells(store) == {(0, "a"): 1} | get_cells(create_block([1, 2, 3], flow=9))
+
+
+def test_undo_keeps_the_row_that_the_retry_of_a_repetition_has_added(store):
+    for minutes, flow, request_id in ([0], 1, ""), ([0], 9, ""), ([0], 9, "k"), ([0, 1], 9, "k"):
+        block = create_block(minutes, flow=flow)
+        store.apply_operation(StoreReadings(time=START, block=block, request_id=request_id))
+    revert_change(store, store.list_changes()[0].change_id)
+    assert read_cells(store) == {(0, "a"): 1, (1, "a"): 9}
+
+
 def test_undo_keeps_what_later_posts_of_a_growing_file_have_added(store):
     post_block(store, create_block([0], flow=1))
     (change_id,) = {

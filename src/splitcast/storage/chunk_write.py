@@ -28,7 +28,7 @@ from splitcast.storage.layers import (
 from splitcast.storage.operations import OperationResult
 from splitcast.storage.parts import mark_intervals
 from splitcast.storage.records import Records
-from splitcast.storage.selection import select_common_cells
+from splitcast.storage.selection import split_repeated_cells
 from splitcast.storage.stamps import decode_chunk, encode_chunk, rename_detectors, set_stamp
 
 
@@ -37,8 +37,7 @@ class ChunkWrite:
         self._records, self._index, self._stored = records, index, records.read_chunk(index)
         self.previous = self.merged = self._stored and rename_detectors(self._stored, aliases)
         self.layers = rename_layers(records.read_layers(index, self._stored), aliases)
-        self.new_layers: list[Layer] = []  # `commit_layers` gives them their change_id
-        self._change_extent: list[Layer] | None = None
+        self.new_layers: list[Layer] = []  # `commit_layers` sets each empty change_id
 
     def set_new_layers(self, new_layers: Sequence[Layer], stamp: int) -> None:
         interval_s, self.new_layers = self._records.interval_s, list(new_layers)
@@ -49,9 +48,13 @@ class ChunkWrite:
                     self.new_layers += create_barriers(self.layers, block, stamp, interval_s)
         self.merged = compute_readings([*self.layers, *self.new_layers], interval_s)
 
-    def limit_change(self, layers: list[Layer]) -> None:
-        """Give the change only the cells that `layers` have too."""
-        self._change_extent = layers
+    def assign_repeated_cells(self, change_ids: list[str], only_overwrites: bool) -> list[str]:
+        """Apply `split_repeated_cells` to the new layers. Return the changes that get cells."""
+        if change_ids:
+            self.new_layers = split_repeated_cells(
+                self.new_layers, self.layers, change_ids, only_overwrites, self._records.interval_s
+            )
+        return [layer.change_id for layer in self.new_layers if layer.change_id]
 
     def commit_layers(self, change_id: str) -> None:
         is_plain = all(layer.content is self.previous for layer in self.layers) and not any(
@@ -60,11 +63,8 @@ class ChunkWrite:
         if is_plain and self.merged and not change_id:  # the live feed's case needs one merge only
             layers = [Layer("", self.merged)]
         else:
-            own, others = self.new_layers, list[Layer]()
-            if (extent := self._change_extent) is not None:
-                own, others = (select_common_cells(own, extent, flag) for flag in (True, False))
-            own = [replace(layer, change_id=change_id) for layer in own]
-            layers = combine_layers([*self.layers, *others, *own])
+            own = (replace(item, change_id=item.change_id or change_id) for item in self.new_layers)
+            layers = combine_layers([*self.layers, *own])
         self._records.write_chunk(self._index, self._stored, self.merged, layers)
 
     def replace_layers(self, layers: Iterable[Layer]) -> OperationResult:

@@ -68,7 +68,7 @@ def compute_sums(layers: Sequence[Layer], interval_s: int) -> dict[int, StampedB
     periods = sorted({item.period_s for item in layers if item.period_s > 0 and not item.is_undone})
     sums, oldest = {}, {}
     for period_s in periods:
-        parts, barriers = (_merge_contents(layers, each) for each in (period_s, BARRIERS))
+        parts, barriers = (merge_contents(layers, each) for each in (period_s, BARRIERS))
         sums[period_s], oldest[period_s] = sum_valid_parts(parts, period_s, interval_s, barriers)
     for period_s, other_s in permutations(periods, 2):
         own, other = oldest[period_s], oldest[other_s].align_cells(oldest[period_s])
@@ -104,10 +104,10 @@ def create_barriers(
 
 def find_valid_parts(layers: Sequence[Layer], block: ReadingBlock, interval_s: int) -> Mask:
     """Return, on the axes of `block`, whether an interval has a part that no barrier covers."""
-    barriers = _merge_contents(layers, BARRIERS).align_cells(block)
+    barriers = merge_contents(layers, BARRIERS).align_cells(block)
     has_part = np.zeros((len(block.timestamps), len(block.detector_ids)), np.bool_)
     for period_s in {layer.period_s for layer in layers if layer.period_s > 0}:
-        parts = _merge_contents(layers, period_s)
+        parts = merge_contents(layers, period_s)
         for offset_s in range(0, interval_s, period_s):
             axes = ReadingBlock(block.timestamps + offset_s, block.detector_ids, {})
             for quantity, stamps in parts.align_cells(axes).stamps.items():
@@ -127,6 +127,6 @@ def _list_contents(layers: Iterable[Layer], period_s: int) -> list[Chunk]:
     return [item.content for item in layers if item.period_s == period_s and not item.is_undone]
 
 
-def _merge_contents(layers: Iterable[Layer], period_s: int) -> StampedBlock:
+def merge_contents(layers: Iterable[Layer], period_s: int) -> StampedBlock:
     contents = _list_contents(layers, period_s)
     return decode_chunk(merge_newest(contents) if contents else None)

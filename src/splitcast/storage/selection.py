@@ -7,7 +7,13 @@ from msgspec.structs import replace
 
 from splitcast.region.manifest import Quantity
 from splitcast.storage.chunks import Chunk, count_differences, find_readings
-from splitcast.storage.layers import BARRIERS, WHOLE_INTERVALS, Layer, compute_readings
+from splitcast.storage.layers import (
+    BARRIERS,
+    WHOLE_INTERVALS,
+    Layer,
+    compute_readings,
+    merge_contents,
+)
 from splitcast.storage.operations import RequestRecord
 from splitcast.storage.stamps import (
     NO_STAMP,
@@ -16,7 +22,6 @@ from splitcast.storage.stamps import (
     StampedBlock,
     decode_chunk,
     encode_chunk,
-    merge_newest,
 )
 
 Masks = dict[Quantity, Mask]
@@ -69,25 +74,43 @@ def remove_overwriting_cells(
     return _select_layers(new_layers, compute_masks), conflict_count
 
 
-def have_common_cells(first: Layer, second: Layer) -> bool:
-    if first.period_s != second.period_s:
-        return False
-    block = first.content.get_block()
-    other = decode_chunk(second.content).align_cells(block)
-    return bool((find_readings(block) & find_readings(other)).any())
-
-
-def select_common_cells(
-    new_layers: Sequence[Layer], layers: Sequence[Layer], is_common: bool
+def split_repeated_cells(
+    new_layers: Sequence[Layer],
+    layers: Sequence[Layer],
+    change_ids: Sequence[str],
+    only_overwrites: bool,
+    interval_s: int,
 ) -> list[Layer]:
-    """Return the cells of `new_layers` that `layers` have too, or else the others."""
+    """Move each new cell that repeats the current value of one of `change_ids` to that change.
 
-    def compute_masks(block: StampedBlock, period_s: int) -> Masks:
-        contents = [layer.content for layer in layers if layer.period_s == period_s]
-        stored = decode_chunk(merge_newest(contents) if contents else None).align_cells(block)
-        return {key: (stored.get_stamps(key) != NO_STAMP) == is_common for key in block.values}
-
-    return _select_layers(new_layers, compute_masks)
+    With `only_overwrites`, it must also be in a reading where those changes replaced a value.
+    """
+    others = [layer for layer in layers if layer.change_id not in change_ids]
+    groups = {key: [layer for layer in layers if layer.change_id == key] for key in change_ids}
+    variants = [layers, others, *(others + group for group in groups.values())]
+    readings = [compute_readings(each, interval_s) for each in variants if only_overwrites]
+    result = []
+    for layer in new_layers:
+        block, imported = decode_chunk(layer.content), layer.content.imported
+        current = merge_contents(layers, layer.period_s).align_cells(block)
+        barriers = merge_contents(layers, BARRIERS).align_cells(block, interval_s)
+        is_eligible = _find_conflicts(readings, block, interval_s) | (not only_overwrites)
+        for change_id, group in groups.items():
+            own = merge_contents(group, layer.period_s).align_cells(block)
+            masks = {
+                key: is_eligible
+                & (values == own.get_values(key))
+                & (own.get_stamps(key) == current.get_stamps(key))
+                & (own.get_stamps(key) >= barriers.get_stamps(key))
+                & (own.get_stamps(key) < block.stamps[key])
+                for key, values in block.values.items()
+            }
+            if content := encode_chunk(block.select_cells(masks), imported):
+                result.append(replace(layer, change_id=change_id, content=content))
+                block = block.select_cells({key: ~mask for key, mask in masks.items()})
+        if content := encode_chunk(block, imported):
+            result.append(replace(layer, content=content))
+    return result
 
 
 def select_restored_cells(
@@ -112,6 +135,16 @@ def select_restored_cells(
         masks[quantity] = is_different & ~is_later_post
         is_kept |= is_different & is_later_post
     return encode_chunk(saved.select_cells(masks), readings.imported), int(is_kept.sum())
+
+
+def _find_conflicts(chunks: Sequence[Chunk | None], block: StampedBlock, interval_s: int) -> Mask:
+    """Return, on the axes of `block`, whether any two `chunks` have different values."""
+    aligned = [decode_chunk(chunk).align_cells(block, interval_s) for chunk in chunks]
+    has_conflict = np.zeros_like(find_readings(block))
+    for quantity in block.values if aligned else ():
+        values = [each.get_values(quantity) for each in aligned]
+        has_conflict |= np.fmin.reduce(values) < np.fmax.reduce(values)
+    return has_conflict
 
 
 def _select_layers(

@@ -27,7 +27,6 @@ from splitcast.storage.operations import (
 )
 from splitcast.storage.records import EXPIRY_PREFIX, LAYERS_PREFIX, Records
 from splitcast.storage.selection import (
-    have_common_cells,
     remove_overwriting_cells,
     remove_repeated_cells,
     select_restored_cells,
@@ -105,16 +104,15 @@ class StateMachine:
             return result
         self.posted_chunks = list(filter(None, map(ChunkWrite.select_written_readings, writes)))
         change = self._select_post_change(operation, request, writes, result) if writes else None
-        if change and not (
-            result.overwritten or operation.is_split or change.change_id in request.change_ids
-        ):
-            change.added -= result.added  # a repetition joins without the cells that it adds
-            for write in writes:
-                write.limit_change(self._partition_layers(write)[0])
+        change_ids = [change.change_id] if change else []
+        if not (change and change.is_listed):
+            adds_readings = bool(request.added or result.added)
+            for change_id in self._join_repeated_changes(writes, adds_readings, operation.time):
+                change_ids.append(change_id)
+                result = result if request.overwritten else replace(result, change_id=change_id)
         result = self._commit_writes(writes, change, result, operation.time)
         if operation.request_id:
-            if change and change.change_id not in request.change_ids:
-                request = replace(request, change_ids=(*request.change_ids, change.change_id))
+            request = replace(request, change_ids=tuple(sorted({*request.change_ids, *change_ids})))
             records.write_request(operation.request_id, request := request.add_result(result))
             result = request.get_result()
         return result if earlier or operation.stamp is None else replace(result, stamp=stamp)
@@ -286,13 +284,12 @@ class StateMachine:
         result: OperationResult,
     ) -> Change | None:
         """A post joins no change that was ever reverted, since a reversal may be in progress."""
-        is_listed = bool(result.overwritten) or any(
-            self._repeats_post_change(write, result) for write in writes
-        )
-        change = self._records.read_change(request.change_ids[-1]) if request.change_ids else None
-        if change and not change.reversal_stamp:
-            change.is_listed |= is_listed
-            return change
+        is_listed = bool(result.overwritten)
+        own_id = request.change_id if request.overwritten else None
+        for change in filter(None, map(self._records.read_change, request.change_ids)):
+            if not change.reversal_stamp and (change.change_id == own_id or not change.is_listed):
+                change.is_listed |= is_listed
+                return change
         if not (is_listed or operation.is_split):
             return None
         (start, end), now = _get_span(writes), operation.time
@@ -320,25 +317,27 @@ class StateMachine:
             is_listed=is_listed,
         )
 
-    def _partition_layers(self, write: ChunkWrite) -> tuple[list[Layer], list[Layer]]:
-        """Return the layers of listed post changes that are not undone, and the others."""
-        posted: list[Layer] = []
-        others: list[Layer] = []
-        for layer in write.layers:
-            change = self._records.read_change(layer.change_id) if layer.change_id else None
-            is_post = change and change.kind == "post" and change.is_listed and not layer.is_undone
-            (posted if is_post else others).append(layer)
-        return posted, others
+    def _join_repeated_changes(
+        self, writes: list[ChunkWrite], adds_readings: bool, now: float
+    ) -> list[str]:
+        """Keep repeated values in their post changes, or no undo would remove them.
 
-    def _repeats_post_change(self, write: ChunkWrite, result: OperationResult) -> bool:
-        """Unless the repetition of a wrong post is a change too, no undo removes its values."""
-        posted, others = self._partition_layers(write)
-        if not any(have_common_cells(old, new) for old in posted for new in write.new_layers):
-            return False
-        # A post that adds readings must cover a replaced value, or a sliding window never stops.
-        return not (result.added or result.pending_intervals) or bool(
-            remove_overwriting_cells(write.new_layers, others, self._records.interval_s)[1]
-        )
+        Return the ids of those changes, oldest first.
+        """
+        joined = {}
+        for write in writes:
+            changes = {
+                change.change_id: change
+                for layer in write.layers
+                if layer.change_id and not layer.is_undone
+                if (change := self._records.read_change(layer.change_id))
+                if change.kind == "post" and change.is_listed
+            }
+            for change_id in write.assign_repeated_cells(list(changes), adds_readings):
+                joined[change_id] = changes[change_id]
+        for change in joined.values():
+            self._records.write_change(replace(change, updated_at=now))
+        return sorted(joined, key=lambda change_id: joined[change_id].created_at)
 
     def _create_change_id(self) -> str:
         records, seed = self._records, b"%d" % self._metadata.stamp
