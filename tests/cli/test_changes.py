@@ -108,6 +108,21 @@ def test_restore_over_an_older_store_does_not_bring_back_deleted_readings(site, 
     assert [change["kind"] for change in list_changes(old_site)] == ["import", "delete"]
 
 
+def test_restore_names_a_loss_and_stops_without_consent(site, tmp_path):
+    expected, path = export_readings(site), site / "state/readings/data.mdb"
+    invoke_command("backup", site, tmp_path / "backup.zip")
+    with closing(ReadingStore(site / "state", 60)) as store:
+        store.write_block(create_block([2000], flow=123.456), imported=False)
+    path.write_bytes(data := path.read_bytes().replace(np.float32(123.456).tobytes(), bytes(4)))
+    arguments = "restore", site, tmp_path / "backup.zip"
+    assert "needs --accept-loss" in invoke_command(*arguments, "--dry-run")
+    result = run_command("site", *arguments, check=False)
+    assert (result.returncode, path.read_bytes()) == (1, data)
+    assert "The readings from 2024-03-15T17" in result.stdout and "--accept-loss" in result.stderr
+    invoke_command(*arguments, "--accept-loss")
+    assert export_readings(site) == expected
+
+
 def test_deletion_asks_on_a_terminal_and_removes_only_its_range(site):
     lines = export_readings(site).splitlines()
     span = ("--start", "2024-03-14T09:10+01:00", "--end", "2024-03-14T09:00")

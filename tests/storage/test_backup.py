@@ -17,6 +17,7 @@ from splitcast.cluster.site_directory import start_certificate_rotation
 from splitcast.engine.checkpoint import Provenance
 from splitcast.errors import CorruptStoreError, InputError, StorageError
 from splitcast.region.api_access import NamedToken
+from splitcast.region.readings import ReadingParts
 from splitcast.region.site_configuration import (
     load_site_configuration,
     read_settings,
@@ -27,7 +28,8 @@ from splitcast.storage.changes import ChangePlanner, plan_post, run_operations
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
-from tests.support.readings import START, create_block, create_sites, get_cells
+from splitcast.storage.salvage import LossError
+from tests.support.readings import START, create_block, create_flows, create_sites, get_cells
 
 
 @pytest.fixture(scope="module")
@@ -98,7 +100,7 @@ def test_restore_keeps_an_imported_correction(site, backup_path, is_corrupt):
     if is_corrupt:
         write_flow(site, [100], 123.456)
         corrupt_flow(site, 123.456)
-    restore_backup(backup_path, site)
+    restore_backup(backup_path, site, accept_loss=is_corrupt)
     assert read_flows(site / "state") == {0: 5, 1: 7}
 
 
@@ -135,7 +137,9 @@ def test_restore_salvages_the_intact_chunks_of_a_corrupt_store(site, backup_path
     write_flow(site, [1], 123.456)
     write_flow(site, [100], 7)
     corrupt_flow(site, 123.456)
-    ((start, end),) = restore_backup(backup_path, site).readings.losses.reading_spans
+    ((start, end),) = restore_backup(
+        backup_path, site, accept_loss=True
+    ).readings.losses.reading_spans
     assert start <= START + 60 < end == start + 1920
     assert read_flows(site / "state") == {0: 5, 1: 5, 100: 7}
 
@@ -144,7 +148,7 @@ def test_restore_keeps_a_correction_in_an_intact_chunk_of_a_corrupt_store(site, 
     write_flow(site, [1], 7)
     write_flow(site, [100], 123.456)
     corrupt_flow(site, 123.456)
-    restore_backup(backup_path, site)
+    restore_backup(backup_path, site, accept_loss=True)
     assert read_flows(site / "state") == {0: 5, 1: 7}
 
 
@@ -161,7 +165,7 @@ def test_backup_wins_over_a_finalized_import_but_not_over_a_finalized_post(site,
 
 def test_restore_keeps_an_unreadable_store(site, backup_path):
     (site / "state/readings/data.mdb").write_bytes(b"damaged")
-    result = restore_backup(backup_path, site)
+    result = restore_backup(backup_path, site, accept_loss=True)
     assert "corrupt" in result.readings.corruption and not result.readings.losses.is_complete
     assert (result.previous_state / "readings/data.mdb").read_bytes() == b"damaged"
     assert read_flows(site / "state") == {0: 5, 1: 5}
@@ -276,9 +280,9 @@ def test_restore_can_be_repeated_after_an_interruption_at_any_sync(site, backup_
 
         with monkeypatch.context() as patch, suppress(KeyboardInterrupt):
             patch.setattr(os, "fsync", interrupt_sync)
-            restore_backup(backup_path, site)
+            restore_backup(backup_path, site, accept_loss=True)
             break
-        restore_backup(backup_path, site)
+        restore_backup(backup_path, site, accept_loss=True)
         assert read_flows(site / "state") == {0: 5, 1: 5, 100: 7}
         shutil.rmtree(site / "state")
         shutil.copytree(image, site / "state")
@@ -303,7 +307,7 @@ def test_concurrent_writer_keeps_its_writes_or_fails(site, backup_path):
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
         try:
             process.stdout.peek(1)
-            restore_backup(backup_path, site)
+            restore_backup(backup_path, site, accept_loss=True)
             assert process.wait(60) == 1 and b"replaced while in use" in process.stderr.read()
         finally:
             process.kill()
@@ -314,7 +318,7 @@ def test_restore_repairs_a_store_behind_a_symbolic_link(site, backup_path, tmp_p
     write_flow(site, [100], 7), write_flow(site, [200], 123.456)
     corrupt_flow(site, 123.456)
     (site / "state/readings").symlink_to((site / "state/readings").rename(tmp_path / "readings"))
-    restore_backup(backup_path, site)
+    restore_backup(backup_path, site, accept_loss=True)
     assert read_flows(tmp_path) == read_flows(site / "state") == {0: 5, 1: 5, 100: 7}
 
 
@@ -397,10 +401,87 @@ def test_undo_history_of_the_backup_replaces_a_corrupt_one(site, tmp_path, monke
     assert read_flows(site / "state") == {0: 5, 1: 7}
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="SE3: replaced values count as stored")
 def test_repair_of_an_overwritten_chunk_needs_no_consent(site, tmp_path):
     write_flow(site, [0, 1], 123.456)
     backup_path = create_backup(site, tmp_path)[0]
     corrupt_flow(site, 123.456)
-    restore_backup(backup_path, site)
+    assert restore_backup(backup_path, site).readings.losses[:5] == ([], [], 0, 0, True)
     assert read_flows(site / "state") == pytest.approx({0: 123.456, 1: 123.456})
+    undo_last_change(site)
+    assert read_flows(site / "state") == {0: 5, 1: 5}
+
+
+def undo_last_change(site):
+    run_plan(site, lambda planner: planner.plan_reversal(planner.store.list_changes()[-1], True))
+
+
+def corrupt_record(site, prefix):
+    with (
+        closing(ReadingStore(site / "state", 60)) as store,
+        store.environment.begin_write() as transaction,
+    ):
+        key, value = next(item for item in transaction.cursor() if item[0][:1] == prefix)
+        transaction.put(key, value[:-1] + bytes([value[-1] ^ 1]))
+
+
+def test_lost_overwrite_needs_consent_but_reverts_no_other_change(site, tmp_path):
+    write_flow(site, [0, 1], 123.456), write_flow(site, [100], 7)
+    backup_path = create_backup(site, tmp_path)[0]
+    write_flow(site, [1], 8)
+    run_plan(site, lambda planner: planner.plan_deletion(START + 6000, None, None))
+    corrupt_flow(site, 123.456)
+    expected_files = read_files(site, "**/[!l]*")  # without LMDB's lock files
+    with pytest.raises(LossError):
+        restore_backup(backup_path, site, overwrite=True)
+    assert expected_files.items() <= read_files(site, "**/*").items()
+    assert not list(site.glob("state/replaced-*"))
+    restore_backup(backup_path, site, accept_loss=True)
+    assert read_flows(site / "state") == pytest.approx({0: 123.456, 1: 123.456})
+
+
+def test_lost_deletion_needs_consent(site, backup_path):
+    run_plan(site, lambda planner: planner.plan_deletion(START + 60, None, None))
+    corrupt_record(site, b"l")
+    with pytest.raises(LossError):
+        restore_backup(backup_path, site)
+
+
+def test_equal_version_of_another_history_hides_no_loss(site, backup_path):
+    shutil.rmtree(site / "state/readings")
+    write_flow(site, [0, 1], 123.456)
+    corrupt_flow(site, 123.456)
+    with pytest.raises(LossError):
+        restore_backup(backup_path, site)
+
+
+@pytest.mark.parametrize("prefix", [b"c", b"h", b"l", b"r"])
+def test_corrupt_record_that_the_backup_has_is_no_loss(site, tmp_path, prefix):
+    run_plan(site, lambda _: [replace(plan_post(create_block([1], flow=7)), request_id="key")])
+    backup_path = create_backup(site, tmp_path)[0]
+    write_flow(site, [100], 1)
+    corrupt_record(site, prefix)
+    assert restore_backup(backup_path, site).readings.losses[:5] == ([], [], 0, 0, True)
+
+
+def test_newer_backup_supplies_the_undo_history_that_a_salvage_lacked(site, backup_path, tmp_path):
+    write_flow(site, [1], 99)
+    create_backup(site, tmp_path / "newer.zip")
+    corrupt_record(site, b"l")
+    assert restore_backup(backup_path, site).readings.losses.history_spans
+    restore_backup(tmp_path / "newer.zip", site)
+    undo_last_change(site)
+    assert read_flows(site / "state") == {0: 5, 1: 5}
+
+
+def test_outdated_parts_of_the_backup_do_not_replace_a_salvaged_sum(site, tmp_path):
+    def post_part(offset_s, flow):
+        part = ReadingParts(30, create_flows({(START + offset_s, "a"): flow}))
+        run_plan(site, lambda _: [plan_post(create_block([]), [part])])
+
+    post_part(120, 900), post_part(150, 1)
+    backup_path = create_backup(site, tmp_path)[0]
+    post_part(120, 2)
+    corrupt_record(site, b"l")
+    restore_backup(backup_path, site)
+    post_part(150, 1)
+    assert read_flows(site / "state")[2] == 3

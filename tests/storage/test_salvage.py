@@ -1,4 +1,4 @@
-"""A restore over a damaged store keeps every reading, or says that it may not."""
+"""A restore over a damaged store keeps every reading, or says that it may not and needs consent."""
 
 import random
 import shutil
@@ -12,6 +12,7 @@ from splitcast.storage.backup import create_backup, restore_backup
 from splitcast.storage.changes import ChangePlanner, run_operations
 from splitcast.storage.operations import StoreReadings
 from splitcast.storage.readings import ReadingStore
+from splitcast.storage.salvage import LossError
 from tests.support.corruption import FAULT_KINDS, PAGE_SIZE, damage_data
 from tests.support.readings import START, create_block, create_sites, get_cells
 
@@ -56,11 +57,16 @@ class DamagedSite:
     def restore_data(self, data):
         """Return the losses that the restore names, and the minutes that are wrong after it."""
         self.replace_data(data)
-        losses = restore_backup(self.backup_path, self.site).readings.losses
+        try:
+            result, had_consent = restore_backup(self.backup_path, self.site), False
+        except LossError:
+            assert self.data_path.read_bytes() == data
+            result = restore_backup(self.backup_path, self.site, accept_loss=(had_consent := True))
         with self.open_store() as store:
             store.verify_content()
             differences = get_cells(*store.read_blocks()).items() ^ self.expected.items()
-        return losses, {minute for (minute, _), _ in differences}
+        assert had_consent or not differences
+        return result.readings.losses, {minute for (minute, _), _ in differences}
 
 
 @pytest.fixture(scope="module")

@@ -27,7 +27,7 @@ from splitcast.storage.backup import (
     restore_backup,
 )
 from splitcast.storage.restoration import RestoredReadings
-from splitcast.storage.salvage import Losses
+from splitcast.storage.salvage import LossError, Losses
 from splitcast.storage.store_restore import ReadingsResult, StoreRestore
 
 
@@ -60,6 +60,9 @@ def back_up_site(directory: Path, destination: Path, allow_outdated: bool) -> No
     "--overwrite", is_flag=True, help="Undo later deletions, and imports that changed values."
 )
 @click.option(
+    "--accept-loss", is_flag=True, help="Replace a corrupt store although writes may be lost."
+)
+@click.option(
     "--restore-access",
     is_flag=True,
     help="In a new directory, accept the backup's tokens and approved neighbors again.",
@@ -71,6 +74,7 @@ def restore_site(
     dry_run: bool,
     readings_only: bool,
     overwrite: bool,
+    accept_loss: bool,
     restore_access: bool,
 ) -> None:
     """Verify a backup and restore it into a stopped site or a new directory.
@@ -84,11 +88,18 @@ def restore_site(
     if dry_run:
         result = preview_restore(backup, directory)
     else:
-        result = restore_backup(backup, directory, overwrite, restore_access)
+        try:
+            result = restore_backup(backup, directory, overwrite, restore_access, accept_loss)
+        except LossError as error:
+            _print_losses(error.losses)
+            require_consent("restore the site without those writes", "--accept-loss", False)
+            result = restore_backup(backup, directory, overwrite, restore_access, accept_loss=True)
         if SETTINGS_FILE in result.restored_files:
             start_generation(directory)
     click.echo(f"{'Verified' if dry_run else 'Restored'} {_describe_backup(result.index)}")
     _print_readings(result.readings, is_overwritten=overwrite and not dry_run)
+    if dry_run and result.readings.losses and result.readings.losses.needs_consent:
+        click.echo("This restore needs --accept-loss.")
     if result.previous_state:
         click.echo(f"The previous state is in {result.previous_state}.")
     if result.restored_files:
@@ -134,8 +145,7 @@ def _restore_readings_only(directory: Path, backup: Path, dry_run: bool, overwri
 def _print_readings(readings: ReadingsResult, is_overwritten: bool) -> None:
     if readings.losses:
         click.echo(f"The intact records move to a new store, because {readings.corruption}.")
-        if losses := list(_describe_losses(readings.losses)):
-            click.echo("\n  ".join(["Not all writes since the backup can be kept:", *losses]))
+        _print_losses(readings.losses)
     if readings.merged.added:
         click.echo(f"Gaps that the backup fills: {readings.merged.added:,} readings.")
     if readings.replaced_count:
@@ -145,6 +155,11 @@ def _print_readings(readings: ReadingsResult, is_overwritten: bool) -> None:
         )
     if readings.reverted:
         _print_reversal(readings.reverted, is_overwritten)
+
+
+def _print_losses(losses: Losses) -> None:
+    if lines := list(_describe_losses(losses)):
+        click.echo("\n  ".join(["Not all writes since the backup can be kept:", *lines]))
 
 
 def _describe_losses(losses: Losses) -> Iterator[str]:

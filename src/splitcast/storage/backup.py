@@ -156,13 +156,17 @@ def preview_restore(backup_path: Path, site_directory: Path) -> RestoreResult:
 
 
 def restore_backup(
-    backup_path: Path, site_directory: Path, overwrite: bool = False, restore_access: bool = False
+    backup_path: Path,
+    site_directory: Path,
+    overwrite: bool = False,
+    restore_access: bool = False,
+    accept_loss: bool = False,
 ) -> RestoreResult:
     """Restore into a stopped site's directory, or a new one. Nothing in it is lost.
 
     Stored readings get the backup's values only with `overwrite`. Existing configuration stays.
     Settings from the backup keep their tokens and approvals only with `restore_access`, since
-    those may have been revoked later.
+    those may have been revoked later. Without `accept_loss`, it may raise LossError.
     """
     if (site_directory / REPLICA_FILE).exists():
         raise InputError(
@@ -192,7 +196,7 @@ def restore_backup(
         # The stores come first: until the configuration is complete, a new site cannot start.
         owner = site_directory.stat()
         with _stage_restore(backup_path, site_directory, staging) as (result, readings):
-            result.readings = readings.restore_store(overwrite, create_archive)
+            result.readings = readings.restore_store(overwrite, accept_loss, create_archive)
         if result.weights_path:
             _set_weights_source(staging, result.weights_path)
         if SETTINGS_FILE in result.restored_files and not restore_access:

@@ -25,6 +25,7 @@ class ScannedValue(NamedTuple):
     offset: int  # of the payload in the file
     payload: bytes | None  # None if it is corrupt
     is_live: bool  # false if its page is known to be free in the selected commit
+    checksum: bytes = b""  # as stored, if it has a leaf
 
 
 class PageScanner:
@@ -93,11 +94,11 @@ class PageScanner:
                 value = os.pread(
                     self._descriptor, min(size, self._page_count * self._page_size), position
                 )
-            payload = value[CHECKSUM_SIZE:]
-            is_valid = not size or compute_checksum(payload) == value[:CHECKSUM_SIZE]
+            checksum, payload = value[:CHECKSUM_SIZE], value[CHECKSUM_SIZE:]
+            is_valid = not size or compute_checksum(payload) == checksum
             key, is_live = page[start - key_size : start], self._is_live(number)
             yield ScannedValue(
-                key, position + CHECKSUM_SIZE, payload if is_valid else None, is_live
+                key, position + CHECKSUM_SIZE, payload if is_valid else None, is_live, checksum
             )
 
     def _read_meta_pages(self) -> tuple[int, list[np.void]]:

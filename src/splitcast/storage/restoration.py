@@ -5,7 +5,7 @@ consent the backup's values then win, except over readings that were posted afte
 """
 
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
@@ -55,11 +55,15 @@ class Restoration:
             self._create_merge = partial(
                 MergeRecords, stamp=records.metadata.stamp, history_id=records.metadata.history_id
             )
+            self._indexes = set(records.list_chunk_indexes())
             self._changes = {item.change_id: item for item in records.list_changes()}
             self._final_changes = {item.change_id: item for item in records.list_final_changes()}
 
-    def merge_backup(self) -> OperationResult:
-        """Add the writes that the store lacks. They replace values only if those are older."""
+    def merge_backup(self, lost_spans: Sequence[tuple[int, int]] = ()) -> OperationResult:
+        """Add the writes that the store lacks. They replace values only if those are older.
+
+        The store's values in `lost_spans` are outdated, so their replacement is not counted.
+        """
         result = OperationResult()
         with self._store.open_records() as records:
             changes = {item.change_id: item for item in records.list_changes()}
@@ -92,8 +96,12 @@ class Restoration:
                     requests=requests[batch],
                 )
             )
-        for layers in self._batch_layers(_has_other_layers):
-            result += self._writer(self._create_merge(time=time.time(), layers=layers))
+        with self._backup.open_records() as records:
+            lost = {index for span in lost_spans for index in records.list_chunk_indexes(*span)}
+        for indexes in (lost, self._indexes - lost):
+            for layers in self._batch_layers(indexes, _has_other_layers):
+                counts = self._writer(self._create_merge(time=time.time(), layers=layers))
+                result += OperationResult(added=counts.added) if indexes is lost else counts
         return result
 
     def revert_to_backup(self, backup_path: Path) -> RestoredReadings:
@@ -130,7 +138,7 @@ class Restoration:
         )
         operations = (
             create_operation(time=time.time(), layers=layers)
-            for layers in self._batch_layers(_has_other_values)
+            for layers in self._batch_layers(self._indexes, _has_other_values)
         )
         return RestoredReadings(reverted, kept, run_operations(self._writer, operations))
 
@@ -154,13 +162,11 @@ class Restoration:
         return False
 
     def _batch_layers(
-        self, is_selected: Callable[[_Content, _Content], bool]
+        self, indexes: set[int], is_selected: Callable[[_Content, _Content], bool]
     ) -> Iterator[dict[int, bytes]]:
         """Yield the backup's layers of the chunks for which is_selected(saved, stored) holds."""
-        with self._backup.open_records() as records:
-            indexes = records.list_chunk_indexes()
         batch: dict[int, bytes] = {}
-        for index in indexes:
+        for index in sorted(indexes):
             saved, stored = (_read_content(each, index) for each in (self._backup, self._store))
             is_old = self._expiry_end and index * self._store.chunk_span_s < self._expiry_end
             if is_old and not (stored[1] or has_imported_content(saved[1])):

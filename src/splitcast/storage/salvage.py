@@ -10,24 +10,30 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
 
-import numpy as np
 from msgspec import DecodeError, msgpack
 from msgspec.structs import replace
 
+from splitcast.errors import InputError
 from splitcast.storage import migration
 from splitcast.storage import records as keys
-from splitcast.storage.chunks import Chunk
+from splitcast.storage.checksums import CHECKSUM_SIZE
+from splitcast.storage.chunks import Chunk, count_differences
 from splitcast.storage.commit_marker import CommitMarker
 from splitcast.storage.environment import DATA_FILE
-from splitcast.storage.layers import Layer, combine_layers, compute_readings, rename_layers
+from splitcast.storage.layers import (
+    Layer,
+    combine_layers,
+    compute_readings,
+    create_barriers,
+    rename_layers,
+)
 from splitcast.storage.operations import Change, FinalChange, RequestRecord
 from splitcast.storage.page_scan import PageScanner, ScannedValue
 from splitcast.storage.readings import MAX_CHUNKS_PER_TRANSACTION, ReadingStore
 from splitcast.storage.records import Metadata, Records, StoredLayers, decode_integer, get_key
+from splitcast.storage.selection import remove_saved_cells
 from splitcast.storage.stamps import (
     STAMP_STEP,
-    decode_chunk,
-    encode_chunk,
     find_newest_stamp,
     rename_detectors,
 )
@@ -47,12 +53,28 @@ class Losses(NamedTuple):
     is_complete: bool  # false if a part of the index is lost, which may have had further records
     version: int  # that the corrupt store had
 
+    @property
+    def needs_consent(self) -> bool:
+        """Unreadable history alone changes no reading, and a newer backup can still supply it."""
+        return bool(
+            self.reading_spans or self.record_count or self.commit_count or not self.is_complete
+        )
+
+
+class LossError(InputError):
+    """A restore has stopped, because `losses` need consent."""
+
+    def __init__(self, losses: Losses) -> None:
+        super().__init__("nothing was changed, because writes since the backup may be lost")
+        self.losses = losses
+
 
 class _Candidate(NamedTuple):
     order: tuple[float, ...]  # among the copies of one record
     is_live: bool
     offset: int
     size: int
+    payload: bytes = b""  # the backup's copy of a corrupt value
 
 
 def salvage_store(
@@ -63,15 +85,8 @@ def salvage_store(
     with open(path if path.exists() else os.devnull, "rb") as file:
         salvage = _Salvage(file.fileno(), target, backup, aliases)
         salvage.copy_records()
-    with backup.open_records() as records:
-        lost_indexes = [
-            index
-            for index in salvage.lost_indexes
-            if not (chunk := records.read_chunk(index))
-            or chunk.version != salvage.versions.get(index)
-        ]
     return Losses(
-        _list_spans(lost_indexes, target.chunk_span_s),
+        _list_spans(salvage.lost_indexes, target.chunk_span_s),
         _list_spans(salvage.history_indexes, target.chunk_span_s),
         salvage.corrupt_record_count,
         max(CommitMarker(directory).read_id() - salvage.scanner.commit_id, 0),
@@ -87,6 +102,7 @@ class _Salvage:
         self._aliases = aliases
         self._descriptor, self._target, self._backup = descriptor, target, backup
         self._candidates: dict[bytes, list[_Candidate]] = defaultdict(list)
+        self._changed_keys: set[bytes] = set()  # corrupt, with another checksum than in the backup
         self.scanner = PageScanner(descriptor)
         self.versions: dict[int, int] = {}  # by chunk index, from the keys that have them
         self.lost_indexes: set[int] = set()
@@ -158,6 +174,10 @@ class _Salvage:
             ]
         chunk = self._read_newest(candidates, Chunk)
         chunk = chunk and migration.convert_chunk(chunk)
+        if not is_current and get_key(keys.CHUNK_PREFIX, index) not in self._changed_keys:
+            with self._backup.open_records() as backup:
+                if (saved := backup.read_chunk(index)) and saved.version == version:
+                    chunk, is_current = saved, True
         stored = self._read_record(get_key(keys.LAYERS_PREFIX, index), StoredLayers)
         self.lost_indexes.discard(index)
         current_version = chunk.version if chunk and is_current else -1
@@ -181,33 +201,37 @@ class _Salvage:
             self.history_indexes.add(index)
         if (is_expected or stored) and not is_current:
             self.lost_indexes.add(index)
-        if chunk and (index in self.history_indexes or not self.scanner.has_intact_tree):
-            chunk = self._remove_saved_cells(records, index, chunk)
+        if index in self.history_indexes or not self.scanner.has_intact_tree:
+            return [*self._reconcile_chunk(records, index, chunk), *layers]
         return [Layer("", chunk), *layers] if chunk else layers
 
-    def _remove_saved_cells(self, records: Records, index: int, chunk: Chunk) -> Chunk | None:
-        """The backup supplies these with their changes, so that they can still be undone."""
+    def _reconcile_chunk(self, records: Records, index: int, chunk: Chunk | None) -> list[Layer]:
+        """Return the layers that give the readings `chunk` together with those of the backup."""
+        interval_s = records.interval_s
         with self._backup.open_records() as backup:
-            if not backup.has_key(get_key(keys.LAYERS_PREFIX, index)):
-                return chunk
             layers = backup.read_layers(index, backup.read_chunk(index))
+            has_history = backup.has_key(get_key(keys.LAYERS_PREFIX, index))
         layers = [each for item in layers if (each := records.adopt_layer(item, []))]
-        readings = compute_readings(rename_layers(layers, self._aliases), records.interval_s)
-        block = decode_chunk(rename_detectors(chunk, self._aliases))
-        saved = decode_chunk(readings).align_cells(block)
-        legacy_end = (self.version + 1) * STAMP_STEP
-        masks = {
-            key: (values != saved.get_values(key))
-            | (block.stamps[key] > np.maximum(saved.get_stamps(key), legacy_end))
-            for key, values in block.values.items()
-        }
-        return encode_chunk(block.select_cells(masks), chunk.imported)
+        layers = rename_layers(layers, self._aliases)
+        saved = compute_readings(layers, interval_s)
+        chunk = chunk and rename_detectors(chunk, self._aliases)
+        if index in self.history_indexes and count_differences(chunk, saved).added:
+            self.lost_indexes.add(index)  # the lost record may have deleted them
+        if not (chunk and has_history):
+            return [Layer("", chunk)] if chunk else []
+        stamp = max((find_newest_stamp(layer.content) for layer in layers), default=0) + 1
+        barriers = create_barriers(layers, chunk.get_block(), stamp, interval_s)
+        chunk = remove_saved_cells(chunk, saved, (self.version + 1) * STAMP_STEP)
+        return [Layer("", chunk), *barriers] if chunk else barriers
 
     def _add_value(self, value: ScannedValue) -> None:
         key, prefix = value.key, value.key[:1]
-        if value.payload:
-            if identity := self._identify_record(key, value.payload):
-                candidate = _Candidate(identity[1], value.is_live, value.offset, len(value.payload))
+        saved = self._read_saved_payload(value) if value.payload is None and value.is_live else b""
+        if payload := value.payload or saved:
+            if identity := self._identify_record(key, payload):
+                candidate = _Candidate(
+                    identity[1], value.is_live, value.offset, len(payload), saved
+                )
                 self._candidates[identity[0]].append(candidate)
         elif not value.is_live:
             return
@@ -220,6 +244,16 @@ class _Salvage:
             self.history_indexes.add(decode_integer(key[1:]))
         elif key[1:2].isalnum():  # unlike the keys of LMDB's free list
             self.corrupt_record_count += value.payload is None and b"\0" not in key
+
+    def _read_saved_payload(self, value: ScannedValue) -> bytes:
+        """Return the backup's copy of a corrupt `value`, or b"" if its checksum is another."""
+        with self._backup.open_records() as backup:
+            data = bytes(backup.transaction.get(value.key) or b"")
+        if data[:CHECKSUM_SIZE] == value.checksum:
+            return data[CHECKSUM_SIZE:]
+        if any(value.checksum):  # a zeroed page is no evidence
+            self._changed_keys.add(value.key)
+        return b""
 
     def _identify_record(
         self, key: bytes, payload: bytes
@@ -269,8 +303,8 @@ class _Salvage:
     def _read_newest(self, candidates: list[_Candidate], record_type: type) -> Any:
         if not candidates:
             return None
-        *_, offset, size = max(candidates)
-        return msgpack.decode(os.pread(self._descriptor, size, offset), type=record_type)
+        *_, offset, size, payload = max(candidates)
+        return msgpack.decode(payload or os.pread(self._descriptor, size, offset), type=record_type)
 
 
 def _register_layer(records: Records, layer: Layer) -> None:

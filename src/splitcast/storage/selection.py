@@ -113,6 +113,36 @@ def split_repeated_cells(
     return result
 
 
+def remove_saved_cells(chunk: Chunk, saved: Chunk | None, legacy_end: int = 0) -> Chunk | None:
+    """Remove the writes that a backup's readings have too. Its layers have their changes.
+
+    Stamps up to `legacy_end` identify no write, so an equal value suffices for them.
+    """
+    block = decode_chunk(chunk)
+    other = decode_chunk(saved).align_cells(block)
+    masks = {
+        key: (block.values[key] != other.get_values(key))
+        | ((stamps | POST_BIT != other.get_stamps(key) | POST_BIT) & (stamps > legacy_end))
+        for key, stamps in block.stamps.items()
+    }
+    return encode_chunk(block.select_cells(masks), chunk.imported)
+
+
+def remove_salvaged_cells(
+    layers: list[Layer], saved_layers: list[Layer], interval_s: int
+) -> list[Layer]:
+    """Apply `remove_saved_cells` to the values that an earlier salvage left without a change."""
+    if not any(layer.change_id for layer in saved_layers):
+        return layers
+    saved, result = compute_readings(saved_layers, interval_s), []
+    for layer in layers:
+        if layer.change_id or layer.period_s:
+            result.append(layer)
+        elif content := remove_saved_cells(layer.content, saved):
+            result.append(replace(layer, content=content))
+    return result
+
+
 def select_restored_cells(
     saved_layers: Sequence[Layer], current: Chunk | None, interval_s: int
 ) -> tuple[Chunk | None, int]:

@@ -29,6 +29,7 @@ from splitcast.storage.records import EXPIRY_PREFIX, LAYERS_PREFIX, Records
 from splitcast.storage.selection import (
     remove_overwriting_cells,
     remove_repeated_cells,
+    remove_salvaged_cells,
     select_restored_cells,
 )
 from splitcast.storage.stamps import POST_BIT, STAMP_STEP, StampShift, compute_next_stamp, set_stamp
@@ -209,7 +210,9 @@ class StateMachine:
         for index, data in operation.layers.items():
             write = ChunkWrite(records, index, operation.aliases)
             saved_layers = rename_layers(msgpack.decode(data, type=list[Layer]), operation.aliases)
-            adopted = (records.adopt_layer(layer, write.layers) for layer in saved_layers)
+            adopted = [
+                each for item in saved_layers if (each := records.adopt_layer(item, write.layers))
+            ]
             layers = write.layers
             if shift := self._metadata.stamp_shift:
                 saved_chunks = [layer.content for layer in saved_layers]
@@ -217,7 +220,8 @@ class StateMachine:
                     replace(layer, content=shift.shift_chunk(layer.content, saved_chunks))
                     for layer in layers
                 ]
-            sides = sorted((layers, [*filter(None, adopted)]), key=find_legacy_stamp, reverse=True)
+            layers = remove_salvaged_cells(layers, adopted, records.interval_s)
+            sides = sorted((layers, adopted), key=find_legacy_stamp, reverse=True)
             result += write.replace_layers(chain(*sides))
         return result
 
@@ -286,8 +290,12 @@ class StateMachine:
         """A post joins no change that was ever reverted, since a reversal may be in progress."""
         is_listed = bool(result.overwritten)
         own_id = request.change_id if request.overwritten else None
-        for change in filter(None, map(self._records.read_change, request.change_ids)):
-            if not change.reversal_stamp and (change.change_id == own_id or not change.is_listed):
+        for change in map(self._records.read_change, request.change_ids):
+            if (
+                change
+                and not change.reversal_stamp
+                and (change.change_id == own_id or not change.is_listed)
+            ):
                 change.is_listed |= is_listed
                 return change
         if not (is_listed or operation.is_split):

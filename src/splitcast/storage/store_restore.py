@@ -23,7 +23,7 @@ from splitcast.storage.lock import lock_store
 from splitcast.storage.operations import MergeRecords, OperationResult
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.restoration import Restoration, RestoredReadings
-from splitcast.storage.salvage import Losses, salvage_store
+from splitcast.storage.salvage import LossError, Losses, salvage_store
 
 
 @dataclass
@@ -56,7 +56,11 @@ class StoreRestore:
         self._directory = configuration.state_directory / "readings"
 
     def restore_open_store(
-        self, store: ReadingStore, writer: OperationWriter, overwrite: bool = True
+        self,
+        store: ReadingStore,
+        writer: OperationWriter,
+        overwrite: bool = True,
+        losses: Losses | None = None,
     ) -> ReadingsResult:
         configuration, result = self._configuration, ReadingsResult()
         result.source_version = store.get_version()
@@ -68,13 +72,15 @@ class StoreRestore:
             self._backup,
             store.compute_expiry_end(configuration.settings.retention_days),
         )
-        result.merged = restoration.merge_backup()
+        result.merged = restoration.merge_backup(losses.reading_spans if losses else ())
         result.reverted = restoration.revert_to_backup(self._backup_path) if overwrite else None
         return result
 
-    def preview_open_store(self, store: ReadingStore) -> ReadingsResult:
+    def preview_open_store(
+        self, store: ReadingStore, losses: Losses | None = None
+    ) -> ReadingsResult:
         with self._create_store(store) as copy:
-            return self.restore_open_store(copy, copy.apply_operation)
+            return self.restore_open_store(copy, copy.apply_operation, losses=losses)
 
     def preview_store(self) -> ReadingsResult:
         if not has_store(self._directory):
@@ -84,12 +90,14 @@ class StoreRestore:
                 losses = salvage_store(
                     self._directory, copy, self._backup, self._configuration.detector_aliases
                 )
-                result = self.restore_open_store(copy, copy.apply_operation)
+                result = self.restore_open_store(copy, copy.apply_operation, losses=losses)
             return ReadingsResult(result.merged, result.reverted, corruption, losses)
         with closing(self._open_store()) as store:
             return self.preview_open_store(store)
 
-    def restore_store(self, overwrite: bool, create_archive: Callable[[], Path]) -> ReadingsResult:
+    def restore_store(
+        self, overwrite: bool, accept_loss: bool, create_archive: Callable[[], Path]
+    ) -> ReadingsResult:
         """`create_archive` returns the directory for a store that is corrupt or loses values."""
         if not has_store(self._directory) and self._link_backup():
             result = ReadingsResult()
@@ -98,7 +106,9 @@ class StoreRestore:
                 losses = salvage_store(
                     self._directory, copy, self._backup, self._configuration.detector_aliases
                 )
-                result = self._restore_with_consent(copy, overwrite)
+                if losses.needs_consent and not accept_loss:
+                    raise LossError(losses)
+                result = self._restore_with_consent(copy, overwrite, losses=losses)
                 self._replace_store(copy, create_archive() / self._directory.name)
             result.corruption, result.losses = corruption, losses
             result.source_version = losses.version
@@ -112,9 +122,13 @@ class StoreRestore:
         return result
 
     def _restore_with_consent(
-        self, store: ReadingStore, overwrite: bool, create_archive: Callable[[], Path] | None = None
+        self,
+        store: ReadingStore,
+        overwrite: bool,
+        create_archive: Callable[[], Path] | None = None,
+        losses: Losses | None = None,
     ) -> ReadingsResult:
-        preview = self.preview_open_store(store)
+        preview = self.preview_open_store(store, losses)
         if preview.replaced_count and not overwrite:
             raise InputError(
                 f"nothing was changed, because the backup would replace {preview.replaced_count:,} "
@@ -122,7 +136,7 @@ class StoreRestore:
             )
         if preview.replaced_count and create_archive:
             store.environment.copy_snapshot(create_archive() / self._directory.name)
-        result = self.restore_open_store(store, store.apply_operation, overwrite)
+        result = self.restore_open_store(store, store.apply_operation, overwrite, losses)
         result.reverted = result.reverted or preview.reverted
         return result
 
