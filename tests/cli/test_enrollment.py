@@ -335,14 +335,21 @@ def test_new_owner_of_a_former_id_does_not_inherit_its_coordinates():
     assert "b1" not in read_manifest(MANIFEST).coordinates
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SE1: the rename takes them along")
-def test_new_owner_of_a_former_id_keeps_its_coordinates_if_its_card_is_first():
-    Path("old.csv").write_text("detector_id\nb1\nb2\n")
+@pytest.mark.parametrize("order", ["cb", "bc"])
+def test_both_owners_of_a_former_id_keep_their_coordinates_in_any_card_order(order):
+    Path("old.csv").write_text("detector_id,latitude,longitude\nb1,48.0,2.0\nb2,48.1,2.0\n")
+    invoke(enrollment.update_site, "b --detectors old.csv")
+    publish_card("b")
+    link_count = len(read_manifest(MANIFEST).links)
     Path("new.csv").write_text("detector_id,latitude,longitude\nb1,52.0,5.0\n")
     invoke(enrollment.update_site, "b --detectors old.csv --qualify-ids")
     invoke(enrollment.update_site, "c --detectors new.csv")
-    publish_card("c", "b/card.toml")
-    assert "b1" in read_manifest(MANIFEST).coordinates
+    link_count -= sum("c" in x.from_detector + x.to_detector for x in read_manifest(MANIFEST).links)
+    publish_card(order[0], f"{order[1]}/card.toml")
+    manifest = read_manifest(MANIFEST)
+    assert manifest.coordinates == {"b1": (52.0, 5.0), "b/b1": (48.0, 2.0), "b/b2": (48.1, 2.0)}
+    assert len(manifest.links) == link_count
+    assert all("b1" not in (link.from_detector, link.to_detector) for link in manifest.links)
 
 
 @pytest.mark.parametrize("order", ["cb", "bc"])

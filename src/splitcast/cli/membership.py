@@ -52,7 +52,9 @@ def add_sites(
             cards.append(membership.read_card(card_path))
         except InputError as error:
             errors.append(str(error))
-    listed_ids = {key for card in {x.site_id: x for x in cards}.values() for key in card.detectors}
+    last_cards = {card.site_id: card for card in cards}.values()
+    listed_ids = {key for card in last_cards for key in card.detectors}
+    manifest = membership.update_detectors(manifest, last_cards)
     for card in cards:
         try:
             manifest = membership.add_site(manifest, card, replace_identity, listed_ids)

@@ -64,6 +64,30 @@ def validate_identities(manifest: Manifest) -> None:
                 raise InputError(f"sites {owner_id!r} and {site_id!r} list the same certificate")
 
 
+def update_detectors(manifest: Manifest, cards: Collection[SiteCard]) -> Manifest:
+    """Move links and coordinates to the ids that `cards` qualify, then add the cards' coordinates.
+
+    Call it once before `add_site`, while each id in `manifest` still has its former owner.
+    """
+    ids = {
+        key: qualified_id
+        for card in cards
+        if card.site_id in manifest.sites
+        for key, qualified_id in build_aliases(card.detectors, card.site_id).items()
+        if key in manifest.sites[card.site_id].detectors
+    }
+    links = tuple(
+        Link(ids.get(source, source), ids.get(target, target), distance_m)
+        for source, target, distance_m in map(astuple, manifest.links)
+    )
+    coordinates = {ids.get(key, key): value for key, value in manifest.coordinates.items()}
+    for card in cards:
+        coordinates |= {
+            key: card.coordinates[key] for key in card.detectors if key in card.coordinates
+        }
+    return replace(manifest, links=links, coordinates=coordinates)
+
+
 def add_site(
     manifest: Manifest,
     card: SiteCard,
@@ -81,15 +105,6 @@ def add_site(
             "pass --replace-identity if the same operator has lost its key"
         )
     entry = card.build_entry(previous.neighbors if previous else ())
-    coordinates = {key: card.coordinates[key] for key in card.detectors if key in card.coordinates}
-    aliases = build_aliases(card.detectors, card.site_id)
-    ids = {key: aliases.get(key, key) for key in (previous.detectors if previous else ())}
-    links = tuple(
-        Link(ids.get(source, source), ids.get(target, target), distance_m)
-        for source, target, distance_m in map(astuple, manifest.links)
-    )
-    renamed = {ids.get(key, key): value for key, value in manifest.coordinates.items()}
-    manifest = replace(manifest, links=links, coordinates=renamed | coordinates)
     return _replace_sites(manifest, manifest.sites | {card.site_id: entry}, retained_ids)
 
 
