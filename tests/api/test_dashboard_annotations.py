@@ -93,7 +93,6 @@ def test_quiet_road_is_not_shown_as_closed_before_its_closure(api, url, page):
     expect(page.locator("#map .detector[data-level=closed]")).to_have_count(0)
 
 
-@pytest.mark.xfail(strict=True, reason="TC6: the forecast does not name its closed horizons")
 def test_quiet_road_is_not_shown_as_closed_after_its_closure(api, url, page):
     api.backend.forecast.values[1] = 0
     post_annotation(api, -10, 24)
@@ -104,12 +103,11 @@ def test_quiet_road_is_not_shown_as_closed_after_its_closure(api, url, page):
     assert cells.all_inner_texts() == ["Closed", "0", "0"]
 
 
-@pytest.mark.xfail(strict=True, reason="TC6: the flag `planned` does not name the kind")
 def test_chart_shows_a_detected_closure_during_an_event(api, url, page):
     post_annotation(api, -60, 60, kind="event")
     site = ArchivingSite(api.backend.configuration, api.backend.history)
     for minute in range(-9, 0):
-        flags = {"closed": ["b"], "planned": ["b"]}
+        flags = {"closed": ["b"], "planned": ["b"], "undeclared": ["b"]}
         site.record_forecast(ORIGIN + 60 * minute, 0, detector_flags=flags)
     site.recorder.close_store()
     page.goto(f"{url}#token={OPERATOR_TOKEN}")

@@ -412,6 +412,16 @@ def test_detected_closure_goes_on_after_a_declared_part_of_it():
     assert road.get_flags() == {"closed": road.ids[2:5]}
 
 
+def test_detected_closure_is_undeclared_unless_a_declared_one_is_in_force():
+    road = Road(300)
+    road.annotate("event", [1, 2], NOON + HOUR_S, NOON + 3 * HOUR_S)
+    road.annotate("closure", [3], NOON + HOUR_S, NOON + 3 * HOUR_S)
+    road.annotate("closure", [4], NOON + 2 * HOUR_S + 1800, NOON + 3 * HOUR_S)
+    road.feed(2 * HOUR_S, columns=slice(2, 6), value=0)
+    flags = road.get_flags()
+    assert (flags["closed"], flags["undeclared"]) == (road.ids[2:6], ["d2", "d4"])
+
+
 def test_shift_omits_a_majority_in_a_declared_closure():
     road = Road(300)
     road.annotate("closure", slice(3, None), NOON, NOON + 2 * HOUR_S + 900)

@@ -90,6 +90,7 @@ class FeedHealth:
         shifts = self._readings.get_shifts() if is_present.any() else {}
         if screener.periods or shifts:
             self._add_disruptions(shifts, self._stop_row + np.arange(hour_rows))
+            self._flags["undeclared"] = is_closed & self._flags["planned"]
         self.is_closed: Booleans = is_closed  # [D] by the readings, and without a declaration
         is_restricted = is_closed | self.may_be_closed | self._flags["no_readings"]
         if is_restricted.any() or self.open_shares is not None:

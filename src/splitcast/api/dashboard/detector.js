@@ -2,7 +2,7 @@
 
 import { describeAnnotation } from "./annotations.js";
 import { DetectorChart } from "./chart.js";
-import { isClosedAt } from "./deviation.js";
+import { isClosedAt, isClosureDetected } from "./deviation.js";
 import { createElement, createRow, getElement, setText, updateChildren } from "./dom.js";
 import { formatNumber, formatProbability, parseTime } from "./format.js";
 import { listOtherFlags } from "./overview.js";
@@ -40,7 +40,9 @@ function listFlaggedSpans(entries, intervalS, isOperator) {
     const text = isClosure && !isOperator ? "Forecast as closed" : describeFlag(flag)[0];
     let span = null;
     for (const end of entries
-      .filter(({ detector_flags: flags }) => flags[flag] && !(isClosure && isOperator && flags.planned))
+      .filter(({ detector_flags: flags }) =>
+        isClosure && isOperator ? isClosureDetected(Object.keys(flags)) : flags[flag],
+      )
       .map((entry) => parseTime(entry.origin))) {
       if (span?.[1] >= end - 2 * intervalS) span[1] = end;
       else spans.push((span = [end - intervalS, end, text, color]));

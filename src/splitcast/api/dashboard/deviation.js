@@ -21,12 +21,15 @@ function groupAnnotations(annotations, origin) {
   return groups;
 }
 
+export const isClosureDetected = (flags) =>
+  flags.includes(flags.includes("planned") ? "undeclared" : "closed");
+
 // `value` and `upper` are those of one horizon. Inside a declared closure both are 0, or null for a
 // speed, whereas a quiet road has an interval. Any other closure lasts until traffic returns.
 export function isClosedAt(value, upper, flags) {
-  if (!flags.includes("planned")) return flags.includes("closed");
-  if (value === null) return !flags.includes("no_readings");
-  return value === 0 && (upper === 0 || flags.includes("closed"));
+  if (isClosureDetected(flags)) return true;
+  if (!flags.includes("planned")) return false;
+  return value === null ? !flags.includes("no_readings") : value === 0 && upper === 0;
 }
 
 // Returns a Map by detector id. `ratio` is relative to the typical value, or to a floor where that

@@ -59,6 +59,12 @@ const FLAGS = {
     "A declared closure or event overlaps the next hour.",
     "The operator token shows its period and note.",
   ],
+  undeclared: [
+    "Closure not declared",
+    "neutral",
+    "Traffic has stopped, but the declaration is of an event or of a later closure.",
+    "The road is forecast as closed until traffic returns.",
+  ],
   warming_up: [
     "Little history",
     "neutral",
