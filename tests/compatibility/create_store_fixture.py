@@ -2,7 +2,7 @@
 
 Detector "a" has a wrong part in minute 0. Detector "b" has a correction of the minutes 100 to 102
 with the id "key", of whose three operations the last is missing, and a later one of minute 101.
-The directories 1 to 4 are other stores, which `write_stages` describes.
+The directories 1 to 5 are other stores, from `write_stages` and `write_ambiguous_part`.
 """
 
 import shutil
@@ -76,10 +76,24 @@ def write_stages(directory):
         run_operations(store.apply_operation, ChangePlanner(store, 1).plan_retention(0, 1e10))
 
 
+def write_ambiguous_part(directory):
+    """A change of parts surrounds the pending part of a later post."""
+    flows = np.float32([[np.nan, 1], [np.nan, 1], [1, np.nan], [1, np.nan]])
+    times = START + np.array([-60, -30, 0, 30])
+    blocks = [ReadingBlock(times, ("a", "b"), {"flow": flows * flow}) for flow in (5, 900)]
+    with closing(ReadingStore(directory / "5", 60)) as store:
+        for block in (*blocks, create_block([0], "b", 7)):
+            parts = (ReadingParts(30, block),)
+            store.apply_operation(
+                StoreReadings(time=START, block=create_block([], "a", 0), parts=parts)
+            )
+
+
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as name:
         write_store(Path(name))
         write_stages(Path(name))
+        write_ambiguous_part(Path(name))
         with tarfile.open(Path(__file__).with_name("0.5.0-store.tar.xz"), "w:xz") as archive:
             for path in sorted(Path(name).iterdir()):
                 archive.add(path, path.name)

@@ -7,11 +7,16 @@ from pathlib import Path
 
 import pytest
 
+from splitcast.errors import InputError
 from splitcast.region.readings import ReadingParts
+from splitcast.site.loss_monitor import LossMonitor
 from splitcast.storage import posts
 from splitcast.storage.backup import create_backup, restore_backup
 from splitcast.storage.changes import ChangePlanner, plan_post, run_operations
+from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
+from splitcast.storage.writer_process import WriterProcess
 from tests.support.readings import START, create_block, create_flows, create_sites, get_cells
 
 
@@ -131,9 +136,54 @@ def test_older_backup_does_not_revive_what_format_2_has_finalized_as_undone(site
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="SE2: format 2 has no part's origin")
+def test_undo_of_parts_keeps_the_pending_part_of_a_later_post(site):
+    copy_stage(site, "5")
+    with open_store(site) as store:
+        operations = ChangePlanner(store, 1).plan_reversal(store.list_changes()[0], True)
+        run_operations(store.apply_operation, operations)
+        assert post_second_part(store, "b") == 12
+
+
 def test_undo_keeps_the_pending_part_of_a_later_post(store):
     (change,) = (item for item in store.list_changes() if item.start < START)
     run_operations(store.apply_operation, ChangePlanner(store, 1).plan_reversal(change, True))
     part = ReadingParts(30, create_flows({(START - 5970, "b"): 5}))
     store.apply_operation(plan_post(create_block([]), [part]))
     assert get_cells(*store.read_blocks()).get((-100, "b")) == 12
+
+
+@pytest.mark.parametrize("overwrite", [False, True])
+def test_restore_keeps_a_post_of_format_2_that_the_backup_never_had(site, overwrite):
+    with open_store(site) as store:
+        store.write_block(create_block([0, 1], flow=1), imported=False)
+    backup_path = create_backup(site, site.parent)[0]
+    copy_stage(site, "2")
+    restore_backup(backup_path, site, overwrite)
+    with open_store(site) as store:
+        assert get_cells(*store.read_blocks(end=START + 120)) == {(0, "a"): 11, (1, "a"): 1}
+
+
+def test_backup_that_has_corrected_a_value_of_format_2_replaces_it(site):
+    copy_stage(site, "2")
+    with open_store(site) as store:
+        store.write_block(create_block([0], flow=1), imported=False)
+    backup_path = create_backup(site, site.parent)[0]
+    copy_stage(site, "1")
+    restore_backup(backup_path, site, overwrite=True)
+    with open_store(site) as store:
+        assert get_cells(*store.read_blocks())[0, "a"] == 1
+
+
+def test_command_does_not_convert_the_store_of_a_running_earlier_release(site):
+    copy_stage(site, "1")
+    operation = plan_post(create_block([500], flow=1))
+    with (
+        open_store(site) as store,
+        lock_site_directory(site),
+        closing(WriterProcess(store)) as writer,
+    ):
+        with pytest.raises(InputError, match="earlier release"):
+            writer.apply_operation(operation)
+        with closing(CheckpointStore(site / "state")) as checkpoints:
+            LossMonitor(checkpoints, store, None)  # as at the start of this release
+        assert writer.apply_operation(operation).added == 1

@@ -23,9 +23,11 @@ from splitcast.region.site_configuration import (
     read_settings,
     write_settings,
 )
+from splitcast.site.loss_monitor import LossMonitor
 from splitcast.storage.backup import create_backup, open_backup, restore_backup
 from splitcast.storage.changes import ChangePlanner, plan_post, run_operations
 from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.salvage import LossError
@@ -331,27 +333,24 @@ def test_screening_file_is_restored_only_if_it_is_missing(site, tmp_path):
         assert (directory / "state/screening.msgpack").read_bytes() == expected
 
 
-@pytest.mark.parametrize(
-    "fault",
-    [
-        "loss",
-        pytest.param(
-            "rollback",
-            marks=pytest.mark.xfail(strict=True, reason="ST41: wall time orders diverged copies"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_backup_ahead", [False, True])
+@pytest.mark.parametrize("copy_name", [None, "before the jump", "after the jump"])
 def test_later_post_stays_although_the_clock_of_the_backup_was_ahead(
-    site, tmp_path, monkeypatch, fault
+    site, tmp_path, monkeypatch, copy_name, is_backup_ahead
 ):
-    shutil.copytree(site / "state/readings", tmp_path / "copy")
+    shutil.copytree(site / "state/readings", tmp_path / "before the jump")
     with monkeypatch.context() as patch:
         patch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 86_400)
-        write_flow(site, [2, 3], 5)
-    backup_path = create_backup(site, tmp_path)[0]
+        write_flow(site, [1], 99)
+        shutil.copytree(site / "state/readings", tmp_path / "after the jump")
+        for minutes in ([1, 3], [2]):
+            write_flow(site, minutes, 5)
+        if not is_backup_ahead:
+            patch.undo()
+        backup_path = create_backup(site, tmp_path)[0]
     shutil.rmtree(site / "state/readings")
-    if fault == "rollback":
-        shutil.copytree(tmp_path / "copy", site / "state/readings")
+    if copy_name:
+        shutil.copytree(tmp_path / copy_name, site / "state/readings")
     write_flow(site, [2], 7)
     for flow in (8, 9):
         restore_backup(backup_path, site, overwrite=True)
@@ -485,3 +484,37 @@ def test_outdated_parts_of_the_backup_do_not_replace_a_salvaged_sum(site, tmp_pa
     restore_backup(backup_path, site)
     post_part(150, 1)
     assert read_flows(site / "state")[2] == 3
+
+
+def test_rolled_back_store_adopts_the_undo_and_the_redo_of_two_backups(site, tmp_path):
+    write_flow(site, [1], 7)
+    old_site = shutil.copytree(site, tmp_path / "old")
+    undo_last_change(site)
+    create_backup(site, tmp_path / "undone.zip")
+    run_plan(site, lambda planner: planner.plan_reversal(planner.store.list_changes()[0], False))
+    write_flow(site, [1], 7)
+    create_backup(site, tmp_path / "redone.zip")
+    for name, flow in (("undone.zip", 5), ("redone.zip", 7)):
+        restore_backup(tmp_path / name, old_site, overwrite=True)
+        assert read_flows(old_site / "state") == {0: 5, 1: flow}
+
+
+@pytest.mark.parametrize("second_command", ["write", "2.zip", "3.zip"])
+def test_only_a_complete_backup_ends_a_loss_before_the_start(site, tmp_path, second_command):
+    for number in (1, 2, 3):
+        write_flow(site, [100 * number], 1)
+        create_backup(site, tmp_path / f"{number}.zip")
+    with closing(open_version_marker(site)) as marker:
+        marker.path.parent.mkdir()
+        marker.write_id(4)
+    shutil.rmtree(site / "state")
+    restore_backup(tmp_path / "1.zip", site)
+    if second_command == "write":
+        write_flow(site, [-100], 1), write_flow(site, [-200], 1)
+    else:
+        restore_backup(tmp_path / second_command, site)
+    with (
+        closing(CheckpointStore(site / "state")) as checkpoints,
+        closing(ReadingStore(site / "state", 60)) as store,
+    ):
+        assert bool(LossMonitor(checkpoints, store, None).loss) == (second_command != "3.zip")

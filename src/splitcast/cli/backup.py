@@ -125,7 +125,7 @@ def restore_site(
 def _restore_readings_only(directory: Path, backup: Path, dry_run: bool, overwrite: bool) -> None:
     configuration = load_site_configuration(directory)
     with open_backup(backup, directory) as (index, store), open_editor(configuration) as editor:
-        restore = StoreRestore(configuration, store, backup)
+        restore = StoreRestore(configuration, store, backup, index.created_at.timestamp())
         if dry_run or not overwrite:
             preview = restore.preview_open_store(editor.store)
             click.echo(f"Verified {_describe_backup(index)}")

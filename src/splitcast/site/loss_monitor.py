@@ -58,9 +58,13 @@ class LossMonitor:
     def _check_version(self) -> None:
         """Save the finding before a step or a post overwrites its evidence."""
         with closing(open_version_marker(self._path.parents[1])) as marker, suppress(OSError):
-            if self._checked_version < self._mark.version or (
-                self._checked_version < marker.read_id()
-                and marker.path.stat().st_mtime > self._complete_until
+            if (
+                self._mark.missing_version
+                or self._checked_version < self._mark.version
+                or (
+                    self._checked_version < marker.read_id()
+                    and marker.path.stat().st_mtime > self._complete_until
+                )
             ):
                 self._add_loss(self._first_missing or 0, int(time.time()))
                 replace_file(self._path, msgspec.json.encode(self.loss))

@@ -88,7 +88,7 @@ def create_backup(site_directory: Path, destination: Path) -> tuple[Path, Backup
     """Write a verified backup to a new file; a `destination` directory gets a generated name."""
     configuration = load_site_configuration(site_directory)
     configuration.require_valid_parameters()
-    created_at = datetime.now(UTC).replace(microsecond=0)
+    created_at = datetime.fromtimestamp(time.time(), UTC)
     if destination.is_dir():
         destination /= f"{configuration.site_id}-{created_at:%Y%m%dT%H%M%SZ}.zip"
     if destination.exists():
@@ -364,7 +364,10 @@ def _stage_restore(
         )
     configuration = dataclasses.replace(restored, directory=site_directory)
     with closing(_open_readings(restored)) as backup:
-        yield result, StoreRestore(configuration, backup, backup_path, staging)
+        yield (
+            result,
+            StoreRestore(configuration, backup, backup_path, index.created_at.timestamp(), staging),
+        )
 
 
 def _create_readings_mark(site_directory: Path, readings: ReadingsResult) -> ReadingsMark:
@@ -379,11 +382,14 @@ def _create_readings_mark(site_directory: Path, readings: ReadingsResult) -> Rea
             if checkpoint:
                 complete_until = max(mark.restore_time, checkpoint.wall_time + MAX_FRAME_DELAY_S)
     known_version = max(mark.version, open_version_marker(site_directory).read_id())
-    is_incomplete = readings.source_version < known_version or bool(
-        readings.losses and readings.losses.commit_count
+    if readings.losses and readings.losses.commit_count:
+        known_version = max(known_version, readings.source_version + 1)
+    missing_version = max(
+        known_version * (readings.source_version < known_version),
+        mark.missing_version * (readings.backup_version < mark.missing_version),
     )
     was_absent = readings.reverted is None
-    return ReadingsMark(readings.version + is_incomplete, 0.0 if was_absent else complete_until)
+    return ReadingsMark(readings.version, 0.0 if was_absent else complete_until, missing_version)
 
 
 def _sync_paths(paths: list[Path], owner: os.stat_result) -> None:

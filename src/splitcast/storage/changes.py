@@ -24,6 +24,7 @@ from splitcast.storage.operations import (
     Operation,
     OperationResult,
     RevertChange,
+    ShiftStamps,
     StoreReadings,
 )
 from splitcast.storage.readings import ReadingStore
@@ -107,14 +108,23 @@ class ChangePlanner:
                 detector_ids=detector_ids,
             )
 
-    def plan_reversal(self, change: Change, is_undone: bool) -> Iterator[Operation]:
-        create_operation = partial(RevertChange, change_id=change.change_id, is_undone=is_undone)
+    def plan_reversal(self, change: Change, is_undone: bool, stamp: int = 0) -> Iterator[Operation]:
+        create_operation = partial(
+            RevertChange, change_id=change.change_id, is_undone=is_undone, stamp=stamp
+        )
         if change.kind == "post":  # posts may extend its span until the first operation
             yield create_operation(time=time.time(), start=MIN_TIME, end=MIN_TIME)
             with self.store.open_records() as records:
                 change = records.read_change(change.change_id) or change
         for start, end in self._list_change_spans(change):
             yield create_operation(time=time.time(), start=start, end=end)
+
+    def plan_shift(self, first_stamp: int, saved_stamp: int) -> Iterator[Operation]:
+        create_operation = partial(ShiftStamps, first_stamp=first_stamp, saved_stamp=saved_stamp)
+        yield create_operation(time=time.time(), start=MIN_TIME, end=MIN_TIME)  # ends the range
+        for start, end in self._list_spans(None, None, *CONTENT_PREFIXES):
+            yield create_operation(time=time.time(), start=start, end=end)
+        yield create_operation(time=time.time(), start=MIN_TIME, end=MIN_TIME, is_last=True)
 
     def plan_retention(
         self, readings_before: int, now: float, delay_s: int = 0

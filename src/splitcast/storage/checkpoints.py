@@ -49,6 +49,7 @@ class ReadingsMark(msgspec.Struct, frozen=True):
 
     version: int = 0
     restore_time: float = 0.0  # when a restore last replaced the checkpoints and kept the readings
+    missing_version: int = 0  # that a restore did not reach; other writes cannot supply it
 
 
 class _Saved(NamedTuple):

@@ -22,6 +22,7 @@ from splitcast.storage.stamps import (
     decode_chunk,
     encode_chunk,
     find_newest_stamp,
+    has_tombstones,
     set_stamp,
 )
 
@@ -75,7 +76,7 @@ def _assign_parts(
 ) -> Iterator[Layer]:
     """Parts belong to the last post change that wrote their sum, so that its undo removes them.
 
-    So do the pending parts in its rows and columns, as in format 2.
+    So do the pending parts in its rows and columns, as in format 2, unless it has posted none.
     """
     remaining = decode_chunk(parts.content)
     for layer in reversed(layers):
@@ -86,6 +87,7 @@ def _assign_parts(
                 remaining.detector_ids, axes.detector_ids
             )
             is_pending = ~find_readings(decode_chunk(current).align_cells(remaining, interval_s))
+            is_pending &= _may_have_parts(layer, parts, layers, interval_s)
             is_own = find_readings(sums) | (is_covered & is_pending)
             is_own &= bool(find_newest_stamp(layer.content) & POST_BIT)
             if own := encode_chunk(remaining.select_cells(dict.fromkeys(remaining.values, is_own))):
@@ -93,6 +95,15 @@ def _assign_parts(
             remaining = remaining.select_cells(dict.fromkeys(remaining.values, ~is_own))
     if content := encode_chunk(remaining):
         yield replace(parts, content=content)
+
+
+def _may_have_parts(layer: Layer, parts: Layer, layers: list[Layer], interval_s: int) -> bool:
+    """A post of parts leaves those of its sums, until a deletion or an undo removes them."""
+    block = parts.content.get_block()
+    sums = decode_chunk(layer.content).align_cells(block, interval_s)
+    return bool((find_readings(sums) & find_readings(block)).any()) or any(
+        item.is_undone or has_tombstones(item.content) for item in layers
+    )
 
 
 def find_legacy_stamp(layers: Iterable[Layer]) -> int:

@@ -124,6 +124,7 @@ class RevertChange(_Operation, frozen=True, kw_only=True):
     is_undone: bool
     start: int
     end: int
+    stamp: int = 0  # of a reversal that is copied from a backup
 
 
 class FinalizeChange(_Operation, frozen=True, kw_only=True):
@@ -142,11 +143,25 @@ class ExpireReadings(_Operation, frozen=True, kw_only=True):
     expiry_end: int = 0  # earlier readings have expired, if the proposer's clock is right
 
 
+class ShiftStamps(_Operation, frozen=True, kw_only=True):
+    """Move the stamps from `first_stamp` on above `saved_stamp`, in a span of whole chunks.
+
+    An interrupted sequence keeps its own range, and the next one completes it.
+    """
+
+    first_stamp: int
+    saved_stamp: int
+    start: int
+    end: int
+    is_last: bool = False
+
+
 class MergeRecords(_Operation, frozen=True, kw_only=True):
     """Add records of a backup. Changes come before the layers that refer to them."""
 
     stamp: int  # the backup's highest
     history_id: int = 0
+    backup_time: float = 0
     changes: list[Change] = []
     final_changes: list[FinalChange] = []
     requests: list[tuple[str, RequestRecord]] = []  # newest first
@@ -159,6 +174,7 @@ class RestoreValues(_Operation, frozen=True, kw_only=True):
     change_id: str
     description: str
     layers: dict[int, bytes]  # as in MergeRecords
+    backup_time: float = 0
 
 
 Operation = (
@@ -168,6 +184,7 @@ Operation = (
     | RevertChange
     | FinalizeChange
     | ExpireReadings
+    | ShiftStamps
     | MergeRecords
     | RestoreValues
 )

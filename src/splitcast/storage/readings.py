@@ -53,6 +53,7 @@ class ReadingStore:
             self._directory, MAP_SIZE, exclusive_reads, syncs_marker=True
         )
         self._mapped_chunk_count = 0
+        self._has_session = False
         self.written_version = 0  # after this process's last operation, and so durable
         try:
             with self.open_records() as records:
@@ -67,8 +68,11 @@ class ReadingStore:
             state_machine = StateMachine(records)
             result = state_machine.apply_operation(operation)
             records.metadata.applied_index = log_index or records.metadata.applied_index
+            if not (self._has_session or log_index):
+                records.add_session(operation.time)
             records.write_metadata()
             commit_id, summary = records.transaction.id(), self._summary
+        self._has_session = True
         self.written_version = records.metadata.version
         posted = state_machine.posted_chunks
         is_next = (commit_id, self.written_version) == (

@@ -35,10 +35,11 @@ from splitcast.storage.checksums import add_checksum, verify_checksum
 from splitcast.storage.chunks import CHUNK_INTERVALS, Chunk
 from splitcast.storage.layers import WHOLE_INTERVALS, Layer, combine_layers, has_imported_content
 from splitcast.storage.operations import Change, FinalChange, RequestRecord
-from splitcast.storage.stamps import STAMP_STEP, StampShift, has_tombstones
+from splitcast.storage.stamps import STAMP_STEP, Session, StampShift, has_tombstones
 
 FORMAT_VERSION = 3
 REQUEST_LIMIT = 32_768  # ids that are remembered: 22 days of one request a minute
+MAX_SESSION_COUNT = 64
 
 CHUNK_PREFIX = b"c"
 EXPIRY_PREFIX = b"e"
@@ -68,7 +69,8 @@ class Metadata(Struct):
     post_change_ids: list[str] = []  # the newest changes that later posts may extend
     stamp: int = 0  # of the newest operation
     history_id: int = 0  # the stamp of the first operation; 0 if an earlier format had it
-    stamp_shift: StampShift | None = None  # for chunks into which a backup is merged
+    sessions: list[Session] = []  # the newest MAX_SESSION_COUNT; a replica adds none
+    pending_shift: StampShift | None = None  # see ShiftStamps
     expiry_end: int = 0  # see ExpireReadings
     legacy_index: int = 0  # the last applied_index in format 2
     legacy_version: int = 0  # stands for the version of a chunk that was emptied in format 2
@@ -128,6 +130,10 @@ class Records:
 
     def write_metadata(self) -> None:
         self._write_record(METADATA_KEY, replace(self.metadata, format_version=FORMAT_VERSION))
+
+    def add_session(self, time: float) -> None:
+        self.metadata.sessions.append(Session(self.metadata.stamp, time))
+        del self.metadata.sessions[:-MAX_SESSION_COUNT]
 
     def import_metadata(self, metadata: Metadata) -> None:
         """Begin an empty store with the metadata of another, of any format."""

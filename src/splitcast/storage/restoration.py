@@ -24,7 +24,8 @@ from splitcast.storage.chunks import Chunk, count_differences
 from splitcast.storage.layers import Layer, compute_readings, has_imported_content
 from splitcast.storage.operations import Change, MergeRecords, OperationResult, RestoreValues
 from splitcast.storage.readings import MAX_CHUNKS_PER_TRANSACTION, ReadingStore
-from splitcast.storage.records import LAYERS_PREFIX
+from splitcast.storage.records import LAYERS_PREFIX, MAX_SESSION_COUNT, Metadata
+from splitcast.storage.stamps import POST_BIT, STAMP_STEP, Session
 
 MAX_BATCH_BYTES = 2 << 20
 MAX_BATCH_RECORD_COUNT = 1000
@@ -47,13 +48,22 @@ class Restoration:
     """Restores the planner's store through `writer`. Readings before `expiry_end` have expired."""
 
     def __init__(
-        self, planner: ChangePlanner, writer: OperationWriter, backup: ReadingStore, expiry_end: int
+        self,
+        planner: ChangePlanner,
+        writer: OperationWriter,
+        backup: ReadingStore,
+        backup_time: float,
+        expiry_end: int,
     ) -> None:
         self._planner, self._store, self._writer = planner, planner.store, writer
-        self._backup, self._expiry_end = backup, expiry_end
+        self._backup, self._backup_time, self._expiry_end = backup, backup_time, expiry_end
         with backup.open_records() as records:
+            self._metadata = saved = records.metadata
             self._create_merge = partial(
-                MergeRecords, stamp=records.metadata.stamp, history_id=records.metadata.history_id
+                MergeRecords,
+                stamp=saved.stamp,
+                history_id=saved.history_id,
+                backup_time=backup_time,
             )
             self._indexes = set(records.list_chunk_indexes())
             self._changes = {item.change_id: item for item in records.list_changes()}
@@ -64,7 +74,8 @@ class Restoration:
 
         The store's values in `lost_spans` are outdated, so their replacement is not counted.
         """
-        result = OperationResult()
+        self._shift_later_writes()
+        result = self._writer(self._create_merge(time=time.time()))  # advances the store's stamp
         with self._store.open_records() as records:
             changes = {item.change_id: item for item in records.list_changes()}
             final_ids = {item.change_id for item in records.list_final_changes()}
@@ -74,7 +85,7 @@ class Restoration:
             newer = saved if saved and saved.reversal_stamp > change.reversal_stamp else None
             state = newer or self._final_changes.get(change_id)
             if state and state.is_undone != change.is_undone:
-                result += self._revert_change(change)
+                result += self._revert_change(change, newer.reversal_stamp if newer else 0)
         with self._backup.open_records() as records:
             requests = [item for item in records.read_requests() if item[0] not in request_ids]
         requests.reverse()
@@ -134,6 +145,7 @@ class Restoration:
         create_operation = partial(
             RestoreValues,
             change_id=create_change_id(),
+            backup_time=self._backup_time,
             description=limit_text(f"restore {backup_path.name}"),
         )
         operations = (
@@ -142,8 +154,28 @@ class Restoration:
         )
         return RestoredReadings(reverted, kept, run_operations(self._writer, operations))
 
-    def _revert_change(self, change: Change) -> OperationResult:
-        operations = self._planner.plan_reversal(change, not change.is_undone)
+    def _shift_later_writes(self) -> None:
+        """Stamps stay ahead after a clock was, so the backup's may exceed those of later writes."""
+        if _read_metadata(self._store).pending_shift:
+            run_operations(self._writer, self._planner.plan_shift(0, 0))
+        own, saved, now = _read_metadata(self._store), self._metadata, time.time()
+        is_truncated = len(saved.sessions) == MAX_SESSION_COUNT
+        saved_times = {session.time for session in saved.sessions}  # a shift changes their stamps
+        sessions = [
+            session
+            for session in own.sessions
+            if session.time not in saved_times
+            if not is_truncated or session.stamp > saved.sessions[0].stamp
+        ]
+        if own.history_id not in (0, saved.history_id):
+            sessions.append(Session(own.history_id, own.history_id / 1e9))
+        stamps = [item.stamp for item in sessions if not item.time < self._backup_time <= now]
+        if stamps and min(stamps) <= saved.stamp:
+            first_stamp = min(stamps) - STAMP_STEP + 2 * POST_BIT  # a late post's may be that low
+            run_operations(self._writer, self._planner.plan_shift(first_stamp, saved.stamp))
+
+    def _revert_change(self, change: Change, stamp: int = 0) -> OperationResult:
+        operations = self._planner.plan_reversal(change, not change.is_undone, stamp)
         return run_operations(self._writer, operations)
 
     def _covers_other_values(self, change: Change, later_changes: list[Change]) -> bool:
@@ -182,6 +214,11 @@ class Restoration:
                 batch[index] = data
         if batch:
             yield batch
+
+
+def _read_metadata(store: ReadingStore) -> Metadata:
+    with store.open_records() as records:
+        return records.metadata
 
 
 def _read_content(store: ReadingStore, index: int) -> _Content:

@@ -14,7 +14,8 @@ from splitcast.storage.layers import (
     compute_readings,
     merge_contents,
 )
-from splitcast.storage.operations import RequestRecord
+from splitcast.storage.migration import MAX_LEGACY_STAMP, find_legacy_stamp
+from splitcast.storage.operations import UNDO_PERIOD_DAYS, RequestRecord
 from splitcast.storage.stamps import (
     NO_STAMP,
     POST_BIT,
@@ -141,6 +142,53 @@ def remove_salvaged_cells(
         elif content := remove_saved_cells(layer.content, saved):
             result.append(replace(layer, content=content))
     return result
+
+
+def remove_concurrent_cells(
+    saved_layers: list[Layer],
+    layers: list[Layer],
+    backup_time: float,
+    interval_s: int,
+    only_posts: bool = False,
+) -> tuple[list[Layer], int]:
+    """Remove and count a backup's readings that conflict with values of format 2 it never had.
+
+    Those have no time, so their stamps cannot show that they are later. A backup that has replaced
+    a value still has it, or its change, until the undo period ends.
+    """
+    if not find_legacy_stamp(layers):
+        return saved_layers, 0
+    stored = decode_chunk(compute_readings(layers, interval_s))
+    masks = {
+        key: (stamps != NO_STAMP)
+        & (stamps < MAX_LEGACY_STAMP)
+        & ((stamps & POST_BIT != 0) | (not only_posts))
+        for key, stamps in stored.stamps.items()
+    }
+    has_conflict = np.zeros_like(find_readings(stored))
+    for layer in saved_layers:
+        saved = decode_chunk(layer.content).align_cells(stored)
+        own_layers = [item for item in layers if item.change_id == layer.change_id]
+        own = merge_contents(own_layers, WHOLE_INTERVALS).align_cells(stored)
+        for key, mask in masks.items():
+            if layer.change_id:
+                was_replaced = own.get_stamps(key) == stored.stamps[key]
+            else:  # no reading is written before its own time
+                times = np.maximum(saved.get_stamps(key) / 1e9, stored.timestamps[:, None])
+                was_replaced = times < backup_time - UNDO_PERIOD_DAYS * 86_400
+            is_equal = (saved.get_values(key) == stored.values[key]) & (not layer.period_s)
+            is_saved = saved.get_stamps(key) != NO_STAMP
+            mask &= ~(is_saved & (was_replaced | is_equal))
+            has_conflict |= is_saved
+    kept = stored.select_cells({key: mask & has_conflict for key, mask in masks.items()})
+    if not (kept_count := int(find_readings(kept).sum())):
+        return saved_layers, 0
+
+    def compute_masks(block: StampedBlock, _: int) -> Masks:
+        aligned = kept.align_cells(block, interval_s)
+        return {key: aligned.get_stamps(key) == NO_STAMP for key in block.values}
+
+    return _select_layers(saved_layers, compute_masks), kept_count
 
 
 def select_restored_cells(

@@ -82,21 +82,28 @@ class StampedBlock(ReadingBlock):
         return np.full((len(self.timestamps), len(self.detector_ids)), default)
 
 
+class Session(NamedTuple):
+    """The first write after a store was opened. Only there can a copy diverge from its original."""
+
+    stamp: int
+    time: float
+
+
 class StampShift(NamedTuple):
-    """Moves a new store's writes after those of a backup whose clock was ahead."""
+    """Moves a store's newest writes after those of a backup whose clock was ahead."""
 
     first: int
     last: int
-    offset: int
+    offset: int  # exceeds last - first, so that a repetition changes nothing
 
-    def shift_chunk(self, chunk: Chunk, saved_chunks: Sequence[Chunk]) -> Chunk:
-        """The stamps of `saved_chunks` are the backup's own, from an earlier merge."""
-        saved = np.frombuffer(b"".join(data for each in saved_chunks for data in each.stamps), RUN)
+    def shift_stamp(self, stamp: int) -> int:
+        return stamp + self.offset * (self.first <= stamp <= self.last)
+
+    def shift_chunk(self, chunk: Chunk) -> Chunk:
         shifted = []
         for data in chunk.stamps:
             stamps = (runs := np.frombuffer(data, RUN).copy())["stamp"]
-            is_own = (self.first <= stamps) & (stamps <= self.last)
-            stamps[is_own & ~np.isin(stamps, saved["stamp"])] += self.offset
+            stamps[(self.first <= stamps) & (stamps <= self.last)] += self.offset
             shifted.append(runs.tobytes())
         return replace(chunk, stamps=shifted)
 

@@ -23,10 +23,12 @@ from splitcast.storage.operations import (
     RequestRecord,
     RestoreValues,
     RevertChange,
+    ShiftStamps,
     StoreReadings,
 )
 from splitcast.storage.records import EXPIRY_PREFIX, LAYERS_PREFIX, Records
 from splitcast.storage.selection import (
+    remove_concurrent_cells,
     remove_overwriting_cells,
     remove_repeated_cells,
     remove_salvaged_cells,
@@ -67,6 +69,8 @@ class StateMachine:
                 result = self._finalize_change(operation)
             case ExpireReadings():
                 result = self._expire_readings(operation)
+            case ShiftStamps():
+                result = self._shift_stamps(operation)
             case MergeRecords():
                 result = self._merge_records(operation)
             case RestoreValues():
@@ -159,8 +163,10 @@ class StateMachine:
                 for layer in write.layers
             )
         if change := self._records.read_change(change_id):
-            change.reversal_stamp = self._metadata.stamp
+            # Until its last operation, a copied reversal must count as older than the backup's.
+            change.reversal_stamp = operation.stamp - 1 if operation.stamp else self._metadata.stamp
             if operation.end >= change.end:  # the last operation of the sequence
+                change.reversal_stamp = operation.stamp or self._metadata.stamp
                 change.is_undone = is_undone
             self._records.write_change(change)
         return result
@@ -188,7 +194,9 @@ class StateMachine:
 
     def _merge_records(self, operation: MergeRecords) -> OperationResult:
         records, result = self._records, OperationResult()
-        self._advance_stamp(operation)
+        if operation.stamp:
+            self._metadata.stamp = max(self._metadata.stamp, compute_next_stamp(operation.stamp, 0))
+            self._metadata.history_id = operation.history_id
         for final in operation.final_changes:
             if not (
                 records.read_change(final.change_id) or records.read_final_change(final.change_id)
@@ -213,44 +221,58 @@ class StateMachine:
             adopted = [
                 each for item in saved_layers if (each := records.adopt_layer(item, write.layers))
             ]
-            layers = write.layers
-            if shift := self._metadata.stamp_shift:
-                saved_chunks = [layer.content for layer in saved_layers]
-                layers = [
-                    replace(layer, content=shift.shift_chunk(layer.content, saved_chunks))
-                    for layer in layers
-                ]
-            layers = remove_salvaged_cells(layers, adopted, records.interval_s)
+            adopted, _ = remove_concurrent_cells(
+                adopted, write.layers, operation.backup_time, records.interval_s
+            )
+            layers = remove_salvaged_cells(write.layers, adopted, records.interval_s)
             sides = sorted((layers, adopted), key=find_legacy_stamp, reverse=True)
             result += write.replace_layers(chain(*sides))
         return result
 
-    def _advance_stamp(self, operation: MergeRecords) -> None:
-        """If a backup of another history is dated in the future, all own writes are later."""
-        metadata = self._metadata
-        if operation.stamp > metadata.stamp and metadata.history_id not in (
-            0,
-            operation.history_id,
-        ):
-            first = metadata.history_id - STAMP_STEP
-            metadata.stamp_shift = StampShift(
-                first, metadata.stamp, compute_next_stamp(operation.stamp, 0) - first
-            )
-            metadata.stamp += metadata.stamp_shift.offset
-        metadata.stamp = max(metadata.stamp, operation.stamp)
-        if operation.stamp:
-            metadata.history_id = operation.history_id
+    def _shift_stamps(self, operation: ShiftStamps) -> OperationResult:
+        shift = self._metadata.pending_shift or self._begin_shift(operation)
+        for index in self._records.list_chunk_indexes(operation.start, operation.end):
+            write = ChunkWrite(self._records, index, operation.aliases)
+            layers = [
+                replace(item, content=shift.shift_chunk(item.content)) for item in write.layers
+            ]
+            if layers != write.layers:
+                write.replace_layers(layers)
+        self._metadata.pending_shift = None if operation.is_last else shift
+        return OperationResult()
+
+    def _begin_shift(self, operation: ShiftStamps) -> StampShift:
+        """Shift all stamps but those of the chunks."""
+        records, metadata, first = self._records, self._metadata, operation.first_stamp
+        offset = compute_next_stamp(max(operation.saved_stamp, metadata.stamp) - first, 0)
+        shift = StampShift(first, metadata.stamp, offset + STAMP_STEP)
+        metadata.stamp += shift.offset
+        metadata.sessions = [
+            item._replace(stamp=shift.shift_stamp(item.stamp)) for item in metadata.sessions
+        ]
+        for change in records.list_changes():
+            if (stamp := shift.shift_stamp(change.reversal_stamp)) != change.reversal_stamp:
+                records.write_change(replace(change, reversal_stamp=stamp))
+        for request_id, request in list(records.read_requests()):
+            if (stamp := shift.shift_stamp(request.stamp)) != request.stamp:
+                records.write_request(request_id, replace(request, stamp=stamp))
+        return shift
 
     def _restore_values(self, operation: RestoreValues) -> OperationResult:
         stamp, writes, result = self._metadata.stamp, [], OperationResult()
         for index, data in operation.layers.items():
             write = ChunkWrite(self._records, index, operation.aliases)
-            content, kept_count = select_restored_cells(
+            saved_layers, concurrent_count = remove_concurrent_cells(
                 rename_layers(msgpack.decode(data, type=list[Layer]), operation.aliases),
-                write.previous,
+                write.layers,
+                operation.backup_time,
                 self._records.interval_s,
+                only_posts=True,
             )
-            result += OperationResult(kept=kept_count)
+            content, kept_count = select_restored_cells(
+                saved_layers, write.previous, self._records.interval_s
+            )
+            result += OperationResult(kept=kept_count + concurrent_count)
             if content:
                 write.set_new_layers([Layer("", set_stamp(content, stamp))], stamp)
                 writes.append(write)

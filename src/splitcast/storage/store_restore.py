@@ -33,6 +33,7 @@ class ReadingsResult:
     corruption: str | None = None  # why the store is replaced
     losses: Losses | None = None
     source_version: int = 0  # the higher of the versions of the store and the backup
+    backup_version: int = 0
     version: int = 0  # of the restored store
 
     @property
@@ -49,10 +50,11 @@ class StoreRestore:
         configuration: SiteConfiguration,
         backup: ReadingStore,
         backup_path: Path,
+        backup_time: float,
         temporary_directory: Path | None = None,
     ) -> None:
         self._configuration, self._backup, self._backup_path = configuration, backup, backup_path
-        self._temporary_directory = temporary_directory
+        self._backup_time, self._temporary_directory = backup_time, temporary_directory
         self._directory = configuration.state_directory / "readings"
 
     def restore_open_store(
@@ -70,6 +72,7 @@ class StoreRestore:
             ),
             add_aliases(writer, configuration.detector_aliases),
             self._backup,
+            self._backup_time,
             store.compute_expiry_end(configuration.settings.retention_days),
         )
         result.merged = restoration.merge_backup(losses.reading_spans if losses else ())
@@ -118,7 +121,8 @@ class StoreRestore:
         with closing(self._open_store()) as store:
             store.apply_operation(MergeRecords(time=time.time(), stamp=0))  # writes the marker
             result.version = store.get_version()
-        result.source_version = max(result.source_version, self._backup.get_version())
+        result.backup_version = self._backup.get_version()
+        result.source_version = max(result.source_version, result.backup_version)
         return result
 
     def _restore_with_consent(

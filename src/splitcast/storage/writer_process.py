@@ -11,10 +11,12 @@ import sys
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from splitcast.errors import SplitcastError, StorageError
+from splitcast.errors import InputError, SplitcastError, StorageError
+from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.lock import is_site_running
 from splitcast.storage.operations import Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
+from splitcast.storage.records import FORMAT_VERSION
 
 
 class WriterProcess:
@@ -27,6 +29,7 @@ class WriterProcess:
             state_directory = self._store.environment.directory.parent
             if not is_site_running(state_directory.parent):
                 return self._store.apply_operation(operation)
+            self._require_current_release(state_directory.parent)
             arguments = str(state_directory), str(self._store.interval_s)
             self._store.environment.check_data_path()  # the child must not create another store
             self._process = subprocess.Popen(
@@ -47,6 +50,16 @@ class WriterProcess:
             raise result
         self._store.environment.check_data_path()
         return result
+
+    def _require_current_release(self, directory: Path) -> None:
+        """A write converts the store. Only a site that can read the result creates the marker."""
+        with self._store.open_records() as records:
+            is_converted = records.metadata.format_version == FORMAT_VERSION
+        if not (is_converted or open_version_marker(directory).path.exists()):
+            raise InputError(
+                f"nothing was changed, because the site in {directory} runs an earlier release or "
+                "is still starting; repeat the command once it runs this release"
+            )
 
     def close(self) -> None:
         if self._process:
