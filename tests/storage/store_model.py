@@ -6,16 +6,18 @@ import shutil
 from contextlib import closing
 from dataclasses import dataclass, field
 from typing import NamedTuple
+from unittest.mock import patch
 
 import numpy as np
 
 from splitcast.errors import InputError
 from splitcast.region.readings import ReadingBlock, ReadingParts
+from splitcast.storage import posts
 from splitcast.storage.backup import create_backup, restore_backup
 from splitcast.storage.changes import ChangePlanner, run_operations
-from splitcast.storage.operations import StoreReadings
 from splitcast.storage.readings import ReadingStore
-from tests.support.readings import START, create_block, get_cells
+from splitcast.storage.salvage import LossError
+from tests.support.readings import START, get_cells
 
 MINUTES = (0, 1, 2, 40, 41, 100)  # in three chunks
 DETECTOR_IDS = ("a", "b")
@@ -70,6 +72,21 @@ class Model:
             is_barrier = offset_s is None and abs(total - value) > 0
             self.writes.add(Write(order, kind, change_id, cell, offset_s, value, is_barrier))
 
+    def find_repeated_change(self, key, value, order, post_ids, only_overwrites):
+        """Return the one of `post_ids` whose current value a post repeats, or None."""
+        cell, offset_s = key
+        writes = [item for item in self.list_active_writes() if item.cell == cell]
+        own = [item for item in writes if item.offset_s == offset_s or item.is_barrier]
+        if not own or (last := own[-1]).change_id not in post_ids:
+            return None
+        if (last.offset_s, last.value) != (offset_s, value) or last.order >= order:
+            return None
+        values = set()
+        for kept_ids in (post_ids, set(), *({change_id} for change_id in post_ids)):
+            kept = {item for item in writes if item.change_id not in post_ids - kept_ids}
+            values |= set(Model(kept).get_values().values())
+        return last.change_id if len(values) > 1 or not only_overwrites else None
+
     def merge_model(self, other):
         self.writes |= other.writes
         self.request_orders = other.request_orders | self.request_orders
@@ -82,34 +99,44 @@ class Model:
 
 class Scenario:
     def __init__(self, site, seed):
-        self.now = START + 86_400.0  # the test makes it the wall clock
+        self.now = START + 86_400.0  # the test makes `get_time` the wall clock
         self.history = []  # for the message of a failure
         self._site, self._random, self._model = site, random.Random(seed), Model()
-        self._backups, self._requests = [], []
+        self._backups, self._requests, self._last_values = [], [], {}
+        self._has_wrong_clock = seed % 3 == 0
 
     def run_step(self):
         self.now += self._random.choice([1, 1, 1, 3600, 50 * 86_400])
         weights = {
             self.post_readings: 8,
             self.repeat_post: 3,
+            self.extend_post: 3,
+            self.correct_growing_file: 1,
             self.import_readings: 3,
             self.delete_readings: 2,
             self.revert_change: 4,
             self.run_retention: 1,
             self.back_up_site: 1,
             self.restore_site: 3,
+            self.repair_record: 2,
         }
         (action,) = self._random.choices(list(weights), weights.values())
         self.history.append([action.__name__])
+        is_ahead = self._has_wrong_clock and action == self.post_readings
+        self.now += (offset_s := is_ahead * self._random.choice([0, 0, 0, 400 * 86_400]))
         action()
-        with self._open_store() as store:
-            store.verify_content()
-            assert get_cells(*store.read_blocks()) == self._model.get_values(), self.history
+        self.now -= offset_s
+        assert self._read_values() == self._model.get_values(), self.history
+
+    def get_time(self):
+        self.now += 0.001
+        return self.now
 
     def post_readings(self):
         values = self._create_values(self._random.choice([[None], [None], [0], [30], [0, 30]]))
         request_id = self._random.choice(["", f"key{len(self.history)}"])
         self._requests += [(request_id, values)] * bool(request_id)
+        self._last_values = values
         self._post_values(self._sample_items(values) if request_id else values, request_id)
 
     def repeat_post(self):
@@ -117,6 +144,30 @@ class Scenario:
         if known:
             request_id, values = self._random.choice(known[-4:])
             self._post_values(self._sample_items(values), request_id)
+
+    def extend_post(self):
+        offsets = sorted({offset_s for _, offset_s in self._last_values}) or [None]
+        self._last_values = self._create_values(offsets) | self._last_values
+        self._post_values(self._last_values, "")
+
+    def correct_growing_file(self):
+        """The expected values do not depend on the model's rules for repetitions."""
+        expected = self._model.get_values()
+        gaps = [(minute, name) for minute in MINUTES for name in DETECTOR_IDS]
+        gaps = [cell for cell in gaps if cell not in expected][:2]
+        if not (expected and gaps):
+            return
+        wrong = {self._random.choice(sorted(expected)): 100 + len(self.history)}
+        change_ids = []
+        for cells in ([], gaps[:1], gaps):
+            self.now += 3600
+            expected |= dict.fromkeys(cells, 1)
+            values = {(cell, None): value for cell, value in (expected | wrong).items()}
+            change_ids.append(self._post_values(values, ""))
+        change_id = change_ids[0]
+        self._run_plan(lambda planner: planner.plan_reversal(planner.find_change(change_id), True))
+        self._model.reversals[change_id] = len(self.history), True
+        assert self._read_values() == expected, self.history
 
     def import_readings(self):
         values = self._create_values([None])
@@ -145,10 +196,14 @@ class Scenario:
             self._model.reversals[change.change_id] = len(self.history), not change.is_undone
 
     def run_retention(self):
-        changes, model = self._list_changes(), self._model
-        self._run_plan(lambda planner: planner.plan_retention(0, self.now))
-        final_ids = {item.change_id for item in changes if self.now - item.updated_at > 90 * 86_400}
-        assert len(self._list_changes()) == len(changes) - len(final_ids)
+        changes, model, now = self._read_changes(), self._model, self.now
+        self._run_plan(lambda planner: planner.plan_retention(0, now))
+        final_ids = {
+            change_id
+            for change_id, item in changes.items()
+            if now - item.updated_at > (90 if item.is_listed else 1) * 86_400
+        }
+        assert self._read_changes().keys() == changes.keys() - final_ids
         self.history[-1] += [final_ids]
         model.final_ids |= final_ids
         self._discard_final_writes()
@@ -159,6 +214,29 @@ class Scenario:
         shutil.copytree(self._site / "state/readings", path.with_suffix(""))
         self._backups.append((path, copy.deepcopy(self._model)))
 
+    def repair_record(self):
+        """Any backup leaves only the losses that it names, and the newest leaves none."""
+        self.back_up_site()
+        (path, _), (newest_path, _) = self._random.choice(self._backups), self._backups[-1]
+        with self._open_store() as store, store.environment.begin_write() as transaction:
+            prefix = self._random.choice([b"c", b"c", b"l", b"l", b"f", b"h", b"m", b"r"])
+            if not (records := [item for item in transaction.cursor() if item[0][:1] == prefix]):
+                return
+            key, value = self._random.choice(records)
+            transaction.put(key, value[:-1] + bytes([value[-1] ^ 1]))
+        self.history[-1] += [path.name, key]
+        try:
+            restore_backup(path, self._site)
+            spans, record_count = [], 0
+        except LossError:
+            assert path != newest_path, self.history
+            losses = restore_backup(path, self._site, accept_loss=True).readings.losses
+            spans, record_count = losses.reading_spans, losses.record_count
+        for (minute, _), _ in self._read_values().items() ^ self._model.get_values().items():
+            is_named = any(start <= START + 60 * minute < end for start, end in spans)
+            assert is_named or (prefix == b"f" and record_count), self.history
+        restore_backup(newest_path, self._site, overwrite=True)
+
     def restore_site(self):
         if not self._backups:
             return
@@ -167,21 +245,22 @@ class Scenario:
         overwrite = self._random.random() < 0.5
         self.history[-1] += [path.name, fault, overwrite]
         self._apply_fault(fault, path)
+        self.history.append(["restore_backup"])
+        restore_time = self.now
         before = self._model.get_values()
         self._model.merge_model(saved)
         try:
             restore_backup(path, self._site, overwrite)
         except InputError:
             assert fault == "rollback" and not overwrite, self.history
-            with self._open_store() as store:
-                assert get_cells(*store.read_blocks()) == before
+            assert self._read_values() == before
             restore_backup(path, self._site, overwrite := True)
         assert overwrite or before.items() <= self._model.get_values().items(), self.history
-        live_ids = {change.change_id for change in self._list_changes()}
+        live_ids = set(self._read_changes())
         self._model.final_ids |= saved.final_ids - live_ids
         self._discard_final_writes()
         if overwrite:
-            self._revert_model(saved)
+            self._revert_model(saved, restore_time)
 
     def _apply_fault(self, fault, backup_path):
         directory = self._site / "state/readings"
@@ -204,7 +283,7 @@ class Scenario:
             if self._random.random() < 0.7:
                 self._post_values(self._create_values([None]), "")
 
-    def _revert_model(self, saved):
+    def _revert_model(self, saved, restore_time):
         """Copy the reversals of a restore, and check that they affect no later post."""
         model, order = self._model, len(self.history)
         later_writes = model.writes - saved.writes
@@ -214,13 +293,11 @@ class Scenario:
             if change.is_undone != model.is_undone(change.change_id):
                 assert change.change_id not in {write.change_id for write in later_posts}
                 model.reversals[change.change_id] = order, change.is_undone
-            if change.change_id not in known_ids and change.created_at == self.now:
+            if change.change_id not in known_ids and restore_time < change.created_at <= self.now:
                 restore_id = change.change_id
         current = model.replay_writes()
         posted = {write.cell for write in later_posts if not model.is_undone(write.change_id)}
-        with self._open_store() as store:
-            stored = get_cells(*store.read_blocks())
-        restored = {}
+        stored, restored = self._read_values(), {}
         for cell, value in saved.get_values().items():
             own_value, write = current.get(cell, (None, None))
             # An import that repeats a later post's value may stay.
@@ -239,43 +316,59 @@ class Scenario:
             self._requests.clear()
 
     def _post_values(self, values, request_id):
-        block, model, order = build_block(values), self._model, len(self.history)
-        content = {"block": block}
-        if next(iter(values))[1] is not None:
-            content = {"block": create_block([]), "parts": (ReadingParts(30, block),)}
-        operation = StoreReadings(time=self.now, request_id=request_id, **content)
+        """Post in one or several operations, and return the change_id of the reply."""
+        period_s = 0 if next(iter(values))[1] is None else 30
+        row_count = self._random.choice([2, 4, 100, 100])
+        with patch.object(posts, "MAX_OPERATION_ROW_COUNT", row_count):
+            contents = list(posts.split_contents([ReadingParts(period_s, build_block(values))], 60))
+            operations = posts.plan_request(contents, request_id)
+        if request_id and self._random.random() < 0.3:  # it is interrupted
+            del operations[self._random.randint(1, len(operations)) :]
+        for operation, content in zip(operations, contents, strict=False):
+            own_values = {
+                (cell, offset_s): value
+                for (cell, offset_s), value in values.items()
+                if START + 60 * cell[0] + (offset_s or 0) in content.block.timestamps
+            }
+            change_id = self._apply_post(operation, own_values)
+        return change_id
+
+    def _apply_post(self, operation, values):
+        self.history.append(["StoreReadings", values, operation.request_id])
+        model, order, request_id = self._model, len(self.history), operation.request_id
         if request_id:
             order = model.request_orders.setdefault(request_id, order)
-        update_times = {item.change_id: item.updated_at for item in self._list_changes()}
-        counts = {item.change_id: item.overwritten for item in self._list_changes()}
-        self._run_plan(lambda _: [operation])
-        changes = [
-            item
-            for item in self._list_changes()
-            if update_times.get(item.change_id) != item.updated_at
-        ]
-        change_id = changes[0].change_id if changes else None
-        self.history[-1] += [values, request_id, change_id]
+        post_ids = {item.change_id for item in self._list_changes() if item.kind == "post"}
+        previous = self._read_changes()
+        result = self._run_plan(lambda _: [operation])
         own_ids = {write.change_id for write in model.writes if write.order == order}
         written = {  # or replaced by a write that can only be undone with this one
             (write.cell, write.offset_s)
             for write in model.writes
             if write.order >= order and write.change_id in {None, *own_ids, *model.final_ids}
         }
-        new_values = {key: value for key, value in values.items() if key not in written}
-        if (
-            changes
-            and changes[0].overwritten == counts.get(change_id, 0)
-            and change_id not in own_ids
-        ):
-            repeated = {
-                (write.cell, write.offset_s)
-                for write in model.list_active_writes()
-                if write.kind == "post" and write.change_id in counts
-            }
-            added = {key: new_values.pop(key) for key in new_values.keys() - repeated}
-            model.add_writes(order, "post", None, added)
-        model.add_writes(order, "post", change_id, new_values)
+        values = {key: value for key, value in values.items() if key not in written}
+        trial = copy.deepcopy(model)
+        trial.add_writes(order, "post", None, values)
+        before, after = model.get_values(), trial.get_values()
+        updated = [item for key, item in self._read_changes().items() if item != previous.get(key)]
+        change_id = next((item.change_id for item in updated if not item.is_listed), None)
+        for item in updated:
+            if (
+                result.overwritten
+                and item.change_id == result.change_id
+                and not item.reversal_stamp
+            ):
+                change_id, post_ids = item.change_id, set()
+        assert before.items() <= after.items() or (change_id and not post_ids), self.history
+        change_ids = {
+            key: model.find_repeated_change(key, value, order, post_ids, result.added) or change_id
+            for key, value in values.items()
+        }
+        self.history[-1] += [change_ids]
+        for key, value in values.items():
+            model.add_writes(order, "post", change_ids[key], {key: value})
+        return result.change_id
 
     def _create_values(self, offsets):
         cells = [(minute, name) for minute in MINUTES for name in DETECTOR_IDS]
@@ -297,6 +390,16 @@ class Scenario:
     def _list_changes(self):
         with self._open_store() as store:
             return store.list_changes()
+
+    def _read_changes(self):
+        """Unlike `_list_changes`, include the unlisted ones."""
+        with self._open_store() as store, store.open_records() as records:
+            return {change.change_id: change for change in records.list_changes()}
+
+    def _read_values(self):
+        with self._open_store() as store:
+            store.verify_content()
+            return get_cells(*store.read_blocks())
 
     def _open_store(self):
         return closing(ReadingStore(self._site / "state", 60))

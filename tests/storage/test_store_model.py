@@ -16,6 +16,6 @@ def sites(tmp_path_factory):
 @pytest.mark.parametrize("seed", range(int(os.environ.get("STORE_MODEL_SEEDS", "12"))))
 def test_store_equals_its_model_after_every_step(sites, tmp_path, monkeypatch, seed):
     scenario = Scenario(shutil.copytree(sites / "north", tmp_path / "north"), seed)
-    monkeypatch.setattr(time, "time", lambda: scenario.now)
+    monkeypatch.setattr(time, "time", scenario.get_time)
     for _ in range(60):
         scenario.run_step()

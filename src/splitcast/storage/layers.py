@@ -18,6 +18,7 @@ from splitcast.storage.parts import sum_valid_parts
 from splitcast.storage.stamps import (
     Mask,
     StampedBlock,
+    Stamps,
     decode_chunk,
     encode_chunk,
     merge_newest,
@@ -78,7 +79,7 @@ def compute_sums(layers: Sequence[Layer], interval_s: int) -> dict[int, StampedB
 
 
 def create_barriers(
-    layers: Sequence[Layer], block: ReadingBlock, stamp: int, interval_s: int
+    layers: Sequence[Layer], block: ReadingBlock, stamp: int | Stamps, interval_s: int
 ) -> list[Layer]:
     """Invalidate the complete parts whose sum the whole values of `block` contradict.
 

@@ -34,6 +34,7 @@ from splitcast.storage.records import Metadata, Records, StoredLayers, decode_in
 from splitcast.storage.selection import remove_saved_cells
 from splitcast.storage.stamps import (
     STAMP_STEP,
+    decode_chunk,
     find_newest_stamp,
     rename_detectors,
 )
@@ -217,12 +218,13 @@ class _Salvage:
         chunk = chunk and rename_detectors(chunk, self._aliases)
         if index in self.history_indexes and count_differences(chunk, saved).added:
             self.lost_indexes.add(index)  # the lost record may have deleted them
-        if not (chunk and has_history):
-            return [Layer("", chunk)] if chunk else []
-        stamp = max((find_newest_stamp(layer.content) for layer in layers), default=0) + 1
-        barriers = create_barriers(layers, chunk.get_block(), stamp, interval_s)
-        chunk = remove_saved_cells(chunk, saved, (self.version + 1) * STAMP_STEP)
-        return [Layer("", chunk), *barriers] if chunk else barriers
+        if chunk and has_history:
+            chunk = remove_saved_cells(chunk, saved, (self.version + 1) * STAMP_STEP)
+        if not chunk:
+            return []
+        block = decode_chunk(chunk)
+        barriers = create_barriers(layers, block, block.compute_newest_stamps(), interval_s)
+        return [Layer("", chunk), *barriers]
 
     def _add_value(self, value: ScannedValue) -> None:
         key, prefix = value.key, value.key[:1]

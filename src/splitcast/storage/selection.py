@@ -132,13 +132,21 @@ def remove_saved_cells(chunk: Chunk, saved: Chunk | None, legacy_end: int = 0) -
 def remove_salvaged_cells(
     layers: list[Layer], saved_layers: list[Layer], interval_s: int
 ) -> list[Layer]:
-    """Apply `remove_saved_cells` to the values that an earlier salvage left without a change."""
-    if not any(layer.change_id for layer in saved_layers):
+    """Remove what a salvage has stored in place of lost layers, where `saved_layers` are those."""
+    has_history = any(layer.change_id or layer.period_s for layer in saved_layers)
+    if not (layers and has_history and (saved := compute_readings(saved_layers, interval_s))):
         return layers
-    saved, result = compute_readings(saved_layers, interval_s), []
+
+    def compute_masks(barriers: StampedBlock, _: int) -> Masks:
+        newest = decode_chunk(saved).align_cells(barriers).compute_newest_stamps()
+        return {key: each | POST_BIT != newest | POST_BIT for key, each in barriers.stamps.items()}
+
+    result = []
     for layer in layers:
-        if layer.change_id or layer.period_s:
+        if layer.change_id or layer.period_s > 0:
             result.append(layer)
+        elif layer.period_s == BARRIERS:
+            result += _select_layers([layer], compute_masks)
         elif content := remove_saved_cells(layer.content, saved):
             result.append(replace(layer, content=content))
     return result

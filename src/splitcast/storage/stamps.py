@@ -46,6 +46,10 @@ class StampedBlock(ReadingBlock):
     def get_stamps(self, quantity: Quantity) -> Stamps:
         return self._get_array(self.stamps, quantity, np.int64(NO_STAMP))
 
+    def compute_newest_stamps(self) -> Stamps:
+        """Return the maximum over the quantities."""
+        return reduce(np.maximum, self.stamps.values())
+
     def select_cells(self, masks: Mapping[Quantity, Mask]) -> "StampedBlock":
         """Keep the quantities of `masks`, where their mask is true."""
         return StampedBlock(
@@ -133,7 +137,7 @@ def encode_chunk(block: StampedBlock, imported: bool = False) -> Chunk | None:
     """Omit the rows without a value or a tombstone. Return None if no row remains."""
     if not block.values:
         return None
-    newest = reduce(np.maximum, block.stamps.values())
+    newest = block.compute_newest_stamps()
     if not len(rows := np.flatnonzero((newest != NO_STAMP).any(axis=1))):
         return None
     is_shared = all(((each == newest) | (each == NO_STAMP)).all() for each in block.stamps.values())
