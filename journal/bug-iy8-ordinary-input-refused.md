@@ -10,9 +10,12 @@ State: partly fixed
 **Fix.** Districts are recognized in any case, an offset in minutes may have either sign if it equals the region's, and
 a measurement's name may end in a unit.
 
-**Open.** `Traffic counts (West)`, `Export from SCOOT UTC`, `Flows in veh/h, 2026` and `Speeds in mph, 30 mph limit`
-need the option that the error names. A later title such as `Mean speed (km/h) 51.2 SD 4.1` rejects its table. Earlier
-exceptions for such titles stored wrong values (IY1, IY2), so none was added.
+With the exact forms of title-statements.md, `Traffic counts (West)`, `Flows in veh/h, 2026`, `Speeds in mph, 30 mph
+limit` and a later `Mean speed (km/h) 51.2 SD 4.1` are read. So are the zone cells `+530` and `-400`.
 
-**Tests.** `tests/ingest/test_statement_scope.py` (`test_additional_column_changes_no_flow` and the expected failures),
-and `test_numbered_detectors_*` in `tests/ingest/test_ordinary_tables.py`.
+**Open.** A zone or unit in any other form needs the option that the error names, if it would change a reading. That
+includes titles that 0.5.0 read correctly, such as `Main Street flows in veh/h`. `Export from SCOOT UTC` has no fix: UTC
+may be the zone or Urban Traffic Control. For the others, four attempts to interpret free text stored wrong values.
+
+**Tests.** `tests/ingest/test_statement_scope.py`, which has the expected failures, `tests/ingest/test_titles.py`, and
+`test_numbered_detectors_*` in `tests/ingest/test_ordinary_tables.py`.

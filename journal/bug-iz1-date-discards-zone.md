@@ -1,11 +1,10 @@
 # IZ1: a date in a title discards the rows' zone
 
-State: partly fixed
+State: fixed
 
-- **Found by** the independent tester `ingest-final`, a model.
+- **Found by** the independent testers `ingest-final` and `last-reader`, both models.
 - **Symptom.** `Timestamps exported in UTC for 2026-06-15` was stored 2 hours off.
-- **Cause.** IY1's fix took `exported in UTC` for the export's own zone.
-- **Fix.** A zone after `in` stays a mention, so the input is refused unless an option settles it.
-- **Test.** `tests/ingest/test_unrelated_notes.py::test_date_does_not_discard_the_zone_of_the_rows`
-- **Remainder,** found by the independent tester `last-reader`, a model: `Timestamps exported (UTC) for 2026-06-15` is still 2 hours off.
-  `test_other_spellings_of_a_note_are_read_correctly_or_refused` is expected to fail.
+- **Cause.** IY1's fix discarded any zone between an export word and one date.
+- **Failed attempt.** An exception for `in` left `Timestamps exported (UTC) for 2026-06-15` wrong.
+- **Fix.** A zone is ignored only in a whole cell such as `Exported 10:00 UTC` (title-statements.md). Both titles apply.
+- **Test.** `tests/ingest/test_titles.py::test_title_in_an_exact_form`

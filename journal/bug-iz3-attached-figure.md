@@ -1,11 +1,10 @@
 # IZ3: a figure after a hyphen becomes the rows' unit
 
-State: partly fixed
+State: fixed
 
-- **Found by** the independent tester `ingest-final`, a model.
+- **Found by** the independent testers `ingest-final` and `last-reader`, both models.
 - **Symptom.** `High Street-30 mph zone` stored 50 km/h as 80.5.
-- **Cause.** IY2's fix took all digits that are attached to a word for a road's number.
-- **Fix.** Only one letter with digits is one. Otherwise the unit is ambiguous, and the error names the option.
-- **Test.** `tests/ingest/test_unrelated_notes.py::test_figure_after_a_hyphen_states_no_row_unit`
-- **Remainder,** found by the independent tester `last-reader`, a model: `High Street-30 (mph)` still converts speeds. The fix also refuses `US-101 veh/h`.
-  `test_other_spellings_of_a_note_are_read_correctly_or_refused` is expected to fail.
+- **Cause.** A unit applied unless a rule recognized a figure, and IY2's fix took attached digits for a road's number.
+- **Failed attempt.** A narrower pattern for road numbers left `High Street-30 (mph)` wrong.
+- **Fix.** Only exact forms apply (title-statements.md). The first title is read, and the second names `--speed-unit`.
+- **Test.** `tests/ingest/test_titles.py` (`test_title_in_an_exact_form`, `test_mention_*`)

@@ -84,7 +84,6 @@ def test_zone_column_is_read_in_every_row():
         "Peak hour (veh/h): 1180",
         "Capacity [veh/h],2000",
         "Mean flow (veh/h) = 412.5",
-        "Capacity (veh/h),Lanes / 1800,2",
         "Location: Main/H Street",
         "Speed limit (mph): 40",
         "85th percentile speed (mph),43",
@@ -104,7 +103,7 @@ def test_title_does_not_change_the_readings(title):
     ("text", "options"),
     [
         (f"Capacity (veh/h),1800 / Unit,veh/h / {RATES}", {}),
-        (f"Main Street flows in veh/h, 14.03.2024 / {RATES}", {}),
+        (f"Main Street, flows in veh/h, 14.03.2024 / {RATES}", {}),
         ("time,id,flow,tz / @ 09:00,a,90,Etc/GMT-1 / @ 09:15,a,45,", {}),
         ("time,id,flow,utc_offset / @ 09:00,a,90,+01:00 / @ 03:15,a,45,-0500", {}),
         ("time,id,flow / UTC+1,,veh/h / @ 09:00,a,360 / @ 09:15,a,180", {}),

@@ -22,8 +22,6 @@ def read_values(text, quantity="flow", **options):
         "Flows in veh/h, 2 lanes",
         "Flow (veh/h), 15-minute intervals",
         "Roadcount Limited - flows in veh/h",
-        "Comma-delimited flows in veh/h",
-        "Capacity study: flows in veh/h",
     ],
 )
 def test_flow_unit_of_a_title_is_applied(title):
@@ -50,7 +48,6 @@ def test_speed_unit_of_a_title_is_applied(title, expected):
     [
         ("All times are in the UTC time zone", 8),
         ("Traffic data export - all times in UTC", 8),
-        ("Data export - time zone: UTC", 8),
         ("Created 2026-06-16,Times in UTC", 8),
         ("Times: UTC (updated hourly)", 8),
         ("Times are exported in UTC", 8),

@@ -17,7 +17,6 @@ from splitcast.ingest.sample_set import ReadContext, SampleSet
 from splitcast.ingest.sections import Sections
 from splitcast.ingest.source import format_option
 from splitcast.ingest.table_reader import read_table
-from splitcast.ingest.titles import MAX_TITLE_LINE_LENGTH
 
 MAX_HEAD_LINE_COUNT = 200
 MAX_HEAD_LENGTH = 1 << 18  # characters; also the limit of the header line
@@ -40,9 +39,8 @@ def read_csv(stream: IO[bytes], context: ReadContext) -> SampleSet:
 def read_text(text: IO[str], context: ReadContext, is_worksheet: bool = False) -> SampleSet:
     head = _read_head(text, context.source, bool(context.description.no_header))
     table = replace(find_header(head, context), has_times=True)
-    title = "\n".join(line[:MAX_TITLE_LINE_LENGTH] for line in table.title.splitlines())
     rows = list(islice(table.iterate_rows(), MAX_HEAD_LINE_COUNT))
-    header = Header(table.header, context, [cells for _, cells in rows], title)
+    header = Header(table.header, context, [cells for _, cells in rows], table.title)
     skipped_line_count = table.header_line_number
     for line_number, _ in rows[:MAX_LABEL_ROW_COUNT]:
         if not (merged := merge_label_row(header)):
@@ -51,12 +49,8 @@ def read_text(text: IO[str], context: ReadContext, is_worksheet: bool = False) -
     layout = find_layout(header)
     layout.facts.has_hidden_formats = is_worksheet
     layout.facts.occupancy_columns = layout.value_columns.get("occupancy", [])
-    table = replace(
-        table,
-        header_line_number=skipped_line_count,
-        title=title,
-        has_times=not layout.time.stated_date,
-    )
+    has_times = not layout.time.stated_date
+    table = replace(table, header_line_number=skipped_line_count, has_times=has_times)
 
     def open_batches() -> Generator[CellBatch, None, None]:
         text.seek(0)

@@ -243,11 +243,7 @@ def _find_unit(layout: Layout, header: Header, quantity: Quantity) -> None:
     if getattr(header.description, f"{quantity}_unit"):
         return
     if stated.is_understood and not stated.unit and header.title:
-        default_unit = header.context.stored_units.get("speed", "km/h")
-        stated = titles.parse_title_unit(header.title, quantity, default_unit)
-        name = header.title.strip()
-        if facts.is_matrix and not stated.unit:
-            _check_title_quantity(header, quantity)
+        stated = _find_title_unit(facts, header, quantity)
         facts.period_s = facts.period_s or stated.period_s
     if not stated.is_understood:
         raise InputError(
@@ -259,12 +255,21 @@ def _find_unit(layout: Layout, header: Header, quantity: Quantity) -> None:
         facts.units[quantity] = stated.unit
 
 
-def _check_title_quantity(header: Header, quantity: Quantity) -> None:
-    """Only the title says what the cells of a wide or daily table hold."""
-    named = titles.find_title_quantities(header.title)
-    for other in sorted(named) if quantity not in named else ():
-        if titles.parse_title_unit(header.title, other).unit:
-            raise InputError(
-                f"{header.source}: the title states {other}, not {quantity}; set "
-                f"{format_option('quantity', other)}, or else {format_option(f'{quantity}_unit')}"
-            )
+def _find_title_unit(facts: InputFacts, header: Header, quantity: Quantity) -> labels.StatedUnit:
+    """Return the unit that the title states, and set `facts.unit_mentions`."""
+    all_units = titles.find_title_units(header.title)
+    units = [item for item in all_units if item.quantity == quantity]
+    for item in units:
+        if not item.unit.is_understood:
+            raise InputError(titles.describe_mention(header.source, item.line, f"{quantity}_unit"))
+    facts.unit_mentions[quantity] = {item.unit.unit: item.line for item in units}
+    if facts.is_matrix and not units:  # only the title says what its cells hold
+        named = titles.find_title_quantities(header.title)
+        for item in all_units if quantity not in named else ():
+            if item.is_statement or item.quantity in named:
+                raise InputError(
+                    f"{header.source}: the title states {item.quantity}, not {quantity}; set "
+                    f"{format_option('quantity', item.quantity)}, or else "
+                    f"{format_option(f'{quantity}_unit')}"
+                )
+    return next((item.unit for item in units if item.is_statement), labels.StatedUnit())

@@ -12,12 +12,14 @@ from splitcast.ingest.header_row import is_other_header
 from splitcast.ingest.labels import SYMBOL_WORDS
 from splitcast.ingest.layout import Layout
 from splitcast.ingest.sample_set import ReadContext
-from splitcast.ingest.titles import MAX_TITLE_LINE_LENGTH, parse_title_statements
+from splitcast.ingest.title_zones import find_title_zones
+from splitcast.ingest.titles import find_title_dates, find_title_units
 from splitcast.region.table import Table, clean_labels, normalize_column_name
 
 TIME_CELL_PATTERN = re.compile(r"^\d|\d,?\s{1,3}\d\d?:\d\d|, \d{4}$")
-MAX_TITLE_LINE_COUNT = 20
+MAX_TITLE_LINE_COUNT = 200
 MAX_REQUEST_LABEL_COUNT = 30_000  # cells of later titles and changed headers; each is slow to parse
+TITLE_CHARACTERS_PER_LABEL = 50  # a long title counts as several cells
 
 
 class Sections:
@@ -27,8 +29,7 @@ class Sections:
         self.positions = {index: index for index in layout.list_columns()}
         self.error = ""  # why the rows of the present section cannot be read
         self._table, self._context, self._header = table, context, table.header
-        self._has_title_date = bool(layout.time.stated_date)
-        self._is_matrix = layout.facts.is_matrix
+        self._layout, self._is_matrix = layout, layout.facts.is_matrix
         self._label_count, self._header_line_number = 0, table.header_line_number
         self._title_lines: deque[str] = deque(maxlen=MAX_TITLE_LINE_COUNT)
 
@@ -78,7 +79,7 @@ class Sections:
         )
         if is_renamed or is_other_header(labels, self._header, self._context):
             return labels
-        self._title_lines.append(self._table.delimiter.join(row)[:MAX_TITLE_LINE_LENGTH])
+        self._title_lines.append(self._table.delimiter.join(row))
         return None
 
     def _count_labels(self, labels: Sequence[str]) -> None:
@@ -91,12 +92,30 @@ class Sections:
 
     @cached_property
     def _first_statements(self) -> set[object]:
-        return parse_title_statements(self._table.title, self._has_title_date)
+        """What the first title has, and what the first table is read with."""
+        layout, context = self._layout, self._context
+        units = {"speed": context.stored_units.get("speed", "km/h"), **layout.facts.units}
+        zone = layout.zone or context.description.time_zone or context.default_time_zone
+        return {*self._parse_title(self._table.title), *units.items(), str(zone)}
+
+    def _parse_title(self, title: str) -> set[object]:
+        """Return its units, zones and dates, without the mentions that an option settles."""
+        layout, description = self._layout, self._context.description
+        stated, mentions = find_title_zones(title, self._context.default_time_zone)
+        units = (
+            (item.quantity, item.unit.unit)
+            for item in find_title_units(title)
+            if (self._is_matrix or item.quantity in layout.facts.quantities)
+            and (item.is_statement or not getattr(description, f"{item.quantity}_unit"))
+        )
+        dates = find_title_dates(title) if layout.time.stated_date else ()
+        return {*units, *dates, *(map(str, stated) if description.time_zone else mentions)}
 
     def start_section(self, header: Sequence[str], line_number: int) -> None:
         self._header_line_number = line_number
         if header == self._header and not (self.error or self._title_lines):
             return
+        self._label_count += sum(map(len, self._title_lines)) // TITLE_CHARACTERS_PER_LABEL
         self._count_labels(header if self._title_lines else ())
         names = (map(_normalize_spelling, item) for item in (self._table.header, header))
         pairs = list(zip_longest(*names, fillvalue=""))
@@ -117,7 +136,7 @@ class Sections:
         )
         problem = "" if is_same or is_reordered else "has other columns"
         if self._title_lines:
-            later = parse_title_statements("\n".join(self._title_lines), self._has_title_date)
+            later = self._parse_title("\n".join(self._title_lines))
             self._title_lines.clear()
             if later - self._first_statements:
                 problem = "states another unit, zone or date"

@@ -21,6 +21,7 @@ from splitcast.ingest.source import MAX_PERIOD_S, format_option
 from splitcast.ingest.time_columns import CLOCK_PATTERN, NUMBER_PATTERN
 from splitcast.ingest.time_of_day_columns import MIDNIGHT_PATTERN
 from splitcast.ingest.timestamps import ZONE_SEPARATOR, join_date_and_time, parse_period
+from splitcast.ingest.titles import describe_mention
 from splitcast.ingest.unit_columns import UnitColumns
 from splitcast.region.manifest import Quantity
 
@@ -51,6 +52,8 @@ def read_table(
             else:
                 _check_date_order(evidence, reader.sample_set, context.source)
                 reader.check_time_position()
+                if line := reader.sample_set.time_parser.conflicting_title_line:
+                    raise InputError(describe_mention(context.source, line, "time_zone"))
                 return reader.sample_set
 
 
@@ -84,6 +87,7 @@ class _TableReader:
         self._units, has_end_column = units, layout.time.end is not None
         self.sample_set = SampleSet(context, layout.facts, evidence, layout.zone, has_end_column)
         self._layout, self._context, self._evidence = layout, context, evidence
+        self.sample_set.time_parser.zone_mentions = layout.time.zone_mentions
         self._findings = self.sample_set.findings
         self._numbers = NumberParser(evidence, is_point_default, context.decimal_marks)
         self._width = len(layout.value_columns[layout.target])  # samples per row

@@ -13,6 +13,7 @@ from splitcast.ingest.columns import END_NAME_PATTERN, START_WORD, Header
 from splitcast.ingest.source import format_option
 from splitcast.ingest.time_zones import describe_zone_error, mentions_time_zone, parse_time_zone
 from splitcast.ingest.timestamps import UNIT_SECONDS, parse_period
+from splitcast.ingest.title_zones import find_title_zones
 from splitcast.region.table import normalize_column_name
 
 NUMERIC_DATE = r"\d{1,4}[-/._]\d\d?[-/._]\d{1,4}"
@@ -39,6 +40,7 @@ class TimeColumns:
     period_unit_s: int = 0
     is_period_unit_assumed: bool = False  # because the period then equals the region's interval
     zone: int | None = None
+    zone_mentions: dict[str, str] = field(default_factory=dict)  # each with its title line
     is_start_time: bool = False  # as the label states
 
     def list_columns(self) -> list[int]:
@@ -124,26 +126,27 @@ def find_time_columns(header: Header) -> TimeColumns:
 
 
 def find_time_zone(header: Header, columns: TimeColumns) -> tzinfo | None:
-    """Return the zone that the table states, and set `columns.zone` if each row states its own."""
+    """Return the zone that the table states, and set `columns.zone` and `columns.zone_mentions`."""
     if header.description.time_zone:
         return None
     try:
         for index in columns.times + columns.dates:
             if zone := parse_time_zone(header.labels[index]):
                 return zone
-        indexes = header.match_role("zone") or [
-            index
-            for index in sorted(header.list_available())
-            if header.cells[index].lower() in ("zone", "offset")
-            and _has_zone_cells({row[index][:100] for row in header.rows} - {""})
-        ]
-        columns.zone = next(iter(indexes), None)
-        return titles.parse_title_time_zone(header.title, header.context.default_time_zone)
     except ValueError as error:
         cells = [row[columns.times[0]] for row in header.rows] if columns.times else []
         if 2 * sum(bool(INSTANT_CELL_PATTERN.fullmatch(cell[:100])) for cell in cells) > len(cells):
             return None  # the rows need no zone
         raise InputError(f"{header.source}: {describe_zone_error(str(error))}") from error
+    indexes = header.match_role("zone") or [
+        index
+        for index in sorted(header.list_available())
+        if header.cells[index].lower() in ("zone", "offset")
+        and _has_zone_cells({row[index][:100] for row in header.rows} - {""})
+    ]
+    columns.zone = next(iter(indexes), None)
+    stated, columns.zone_mentions = find_title_zones(header.title, header.context.default_time_zone)
+    return next(iter(stated), None)
 
 
 def _has_zone_cells(cells: set[str]) -> bool:

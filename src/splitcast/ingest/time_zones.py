@@ -22,8 +22,9 @@ IANA_PATTERN = re.compile(r"(?<![a-z])(?=([a-z]+(?:/[\w+-]+){1,2}))", re.IGNOREC
 # Windows shows a zone by its standard offset: "(UTC+01:00) Amsterdam, Berlin".
 WINDOWS_PATTERN = re.compile(r"\((?:UTC|GMT)[-+\d:]*\) (?!Coordinated)([A-Z][a-z].*)")
 # Files use an abbreviation such as CET both with and without daylight saving.
+ABBREVIATION = r"(?:[ABCEHIJKMNP]|A[CEKW]|[CEW]E|NZ|SA)[SD]T|[CEW]ET|MES?Z|MSK|HKT|SGT|BRT"
 ABBREVIATION_PATTERN = re.compile(
-    r"(?<![a-z])(([ABCEHIJKMNP]|A[CEKW]|[CEW]E|NZ|SA)[SD]T|[CEW]ET|MES?Z|MSK|HKT|SGT|BRT)(?![a-z])"
+    rf"(?<![a-z])({ABBREVIATION})(?![a-z])"
     r"|(?<=[(\[])([ECMP]T|eastern|central|mountain|pacific)(?=( time)?[)\]])",
     re.IGNORECASE,
 )
@@ -42,6 +43,7 @@ NO_DST_PATTERN = re.compile(
 )
 WORD_BOUNDARY_PATTERN = re.compile(r"(?<=[a-z])(?=[A-Z])|(?<=UTC|GMT)(?=[A-Z][a-z])")
 MINUS_SIGNS = str.maketrans("\u2212\u2013\u00a0", "-- ")
+GERMAN_ABBREVIATIONS = {"MEZ": "CET", "MESZ": "CEST"}
 MAX_OFFSET = timedelta(hours=14)
 
 
@@ -49,13 +51,11 @@ MAX_OFFSET = timedelta(hours=14)
 def parse_time_zone(label: str) -> tzinfo | None:
     """Return the zone that `label` states. Raises ValueError(text) if it is not unique."""
     label = label.translate(MINUS_SIGNS)
-    for name in IANA_PATTERN.findall(label):
-        if key := _load_zone_keys().get(name.lower()):
-            return ZoneInfo(key)
-    if match := re.fullmatch(r"(?i)(date)?[ _/]?time\w* [(\[]([a-z ]+?)( time)?[)\]]", label):
-        suffix = f"/{match[2].lower().replace(' ', '_')}"  # a city
-        if any(name.endswith(suffix) for name in _load_zone_keys() if not name.startswith("etc/")):
-            raise ValueError(label)
+    if keys := find_zone_keys(label):
+        return ZoneInfo(keys[0])
+    match = re.fullmatch(r"(?i)(date)?[ _/]?time\w* [(\[]([a-z ]+?)( time)?[)\]]", label)
+    if match and any(not key.startswith("Etc/") for key in list_location_keys(match[2])):
+        raise ValueError(label)
     words = WORD_BOUNDARY_PATTERN.sub(" ", label)
     offsets = {
         timedelta(hours=int(hours), minutes=int(minutes or 0)) * int(f"{sign}1")
@@ -82,20 +82,45 @@ def parse_zone_name(text: str) -> tzinfo | None:
     zone = parse_time_zone(text)
     if zone is None and re.search(r"\w", LOCAL_TIME_PATTERN.sub("", text)):
         raise ValueError(text)
-    if re.fullmatch(r"[+-]\d{3}", text):  # minutes, or hours and minutes
+    # +330 may be minutes, or hours and minutes. No zone has an offset of 530 minutes.
+    if re.fullmatch(r"[+-]\d{3}", text) and (int(text) % 15 == 0 or int(text[2:]) % 15):
         raise ValueError(text)
     return zone
 
 
+def find_zone_keys(text: str) -> list[str]:
+    """Return the distinct IANA names in `text`."""
+    keys = (_load_zone_keys().get(name.lower()) for name in IANA_PATTERN.findall(text))
+    return list(dict.fromkeys(filter(None, keys)))
+
+
+def list_location_keys(location: str) -> list[str]:
+    """Return the IANA names that end with a `location` such as "New York" or "Eastern"."""
+    return _load_location_keys().get(location.lower().replace(" ", "_"), [])
+
+
 def match_local_offset(text: str, local_time: datetime) -> tzinfo | None:
     """Return the offset of the aware `local_time` if `text` states it, as "CEST" or "7200" may."""
+    text = text.upper().removeprefix("+").removesuffix(".0")
     for time in (local_time, local_time.replace(fold=1)):
         offset = time.utcoffset() or timedelta()
         # JavaScript's getTimezoneOffset returns minutes with the opposite sign.
         numbers = [f"{offset.total_seconds() / unit_s:g}" for unit_s in (1, 60, -60, 3600)]
-        if text.upper().removeprefix("+").removesuffix(".0") in (time.tzname(), *numbers):
+        numbers.append(str(int(f"{time:%z}")))  # a spreadsheet saves +0530 as 530
+        if GERMAN_ABBREVIATIONS.get(text, text) in (time.tzname(), *numbers):
             return timezone(offset)
     return None
+
+
+def is_zone_of(text: str, local_time: datetime) -> bool:
+    """Return whether the zone that `text` names has the offset of the aware `local_time`."""
+    if re.fullmatch(r"(?i)\w+ (standard|daylight|summer|european( summer)?) time", text):
+        text = "".join(word[0] for word in text.split())  # "Eastern Standard Time" is EST
+    try:
+        zone = parse_zone_name(text)
+    except ValueError:
+        zone = match_local_offset(text, local_time)
+    return zone is not None and local_time.astimezone(zone).utcoffset() == local_time.utcoffset()
 
 
 def mentions_time_zone(text: str) -> bool:
@@ -114,14 +139,20 @@ def describe_zone_error(text: str) -> str:
 
 def _find_city_zone(cities: str, standard_offset: timedelta) -> tzinfo:
     for city in cities.split(","):
-        suffix = "/" + re.sub(r" time\b.*|\W+$", "", city.strip().lower()).replace(" ", "_")
-        for name, key in _load_zone_keys().items():
-            if name.endswith(suffix):
-                zone, year = ZoneInfo(key), datetime.now().year
-                offsets = [zone.utcoffset(datetime(year, month, 1)) for month in (1, 7)]
-                if standard_offset in offsets:
-                    return zone
+        for key in list_location_keys(re.sub(r" time\b.*|\W+$", "", city.strip().lower())):
+            zone, year = ZoneInfo(key), datetime.now().year
+            if standard_offset in [zone.utcoffset(datetime(year, month, 1)) for month in (1, 7)]:
+                return zone
     raise ValueError(cities)
+
+
+@cache
+def _load_location_keys() -> dict[str, list[str]]:
+    keys: dict[str, list[str]] = {}
+    for name, key in _load_zone_keys().items():
+        if "/" in name:
+            keys.setdefault(name.rpartition("/")[2], []).append(key)
+    return keys
 
 
 @cache

@@ -14,7 +14,12 @@ from splitcast.history.time_grid import DAY_S
 from splitcast.ingest.cells import MAX_QUOTED_LENGTH, TextIndex, quote_text
 from splitcast.ingest.evidence import Evidence
 from splitcast.ingest.source import DateOrder, SourceDescription, format_option
-from splitcast.ingest.time_zones import describe_zone_error, match_local_offset, parse_zone_name
+from splitcast.ingest.time_zones import (
+    describe_zone_error,
+    is_zone_of,
+    match_local_offset,
+    parse_zone_name,
+)
 
 MONTHS = ("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec")
 EPOCH = datetime(1970, 1, 1)
@@ -81,6 +86,9 @@ class TimeParser:
         self.skipped_hour_starts: set[int] = set()
         self.repeated_hour_starts: set[int] = set()
         self.repeated_hour_ends: set[int] = set()  # of the second pass
+        self.zone_mentions: dict[str, str] = {}  # the zones of a title, each with its line
+        self.conflicting_title_line = ""  # whose zone would change a time
+        self._compared_times: set[int] = set()
         self._indexes, self._times = TextIndex(), array("q")
         self._get_day = lru_cache(MAX_CACHED_PARTS)(self._parse_day)
         self._get_clock = lru_cache(MAX_CACHED_PARTS)(self._parse_clock)
@@ -161,6 +169,10 @@ class TimeParser:
                 zone = offset
         midnight, day_offset_s = self._get_day(date_text, zone)
         local_s = midnight + round(clock.seconds)
+        if self.zone_mentions and clock.utc_offset_s is None and not zone_name:
+            span_s = 900 if day_offset_s is None else DAY_S  # in which the offset is constant
+            self._compare_zones(local_s - local_s % span_s)
+            self._compare_zones(local_s - local_s % span_s + span_s - 1)
         offset_s = day_offset_s if clock.utc_offset_s is None else clock.utc_offset_s
         if offset_s is not None:
             return Time(local_s - offset_s, local_s - offset_s, clock.period_s)
@@ -183,6 +195,14 @@ class TimeParser:
         elif before.first < time.first == time.second:
             self.repeated_hour_ends.add(result.second)
         return result
+
+    def _compare_zones(self, local_s: int) -> None:
+        if self.conflicting_title_line or local_s in self._compared_times:
+            return
+        self._compared_times.add(local_s)
+        time = (EPOCH + timedelta(seconds=local_s)).replace(tzinfo=self._zone)
+        lines = (line for text, line in self.zone_mentions.items() if not is_zone_of(text, time))
+        self.conflicting_title_line = next(lines, "")
 
     def _localize_time(self, local_s: int, zone: tzinfo) -> Time:
         return Time(*(local_s - self.get_utc_offset(local_s, fold, zone) for fold in (0, 1)))

@@ -1,209 +1,163 @@
-"""What the rows above a header state about the table, as opposed to a figure or the export."""
+"""What the rows above a header state about the table's units and date.
+
+A unit applies to the rows only in a few exact forms, and is ignored only as that of a named figure.
+Any other occurrence is a mention, which refuses the input if it would change a reading. So a word
+that these patterns lack causes an error, and no wrong value (journal/title-statements.md).
+"""
 
 import re
-from datetime import tzinfo
-from itertools import filterfalse, pairwise
+from itertools import pairwise
+from typing import NamedTuple
 
+from splitcast.ingest.cells import quote_text
 from splitcast.ingest.labels import StatedUnit, parse_unit
-from splitcast.ingest.time_zones import mentions_time_zone, parse_time_zone, parse_zone_name
+from splitcast.ingest.source import format_option
 from splitcast.ingest.timestamps import MONTHS
 from splitcast.region.manifest import Quantity
 from splitcast.region.table import DELIMITERS
 
-MAX_TITLE_LINE_LENGTH = 300
-DELIMITER_PATTERN = re.compile(f"[{DELIMITERS}]")
-VEHICLES = r"(v[eé]h\w*|kfz|fz|pcu|cars|counts?)"
-UNIT_PATTERNS: dict[Quantity, str] = {
-    "flow": rf"\b(vph|{VEHICLES}\s?(/|per )\s?\d*\s?(h|hr|hour|std|min\w*|s|sec\w*|d|day|lane"
-    r"|interval|period)\b(/\w+| per lane)?|(?!km|mi)[a-z]{2,8}/(?-i:h|hr|hour|[Ss]td)\b)",
-    "speed": r"\b(mph|km?ph|kmh|m/s(ec)?|(km|mi|miles|kilomet\w+)\s?(/|per )\s?(h|hr|hour))\b",
-    "occupancy": r"\bocc\w*\W*(in )?(%|percent|fraction)",
-}
-SUBJECTS: dict[Quantity, str] = {
-    "flow": r"flows?|volumes?|counts?|rates?|intensity|traffic|vehicles",
-    "speed": r"speeds?",
-    "occupancy": r"occupanc(y|ies)",
-}
-ANY_SUBJECT = r"units?|values|data|readings|einheit|werte"
-# These describe one figure, and never the rows.
-CONSTANT_PATTERN = re.compile(
-    r"(?<![a-z])(capacity|(speed)?limit|threshold|design|saturation|a?a[dw]t|dtv)s?(?![a-z])"
+# These patterns match the lines of split_title_lines, in which each delimiter is a comma.
+MAX_STATEMENT_LINE_LENGTH = 300  # a longer line has only mentions
+CELL_START = r"(?:^|(?<=,)|(?<=\. )|(?<=^note: ))"
+SENTENCE_START = rf"(?:{CELL_START}|(?<= - ))"
+CELL_END = r"(?=\.?$|,|\. | - )"
+SEPARATOR = r"(?: ?[:=][ ,]?|[ ,])"
+PREDICATE = r"(?: are| is)?(?: ?(?:given|shown|expressed|exported|reported))?"
+MONTH = f"(?:{'|'.join(MONTHS)})[a-z]{{0,6}}"
+DATE = (
+    rf"\d{{1,4}}[-/._]\d\d?[-/._]\d{{1,4}}|\b\d\d?[- ]{MONTH}[- ]\d{{4}}|\b{MONTH} \d\d?, ?\d{{4}}"
 )
-STATISTIC_PATTERN = re.compile(r"peak|\bmax|\bminimum|percentile|\bv?85|(high|low|busi)est|daily")
-UNIT_END = r"""[)\]"]*[\s:=,;|"]*"""
-# The second group is set if the number is not the whole cell, as in "2 directions".
-FIGURE_PATTERN = re.compile(rf"{UNIT_END}(\d(?:[.,]?\d)*+)([-/:]\w| ?[a-z])?")
+DATE_PATTERN = re.compile(DATE, re.IGNORECASE)
 EXPORT_PATTERN = re.compile(
     r"export|print|creat|generat|download|updat|modif|issued|retriev|extract|saved|install"
     r"|\b(run|report|query|system|server|current)[ _](date|time|on|at)\b|erstellt|druck|\bstand\b",
     re.IGNORECASE,
 )
-EXPORT_TIME_PATTERN = re.compile(
-    rf"({EXPORT_PATTERN.pattern})[a-z]*([ _/&]+(date|and|at|on|local|time(stamp)?)\b)*([ _]?zone)?"
-    rf"|\btime(stamp)? (of )?(\w+ )?({EXPORT_PATTERN.pattern})",
+
+PER = r" ?(?:/|per ) ?"
+UNITS: dict[Quantity, str] = {
+    "speed": rf"mph|km?ph|kmh|m/s(?:ec)?|(?:km|mi|miles|kilomet[ers]+){PER}(?:h|hr|hour)",
+    "occupancy": r"occ[a-z]{0,8}\W{0,3}(?:in )?(?:%|percent|fraction)",
+    "flow": rf"vph|(?:v[eé]h[a-z]{{0,6}}|kfz|fz|pcu|cars|counts?){PER}\d{{0,4}} ?"
+    r"(?:h|hr|hour|std|min[utes]*|s|sec[onds]*|d|day|lane|interval|period)(?:/\w+| per lane)?",
+}
+# Spellings that are never applied.
+UNIT_HINTS: dict[Quantity, str] = {
+    "speed": r"m\.p\.h|knots|f(?:ee)?t ?/ ?s(?:ec)?|km/std|imperial|units?\W{1,2}english"
+    r"|(?:miles?|feet|met[ers]{2,3})(?: per | an? |/)(?:hour|sec[ond]*)",
+    "occupancy": r"(?:occ|belegung)[^%\d]{0,30}?(?:%|‰|per ?cent[ages]*|pct|fractions?)",
+    "flow": r"vp[hmd](?:pl)?|veh\W{0,2}hr?"
+    r"|[a-z]{1,12}\.? ?/ ?(?:(?-i:h)|hr|hour|std|stunde|uur|heure)"
+    r"|(?:per|pro|je|par|vehicles an|to (?:an|one)) (?:hour|hr|stunde|uur|heure|minute)"
+    r"|hourly (?:traffic )?(?:flow|rate|volume|count|equivalent)s?|(?:are|as) hourly",
+}
+MENTION_PATTERN = re.compile(
+    "|".join(rf"(?<![a-z])(?P<{name}>{UNITS[name]}|{UNIT_HINTS[name]})(?![a-z])" for name in UNITS),
     re.IGNORECASE,
 )
-ZONE_STATEMENT_PATTERN = re.compile(
-    r"\b(?:(?P<name>time[ _]?zone|zeitzone|tz|utc[ _]offset)( is| used)?"
-    r"|(?P<extent>time[ _](range|series|period|interval)s?)"
-    r"|time(stamp)?s?|zeit(en|angaben)?|(data|counts|flows|volumes|values)(?= in | ?[(\[]))\b",
+SUBJECTS: dict[Quantity, str] = {
+    "flow": r"flow rates?|flows?|volumes?|counts?|intensity",
+    "speed": r"speeds?",
+    "occupancy": r"occupancy|occupancies",
+}
+SUBJECT = rf"(?:traffic |vehicle )?(?:{'|'.join(SUBJECTS.values())})"
+UNIT = rf"[(\[]?(?:{'|'.join(UNITS.values())})[)\]]?"
+STATEMENT_PATTERN = re.compile(
+    # "Flows in veh/h"
+    rf"(?:{SENTENCE_START}(?P<sentence>(?:all )?{SUBJECT}(?<=s){PREDICATE} in )"
+    # "Speed unit: mph"
+    rf"|{CELL_START}(?:(?P<key>{SUBJECT} units?{SEPARATOR})"
+    # "Unit: mph", "Values in mph", "Speed (mph)" and "mph", which must begin their line
+    rf"|(?P<generic>(?:units?|einheit){SEPARATOR}|(?:all )?(?:values|data|werte){PREDICATE} in )"
+    rf"|{SUBJECT}(?: in |{SEPARATOR})?|))(?P<unit>{UNIT}){CELL_END}",
     re.IGNORECASE,
 )
-ZONE_MENTION_PATTERN = re.compile(
-    r"\b[A-Z]\w+/[A-Z][\w/+-]+|\b(?:UTC|GMT)\b(?: ?[-+\u2212] ?\d[\d:]*)?"
-)
-# The text after a keyword such as "times" in which a zone is unambiguously that of the rows.
-STATEMENT_SCOPE_PATTERN = re.compile(r"^.{0,20}[\w/+:-]*")
-MONTH = f"(?:{'|'.join(MONTHS)})[a-z]*"
-DATE_PATTERN = re.compile(
-    rf"\d{{1,4}}[-/._]\d\d?[-/._]\d{{1,4}}|\b\d\d? {MONTH} \d{{4}}|\b{MONTH} \d\d?, \d{{4}}",
+CONJUNCTION_PATTERN = re.compile(rf"({UNIT}) and ", re.IGNORECASE)
+WORD_GAP_PATTERN = re.compile(r"_|-(?=per-)|(?<=-per)-|(?<=[A-Za-z][a-z]{2})(?=[A-Z])")
+ANY_UNIT = rf"[(\[]?(?:{'|'.join([*UNITS.values(), *UNIT_HINTS.values()])})(?![a-z])[)\]]?"
+NUMBER = r"(?!20[1-4]\d\b)\d{1,6}(?:[.,]\d{1,3})?"  # which is no year
+FIGURE_PATTERN = re.compile(
+    r"\b(?:capacity|(?:speed)?limit|posted|threshold|a?a[dw]t|dtv|peak|max|maximum|minimum|mean"
+    r"|average|avg|median|percentile|85th %ile|v85|total|design|saturation)"
+    r"(?: (?:hour|daily|traffic|flow|volume|speed|rate)){0,3}"
+    # "Capacity (veh/h),1800", "Capacity: 1800 veh/h" and "30 mph zone"
+    rf"(?: ?{ANY_UNIT}{SEPARATOR}{NUMBER}(?=,|\.?$)|{SEPARATOR}{NUMBER}[ ,]?{ANY_UNIT})"
+    rf"|(?<!\d)\d{{1,3}} ?{ANY_UNIT} (?:zone|(?:speed )?limit)\b",
     re.IGNORECASE,
 )
-CLOCK_PATTERN = re.compile(r"(?<![-+\u2212\d])(?<![-+] )\d\d?:\d\d")
 # Numbers that describe the table's extent, and are no value of a quantity.
 EXTENT_PATTERN = re.compile(
-    rf"{DATE_PATTERN.pattern}|\b\d\d?[- ]{MONTH}[- ]\d{{2,4}}|\b\d\d?:\d\d"
-    r"|\b\d{1,3}[- ]?(min(ute)?|sec(ond)?|hour|day|week|lane)s?\b"
+    rf"{DATE}|\b{MONTH} \d{{4}}|\b\d\d?:\d\d(?::\d\d)?"
+    rf"|\b(?:site|station|detector|lanes?)(?: id| no)?{SEPARATOR}\d+"
+    r"|\b\d{1,3}[- ]?(?:min(?:ute)?|sec(?:ond)?|hour|day|week|lane)s?\b",
+    re.IGNORECASE,
 )
-PLACEHOLDER = "\0"  # replaces a date or an extent
 
 
-def parse_title_unit(title: str, quantity: Quantity, default_unit: str = "") -> StatedUnit:
-    """Return the unit of the rows. It is not understood if it may also be that of a figure.
+class TitleUnit(NamedTuple):
+    quantity: Quantity
+    unit: StatedUnit
+    is_statement: bool  # False for a mention
+    line: str
 
-    That ambiguity is irrelevant for `default_unit`, which the rows have without a statement.
-    """
-    units = set()
-    for line, next_line in pairwise([*title.splitlines(), ""]):
-        for match in re.finditer(UNIT_PATTERNS[quantity], line, re.IGNORECASE):
+
+def split_title_lines(title: str) -> list[str]:
+    """Return the lines that are not empty, without quotes, empty cells and repeated spaces."""
+    lines = []
+    for line in title.replace('"', "").replace("\u2013", "-").replace("\u2212", "-").splitlines():
+        cells = (" ".join(cell.split()) for cell in re.split(f"[{DELIMITERS}]", line))
+        lines.append(",".join(filter(None, cells)).lstrip("#* \ufeff"))
+    return list(filter(None, lines))
+
+
+def find_title_units(title: str) -> list[TitleUnit]:
+    """Return each unit of the title that is not that of a figure."""
+    units = []
+    lines = [(line, FIGURE_PATTERN.sub("figure", line)) for line in split_title_lines(title)]
+    for (line, text), (_, next_text) in pairwise([*lines, ("", "")]):
+        text = CONJUNCTION_PATTERN.sub(r"\1,", WORD_GAP_PATTERN.sub(" ", text))
+        spans = _find_statement_spans(text, next_text[:MAX_STATEMENT_LINE_LENGTH])
+        for match in MENTION_PATTERN.finditer(text):
+            quantity = next(name for name in UNITS if match[name])
+            is_statement = any(start <= match.start() < end for start, end in spans)
             unit = parse_unit(match[0], quantity)
-            is_row_unit = _is_row_unit(match, next_line, quantity)
-            if is_row_unit is None and unit.unit != default_unit:
-                return StatedUnit(is_understood=False)
-            if is_row_unit is not False:
-                units.add(unit)
-    return StatedUnit(is_understood=False) if len(units) > 1 else next(iter(units), StatedUnit())
+            unit = unit if unit.unit else StatedUnit(is_understood=False)
+            units.append(TitleUnit(quantity, unit, is_statement, line))
+    return units
 
 
-def _is_row_unit(match: re.Match[str], next_line: str, quantity: Quantity) -> bool | None:
-    """Return True if the unit `match` describes the rows, False if a figure, None if ambiguous."""
-    prefix = match.string[: match.start()].lower()
-    before = re.split(r"[;,|\t.] ?(?=[a-z])", prefix)[-1]
-    rest = EXTENT_PATTERN.sub(PLACEHOLDER, match.string[match.end() :].lower())
-    subject, figure = rf"\b({SUBJECTS[quantity]}|{ANY_SUBJECT})\b", FIGURE_PATTERN.match(rest)
-    column = len(DELIMITER_PATTERN.findall(prefix))
-    cell_below = "".join(DELIMITER_PATTERN.split(next_line)[column : column + 1])
-    has_figure_below = re.fullmatch(r"\W*\d[\d.]*\W*", cell_below)
-    declaration = rf"(^\W*|[-\u2013:] )((all )?{subject}(?<=s)( are)? in |({subject} )?units?\W+)$"
-    if re.search(declaration, before):
-        is_column_label = has_figure_below and before.endswith(" in ")
-        return None if figure or is_column_label else True
-    figures = re.findall(r"(?<!\w)(?<![a-z]-)\d[\d.,]*(?=\s?$)", before)
-    is_constant = CONSTANT_PATTERN.search(before)
-    if is_constant and has_figure_below:
-        return False
-    is_statistic = is_constant or STATISTIC_PATTERN.search(before)
-    if figure and (is_statistic or not figure[2]):
-        figures.append(figure[1])
-    is_about_rows = re.search(rf"^\W*$|{subject}", before) and not is_statistic
-    year_pattern = r"20\d\d,*" if is_about_rows else r"20[1-4]\d,*"
-    if not all(re.fullmatch(year_pattern, item) for item in figures):
-        return False
-    has_later_figure = re.search(r"^[)\]]?\s?[:=]\s?\w|[:=,;|\t]\s?(?!20\d\d\b)\d", rest) or (
-        not is_about_rows and re.search(r"\d", rest)
-    )
-    if re.search(r"\d\s?$", before) and not re.search(r"\b[a-z]-?\d+\s?$", before):
-        return None  # the digits are a figure, unless they number a road such as A40
+def _find_statement_spans(line: str, next_line: str) -> list[tuple[int, int]]:
+    """Return the spans of the units in a statement's form that no adjacent number may have."""
+    spans: list[tuple[int, int]] = []
+    first_start = 0  # of a statement that only other statements precede
+    for match in STATEMENT_PATTERN.finditer(line * (len(line) <= MAX_STATEMENT_LINE_LENGTH)):
+        before, after, below = (
+            EXTENT_PATTERN.sub("", text)
+            for text in (line[first_start : match.start()], line[match.end() :], next_line)
+        )
+        is_first = not before.strip(", ")
+        if match["sentence"]:
+            after = re.sub(r"\b20[1-4]\d\b", "", after)
+        if match["key"] or (is_first and (match["sentence"] or match["generic"])):
+            below = below.partition(",")[0]  # it is no heading or label of other cells
+        has_figure = re.search(r"(?<![\w+/-])\d", after) or re.search(r"(^|,|: )[\d.]+(,|$)", below)
+        if not has_figure and (is_first or match["sentence"] or match["key"]):
+            spans.append(match.span("unit"))
+            first_start = match.end() if is_first else first_start
+    return spans
+
+
+def describe_mention(source: str, line: str, option_name: str) -> str:
     return (
-        None if figure or figures or is_statistic or has_figure_below or has_later_figure else True
+        f"{source}: the title {quote_text(line)} mentions a {option_name.replace('_', ' ')} that "
+        f"is not understood, or that may not be that of the rows; set {format_option(option_name)}"
     )
 
 
 def find_title_quantities(title: str) -> set[Quantity]:
-    """Return the quantities that the title names, other than in a constant such as a limit."""
-    text = "\n".join(
-        line for line in title.lower().splitlines() if not CONSTANT_PATTERN.search(line)
-    )
+    """Return the quantities that the title names, other than in a figure such as a limit."""
+    text = "\n".join(FIGURE_PATTERN.sub("", line) for line in split_title_lines(title.lower()))
     return {name for name, pattern in SUBJECTS.items() if re.search(rf"\b({pattern})\b", text)}
-
-
-def parse_title_statements(title: str, has_date: bool) -> set[object]:
-    """Return the units, the zone and perhaps the dates of a title, for a comparison."""
-    statements: set[object] = {parse_title_unit(title, quantity) for quantity in UNIT_PATTERNS}
-    statements.update(find_title_dates(title) if has_date else ())
-    try:
-        statements.add(parse_title_time_zone(title, ""))
-    except ValueError as error:
-        statements.add(str(error))
-    return statements - {None, StatedUnit()}
-
-
-def parse_title_time_zone(title: str, default_name: str) -> tzinfo | None:
-    """Return the zone of the rows. That of the export, as in "printed 10:00 UTC", is not theirs.
-
-    Raises ValueError(text) for a zone that is not unique, or that may describe something else.
-    """
-    zones: set[tzinfo | None] = set()
-    mentioned: set[tzinfo | None] = set()
-    for line in title.splitlines():
-        matches = ZONE_STATEMENT_PATTERN.finditer(line)
-        if match := next((item for item in matches if item["name"]), None):
-            text = re.split(r'[;|\t"]|,(?! )', line[match.end() :].lstrip(' :=,;|\t"'))[0]
-            # The name may also precede the keyword: "in the UTC time zone".
-            before = re.split(rf"[{DELIMITERS}]|{CLOCK_PATTERN.pattern}.*", line[: match.start()])
-            if re.search(r"\w", text):
-                zone, is_adjacent = parse_zone_name(text), True
-            else:
-                zone = parse_time_zone(before[-1])
-                is_adjacent = not re.search(r"\w", ZONE_MENTION_PATTERN.split(before[-1])[-1])
-            (zones if is_adjacent and not _is_export_time(match) else mentioned).add(zone)
-            continue
-        for part in re.split(r"[;.,] (?=[A-Za-z])", DATE_PATTERN.sub(PLACEHOLDER, line)):
-            clause = ZONE_MENTION_PATTERN.sub(_remove_export_zone, part)
-            has_instant = CLOCK_PATTERN.search(clause) or (
-                PLACEHOLDER in clause and EXPORT_PATTERN.search(clause)
-            )
-            for match in filterfalse(_is_export_time, ZONE_STATEMENT_PATTERN.finditer(clause)):
-                text = CLOCK_PATTERN.split(clause[match.end() :])[0]
-                is_export_note = text.startswith(" (") and EXPORT_PATTERN.match(text, 2)
-                scope = STATEMENT_SCOPE_PATTERN.findall(text)[0]
-                is_adjacent = mentions_time_zone(scope) and not is_export_note
-                is_single_time = has_instant and match[0].lower() in ("time", "timestamp", "zeit")
-                zone = parse_time_zone(text)
-                (zones if is_adjacent and not is_single_time else mentioned).add(zone)
-            for text in ZONE_MENTION_PATTERN.findall(clause):
-                is_whole = re.fullmatch(r"(zone)?\W*", clause.replace(text, ""), re.IGNORECASE)
-                (zones if is_whole else mentioned).add(parse_time_zone(text))
-    zones.discard(None)
-    doubtful = set() if zones else {str(zone) for zone in mentioned if zone} - {default_name}
-    if len(zones) > 1 or doubtful:
-        raise ValueError(" and ".join(sorted(doubtful or map(str, zones))))
-    return next(iter(zones), None)
-
-
-def _remove_export_zone(mention: re.Match[str]) -> str:
-    """Return "" if the zone `mention` is attached to the single time of an export, else itself."""
-    before, after = mention.string[: mention.start()], mention.string[mention.end() :]
-    if ZONE_STATEMENT_PATTERN.match(after.lstrip()):  # "UTC timestamps"
-        return mention[0]
-    text = before + after
-    clock_count, date_count = (
-        len(re.findall(r"\d(?::\d\d)+(?:\+\d\d:\d\d)?", text)),
-        text.count(PLACEHOLDER),
-    )
-    phrases = list(EXPORT_TIME_PATTERN.finditer(before))
-    if not phrases or max(clock_count, date_count) != 1:
-        return mention[0]
-    phrase, rest = phrases[-1][0].lower(), before[phrases[-1].end() :].lower()
-    is_label = re.search(r"time|\bdate|(ed| at| on)$", phrase)
-    follows_clock = re.search(r"\d:\d\d[\d.]*( ?[ap]m| uhr)?\W*$", rest)
-    return "" if follows_clock or (is_label and re.fullmatch(r"\w*\W*", rest)) else mention[0]
-
-
-def _is_export_time(keyword: re.Match[str]) -> bool:
-    """Return whether `keyword` is a part of a phrase such as "print time" or "time of export"."""
-    phrases = () if keyword["extent"] else EXPORT_TIME_PATTERN.finditer(keyword.string)
-    return any(phrase.start() <= keyword.start() < phrase.end() for phrase in phrases)
 
 
 def find_title_dates(title: str) -> set[str]:

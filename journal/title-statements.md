@@ -1,0 +1,25 @@
+# Zones and units in titles
+
+**Problem.** The parser decided from the words near a zone or unit whether it described the rows, an export or a
+figure. Where a word list lacked an entry, the default was to apply or to discard it silently. Four sets of patches
+(IN1 and IN8, IX1 and IX2, IY1 and IY2, IZ1 to IZ3) each stored other titles wrongly.
+
+**Options.**
+
+| Option | Result |
+|---|---|
+| More exceptions | Did not converge: each tester found new spellings. |
+| Refuse every title with a zone or unit | Not built: it refuses `Time zone: UTC` and `Exported 10:00 UTC`, which are common. |
+| Exact forms, and a refusal for the rest | Chosen. |
+
+**Design.** `ingest/titles.py` and `ingest/title_zones.py` match whole cells or sentences. A statement applies. The unit
+of a named figure and the zone of an export's time are removed. Every other occurrence is a mention. The parser compares
+each mention with what it does to the rows: the UTC offset on each date, and the converted values. If one differs, it
+refuses the input and names the option. So a word that a form lacks causes an error, and no wrong value.
+
+**Limit.** The spellings of zones and units themselves are still a list. `Heure TU` is not recognized, as in 0.5.0.
+
+**Cost.** Titles such as `Main Street flows in veh/h` now need an option (IY8), since only a word list tells them from
+`Forecast flows in veh/h`. A mention such as `GMT` in London passes in winter and needs the option in summer.
+
+**Tests.** `tests/ingest/test_titles.py`.

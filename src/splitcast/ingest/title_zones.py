@@ -1,0 +1,117 @@
+"""The time zones of a title. As with units (titles.py), each is a statement or a mention.
+
+Only the zone of an export's time, as in "Printed 10:00 UTC", is ignored.
+"""
+
+import re
+from collections.abc import Iterator
+from datetime import tzinfo
+from typing import NamedTuple
+
+from splitcast.ingest import time_zones, titles
+from splitcast.ingest.titles import CELL_END, CELL_START, PREDICATE, SENTENCE_START, SEPARATOR
+
+OFFSET = r"[-+] ?\d[\d:.]{0,4}(?<!\.)"
+NAME = (
+    rf"(?>[a-z]{{2,10}}(?:/[\w+-]{{1,30}}){{1,2}}|(?:utc|gmt)(?: ?{OFFSET})?|zulu|z|{OFFSET}"
+    rf"|(?!(?-i:Wes?t|Est))(?:{time_zones.ABBREVIATION}))"
+)
+ZONE = rf"{NAME}(?: \({NAME}\)|\)? \(?coordinated universal time)?"
+KEYWORD = r"time[ _-]?zone|zeitzone|tz|(?:utc|gmt|time)[ _]offset"
+CLOCK = r"\d\d?:\d\d(?::\d\d(?:\.\d{1,9})?)?(?: ?[ap]m| uhr)?"
+WEEKDAY = r"(?:mon|tue|wed|thu|fri|sat|sun)[a-z]{0,6}[ ,]"
+INSTANT = rf"(?>(?:{WEEKDAY})?(?:{titles.DATE})(?:(?:[ ,T]| at | um ){CLOCK})?|{CLOCK})"
+STATEMENT_PATTERN = re.compile(
+    # "Time zone: UTC"
+    rf"(?:{CELL_START}(?:{KEYWORD}|zone(?=..?[a-z]+/|..?utc))(?: is| used)?{SEPARATOR}"
+    # "All times are in UTC"
+    rf"|(?:{SENTENCE_START}(?:alle? |downloaded )?"
+    r"(?:(?:dates and )?times|time ?stamps|time series(?: export)?|zeiten|zeitangaben)"
+    r"(?: in this (?:export|file|report|table))?"
+    r"|^(?:traffic )?(?:data|counts|flows|volumes)(?! ?[,:=])|^time(?= in| is))"
+    rf"(?:(?: \((?=exported|in))?{PREDICATE} ?(?:in the|in|as) |{PREDICATE}{SEPARATOR}))"
+    # The first alternative is a display name of Windows.
+    rf"(?P<zone>\((?:utc|gmt){OFFSET}\) (?-i:[A-Z][a-z])[^\d:]{{1,80}}$|[(\[]?{ZONE}[)\]]?"
+    rf"(?: time(?: ?zone)?)?(?:[ ,]\(?(?:no dst|{time_zones.NO_DST_PATTERN.pattern})\)?)?)"
+    rf"(?: \(updated (?:hourly|daily)\)| for {INSTANT}| from {INSTANT} to {INSTANT})?"
+    rf"{CELL_END}(?!,offset|,[-+]?\d\d?(?:,|$))",  # a number in the next cell may be an offset
+    re.IGNORECASE,
+)
+EXPORT_TIME_PATTERN = re.compile(
+    rf"(?:{SENTENCE_START}|(?<=\())(?:report |file |last )?"
+    r"(?:(?:exported|printed|generated|created|downloaded|updated|erstellt)"
+    r"(?: by(?: \w{1,30}){1,2})?"
+    r"|(?:export|print|download|creation|run) (?:time|date)|time of (?:export|download))"
+    rf"(?: on| at| am)?(?: \({NAME}\){SEPARATOR}{INSTANT}"
+    rf"|{SEPARATOR}{INSTANT}(?:[ ,]?{ZONE}| \({NAME}\)| local time))(?:{CELL_END}|(?=\)))",
+    re.IGNORECASE,
+)
+MENTION_PATTERN = re.compile(
+    rf"(?<![a-z])(?:{KEYWORD}|offset{SEPARATOR}[-+]\d+|not local|utctime"
+    rf"|(?:utc|gmt)(?:[ ,]?{OFFSET}| plus| minus)?|zulu|u\.t\.c|greenwich mean"
+    r"|(?:[a-z]{1,20} )?(?:european(?: summer)?|standard|summer|winter|daylight) ?time"
+    r"|dst|daylight[ -]saving|(?:sommer|winter|normal|welt)zeit"
+    # In lower case, these abbreviations are ordinary words, and WEST mostly is in upper case too.
+    rf"|(?!wes?t|(?-i:[AEIaei]st))(?:{time_zones.ABBREVIATION})"
+    r"|(?:(?<=\d:\d\d )|(?<=\bin )|(?<=\())(?-i:WES?T|Z|[ECMPU]T(?!\W?\w)))(?![a-z])"
+    rf"|(?<=:\d\d)Z\b|(?:\+|(?<![\dm] )(?<!\w)-|(?<=T\d\d:\d\d:\d\d)-)\d\d:[034][05](?!:)"
+    rf"|{SENTENCE_START}(?:all times|time(?:stamp)?s(?= are| in)){PREDICATE}(?: in)?"
+    rf" (?!utc|gmt|{time_zones.ABBREVIATION})(?-i:[A-Z])[a-z]{{1,20}}(?: time)?{CELL_END}",
+    re.IGNORECASE,
+)
+# "London time" and "local time (London)"
+LOCATION = r"((?:[a-z]{1,20} )?[a-z]{1,20})"
+LOCATION_PATTERN = re.compile(
+    rf"\b(?={LOCATION}(?: local)? time\b(?!:| (?:series|interval|period|range)))"
+    rf"|\btimes? \({LOCATION}\)",
+    re.IGNORECASE,
+)
+LOCAL_PATTERN = re.compile(
+    rf"(?:(?:{KEYWORD})(?: is| used)?{SEPARATOR})?"
+    rf"\b(?<!not )(?:{time_zones.LOCAL_TIME_PATTERN.pattern})"
+    rf"(?: ?zone|(?<=time)|{CELL_END}|(?= ?[()]))|ortszeit",
+    re.IGNORECASE,
+)
+
+
+class TitleZones(NamedTuple):
+    stated: list[tzinfo]
+    mentions: dict[str, str]  # the text of each zone, also of a stated one, and its line
+
+
+def find_title_zones(title: str, local_zone_name: str) -> TitleZones:
+    zones, lines = TitleZones([], {}), titles.split_title_lines(title)
+    for line in lines:
+        text, names = line, []
+        if len(line) <= titles.MAX_STATEMENT_LINE_LENGTH:
+            is_bare = len(lines) == 1 and re.match(r"UTC|GMT|\w+/", line)
+            is_bare = is_bare and re.fullmatch(ZONE, line, re.IGNORECASE)
+            text = EXPORT_TIME_PATTERN.sub("export", line)
+            for match in STATEMENT_PATTERN.finditer(f"tz {line}" if is_bare else text):
+                try:
+                    if not (zone := time_zones.parse_time_zone(match["zone"])):
+                        continue
+                    zones.stated.append(zone)
+                    names.append(str(zone))
+                except ValueError:
+                    names.append(match["zone"].strip("()[]"))
+                text = text.replace(match[0], "")
+        names += _iterate_mentions(text, local_zone_name)
+        zones.mentions.update(dict.fromkeys(names, line))
+    return zones
+
+
+def _iterate_mentions(text: str, local_zone_name: str) -> Iterator[str]:
+    for groups in dict.fromkeys(LOCATION_PATTERN.findall(text.replace("UK", "London"))):
+        location = "".join(groups).lower().removesuffix(" local")
+        yield from time_zones.list_location_keys(location)[-1:]
+    text, local_count = LOCAL_PATTERN.subn("", text)
+    if local_count:
+        yield local_zone_name
+    for key in time_zones.find_zone_keys(text):
+        yield key
+        text = re.sub(re.escape(key), "", text, flags=re.IGNORECASE)
+    words = time_zones.WORD_BOUNDARY_PATTERN.sub(" ", text)
+    for match in MENTION_PATTERN.finditer(words):
+        # A keyword outside a statement stands for a zone that is not understood.
+        yield re.sub(KEYWORD, "unknown", match[0], flags=re.IGNORECASE)

@@ -1,0 +1,128 @@
+"""A title's zone or unit is applied, ignored as that of a figure, or refused."""
+
+import random
+
+import pytest
+
+from splitcast.errors import InputError
+from tests.support.readings import create_parameters, get_cells
+from tests.support.tables import describe_refusal, parse_table
+
+BERLIN = create_parameters(interval_s=900, time_zone="Europe/Berlin")
+TABLE = "time,id,flow,speed / @ 09:00,a,360,50"
+UNCHANGED, IN_UTC, PER_HOUR, IN_MPH = (0, 360, 50), (60, 360, 50), (0, 90, 50), (0, 360, 80)
+OPTIONS = {"time_zone": "Europe/Berlin", "flow_unit": "veh/interval", "speed_unit": "km/h"}
+
+
+def read_row(title, **options):
+    """Return the minutes after START, the flow and the speed."""
+    block = parse_table(f"{title} / {TABLE}", BERLIN, **options).merge_blocks()
+    [((minutes, _), flow)] = get_cells(block).items()
+    return minutes, flow, round(block.values["speed"].item())
+
+
+@pytest.mark.parametrize(
+    ("title", "expected"),
+    [
+        ("Timestamps exported in UTC for @", IN_UTC),
+        ("Timestamps exported (UTC) for @", IN_UTC),
+        ("Timestamps (exported in UTC)", IN_UTC),
+        ('"Time zone";"UTC";;', IN_UTC),
+        ("Time zone: (UTC) Coordinated Universal Time", IN_UTC),
+        ("# flow_unit=veh/h", PER_HOUR),
+        ("Site,4711,Units,veh/h,km/h", PER_HOUR),
+        ("Speeds in mph, 30 mph limit", IN_MPH),
+        ("Flows in veh/h and speeds in mph", (0, 90, 80)),
+        ("Exported 2026-06-16 10:00 CEST (UTC+2)", UNCHANGED),
+        ("Period,@,Exported,2026-06-16 10:00 UTC", UNCHANGED),
+        ("Report generated on Tue, 2 Jul 2024 10:00:00 GMT", UNCHANGED),
+        ("High Street-30 mph zone", UNCHANGED),
+        ("MAIN ST WEST, 08:00-10:00", UNCHANGED),
+    ],
+)
+def test_title_in_an_exact_form(title, expected):
+    assert read_row(title) == expected
+
+
+@pytest.mark.parametrize(
+    ("title", "option"),
+    [
+        ("Traffic counts (export 2026-06-16 UTC)", "time_zone"),
+        ("Traffic counts [export 2026-06-16 UTC]", "time_zone"),
+        ("Traffic counts (extracted from UTC system)", "time_zone"),
+        ("Timestamps (exported in UTC) / Europe/Berlin", "time_zone"),
+        ("Times converted from UTC", "time_zone"),
+        ("Local time (not UTC)", "time_zone"),
+        ("Time zone: UTC, rows in local time", "time_zone"),
+        ("Time zone,UTC,-5", "time_zone"),
+        ("Survey, London time", "time_zone"),
+        ("Main Street, EST", "time_zone"),
+        ("All times in WIB", "time_zone"),
+        ("Remark " * 60 + ", times in UTC", "time_zone"),
+        ("High Street-30 (mph)", "speed_unit"),
+        ("Speed limit,30,Unit,mph", "speed_unit"),
+        ("ramp_mph", "speed_unit"),
+        ("Site 12 veh/h", "flow_unit"),
+        ("Forecast flows in veh/h", "flow_unit"),
+        ("Summary - flows in veh/h / Morning,1200", "flow_unit"),
+        ("Average flow (veh/h),1 - 7 July", "flow_unit"),
+        ("Hourly flow rates", "flow_unit"),
+        ("Kfz pro Stunde", "flow_unit"),
+    ],
+)
+def test_mention_needs_its_option(title, option):
+    with pytest.raises(InputError, match=option.replace("_", "-")):
+        read_row(title)
+    assert read_row(title, **{option: OPTIONS[option]}) == UNCHANGED
+
+
+@pytest.mark.parametrize("mention", ["UTC", "US/Eastern", "PST", "veh/h", "vph", "mph"])
+def test_mention_beside_an_unknown_word_is_refused(mention):
+    generator = random.Random(0)
+    words = ["times", "flows", "speeds", "in", "exported", "capacity", "unit", "10:00", "30", "@"]
+    for _ in range(200):
+        before, after = (generator.sample(words, generator.randrange(4)) for _ in range(2))
+        text = generator.choice(["qux {}", "qux ({})", "(qux {})", "qux: {}"]).format(mention)
+        with pytest.raises(InputError, match="the title"):
+            read_row(" ".join([*before, text, *after]))
+
+
+@pytest.mark.parametrize(
+    "title", ["Survey (UTC+1)", "Zeiten in MEZ", "Paris time", "Ramp km/h", "A4 counts per 15 min"]
+)
+def test_mention_that_changes_no_reading_needs_no_option(title):
+    assert read_row(title) == UNCHANGED
+
+
+def test_zone_mention_is_compared_at_each_date():
+    text = f"Survey (UTC+1) / {TABLE} / 2024-03-31 09:00,a,360,50"
+    assert "--time-zone" in describe_refusal(text, parameters=BERLIN)
+
+
+@pytest.mark.parametrize(
+    "table", ["time,id,flow / @T08:00Z,a,90", "time,id,flow,tz / @ 10:00,a,90,UTC+2"]
+)
+def test_rows_with_their_own_zone_settle_a_mention(table):
+    parsed = parse_table(f"Export from SCOOT UTC / {table}", BERLIN)
+    assert get_cells(parsed.merge_blocks()) == {(0, "a"): 90}
+
+
+@pytest.mark.parametrize("title", ["Unit: km/h", "Traffic speeds (km/h)"])
+def test_wide_table_of_speeds_is_not_stored_as_flows(title):
+    assert "--quantity" in describe_refusal(f"{title} / time,a / @ 08:00,88")
+
+
+@pytest.mark.parametrize("title", ["Ramp, EST", "Site 12 veh/h"])
+def test_mention_in_a_later_title_rejects_its_table(title):
+    parsed = parse_table(f"{TABLE} / {title} / {TABLE.replace(':00', ':15')}", BERLIN)
+    assert get_cells(parsed.merge_blocks()) == {(0, "a"): 360}
+
+
+@pytest.mark.parametrize(
+    ("zone", "clock", "offset"),
+    [("UTC", "13:30", "+530"), ("UTC", "04:00", "-400"), ("Asia/Tehran", "11:30", "+330")],
+)
+def test_offset_without_a_leading_zero(zone, clock, offset):
+    parameters = create_parameters(interval_s=900, time_zone=zone)
+    parsed = parse_table(f"time,id,flow,utc_offset / @ {clock},a,90,{offset}", parameters)
+    assert get_cells(parsed.merge_blocks()) == {(0, "a"): 90}
