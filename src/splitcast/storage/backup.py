@@ -88,7 +88,7 @@ def create_backup(site_directory: Path, destination: Path) -> tuple[Path, Backup
     """Write a verified backup to a new file; a `destination` directory gets a generated name."""
     configuration = load_site_configuration(site_directory)
     configuration.require_valid_parameters()
-    created_at = datetime.now(UTC).replace(microsecond=0)
+    created_at = datetime.fromtimestamp(time.time(), UTC)
     if destination.is_dir():
         destination /= f"{configuration.site_id}-{created_at:%Y%m%dT%H%M%SZ}.zip"
     if destination.exists():
@@ -156,13 +156,17 @@ def preview_restore(backup_path: Path, site_directory: Path) -> RestoreResult:
 
 
 def restore_backup(
-    backup_path: Path, site_directory: Path, overwrite: bool = False, restore_access: bool = False
+    backup_path: Path,
+    site_directory: Path,
+    overwrite: bool = False,
+    restore_access: bool = False,
+    accept_loss: bool = False,
 ) -> RestoreResult:
     """Restore into a stopped site's directory, or a new one. Nothing in it is lost.
 
     Stored readings get the backup's values only with `overwrite`. Existing configuration stays.
     Settings from the backup keep their tokens and approvals only with `restore_access`, since
-    those may have been revoked later.
+    those may have been revoked later. Without `accept_loss`, it may raise LossError.
     """
     if (site_directory / REPLICA_FILE).exists():
         raise InputError(
@@ -192,7 +196,7 @@ def restore_backup(
         # The stores come first: until the configuration is complete, a new site cannot start.
         owner = site_directory.stat()
         with _stage_restore(backup_path, site_directory, staging) as (result, readings):
-            result.readings = readings.restore_store(overwrite, create_archive)
+            result.readings = readings.restore_store(overwrite, accept_loss, create_archive)
         if result.weights_path:
             _set_weights_source(staging, result.weights_path)
         if SETTINGS_FILE in result.restored_files and not restore_access:
@@ -360,7 +364,10 @@ def _stage_restore(
         )
     configuration = dataclasses.replace(restored, directory=site_directory)
     with closing(_open_readings(restored)) as backup:
-        yield result, StoreRestore(configuration, backup, backup_path, staging)
+        yield (
+            result,
+            StoreRestore(configuration, backup, backup_path, index.created_at.timestamp(), staging),
+        )
 
 
 def _create_readings_mark(site_directory: Path, readings: ReadingsResult) -> ReadingsMark:
@@ -375,11 +382,14 @@ def _create_readings_mark(site_directory: Path, readings: ReadingsResult) -> Rea
             if checkpoint:
                 complete_until = max(mark.restore_time, checkpoint.wall_time + MAX_FRAME_DELAY_S)
     known_version = max(mark.version, open_version_marker(site_directory).read_id())
-    is_incomplete = readings.source_version < known_version or bool(
-        readings.losses and readings.losses.commit_count
+    if readings.losses and readings.losses.commit_count:
+        known_version = max(known_version, readings.source_version + 1)
+    missing_version = max(
+        known_version * (readings.source_version < known_version),
+        mark.missing_version * (readings.backup_version < mark.missing_version),
     )
     was_absent = readings.reverted is None
-    return ReadingsMark(readings.version + is_incomplete, 0.0 if was_absent else complete_until)
+    return ReadingsMark(readings.version, 0.0 if was_absent else complete_until, missing_version)
 
 
 def _sync_paths(paths: list[Path], owner: os.stat_result) -> None:

@@ -23,13 +23,15 @@ from splitcast.storage.operations import (
     RequestRecord,
     RestoreValues,
     RevertChange,
+    ShiftStamps,
     StoreReadings,
 )
 from splitcast.storage.records import EXPIRY_PREFIX, LAYERS_PREFIX, Records
 from splitcast.storage.selection import (
-    have_common_cells,
+    remove_concurrent_cells,
     remove_overwriting_cells,
     remove_repeated_cells,
+    remove_salvaged_cells,
     select_restored_cells,
 )
 from splitcast.storage.stamps import POST_BIT, STAMP_STEP, StampShift, compute_next_stamp, set_stamp
@@ -67,6 +69,8 @@ class StateMachine:
                 result = self._finalize_change(operation)
             case ExpireReadings():
                 result = self._expire_readings(operation)
+            case ShiftStamps():
+                result = self._shift_stamps(operation)
             case MergeRecords():
                 result = self._merge_records(operation)
             case RestoreValues():
@@ -105,16 +109,15 @@ class StateMachine:
             return result
         self.posted_chunks = list(filter(None, map(ChunkWrite.select_written_readings, writes)))
         change = self._select_post_change(operation, request, writes, result) if writes else None
-        if change and not (
-            result.overwritten or operation.is_split or change.change_id in request.change_ids
-        ):
-            change.added -= result.added  # a repetition joins without the cells that it adds
-            for write in writes:
-                write.limit_change(self._partition_layers(write)[0])
+        change_ids = [change.change_id] if change else []
+        if not (change and change.is_listed):
+            adds_readings = bool(request.added or result.added)
+            for change_id in self._join_repeated_changes(writes, adds_readings, operation.time):
+                change_ids.append(change_id)
+                result = result if request.overwritten else replace(result, change_id=change_id)
         result = self._commit_writes(writes, change, result, operation.time)
         if operation.request_id:
-            if change and change.change_id not in request.change_ids:
-                request = replace(request, change_ids=(*request.change_ids, change.change_id))
+            request = replace(request, change_ids=tuple(sorted({*request.change_ids, *change_ids})))
             records.write_request(operation.request_id, request := request.add_result(result))
             result = request.get_result()
         return result if earlier or operation.stamp is None else replace(result, stamp=stamp)
@@ -160,8 +163,10 @@ class StateMachine:
                 for layer in write.layers
             )
         if change := self._records.read_change(change_id):
-            change.reversal_stamp = self._metadata.stamp
+            # Until its last operation, a copied reversal must count as older than the backup's.
+            change.reversal_stamp = operation.stamp - 1 if operation.stamp else self._metadata.stamp
             if operation.end >= change.end:  # the last operation of the sequence
+                change.reversal_stamp = operation.stamp or self._metadata.stamp
                 change.is_undone = is_undone
             self._records.write_change(change)
         return result
@@ -189,7 +194,9 @@ class StateMachine:
 
     def _merge_records(self, operation: MergeRecords) -> OperationResult:
         records, result = self._records, OperationResult()
-        self._advance_stamp(operation)
+        if operation.stamp:
+            self._metadata.stamp = max(self._metadata.stamp, compute_next_stamp(operation.stamp, 0))
+            self._metadata.history_id = operation.history_id
         for final in operation.final_changes:
             if not (
                 records.read_change(final.change_id) or records.read_final_change(final.change_id)
@@ -211,44 +218,61 @@ class StateMachine:
         for index, data in operation.layers.items():
             write = ChunkWrite(records, index, operation.aliases)
             saved_layers = rename_layers(msgpack.decode(data, type=list[Layer]), operation.aliases)
-            adopted = (records.adopt_layer(layer, write.layers) for layer in saved_layers)
-            layers = write.layers
-            if shift := self._metadata.stamp_shift:
-                saved_chunks = [layer.content for layer in saved_layers]
-                layers = [
-                    replace(layer, content=shift.shift_chunk(layer.content, saved_chunks))
-                    for layer in layers
-                ]
-            sides = sorted((layers, [*filter(None, adopted)]), key=find_legacy_stamp, reverse=True)
+            adopted = [
+                each for item in saved_layers if (each := records.adopt_layer(item, write.layers))
+            ]
+            adopted, _ = remove_concurrent_cells(
+                adopted, write.layers, operation.backup_time, records.interval_s
+            )
+            layers = remove_salvaged_cells(write.layers, adopted, records.interval_s)
+            sides = sorted((layers, adopted), key=find_legacy_stamp, reverse=True)
             result += write.replace_layers(chain(*sides))
         return result
 
-    def _advance_stamp(self, operation: MergeRecords) -> None:
-        """If a backup of another history is dated in the future, all own writes are later."""
-        metadata = self._metadata
-        if operation.stamp > metadata.stamp and metadata.history_id not in (
-            0,
-            operation.history_id,
-        ):
-            first = metadata.history_id - STAMP_STEP
-            metadata.stamp_shift = StampShift(
-                first, metadata.stamp, compute_next_stamp(operation.stamp, 0) - first
-            )
-            metadata.stamp += metadata.stamp_shift.offset
-        metadata.stamp = max(metadata.stamp, operation.stamp)
-        if operation.stamp:
-            metadata.history_id = operation.history_id
+    def _shift_stamps(self, operation: ShiftStamps) -> OperationResult:
+        shift = self._metadata.pending_shift or self._begin_shift(operation)
+        for index in self._records.list_chunk_indexes(operation.start, operation.end):
+            write = ChunkWrite(self._records, index, operation.aliases)
+            layers = [
+                replace(item, content=shift.shift_chunk(item.content)) for item in write.layers
+            ]
+            if layers != write.layers:
+                write.replace_layers(layers)
+        self._metadata.pending_shift = None if operation.is_last else shift
+        return OperationResult()
+
+    def _begin_shift(self, operation: ShiftStamps) -> StampShift:
+        """Shift all stamps but those of the chunks."""
+        records, metadata, first = self._records, self._metadata, operation.first_stamp
+        offset = compute_next_stamp(max(operation.saved_stamp, metadata.stamp) - first, 0)
+        shift = StampShift(first, metadata.stamp, offset + STAMP_STEP)
+        metadata.stamp += shift.offset
+        metadata.sessions = [
+            item._replace(stamp=shift.shift_stamp(item.stamp)) for item in metadata.sessions
+        ]
+        for change in records.list_changes():
+            if (stamp := shift.shift_stamp(change.reversal_stamp)) != change.reversal_stamp:
+                records.write_change(replace(change, reversal_stamp=stamp))
+        for request_id, request in list(records.read_requests()):
+            if (stamp := shift.shift_stamp(request.stamp)) != request.stamp:
+                records.write_request(request_id, replace(request, stamp=stamp))
+        return shift
 
     def _restore_values(self, operation: RestoreValues) -> OperationResult:
         stamp, writes, result = self._metadata.stamp, [], OperationResult()
         for index, data in operation.layers.items():
             write = ChunkWrite(self._records, index, operation.aliases)
-            content, kept_count = select_restored_cells(
+            saved_layers, concurrent_count = remove_concurrent_cells(
                 rename_layers(msgpack.decode(data, type=list[Layer]), operation.aliases),
-                write.previous,
+                write.layers,
+                operation.backup_time,
                 self._records.interval_s,
+                only_posts=True,
             )
-            result += OperationResult(kept=kept_count)
+            content, kept_count = select_restored_cells(
+                saved_layers, write.previous, self._records.interval_s
+            )
+            result += OperationResult(kept=kept_count + concurrent_count)
             if content:
                 write.set_new_layers([Layer("", set_stamp(content, stamp))], stamp)
                 writes.append(write)
@@ -286,13 +310,16 @@ class StateMachine:
         result: OperationResult,
     ) -> Change | None:
         """A post joins no change that was ever reverted, since a reversal may be in progress."""
-        is_listed = bool(result.overwritten) or any(
-            self._repeats_post_change(write, result) for write in writes
-        )
-        change = self._records.read_change(request.change_ids[-1]) if request.change_ids else None
-        if change and not change.reversal_stamp:
-            change.is_listed |= is_listed
-            return change
+        is_listed = bool(result.overwritten)
+        own_id = request.change_id if request.overwritten else None
+        for change in map(self._records.read_change, request.change_ids):
+            if (
+                change
+                and not change.reversal_stamp
+                and (change.change_id == own_id or not change.is_listed)
+            ):
+                change.is_listed |= is_listed
+                return change
         if not (is_listed or operation.is_split):
             return None
         (start, end), now = _get_span(writes), operation.time
@@ -320,25 +347,27 @@ class StateMachine:
             is_listed=is_listed,
         )
 
-    def _partition_layers(self, write: ChunkWrite) -> tuple[list[Layer], list[Layer]]:
-        """Return the layers of listed post changes that are not undone, and the others."""
-        posted: list[Layer] = []
-        others: list[Layer] = []
-        for layer in write.layers:
-            change = self._records.read_change(layer.change_id) if layer.change_id else None
-            is_post = change and change.kind == "post" and change.is_listed and not layer.is_undone
-            (posted if is_post else others).append(layer)
-        return posted, others
+    def _join_repeated_changes(
+        self, writes: list[ChunkWrite], adds_readings: bool, now: float
+    ) -> list[str]:
+        """Keep repeated values in their post changes, or no undo would remove them.
 
-    def _repeats_post_change(self, write: ChunkWrite, result: OperationResult) -> bool:
-        """Unless the repetition of a wrong post is a change too, no undo removes its values."""
-        posted, others = self._partition_layers(write)
-        if not any(have_common_cells(old, new) for old in posted for new in write.new_layers):
-            return False
-        # A post that adds readings must cover a replaced value, or a sliding window never stops.
-        return not (result.added or result.pending_intervals) or bool(
-            remove_overwriting_cells(write.new_layers, others, self._records.interval_s)[1]
-        )
+        Return the ids of those changes, oldest first.
+        """
+        joined = {}
+        for write in writes:
+            changes = {
+                change.change_id: change
+                for layer in write.layers
+                if layer.change_id and not layer.is_undone
+                if (change := self._records.read_change(layer.change_id))
+                if change.kind == "post" and change.is_listed
+            }
+            for change_id in write.assign_repeated_cells(list(changes), adds_readings):
+                joined[change_id] = changes[change_id]
+        for change in joined.values():
+            self._records.write_change(replace(change, updated_at=now))
+        return sorted(joined, key=lambda change_id: joined[change_id].created_at)
 
     def _create_change_id(self) -> str:
         records, seed = self._records, b"%d" % self._metadata.stamp
