@@ -67,9 +67,9 @@ def stop_replicas(site, *replicas):
         site.wait_for_exit(replica)
 
 
-def add_replica(site, source, directory):
+def add_replica(site, source, directory, *options):
     port = reserve_ports(4)
-    options = "--host", "127.0.0.1", "--base-port", port
+    options += "--host", "127.0.0.1", "--base-port", port
     run_command("replica", "add", source.directory, directory, *options)
     added = replace(source, directory=str(directory), url=f"http://127.0.0.1:{port + 1}")
     site.start_replicas(added)
@@ -176,6 +176,23 @@ def test_only_voter_exits_if_a_store_is_missing(tmp_path):
                 stop_replicas(site, voter)
 
 
+def test_serving_replica_does_not_silently_replace_the_only_voter(tmp_path):
+    with run_site(tmp_path, 1) as site:
+        (voter,) = site.replicas
+        wait_until_mode(voter, "joint")
+        serving = add_replica(site, voter, tmp_path / "r2", "--serving-only")
+        wait_for_roles([voter, serving])
+        stop_replicas(site, serving)
+        confirm_reading(voter, 41)
+        stop_replicas(site, voter)
+        recover = "replica", "recover", serving.directory, "--yes"
+        assert "voter r1 has had every confirmed change" in get_refusal(*recover)
+        site.start_replicas(serving)
+        wait_until(lambda: "recover` on a voter" in str(get_json(serving, "/v1/status")))
+        stop_replicas(site, serving)
+        run_command(*recover, "--accept-loss")
+
+
 def test_commands_with_full_volumes(site, monkeypatch):
     trainer, (full, other) = wait_for_roles(site.replicas)
     with monkeypatch.context() as full_memory:
@@ -243,7 +260,10 @@ def test_trainer_with_outdated_files_hands_over_and_is_not_relied_on(site, tmp_p
     [
         False,
         pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, reason="TL11: a removal keeps the key")
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="TL11: a removal keeps the key"
+            ),
         ),
     ],
 )
@@ -263,7 +283,7 @@ def roll_back_to_a_site_without_replicas(site, tmp_path):
     faults.save_image(Path(first.directory), tmp_path / "image")
     site.start_replicas(first)
     wait_until_mode(first, "joint")
-    added = add_replica(site, first, tmp_path / "r2")
+    added = site.added = add_replica(site, first, tmp_path / "r2")
     wait_for_roles([first, added])
     confirm_reading(added, 41)
     step = get_json(added, "/v1/status")["step"]
@@ -301,15 +321,31 @@ def test_image_from_before_the_first_replica_confirms_nothing(tmp_path):
         wait_until_mode(first, "joint")
 
 
-@pytest.mark.xfail(strict=True, reason="RP6: only a neighbor tells such an image that it is old")
 def test_image_from_before_the_first_replica_confirms_nothing_without_a_neighbor(tmp_path):
     with run_site(tmp_path, 1) as site:
         first = roll_back_to_a_site_without_replicas(site, tmp_path)
         site.kill_replicas(site.neighbor)
         assert get_first_post_status(site, first) != 200
+        assert site.wait_for_exit(first) == 1
+        run_command("replica", "recover", first.directory, "--yes", "--accept-loss")
+        assert get_first_post_status(site, first) == 200  # although the notices continue
 
 
-@pytest.mark.xfail(strict=True, reason="RP22: without a majority, the last known tokens apply")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="RP6: nothing tells an isolated image that it is old"
+)
+def test_image_from_before_the_first_replica_confirms_nothing_in_isolation(tmp_path):
+    with run_site(tmp_path, 1) as site:
+        first = roll_back_to_a_site_without_replicas(site, tmp_path)
+        site.kill_replicas(site.neighbor, site.added)
+        assert get_first_post_status(site, first) != 200
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="RP22: without a majority, the last known tokens apply",
+)
 def test_rotated_token_reads_no_status_at_a_replica_without_a_majority(site):
     trainer, (outdated, follower) = wait_for_roles(site.replicas)
     site.kill_replicas(outdated)

@@ -195,7 +195,9 @@ def test_successor_serves_the_newest_forecast_of_the_last_step(cut_delay_s):
     assert (served[:2] == (5, renewed)) == (cut_delay_s > 0)
 
 
-@pytest.mark.xfail(strict=True, reason="RP25: a starved server looks like a paused one")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="RP25: a starved server looks like a paused one"
+)
 def test_starved_trainer_keeps_its_epoch():
     faults = tuple(Fault("pause", time, 1.0, True, None) for time in (4, 6, 8))
     simulator, epochs = Simulator(Schedule(0, 3, 0, faults, fault_end=12)), set()
@@ -207,7 +209,11 @@ def test_starved_trainer_keeps_its_epoch():
     assert len(epochs) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="LD1: forecasts are not renewed until a fault is detected")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="LD1: forecasts are not renewed until a fault is detected",
+)
 def test_forecasts_are_renewed_within_two_seconds_while_the_trainer_fails():
     fault = Fault("stall_worker", time=4, duration_s=7, targets_leader=True, event_count=None)
     assert run_schedule(Schedule(0, 3, 0, (fault,), fault_end=12)).max_training_gap_s <= 2

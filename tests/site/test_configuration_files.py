@@ -3,9 +3,10 @@
 import itertools
 import math
 import re
-from contextlib import closing
+from contextlib import closing, suppress
 from importlib.resources import files
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -66,6 +67,7 @@ class Site:
 @pytest.fixture
 def site(tmp_path, monkeypatch):
     monkeypatch.setattr(configuration_files, "EDIT_DELAY_S", 0)
+    monkeypatch.setattr(configuration_files, "DELETION_DELAY_S", 0, raising=False)
     region = create_two_site_region(tmp_path, "--site-replicas", "a", 2)
     return Site([Path(replica.directory) for replica in build_inventory(region)[0].replicas])
 
@@ -266,6 +268,35 @@ def test_weights_that_only_one_machine_has_stop_no_other_replica(site, tmp_path)
     edit_settings(site.directories[0], model={"weights": str(path)})
     site.update_files()
     assert read_settings(site.directories[1]).model.get("weights") != str(path)
+
+
+@pytest.mark.parametrize(
+    ("later_names", "is_shared"),
+    [
+        ([], True),
+        (["site.toml"], False),
+        (["state/replication/data.mdb"], False),
+        (["notes/1", "notes/2", "notes/3", "replica.toml"], False),
+    ],
+)
+def test_removal_of_a_directory_is_not_shared(site, monkeypatch, later_names, is_shared):
+    removed, other = site.directories
+    (removed / "annotations.toml").write_text(ANNOTATION.format("closure"))
+    (removed / "notes").mkdir()
+    for name in "123":
+        (removed / "notes" / name).touch()
+    site.update_files()
+    paths = [removed / name for name in later_names]
+    monkeypatch.setattr(
+        configuration_files,
+        "time",
+        SimpleNamespace(sleep=lambda _: paths and paths.pop(0).unlink()),
+    )
+    (removed / "annotations.toml").unlink()
+    for replica in site.replicas * 2:
+        with suppress(FileNotFoundError):
+            replica.update_files(site.configuration)
+    assert len(read_annotations(other)) == (0 if is_shared else 1)
 
 
 def test_card_and_key_of_another_site_are_not_shared(site, tmp_path):

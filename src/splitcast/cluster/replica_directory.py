@@ -119,9 +119,10 @@ def recover_replica(directory: Path, settings: ReplicaSettings, accept_loss: boo
         _check_recovery(directory, settings, log)
         is_current = log.mark is not None and readings.get_version() >= log.mark.readings_version
         is_complete = is_current or (log.mark and readings.get_applied_index() >= log.base.index)
-        if not accept_loss and (cause := _find_loss(directory, log, bool(is_complete))):
+        name = settings.name
+        if not accept_loss and (cause := _find_loss(directory, name, log, bool(is_complete))):
             raise InputError(
-                f"nothing was changed, because {settings.name} may be outdated: {cause}; "
+                f"nothing was changed, because {name} may be outdated: {cause}; "
                 "continue from another replica or, if none is left, pass --accept-loss"
             )
         if not is_complete:
@@ -142,7 +143,7 @@ def recover_replica(directory: Path, settings: ReplicaSettings, accept_loss: boo
         update_card(directory, host=settings.host, peer_port=peer_port, replica_addresses=())
 
 
-def _find_loss(directory: Path, log: Log, has_readings: bool) -> str | None:
+def _find_loss(directory: Path, own_name: str, log: Log, has_readings: bool) -> str | None:
     """Return why the replica is known to have less than another, or than it has had."""
     if not log.group.members:
         return "its log is empty, so it cannot even tell whether the others run"
@@ -150,6 +151,8 @@ def _find_loss(directory: Path, log: Log, has_readings: bool) -> str | None:
         return "its reading store is older than its log"
     if name := log.get_newer_replica():
         return f"replica {name} has a newer log"
+    if (voters := log.group.list_complete_voters()) and own_name not in voters:
+        return f"it has no vote, while voter {voters[0]} has had every confirmed change"
     for replica in list_members(log.group):
         if is_port_in_use(directory, replica):
             address = f"{replica.host}, port {replica.port}"

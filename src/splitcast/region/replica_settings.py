@@ -35,7 +35,8 @@ class _Generation(Struct, frozen=True):
 
     format_version: int = GENERATION_VERSION
     restored_at: int = 0
-    replicated_at: int = 0  # as a neighbor has shown
+    replicated_at: int = 0  # as a neighbor or a replica has shown
+    legacy_saved_at: int = 0  # see `is_superseded`
 
 
 def read_replica_settings(directory: Path) -> ReplicaSettings | None:
@@ -56,6 +57,20 @@ def start_generation(directory: Path) -> None:
     """Make a directory without replicas the successor of all replicas that its site has had."""
     restored_at = max(int(time.time()), _read_generation(directory).replicated_at)
     write_toml(directory / GENERATION_FILE, _Generation(restored_at=restored_at))
+
+
+def is_superseded(directory: Path, active_at: int, legacy_saved_at: int) -> bool:
+    """Return whether `directory` has replaced the replicas that were last seen at `active_at`.
+
+    A restore by release 0.5.0 starts no generation. So the time of the last step that it has saved
+    counts instead, which only the first start after the upgrade knows.
+    """
+    generation = _read_generation(directory)
+    if generation.legacy_saved_at <= active_at < legacy_saved_at:
+        generation = replace(generation, legacy_saved_at=legacy_saved_at)
+        with suppress(OSError):
+            write_toml(directory / GENERATION_FILE, generation)
+    return active_at < generation.legacy_saved_at
 
 
 def record_replica_generation(directory: Path, replicated_at: int) -> None:

@@ -37,6 +37,10 @@ class Group(Struct, frozen=True):
     def list_voters(self) -> list[str]:
         return [name for name, member in self.members.items() if member.has_vote]
 
+    def list_complete_voters(self) -> list[str]:
+        """Return those that are in every majority, and so have every committed entry."""
+        return voters if len(voters := self.list_voters()) <= 2 else []
+
 
 class Step(Struct, frozen=True, array_like=True):
     number: int

@@ -1,23 +1,31 @@
 """Stops a directory that is an image from before its site got replicas.
 
-Only the neighbors tell it so, by their record of the site's last trainer. A trainer's incarnation
-is signed with the site's key, so that no neighbor can invent such a record.
+The neighbors tell it so, by their record of the site's last trainer. So do the other replicas, by a
+notice in the TLS server name of a connection to its peer port. Both are signed with the site's key,
+so that nobody else can stop a site.
 """
 
 import hmac
+import re
 import secrets
 import threading
+import time
+from collections import deque
 from pathlib import Path
 
+from splitcast.engine.checkpoint import Checkpoint
 from splitcast.engine.recovery import LISTEN_DURATION_S, Recovery
 from splitcast.errors import OutdatedSiteError, ReplicaUnavailableError
 from splitcast.protocol.messages import PeerRecord
-from splitcast.region.replica_settings import record_replica_generation
+from splitcast.region.replica_settings import is_superseded, record_replica_generation
 from splitcast.region.site_configuration import IDENTITY_FILE
 from splitcast.replication.election import GENERATION_SHIFT
 from splitcast.transport.system_clock import read_monotonic
 
 SIGNATURE_BITS = 32
+NOTICE_PERIOD_S = 0.25
+NOTICE_TIMEOUT_S = 0.6
+NOTICE_PATTERN = re.compile(r"([0-9]{1,12})\.[0-9a-f]{32}\.invalid")
 
 
 def create_incarnation(directory: Path, epoch: int) -> int:
@@ -26,11 +34,19 @@ def create_incarnation(directory: Path, epoch: int) -> int:
     return _sign_nonce(directory, epoch, secrets.randbits(30) + 1)
 
 
+def create_notice(directory: Path, generation: int) -> str:
+    signature = _sign_message(directory, b"notice %d" % generation)
+    return f"{generation}.{signature[:16].hex()}.invalid"
+
+
 class Fence:
     """Holds the requests of a starting site until its neighbors have had time to answer."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, checkpoint: Checkpoint) -> None:
         self._directory = directory
+        is_legacy = checkpoint.nominal_start_time is None  # saved by release 0.5.0 or earlier
+        self._legacy_time = int(checkpoint.wall_time) if is_legacy and checkpoint.step else 0
+        self._notice_deadline = read_monotonic() + (NOTICE_TIMEOUT_S if checkpoint.step else 0)
         self._checked_record = PeerRecord()
         self._deadline = read_monotonic() + LISTEN_DURATION_S
         self._has_listened = threading.Event()
@@ -40,22 +56,42 @@ class Fence:
         """For a site without replicas. Raise OutdatedSiteError if it has had a later trainer."""
         if (record := recovery.remembered_record) != self._checked_record:
             self._checked_record, nonce = record, record.incarnation >> SIGNATURE_BITS
-            if record.incarnation == _sign_nonce(self._directory, record.epoch, nonce):
-                try:
-                    record_replica_generation(self._directory, record.epoch >> GENERATION_SHIFT)
-                except OutdatedSiteError as error:
-                    self._error = error
-                    raise
+            generation = record.epoch >> GENERATION_SHIFT
+            is_signed = record.incarnation == _sign_nonce(self._directory, record.epoch, nonce)
+            active_at = max(generation, record.wall)
+            if is_signed and not is_superseded(self._directory, active_at, self._legacy_time):
+                self._record_generation(generation)
         if recovery.is_complete and not self._has_listened.is_set():
             self._has_listened.set()
 
+    def observe_notices(self, server_names: deque[str]) -> None:
+        """Like `observe_recovery`. It empties `server_names`."""
+        while server_names:
+            if match := NOTICE_PATTERN.fullmatch(server_names.popleft()):
+                generation = int(match[1])
+                if hmac.compare_digest(match[0], create_notice(self._directory, generation)):
+                    self._record_generation(generation)
+
     def wait_for_neighbors(self) -> None:
+        if (delay_s := self._notice_deadline - read_monotonic()) > 0:
+            time.sleep(delay_s)
         self._has_listened.wait(self._deadline - read_monotonic())
         if self._error:
             raise ReplicaUnavailableError(str(self._error))
 
+    def _record_generation(self, generation: int) -> None:
+        try:
+            record_replica_generation(self._directory, generation)
+        except OutdatedSiteError as error:
+            self._error = error
+            raise
+
+
+def _sign_message(directory: Path, message: bytes) -> bytes:
+    return hmac.digest((directory / IDENTITY_FILE).read_bytes(), message, "sha256")
+
 
 def _sign_nonce(directory: Path, epoch: int, nonce: int) -> int:
     message = b"incarnation %d %d" % (epoch >> GENERATION_SHIFT, nonce)
-    digest = hmac.digest((directory / IDENTITY_FILE).read_bytes(), message, "sha256")
+    digest = _sign_message(directory, message)
     return nonce << SIGNATURE_BITS | int.from_bytes(digest[: SIGNATURE_BITS // 8])

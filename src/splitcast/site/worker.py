@@ -61,7 +61,7 @@ class Worker:
         self._publisher = RecordPublisher(publication_record, self._runtime, self._build_status)
         self.recorder = self._runtime.recorder
         self.is_stopping = False
-        self._fence = Fence(configuration.directory)
+        self._fence = Fence(configuration.directory, self._runtime.engine.checkpoint)
         if is_replica:
             self._start_replica()
         self._publish_forecast()
@@ -94,6 +94,7 @@ class Worker:
                 min(step_time, deadline, self._publisher.refresh_time)
             )
             if self._backend.training is None:
+                self._fence.observe_notices(self._runtime.network.identity.server_names)
                 self._fence.observe_recovery(self._runtime.engine.recovery)
             if (now := read_monotonic()) >= step_time:
                 self._follow_configuration()

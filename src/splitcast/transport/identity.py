@@ -1,6 +1,7 @@
 """Mutual TLS 1.3 that accepts exactly the pinned certificates of approved neighbors."""
 
 import ssl
+from collections import deque
 from functools import cached_property
 from pathlib import Path
 
@@ -9,6 +10,7 @@ from splitcast.region.manifest import SiteEntry
 
 VERIFY_NO_CHECK_TIME = 0x200000  # X509_V_FLAG_NO_CHECK_TIME, which the ssl module does not name
 NO_SHARED_GROUP_ALERT = "ALERT_HANDSHAKE_FAILURE"
+MAX_SERVER_NAME_COUNT = 16
 
 
 def can_select_group(name: str) -> bool:
@@ -38,6 +40,10 @@ class TlsIdentity:
                 f"cannot load {identity_path} or a neighbor certificate: {error}"
             ) from error
         self.server_context.num_tickets = 0  # a resumed session would skip the certificate check
+        # No neighbor sends one. The site's own replicas do: see `site/fencing.py`.
+        names: deque[str] = deque(maxlen=MAX_SERVER_NAME_COUNT)
+        self.server_names = names
+        self.server_context.sni_callback = lambda _, name, __: names.append(name) if name else None
         if PREFERS_X25519:
             self.client_context.set_ecdh_curve("X25519")
 

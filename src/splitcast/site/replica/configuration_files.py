@@ -6,6 +6,7 @@ a change that is not applied is kept as NAME.rejected, which is a problem until 
 """
 
 import logging
+import os
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -21,10 +22,12 @@ from splitcast.region.files import PRIVATE_MODE, PUBLIC_MODE, replace_file, sync
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.membership import CARD_FILE, read_card
 from splitcast.region.parameters import validate_parameter_change
-from splitcast.region.replica_settings import ORIGINS_FILE
+from splitcast.region.replica_settings import ORIGINS_FILE, REPLICATION_IDENTITY_FILE
 from splitcast.region.site_configuration import (
     IDENTITY_FILE,
+    REPLICA_FILE,
     SETTINGS_FILE,
+    STATE_DIRECTORY,
     SiteSettings,
     compute_fingerprint,
     read_recorded_parameters,
@@ -44,6 +47,7 @@ from splitcast.site.replica import documents
 ORIGINS_VERSION = 2
 REJECTED_SUFFIX = ".rejected"
 EDIT_DELAY_S = 0.2  # for which an edited file must not change, since editors write in several steps
+DELETION_DELAY_S = 1.0  # in which no other file may vanish, as under `rm -r`
 
 Plan = Callable[[Configuration], Edits]
 
@@ -112,6 +116,10 @@ def keep_rejected_file(directory: Path, name: str, content: bytes, causes: list[
     logger.error("a change is not applied", extra={"path": str(path), "cause": ", ".join(causes)})
 
 
+def _list_paths(directory: Path) -> set[Path]:
+    return {Path(parent, name) for parent, _, names in os.walk(directory) for name in names}
+
+
 class ConfigurationFiles:
     """Only one thread may call the methods."""
 
@@ -130,6 +138,8 @@ class ConfigurationFiles:
         self._origins = read_origins(directory) or read_unedited_origins(directory)
         # The content and the committed items with which each file was last found to be in order.
         self._checked: dict[str, tuple[bytes | None, dict[str, Item]]] = {}
+        self._store_paths = self._list_store_paths()  # as of the last update
+        self._lost_names: set[str] = set()  # of absent files that are written again
 
     def read_initial_values(self) -> Values:
         origins = self._origins | read_unedited_origins(self._directory)
@@ -158,6 +168,8 @@ class ConfigurationFiles:
             if self._checked.get(name) != (content, committed.get(name, {})):
                 configuration = self._update_file(name, configuration)
                 committed = documents.group_by_file(configuration.items)
+        self._store_paths = self._list_store_paths()
+        self._lost_names.clear()
         if failure:
             raise failure
 
@@ -170,6 +182,8 @@ class ConfigurationFiles:
         """Return the configuration with the file's edits."""
         directory, origin = self._directory, self._origins.get(name, Origin())
         content, edited = self._read_content(name), None
+        if content is None and origin.values and name not in self._lost_names:
+            self._lost_names |= self._find_lost_names()
         conflicts: list[str] = []
         self.errors.pop(name, None)
         try:
@@ -177,7 +191,7 @@ class ConfigurationFiles:
             origin = origin.select_base(edited)
         except InputError as error:
             self.errors[name] = str(error)
-        is_restored = content is None and name in documents.REQUIRED_FILES
+        is_restored = content is None and name in (*documents.REQUIRED_FILES, *self._lost_names)
         if edited not in (None, origin.values) and not is_restored:
             time.sleep(EDIT_DELAY_S)
             if self._read_content(name) != content:
@@ -212,6 +226,26 @@ class ConfigurationFiles:
         self._record_origin(name, new_origin)
         self._checked[name] = content, items
         return configuration
+
+    def _find_lost_names(self) -> set[str]:
+        """Return the absent files, if a store or a required file has vanished with them.
+
+        Their deletion is no hand edit. Raise OSError if the directory is no longer a replica's.
+        """
+        directory, paths = self._directory, _list_paths(self._directory)
+        while True:
+            time.sleep(DELETION_DELAY_S)
+            previous_paths, paths = paths, _list_paths(directory)
+            if previous_paths <= paths:
+                break
+        required = {*self._store_paths, *(directory / name for name in documents.REQUIRED_FILES)}
+        for name in (REPLICA_FILE, REPLICATION_IDENTITY_FILE):
+            (directory / name).stat()
+        absent_names = {name for name in self._origins if directory / name not in paths}
+        return set() if all(path.exists() for path in required) else absent_names
+
+    def _list_store_paths(self) -> list[Path]:
+        return list((self._directory / STATE_DIRECTORY).glob("*/*.mdb"))
 
     def _record_origin(self, name: str, origin: Origin) -> None:
         if origin != self._origins.get(name, Origin()):

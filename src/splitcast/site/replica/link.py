@@ -198,7 +198,11 @@ def create_tls_context(directory: Path, protocol: int) -> ssl.SSLContext:
 
 
 async def open_link(
-    context: ssl.SSLContext, hosts: list[str], port: int, greeting: Greeting
+    context: ssl.SSLContext,
+    hosts: list[str],
+    port: int,
+    greeting: Greeting,
+    server_name: str | None = None,
 ) -> Link:
     """Dial all addresses of `hosts` at once, since any of them may drop packets."""
     loop = asyncio.get_running_loop()
@@ -209,7 +213,9 @@ async def open_link(
                 resolved = [_get_resolver(host, port).list_addresses() for host in hosts]
                 for _, address in chain(*resolved):
                     if (host := socket.getnameinfo(address, NUMERIC_FLAGS)[0]) not in attempts:
-                        connection = loop.create_connection(Link, host, port, ssl=context)
+                        connection = loop.create_connection(
+                            Link, host, port, ssl=context, server_hostname=server_name
+                        )
                         attempts[host] = loop.create_task(connection)
                 if pending := [each for each in attempts.values() if not each.done()]:
                     timeout_s = None if all(resolved) else RESOLVER_POLL_PERIOD_S

@@ -51,6 +51,7 @@ class ReplicaLinks:
         self.services: dict[Purpose, Callable[[Link], Awaitable[None]]] = {}
         self.bytes_sent = 0
         self.version_error: str | None = None  # of the last connection that was refused for it
+        self.refusing_names: set[str] = set()  # whose machines run, but do not listen
         self._settings = settings
         self._members: dict[str, Member] = {}  # including former ones
         self._client_context = create_tls_context(directory, ssl.PROTOCOL_TLS_CLIENT)
@@ -89,6 +90,12 @@ class ReplicaLinks:
         sender, greeting = self._senders[leader], Greeting("snapshot", self._settings, leader)
         return await open_link(self._client_context, [sender.host], sender.port, greeting)
 
+    async def send_notice(self, name: str, port: int, notice: str) -> None:
+        """The handshake carries `notice`, and then fails."""
+        greeting, hosts = Greeting("request", self._settings, name), [self._members[name].host]
+        with suppress(*LINK_ERRORS):
+            (await open_link(self._client_context, hosts, port, greeting, notice)).abort()
+
     def _find_route(self, recipient: str, message: Message) -> Link | deque[Message] | None:
         is_bulk = isinstance(message, Proposal) or (
             isinstance(message, Append) and (message.entries or message.is_probe)
@@ -119,10 +126,13 @@ class ReplicaLinks:
             link = self._outbound[key] = await open_link(
                 self._client_context, [host], port, greeting
             )
+            self.refusing_names.discard(name)
             self.bytes_sent += link.write_messages(queue)
             queue.clear()
             await link.deliver_messages(partial(self.receive_message, name))
-        except LINK_ERRORS:
+        except LINK_ERRORS as error:
+            if isinstance(error, ConnectionRefusedError):
+                self.refusing_names.add(name)
             self._outbound[key] = deque(maxlen=0)
             await asyncio.sleep(RECONNECT_DELAY_S)
         finally:
@@ -142,6 +152,7 @@ class ReplicaLinks:
                 await service(link)
             else:
                 name = greeting.sender.name
+                self.refusing_names.discard(name)
                 if previous := self._inbound.get((name, greeting.purpose)):
                     previous.abort()
                 self._senders[name], self._inbound[name, greeting.purpose] = greeting.sender, link

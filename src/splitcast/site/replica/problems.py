@@ -156,10 +156,12 @@ def _describe_missing_quorum(service: ReplicaService) -> Problem:
         )
     if missing := ", ".join(name for name in list_electors(log.group) if name not in present):
         message += f"; no answer from {missing}"
+    survivor = f"{log.get_newer_replica() or node.name}, whose log is the newest that is known here"
+    if log.group.list_complete_voters() and (log.get_newer_replica() or node.name) not in voters:
+        survivor = f"a voter that has its readings, or with --accept-loss on {survivor}"
     remedy = (
         f"start or reconnect {missing or 'the others'}; if their disks are lost, stop all replicas "
-        f"and run `replica recover` on {log.get_newer_replica() or node.name}, whose log is the "
-        "newest that is known here"
+        f"and run `replica recover` on {survivor}"
     )
     message = "; ".join(filter(None, [message, service.links.version_error]))
     return Problem("replica_no_majority", "critical", message, remedy)

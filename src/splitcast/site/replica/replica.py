@@ -35,6 +35,7 @@ from splitcast.site.replica.link import open_replication_listener
 from splitcast.site.replica.links import ReplicaLinks
 from splitcast.site.replica.log_writer import LogWriter
 from splitcast.site.replica.migration import migrate_files
+from splitcast.site.replica.notices import send_notices
 from splitcast.site.replica.service import MAX_HOLD_S, ReplicaService
 from splitcast.site.replica.snapshots import SnapshotTransfer
 from splitcast.site.shared_record import SharedRecord
@@ -113,7 +114,7 @@ class Replica:
         )
         self._settings, self._local_settings = settings, configuration.settings
         self._channel, self._lease_record = channel, records[1]
-        self._on_settings = on_settings
+        self._directory, self._on_settings = directory, on_settings
         self._trainer_lease: TrainerLease | None = None
         self._recent_publications = b"", b""  # newest first
         self._published = b"", Publication()
@@ -124,6 +125,8 @@ class Replica:
         start_thread("replica-log", self._service.run_log_writes)
         start_thread("replica-files", self.configuration.run_file_updates)
         self._service.loop.call_soon(self._service.start_protocol, self._listener)
+        links = self._service.links
+        links.start_task(send_notices(self._directory, self._service.node, links))
 
     def attach_worker(self, stores: StoreMark) -> None:
         """`stores` says what a starting worker has found in them."""
@@ -132,7 +135,7 @@ class Replica:
         if not is_valid and self.get_group().list_voters() == [self._settings.name]:
             store, survivor = "checkpoint", "this one, which has all readings"
             if stores.readings_version < mark.readings_version:
-                store, survivor = "reading", "a serving one, or with --accept-loss on this one"
+                store, survivor = "reading", "a serving one or else on this one, with --accept-loss"
             raise StorageError(
                 f"the {store} store of the only voter is lost or outdated; stop all replicas, "
                 f"and run `replica recover` on {survivor}"
