@@ -12,7 +12,7 @@ taken over all detectors.
 
 | Case | Now |
 |---|---|
-| KD1, KD2: parts or totals in one JSON body, or in under six rows | Summed or rejected as in CSV. Fewer than six totals are still stored as whole intervals. |
+| KD1, KD2: parts or totals in one JSON body, or in under six rows | Summed or rejected as in CSV. Three to five totals are rejected if their times are unlikely to be multiples of their period by chance (IN6). |
 | KD1, KD2: one row per request | `ingest/recent_rows.py` rejects the feed once four rows show parts. The rows before that stay stored, also after each restart. Totals are still stored as whole intervals. |
 | KD3: rows between two quotes | A quote that is not closed properly, or that encloses whole rows, is a part of its cell. |
 | KD11: two lanes of one detector | Refused if half of that detector's timestamps, and at least three, conflict. One repeated row is still a correction. |
@@ -27,9 +27,10 @@ were undone.
 minutes apart equal six totals of two minutes, so one of the two must state its period, and rejecting loses nothing. A
 first row at :00 equals a whole interval, and must be stored when it is acknowledged. A following row at :30 equals one
 bad row, which must not change a confirmed reading; release 0.4.0 summed such rows and misread
-(journal/inferring-less.md).
+(journal/inferring-less.md). Totals that arrive one at a time equal a feed that samples every fifth minute.
 
-**Cost.** Evenly spaced corrections in JSON need `source_interval`.
+**Cost.** Evenly spaced corrections in JSON need `source_interval`, as do three or more at round times such as 8:00, 8:05
+and 8:10.
 
 **Tests.** `tests/ingest/test_periods.py`, which has the expected failures, `tests/ingest/test_end_times.py`,
 `tests/ingest/test_evidence_scope.py` (`test_stray_quotes_*`) and `tests/ingest/test_occupancy_unit.py`.

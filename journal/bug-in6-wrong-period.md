@@ -26,12 +26,17 @@ finer files then lost 35% to 44% of their intervals as `incomplete`. Such gaps m
 | Coarser | 40% | 85 | 61 |
 | Finer | 40% | 9 | 3 |
 
-**Remainder.** Where many rows are missing, a short series of another period is still stored as whole intervals. Rules
-that needed fewer rows cut the 61 to 5, but rejected healthy feeds, and were removed (IX8).
+A series that is too short or sparse for a span is coarser if its times are all multiples of a period that two of its
+gaps equal. The chance of that must be under 0.01 if no detector has a row in between, and otherwise under 0.000001. Of
+200 inputs of 3 to 11 totals, that cuts the misread ones from 56 to 22, and from 181 to 89 if 40% of the rows are
+missing. It rejects 7 of 3,484 rows of short, healthy inputs that lack 60% or more of their rows.
 
-**Cost.** An input with gaps is sorted twice. Four evenly spaced extra rows count as parts (IX7). A very sparse detector
+**Remainder.** Fewer rows, such as 8:00, 8:05 and 8:15, are still stored as whole intervals. A feed that omits empty
+minutes sends the same bytes. Rules that needed fewer rows rejected healthy feeds, and were removed (IX8).
+
+**Cost.** An input with gaps is sorted twice. Many evenly spaced extra rows count as parts (IX7). A very sparse detector
 is slightly more often taken for a coarser one (IX8). A feed that sends single parts labelled `veh/min` needs
 `--source-interval`.
 
 **Tests.** `tests/ingest/test_round_trip.py` and `tests/ingest/test_periods.py`, with the expected failure
-`test_short_coarse_series_with_missing_rows_is_rejected`.
+`test_three_totals_with_a_gap_are_rejected`.

@@ -7,14 +7,30 @@ tripled a reading. Extra rows in the middle of two consecutive intervals doubled
 
 **Cause.** Since the fix of IN6, three short gaps in series proved a change of period.
 
-**Fix.** Where a detector's rows are mostly whole intervals, the proof needs four misaligned rows in one evenly spaced run.
-Of 500 random inputs of 60 intervals, 5% of which have an extra row in the middle, none is misread (17 before). If 30%
-of the rows are also missing, 1 is (23 before, none in 0.5.0).
+**Failed attempts.** Rules on the timestamps alone trade this bug for IY6, since evenly spaced extra rows have the
+timestamps of a change of period. Requiring four misaligned rows in a run caused IY6, and joining runs caused IZ4.
 
-**Cost.** A short change of period with missing rows is detected less often (IY6).
+**Fix.** Beside whole intervals, the flows decide (`ingest/misaligned_clusters.py`): parts have a fraction of their
+neighbors' flow, and whole intervals are level. If a likelihood ratio does not tell, the intervals of three to seven
+misaligned rows are rejected. The flows never cause a sum that the timestamps do not show.
 
-**Remainder.** Four evenly spaced extra rows are still summed, unlike in 0.5.0. Their timestamps equal those of a change
-of period. Undoing IN6 would store the first part of each interval after such a change as the whole, which is worse.
+**Measured** on random inputs of 60 intervals with Poisson flows of 0.4 to 45 vehicles per minute, as inputs with a wrong
+value, of 200 each. One to six intervals have the extra rows or parts.
 
-**Tests.** `test_extra_rows_change_no_whole_interval` and the expected failure
-`test_run_of_extra_rows_changes_no_whole_interval` in `tests/ingest/test_periods.py`.
+| Input | Missing rows | 0.5.0 | Timestamps alone | Now |
+|---|---|---|---|---|
+| Extra rows in the middle | 0% | 0 | 167 | 15 |
+| Extra rows at the end | 0% | 0 | 166 | 18 |
+| Parts in the middle | 0% | 199 | 32 | 11 |
+| Parts at the end | 15% | 194 | 49 | 15 |
+| Parts at the end | 40% | 172 | 85 | 41 |
+
+**Cost.** With an extra row in 5% of the intervals, 15 of 12,000 valid rows are rejected. A short change of period with
+level flows, or with rates or speeds only, is rejected. Such an input's samples are read twice more.
+
+**Remainder.** Eight or more evenly spaced extra rows are still summed if the flows are too low or variable to tell, or
+if they span eight intervals at an end of the series. Such an input equals a change of period. Undoing IN6 would store
+the first part of each interval after a real change as the whole, which is worse.
+
+**Tests.** `tests/ingest/test_periods.py` (`test_*extra_rows*`, `test_flows_decide_*`), with the expected failure
+`test_long_run_of_extra_rows_at_the_end_is_not_summed`.

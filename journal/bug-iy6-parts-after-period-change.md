@@ -11,7 +11,12 @@ which 3 were missing, stored half of each flow.
 missing, 75 have a wrong value (130 before, 61 before the fix of IX7). Of 800 with 5% extra rows, none has (28 before
 the fix of IX7).
 
-**Open.** Under four adjacent parts among mostly whole intervals look like extra rows. Their first parts are stored as
-whole intervals, as in 0.5.0. A lower threshold reopens IX7.
+Fewer parts reject their intervals if the flows drop, or if there are three and the flows do not tell. IX7 has the
+measurements.
 
-**Tests.** `tests/ingest/test_periods.py` (`test_missing_parts_*`, and the expected failure `test_few_parts_after_*`).
+**Open.** With one or two parts between interval starts and low flows, the first part is stored as the whole, as in
+0.5.0. Among minutes of 4 vehicles, the rows 10:00 = 2 and 10:30 = 2 are two halves, or a quiet minute and a bad row,
+which must not reject it. No rule can tell these apart.
+
+**Tests.** `tests/ingest/test_periods.py` (`test_missing_parts_*`, `test_few_parts_after_*`, `test_first_part_among_*`,
+and the expected failure `test_first_part_with_a_low_flow_*`).

@@ -20,9 +20,12 @@ from tests.support.readings import (
 )
 
 
-def parse_seconds(seconds, interval_s=60, is_json=False):
-    """Parse a row of detector "a" with the flow 10 at each of `seconds` after START."""
-    rows = [{"timestamp": START + item, "detector_id": "a", "flow": 10} for item in seconds]
+def parse_seconds(seconds, interval_s=60, is_json=False, flows=None):
+    """Parse a row of detector "a" at each of `seconds` after START. Flows default to 10."""
+    rows = [
+        {"timestamp": START + item, "detector_id": "a", "flow": (flows or {}).get(item, 10)}
+        for item in seconds
+    ]
     lines = ["time,id,flow", *(",".join(map(str, row.values())) for row in rows)]
     body = json.dumps({"readings": rows}) if is_json else "\n".join(lines)
     return parse_body(body, parameters=create_parameters(interval_s=interval_s))
@@ -80,11 +83,6 @@ def test_future_row_still_shows_the_spacing():
             300,
             [*range(0, 7200, 300), *range(7200, 14400, 900)],
             dict.fromkeys(range(0, 7200, 300), 10),
-        ),
-        (
-            900,
-            [*range(0, 18000, 900), *range(18000, 19800, 300)],
-            dict.fromkeys(range(0, 18000, 900), 10) | {18000: 30, 18900: 30},
         ),
         (
             900,
@@ -169,10 +167,58 @@ def test_missing_parts_do_not_hide_a_change_of_period():
     assert list_flows(parsed) == expected | {item - 30: 20 for item in parts if item % 60}
 
 
-@pytest.mark.xfail(strict=True, reason="IY6: under four adjacent parts look like extra rows")
 def test_few_parts_after_a_change_of_period_are_not_stored_as_intervals():
     parsed = parse_seconds([*range(0, 1800, 60), *range(1800, 1980, 30)])
     assert list_flows(parsed).get(1800) != 10
+
+
+@pytest.mark.parametrize("is_json", [False, True])
+@pytest.mark.parametrize("window_size", [7, 1 << 16])
+@pytest.mark.parametrize(("whole_flow", "sums"), [(30, {18000: 30, 18900: 30}), (10, {})])
+def test_flows_decide_whether_a_few_last_rows_are_parts(
+    monkeypatch, whole_flow, sums, window_size, is_json
+):
+    monkeypatch.setattr(sample_set, "WINDOW_SAMPLE_COUNT", window_size)
+    whole = dict.fromkeys(range(0, 18000, 900), whole_flow)
+    parsed = parse_seconds([*whole, *range(18000, 19800, 300)], 900, is_json, whole)
+    assert list_flows(parsed) == whole | sums
+    assert parsed.rejection_counts == ({} if sums else {"wrong_interval": 6})
+
+
+def test_first_part_among_whole_intervals_is_not_stored_as_one():
+    whole = {second: 120 for second in range(0, 18000, 900) if second != 9000}
+    parsed = parse_seconds(sorted([*whole, 9000, 9300, 9600]), 900, flows=whole)
+    assert (list_flows(parsed), parsed.rejection_counts) == (whole, {"wrong_interval": 3})
+
+
+def test_long_run_of_extra_rows_is_not_summed():
+    parsed = parse_seconds(sorted([*range(0, 3600, 60), *range(630, 1230, 60)]))
+    assert set(list_flows(parsed).values()) == {10}
+    assert (parsed.accepted_count, parsed.rejection_counts) == (50, {"wrong_interval": 20})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IX7: it equals a change of period")
+def test_long_run_of_extra_rows_at_the_end_is_not_summed():
+    parsed = parse_seconds(sorted([*range(0, 3600, 60), *range(3030, 3600, 60)]))
+    assert set(list_flows(parsed).values()) == {10}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IY6: low flows show no period")
+def test_first_part_with_a_low_flow_is_not_stored_as_an_interval():
+    flows = dict.fromkeys(range(0, 1800, 60), 4) | {600: 2, 630: 2}
+    assert list_flows(parse_seconds(sorted(flows), flows=flows)).get(600) != 2
+
+
+def test_sparse_coarse_detector_beside_a_complete_one_is_rejected():
+    rows = [f"{START + 60 * index},a,10" for index in range(240)]
+    rows += [f"{START + 900 * index},b,150" for index in (0, 1, 3, 6, 7, 9, 12, 14)]
+    parsed = parse_body("\n".join(["time,id,flow", *rows]))
+    assert (parsed.accepted_count, parsed.rejection_counts) == (240, {"wrong_interval": 8})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IN6: it equals a series with gaps")
+def test_three_totals_with_a_gap_are_rejected():
+    assert list_flows(parse_seconds([0, 300, 900])) == {}
 
 
 def test_two_extra_rows_of_a_live_feed_reject_no_whole_interval():
@@ -205,34 +251,31 @@ def test_single_bad_row_or_old_corrections_reject_no_later_row():
     assert len(post_singly(range(0, 7200, 300), delay_s=86400)) == 24
 
 
-@pytest.mark.xfail(strict=True, reason="IN14: the first rows of a feed cannot show their period")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IN14: a first row shows no period")
 def test_first_part_without_a_stated_period_is_not_stored_as_an_interval():
     assert post_singly([0, 30]) in ({}, {0: 20})
 
 
-@pytest.mark.xfail(strict=True, reason="IN14: single totals look like a feed with missing rows")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IN14: single totals look like gaps")
 def test_single_totals_are_not_stored_as_intervals():
     assert 6900 not in post_singly(range(0, 7200, 300), delay_s=310)
 
 
-@pytest.mark.xfail(strict=True, reason="IN14: under six totals look like a batch with missing rows")
 @pytest.mark.parametrize("row_count", [3, 5])
 def test_few_totals_are_not_stored_as_intervals(row_count):
     parsed = parse_seconds(range(0, 300 * row_count, 300))
     assert (list_flows(parsed), parsed.rejection_counts) == ({}, {"wrong_interval": row_count})
 
 
-@pytest.mark.xfail(strict=True, reason="IN6: missing rows hide the period of a short series")
 def test_short_coarse_series_with_missing_rows_is_rejected():
     assert list_flows(parse_seconds([900 * index for index in (0, 1, 3, 6, 7, 9, 12, 14)])) == {}
 
 
-@pytest.mark.xfail(strict=True, reason="IX7: four evenly spaced extra rows look like parts")
 def test_run_of_extra_rows_changes_no_whole_interval():
     expected = dict.fromkeys(range(0, 3600, 60), 10)
     assert list_flows(parse_seconds(sorted([*expected, 630, 690, 750, 810]))) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="IN14: evenly spaced corrections look like coarser totals")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IN14: they equal coarser totals")
 def test_evenly_spaced_corrections_need_no_option():
     assert parse_seconds(range(0, 720, 120)).accepted_count == 6

@@ -10,7 +10,6 @@ BERLIN = create_parameters(interval_s=900, time_zone="Europe/Berlin")
 EXPECTED = {(0, "a"): 90}
 
 
-@pytest.mark.xfail(strict=True, reason="IZ4: two pairs of extra rows look like parts")
 def test_two_pairs_of_extra_rows_change_no_whole_interval():
     expected = dict.fromkeys(range(0, 7200, 60), 10)
     assert list_flows(parse_seconds(sorted([*expected, 630, 690, 810, 870]))) == expected

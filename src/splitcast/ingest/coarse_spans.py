@@ -1,11 +1,13 @@
 """Finds the rows whose spacing is too regular to come from missing rows or corrections."""
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
 import numpy as np
 from numpy.typing import NDArray
 
+from splitcast.history.time_grid import HOUR_S
 from splitcast.ingest.gaps import (
     GAP_TYPE,
     MAX_TIMESTAMP,
@@ -24,6 +26,9 @@ from splitcast.ingest.source import MAX_PERIOD_S
 MIN_COARSE_ROW_COUNT = 6  # fewer may be a few late or corrected readings
 MIN_SPARSE_GAP_COUNT = 12  # of a coarse series with many missing rows
 MAX_CHANCE = 1e-4  # that a detector's missing rows alone produce a span
+MIN_GRID_GAP_COUNT = 2  # that equal the period; corrections also tend to have round times
+# That rows at random intervals all have times that are multiples of a coarser period.
+MAX_INPUT_GRID_CHANCE, MAX_DETECTOR_GRID_CHANCE = 1e-2, 1e-6
 MAX_CANDIDATE_COUNT = 8  # periods per detector
 MAX_JITTER = 1 / 8  # of the period
 
@@ -35,7 +40,13 @@ def find_coarse_spans(
     gap_counts: GapCounts = defaultdict(Counter)
     batches = [np.empty(0, GAP_TYPE)]
     first_times, last_times = np.full(len(bases), MAX_TIMESTAMP), np.zeros(len(bases), np.int64)
-    for gaps in filter(len, iterate_gaps(windows)):
+    timestamps = np.zeros(len(bases), np.int64)  # any one of each detector
+
+    def record_timestamps(samples: Samples) -> Samples:
+        timestamps[samples["detector"]] = samples["timestamp"]
+        return samples
+
+    for gaps in filter(len, iterate_gaps(map(record_timestamps, windows))):
         count_gaps(gap_counts, gaps)
         np.minimum.at(first_times, gaps["detector"], gaps["start"])
         np.maximum.at(last_times, gaps["detector"], compute_ends(gaps))
@@ -69,8 +80,35 @@ def find_coarse_spans(
             if all(gap_s % period_s == 0 for gap_s in gap_counts[detector])
         ]
         spans = np.hstack([spans, np.array(others, np.int64).reshape(-1, 4).T])
+    grid_periods = _infer_grid_periods(gap_counts, timestamps, interval_s)
+    grid_periods[spans[0]] = 0
+    others = [[key, 0, MAX_TIMESTAMP, grid_periods[key]] for key in np.flatnonzero(grid_periods)]
+    spans = np.hstack([spans, np.array(others, np.int64).reshape(-1, 4).T])
     spans = np.vstack([encode_keys(spans[0], spans[1:3]), np.minimum(spans[3], MAX_PERIOD_S)])
     return spans[:, np.argsort(spans[0])]
+
+
+def _infer_grid_periods(
+    gap_counts: GapCounts, timestamps: NDArray[np.int64], interval_s: int
+) -> NDArray[np.int64]:
+    """Return each detector's coarser period if too many of its times are multiples of it, or 0.
+
+    This finds series that are too short or sparse for a span. Fewer rows suffice if no detector
+    has a row between the multiples.
+    """
+    grids = np.gcd(timestamps, HOUR_S)
+    for detector, counts in gap_counts.items():
+        grids[detector] = math.gcd(grids[detector], *counts)
+    common_s, periods = int(np.gcd.reduce(grids)), np.zeros(len(grids), np.int64)
+    for detector, counts in gap_counts.items():
+        grid_s, row_count = int(grids[detector]), counts.total() + 1
+        if grid_s % interval_s or counts[grid_s] < MIN_GRID_GAP_COUNT:
+            continue
+        chance = (interval_s / grid_s) ** row_count
+        if grid_s == common_s and chance < MAX_INPUT_GRID_CHANCE:
+            return np.full(len(grids), common_s)
+        periods[detector] = grid_s * (chance < MAX_DETECTOR_GRID_CHANCE)
+    return periods
 
 
 def _find_isolated(gaps: Gaps) -> NDArray[np.bool_]:

@@ -134,6 +134,7 @@ class ReadingsParser:
         )
         duplicates, interval_count = aggregation.Duplicates(target, len(periods.by_detector)), 0
         for samples in sample_set.iterate_windows():
+            samples = periods.reject_ambiguous(samples, sample_set)
             if self.recent_rows and not stated_period_s:
                 is_whole = periods.get_periods(samples) == interval_s
                 with self.recent_rows.lock:

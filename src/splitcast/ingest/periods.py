@@ -14,9 +14,22 @@ from numpy.typing import NDArray
 
 from splitcast.errors import InputError
 from splitcast.ingest.coarse_spans import MIN_COARSE_ROW_COUNT, find_coarse_spans
-from splitcast.ingest.gaps import GapCounts, count_gaps, encode_keys, iterate_gaps, merge_equal_gaps
+from splitcast.ingest.gaps import (
+    TIMESTAMP_BITS,
+    GapCounts,
+    count_gaps,
+    encode_keys,
+    iterate_gaps,
+    merge_equal_gaps,
+)
+from splitcast.ingest.labels import get_flow_denominator
+from splitcast.ingest.misaligned_clusters import (
+    NEIGHBOR_INTERVAL_COUNT,
+    Intervals,
+    classify_clusters,
+)
 from splitcast.ingest.sample_set import SampleSet
-from splitcast.ingest.samples import Samples
+from splitcast.ingest.samples import ERROR_CODES, Samples
 from splitcast.ingest.source import MAX_PERIOD_S, format_option
 from splitcast.region.manifest import Quantity
 
@@ -34,6 +47,13 @@ class Periods:
     def __init__(self, detector_count: int, period_s: int) -> None:
         self.by_detector = np.full(detector_count, period_s, np.int32)
         self.spans = np.empty((3, 0), np.int64)  # ascending first key, last key and period
+        # Intervals for which the flows overrule the spacing, as `encode_intervals` returns them.
+        self.whole_keys = self.ambiguous_keys = np.empty(0, np.int64)
+        self.interval_s, self.is_end_time = period_s, False
+
+    def encode_intervals(self, samples: Samples) -> NDArray[np.int64]:
+        numbers = (samples["timestamp"] - self.is_end_time) // self.interval_s
+        return encode_keys(samples["detector"], numbers + 1)
 
     def get_periods(self, samples: Samples) -> NDArray[np.int32]:
         """Return the period that each sample states, or else the inferred one."""
@@ -42,7 +62,20 @@ class Periods:
             keys = encode_keys(samples["detector"], samples["timestamp"])
             first, last, values = self.spans[:, self.spans[0].searchsorted(keys, "right") - 1]
             periods = np.where((first <= keys) & (keys <= last), values, periods).astype(np.int32)
+        if self.whole_keys.size:
+            periods[np.isin(self.encode_intervals(samples), self.whole_keys)] = self.interval_s
         return np.where(samples["period_s"] > 0, samples["period_s"], periods)
+
+    def reject_ambiguous(self, samples: Samples, sample_set: SampleSet) -> Samples:
+        if not self.ambiguous_keys.size:
+            return samples
+        mask = np.isin(self.encode_intervals(samples), self.ambiguous_keys)
+        message = (
+            f"the rows near {{time}} may be parts of the {self.interval_s} s interval, or whole "
+            f"intervals and extra rows; send them with {format_option('source_interval')}"
+        )
+        mask &= samples["period_s"] == 0
+        return sample_set.findings.reject_samples(samples, mask, "wrong_interval", message)
 
 
 def infer_interval(sample_set: SampleSet) -> int:
@@ -85,6 +118,12 @@ def infer_periods(sample_set: SampleSet, interval_s: int, target: Quantity) -> P
     if spacing.has_empty_rows or any(max(item) > bases[key] for key, item in gap_counts.items()):
         windows = spacing.select_regular_rows(bases < interval_s)
         periods.spans = find_coarse_spans(windows, bases, interval_s, sample_set.is_end_time)
+    has_whole_rows = bases == interval_s
+    has_whole_rows[periods.spans[0, periods.spans[2] == interval_s] >> TIMESTAMP_BITS] = True
+    if (is_mixed := has_whole_rows & (spacing.misaligned_counts > 0)).any():
+        periods.is_end_time = sample_set.is_end_time
+        intervals = spacing.summarize_intervals(periods, is_mixed)
+        periods.whole_keys, periods.ambiguous_keys = classify_clusters(intervals)
     return periods
 
 
@@ -135,6 +174,33 @@ class _Spacing:
             if self.misaligned_counts.any():
                 is_omitted |= has_few[detectors] & (self._compute_remainders(samples) > 0)
             yield samples[is_fine[detectors] | ~is_omitted]
+
+    def summarize_intervals(self, periods: Periods, is_selected: NDArray[np.bool_]) -> Intervals:
+        """Return the intervals near the misaligned rows of the detectors that are `is_selected`."""
+        batches = []
+        for samples in _iterate_unstated(self._sample_set):
+            mask = is_selected[samples["detector"]] & (self._compute_remainders(samples) > 0)
+            keys = np.unique(periods.encode_intervals(samples[mask]))
+            offsets = np.arange(-NEIGHBOR_INTERVAL_COUNT, NEIGHBOR_INTERVAL_COUNT + 1)
+            batches.append(np.unique(keys[:, None] + offsets))
+        keys = np.unique(np.concatenate(batches))
+        flows, counts = np.full(len(keys), np.nan), np.zeros(len(keys), np.int64)
+        grids, is_summed = np.full(len(keys), self._interval_s), np.ones(len(keys), np.bool_)
+        facts, description = self._sample_set.facts, self._sample_set.context.description
+        is_rate = get_flow_denominator(facts.units.get("flow") or description.flow_unit or "")
+        for samples in _iterate_unstated(self._sample_set):
+            row_keys = periods.encode_intervals(samples)
+            indexes = keys.searchsorted(row_keys).clip(max=len(keys) - 1)
+            samples, indexes = (item[keys[indexes] == row_keys] for item in (samples, indexes))
+            remainders, values = self._compute_remainders(samples), samples["flow"]
+            np.add.at(counts, indexes, remainders > 0)
+            np.gcd.at(grids, indexes, remainders)
+            is_summed[indexes] = periods.get_periods(samples) < self._interval_s
+            mask = (remainders == 0) & (samples["period_s"] == 0) & (not is_rate)
+            mask &= (values >= 0) & (values < max(ERROR_CODES))
+            mask &= ~np.isin(values, [*ERROR_CODES, *description.get_error_codes()])
+            flows[indexes[mask]] = values[mask]
+        return Intervals(keys, flows, counts, self._interval_s // grids, is_summed)
 
     def _compute_remainders(self, samples: Samples) -> NDArray[np.int64]:
         remainders: NDArray[np.int64] = -samples["timestamp"] % self._interval_s
