@@ -10,7 +10,8 @@ whenever the truck counts resembled detector ids.
 **Fix.** A column that is named after a measurement is no candidate.
 
 **Open.** Such a column with an unknown name, and consecutive ids with four or more different times, still need
-`detector_column`. These inputs equal those of IN16, where accepting them stores readings under the wrong detector,
-which is worse.
+`detector_column`. No fix is possible, because two identical inputs need different results. The ids 1 to 4 at four
+times are four detectors' late rows, or one detector's numbered rows. `id` = 1, 2, 3, 4 beside `x` = 4, 3, 2, 1 has the
+detector in either column (IN16). A wrong choice stores readings under the wrong detector, and a refusal loses nothing.
 
 **Tests.** `tests/ingest/test_ordinary_tables.py` (`test_numbered_detectors_*`, with the expected failures).

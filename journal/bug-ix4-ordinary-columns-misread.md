@@ -14,6 +14,11 @@ with an ambiguous remark is read if that is a road type, and otherwise refused.
 A line of a quoted cell is a hidden row only if it has a time. Later headers are compared by the columns that are
 read; one that renames the value column, which 0.5.0 also read as flows, rejects its rows.
 
-**Open.** `GPSStatus` needs `ignore_columns`: exempting it also ignored `VDSStatus=error` (IY3).
+The status of a receiver, modem or power supply, such as `GPSStatus`, rejects a row only with a word such as `error`.
+
+**Failed attempt.** Exempting every status after an acronym also ignored `VDSStatus=error` (IY3).
+
+**Open.** Another unrelated status needs `ignore_columns`. No fix is possible: `RTUStatus=locked` may describe a cabinet
+or a hung counter, and the two files are identical.
 
 **Tests.** `tests/ingest/test_ordinary_tables.py`.

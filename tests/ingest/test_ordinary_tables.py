@@ -85,10 +85,13 @@ def test_ambiguous_statement_is_not_discarded(title, option):
         ("gmt_offset", "3600"),
         ("utc_offset", "60"),
         ("timezone", "CET"),
+        ("GPSStatus", "locked"),
         pytest.param(
-            "GPSStatus",
+            "RTUStatus",
             "locked",
-            marks=pytest.mark.xfail(strict=True, reason="IX4: it may be the status of the row"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="IX4: it may be the status of the row"
+            ),
         ),
         ("note", '"lanes 1, 2, 3, 4, 5\nMon, Tue, Wed, Thu, Fri"'),
     ],
@@ -133,7 +136,9 @@ def test_flag_of_an_unread_measurement_does_not_override_the_named_quality_colum
     assert read_values(text, quality_column="status") == EXPECTED
 
 
-ROW_NUMBER_XFAIL = pytest.mark.xfail(strict=True, reason="IX3: id may also be a row number")
+ROW_NUMBER_XFAIL = pytest.mark.xfail(
+    strict=True, raises=InputError, reason="IX3: id may also be a row number"
+)
 
 
 @pytest.mark.parametrize(

@@ -15,6 +15,8 @@ FALSE_TEXTS = frozenset(["0", "false", "f", "no", "n"])
 VALID_TEXTS = frozenset(["ok", "good", "valid", "normal"])
 INVALID_PATTERN = re.compile("bad|invalid|error|faulty?|failed|imputed|missing|offline|suspect")
 SHARE_COLUMN = f"{columns.OBSERVED_COLUMN}|{columns.COVERAGE_COLUMN}"
+# An unknown state of such equipment, as in GPSStatus=locked, says nothing about a count.
+EQUIPMENT_PATTERN = re.compile("(gps|gnss|gsm|gprs|lte|vpn|ups|modem)_status")
 SHARE_PATTERN = re.compile(r"\d+([.,]\d+)?")
 
 
@@ -99,7 +101,9 @@ def _classify_word(name: str, text: str) -> Quality:
     is_observed = re.fullmatch(columns.OBSERVED_COLUMN, name) and SHARE_PATTERN.fullmatch(text)
     if text in VALID_TEXTS or text in MISSING_TEXTS or is_observed:
         return Quality.VALID
-    return Quality.INVALID if INVALID_PATTERN.fullmatch(text) else Quality.UNKNOWN
+    if INVALID_PATTERN.fullmatch(text):
+        return Quality.INVALID
+    return Quality.VALID if EQUIPMENT_PATTERN.fullmatch(name) else Quality.UNKNOWN
 
 
 def _classify_unlisted(column: QualityColumn, text: str, invalid_texts: set[str]) -> Quality:
