@@ -8,13 +8,11 @@ State: partly fixed
 **Cause.** The fix of IN2 assumed percent formats in every workbook, and let the rule for unlabeled values override the
 label.
 
-**Fix.** The label holds in an `.xlsx` or `.ods` file without a percent format. In other workbooks the values are
-fractions only if percentages would mean under 0.02 s per vehicle.
+**Fix.** In `.xlsx` and `.ods` files, the formats of the occupancy's cells decide (IY4).
 
-**Open.** Only `.xlsx` formats are known per column (IY4). An `.xls` file, or an `.ods` file with a percent format anywhere, needs
-`--occupancy-unit` if its flows do not decide.
-
-**Cost.** A percent-formatted 30% with 100 vehicles per 15 minutes at 15 km/h needs the option too.
+**Open.** An `.xls` file whose percentages are nearly all at most 1 needs `--occupancy-unit`. Calamine returns no number
+formats, so 0.6 and 60% are the same to the parser. Deciding by the flows stored wrong values (IY4), and was removed.
+Reading the formats needs a second library for `.xls`, which was not attempted.
 
 **Tests.** `tests/ingest/test_workbook_format.py` (`test_percent_*`, and the expected failure
-`test_format_of_another_ods_column_is_irrelevant`).
+`test_small_percentages_with_unknown_formats_need_no_option`).

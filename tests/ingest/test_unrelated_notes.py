@@ -20,7 +20,6 @@ def test_hourly_in_a_unit_list_is_not_discarded():
     assert get_cells(parse_table(text, BERLIN).merge_blocks()) == EXPECTED
 
 
-@pytest.mark.xfail(strict=True, reason="IZ7: formats of all worksheets count")
 def test_percent_format_of_another_worksheet_is_irrelevant(tmp_path):
     rows = [["Time", "Detector", "Flow", "Occupancy (%)"], [f"{DAY} 08:00", "a", 300, 0.6]]
     notes = [["Site", "a", "HGV share", (0.1, "percent")]]

@@ -4,6 +4,7 @@ from zipfile import ZipFile
 import pytest
 
 from splitcast.errors import InputError
+from splitcast.ingest import workbook_format
 from tests.support.readings import get_cells, parse_paths
 from tests.support.tables import DAY, QUARTER_HOURS, create_workbook
 
@@ -46,6 +47,7 @@ def test_worksheets_without_readings_are_skipped(read_sheets):
         (["Flow\n(veh/h)", "Speed\n(m/s)"], [1200, 10], {"flow": 300, "speed": 36}),
         (["Flow", "Occupancy (%)"], [300, (0.125, "percent")], {"flow": 300, "occupancy": 0.125}),
         (["Flow", "Occupancy (%)"], [300, 12.5], {"flow": 300, "occupancy": 0.125}),
+        (["Flow", "Occupancy"], [30, (0.45, "percent")], {"flow": 30, "occupancy": 0.45}),
         (["Flow", "Occupancy"], [300, "0.5%"], {"flow": 300, "occupancy": 0.005}),
         (["Flow", "Speed", "Occ (%)"], [9, 90, 0.5], {"flow": 9, "speed": 90, "occupancy": 0.005}),
         (["Flow", "Expiry"], [300, (2958465.99999996, "date")], {"flow": 300}),
@@ -73,12 +75,45 @@ def test_percent_label_holds_in_a_workbook_without_percent_formats(read_sheets, 
     assert block.values["occupancy"].item() == pytest.approx(0.006)
 
 
-def test_percent_label_is_overridden_only_if_the_flows_disprove_it(read_sheets):
-    header = [*HEADER, "Occupancy (%)", "Speed"]
-    block = read_sheets([header, [*ROW[:2], 20, (0.6, "percent"), 80]])
+@pytest.mark.parametrize(("flow", "speed"), [(20, 80), (60, ""), (30, ""), (100, 15), (600, 80)])
+def test_percent_format_decides_whatever_the_traffic(read_sheets, flow, speed):
+    rows = [[*HEADER, "Occupancy (%)", "Speed"], [*ROW[:2], flow, (0.6, "percent"), speed]]
+    assert read_sheets(rows).values["occupancy"].item() == pytest.approx(0.6)
+
+
+def create_occupancy_rows(*cells):
+    rows = ([f"{DAY} 08:{15 * index:02}", "a", 300, cell] for index, cell in enumerate(cells))
+    return [["Occupancy in %"], [*HEADER, "Occupancy"], *rows]
+
+
+def test_one_cell_above_100_percent_rescales_no_other(read_sheets):
+    block = read_sheets(create_occupancy_rows(*((item, "percent") for item in (0.25, 0.5, 1.2))))
+    assert get_cells(block, quantity="occupancy") == {(0, "a"): 0.25, (15, "a"): 0.5}
+
+
+def test_formats_of_a_title_and_a_footer_are_irrelevant(read_sheets):
+    note = ["Site", "a", "HGV share", (0.1, "percent")]
+    block = read_sheets([[], note, *create_occupancy_rows(0.6), note])
     assert block.values["occupancy"].item() == pytest.approx(0.006)
+
+
+@pytest.mark.parametrize("plain_cell", [0.6, 12])
+def test_column_with_mixed_formats_is_refused(read_sheets, plain_cell):
+    with pytest.raises(InputError, match="one number format"):
+        read_sheets(create_occupancy_rows((0.12, "percent"), plain_cell))
+
+
+def test_small_percentages_with_unknown_formats_are_refused(read_sheets, monkeypatch):
+    monkeypatch.setattr(workbook_format, "find_percent_formats", lambda *_: None)  # as in .xls
     with pytest.raises(InputError, match="--occupancy-unit"):
-        read_sheets([header[:-1], [*ROW[:2], 60, (0.6, "percent")]])
+        read_sheets(create_occupancy_rows(0.6))
+    assert read_sheets(create_occupancy_rows(50)).values["occupancy"].item() == 0.5
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="IX6: the formats of .xls are unknown")
+def test_small_percentages_with_unknown_formats_need_no_option(read_sheets, monkeypatch):
+    monkeypatch.setattr(workbook_format, "find_percent_formats", lambda *_: None)
+    assert read_sheets(create_occupancy_rows(0.6)).values["occupancy"] == pytest.approx(0.006)
 
 
 def read_occupancy(path):
@@ -101,29 +136,26 @@ def test_percent_format_is_found_after_empty_columns(tmp_path, first_column, cel
     assert read_occupancy(path) == pytest.approx(expected)
 
 
-ODS_XFAIL = pytest.mark.xfail(strict=True, reason="IX6, IY4: formats are known only per file")
-
-
 @pytest.mark.parametrize("flow", [60, 300])
-@pytest.mark.parametrize("value_type", ["float", pytest.param("percentage", marks=ODS_XFAIL)])
-def test_format_of_another_ods_column_is_irrelevant(tmp_path, flow, value_type):
+@pytest.mark.parametrize(
+    ("types", "expected"),
+    [(["float", "float"], 0.006), (["float", "percentage"], 0.006), (["percentage", "float"], 0.6)],
+)
+def test_format_of_another_ods_column_is_irrelevant(tmp_path, flow, types, expected):
     text = '<table:table-cell office:value-type="string" office:string-value="{}"/>'.format
     number = '<table:table-cell office:value-type="{}" office:value="{}"/>'.format
     rows = [
         map(text, [*HEADER, "Occupancy (%)", "Trucks"]),
-        [*map(text, ROW[:2]), number("float", flow), number("float", 0.6), number(value_type, 0.1)],
+        [*map(text, ROW[:2]), number("float", flow), *map(number, types, (0.6, 0.1))],
     ]
-    table = "".join(f"<table:table-row>{''.join(row)}</table:table-row>" for row in rows)
+    empty = '<table:table-cell table:number-columns-repeated="2"/>'
+    table = "".join(f"<table:table-row>{empty}{''.join(row)}</table:table-row>" for row in rows)
     with ZipFile(path := tmp_path / "counts.ods", "w") as archive:
         archive.writestr("mimetype", "application/vnd.oasis.opendocument.spreadsheet")
         archive.writestr("META-INF/manifest.xml", "<manifest/>")
-        archive.writestr("content.xml", f'<table:table table:name="Counts">{table}</table:table>')
-    assert read_occupancy(path) == pytest.approx(0.006)
-
-
-def test_long_passages_without_speeds_prove_no_percentages(read_sheets):
-    with pytest.raises(InputError, match="--occupancy-unit"):
-        read_sheets([[*HEADER, "Occupancy (%)"], [*ROW[:2], 30, (0.45, "percent")]])
+        attributes = 'xmlns:table="urn:table" xmlns:office="urn:office" table:name="Counts"'
+        archive.writestr("content.xml", f"<table:table {attributes}>{table}</table:table>")
+    assert read_occupancy(path) == pytest.approx(expected)
 
 
 def test_small_percentage_with_a_high_flow_is_no_fraction(read_sheets):

@@ -82,7 +82,7 @@ def find_coarse_spans(
         spans = np.hstack([spans, np.array(others, np.int64).reshape(-1, 4).T])
     grid_periods = _infer_grid_periods(gap_counts, timestamps, interval_s)
     grid_periods[spans[0]] = 0
-    others = [[key, 0, MAX_TIMESTAMP, grid_periods[key]] for key in np.flatnonzero(grid_periods)]
+    others = [[key, 0, MAX_TIMESTAMP, int(item)] for key, item in enumerate(grid_periods) if item]
     spans = np.hstack([spans, np.array(others, np.int64).reshape(-1, 4).T])
     spans = np.vstack([encode_keys(spans[0], spans[1:3]), np.minimum(spans[3], MAX_PERIOD_S)])
     return spans[:, np.argsort(spans[0])]

@@ -55,10 +55,7 @@ def find_required_columns(
     is_fraction = has_occupancy and (
         parameters.target != "occupancy" or parameters.unit == "fraction"
     )
-    if (
-        is_fraction
-        and infer_small_occupancy_unit(iterate_windows(), periods, "fraction") != "fraction"
-    ):
+    if is_fraction and infer_small_occupancy_unit(iterate_windows(), periods) != "fraction":
         columns["occupancy_unit"] = "fraction"
     return columns
 

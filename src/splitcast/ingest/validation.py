@@ -21,7 +21,6 @@ from splitcast.region.manifest import UNITS, UNSPECIFIED_UNIT, Quantity
 MAXIMUM_VALUES: dict[Quantity, int] = {"flow": 100, "speed": 250, "occupancy": 100}
 MAX_FRACTION_OUTLIER_SHARE = 0.01
 MAX_PASSAGE_S = 10.0  # a moving vehicle covers a detector for 0.15 to 3 s; 100 times that is longer
-MAX_FRACTION_PASSAGE_S = 2.0  # a hundredth of it is too short even for the mean of many lanes
 MAX_QUEUE_SPEED, MIN_FREE_SPEED = 10, 40  # in km/h or mph
 MAX_VEHICLE_LENGTH_M, MIN_HIGHWAY_SPEED = 100, 70  # no queue forms at a signal at this speed
 UNIT_FACTORS = {"mph": 1.609344, "m/s": 3.6, "percent": 0.01}  # to the default unit
@@ -67,18 +66,6 @@ def align_samples(samples: Samples, sample_set: SampleSet, interval_s: int) -> S
 def infer_occupancy_unit(sample_set: SampleSet, periods: Periods) -> None:
     """A request is never refused, since it has other readings."""
     context, (low_count, count) = sample_set.context, sample_set.occupancy_counts
-    facts = sample_set.facts
-    if (
-        facts.has_hidden_formats
-        and facts.units.get("occupancy") == "percent"
-        and 0 < count == low_count
-    ):
-        if not (unit := _infer_unit_from_traffic(sample_set, periods, default=None)):
-            raise InputError(
-                f"{context.source}: the occupancies are percentages under 1, or fractions in cells "
-                f"that are formatted as percent; set {format_option('occupancy_unit')}"
-            )
-        facts.units["occupancy"] = unit
     is_stated = context.description.occupancy_unit or "occupancy" in sample_set.facts.units
     if is_stated or not count or context.stored_units.get("occupancy", "fraction") != "fraction":
         return
@@ -87,7 +74,9 @@ def infer_occupancy_unit(sample_set: SampleSet, periods: Periods) -> None:
         unit = "percent" if share >= 0.5 else None
         cause = f"{share:.0%} of the occupancies exceed 1"
     else:
-        unit = _infer_unit_from_traffic(sample_set, periods, default="fraction")
+        flow_unit = sample_set.facts.units.get("flow") or context.description.flow_unit
+        denominator_s = get_flow_denominator(flow_unit or "")
+        unit = infer_small_occupancy_unit(sample_set.iterate_windows(), periods, denominator_s)
         cause = "the occupancies are percentages, or fractions in standing traffic"
     if unit is None and not context.max_cell_count:
         raise InputError(f"{context.source}: {cause}; set {format_option('occupancy_unit')}")
@@ -103,27 +92,15 @@ def infer_occupancy_unit(sample_set: SampleSet, periods: Periods) -> None:
         sample_set.facts.units["occupancy"] = unit
 
 
-def _infer_unit_from_traffic(
-    sample_set: SampleSet, periods: Periods, default: str | None
-) -> str | None:
-    flow_unit = sample_set.facts.units.get("flow") or sample_set.context.description.flow_unit
-    denominator_s = get_flow_denominator(flow_unit) if flow_unit else None
-    return infer_small_occupancy_unit(sample_set.iterate_windows(), periods, default, denominator_s)
-
-
 def infer_small_occupancy_unit(
-    windows: Iterable[Samples],
-    periods: Periods,
-    default: str | None,
-    denominator_s: int | None = None,
+    windows: Iterable[Samples], periods: Periods, denominator_s: int | None = None
 ) -> str | None:
     """Return the unit of occupancies up to 1, or None if the flows and speeds leave it open.
 
-    Read as a fraction, a percentage means that each vehicle stood on its detector. `default` is
-    the unit of an input without vehicles; it is None under a percent label, which holds unless the
-    flows disprove it. Flows that are rates count per `denominator_s`.
+    Read as a fraction, a percentage means that each vehicle stood on its detector.
+    Flows that are rates count per `denominator_s`.
     """
-    counts = np.zeros(5, np.int64)
+    counts = np.zeros(4, np.int64)
     for samples in windows:
         flows, speeds, occupancies = samples["flow"], samples["speed"], samples["occupancy"]
         periods_s = denominator_s or periods.get_periods(samples)
@@ -136,18 +113,15 @@ def infer_small_occupancy_unit(
         is_long = has_vehicles & (occupancies.clip(0, 1) * periods_s / max_passages_s > flows)
         masks = (
             has_vehicles,
-            has_vehicles & (occupancies.clip(0, 1) * periods_s / MAX_FRACTION_PASSAGE_S < flows),
             is_long,
             is_long & (speeds < MAX_QUEUE_SPEED),
             is_long & (speeds > MIN_FREE_SPEED) & (speeds <= MAXIMUM_VALUES["speed"]),
         )
         counts += [np.count_nonzero(mask) for mask in masks]
-    row_count, short_count, long_count, slow_count, fast_count = counts.tolist()
+    row_count, long_count, slow_count, fast_count = counts.tolist()
     if 2 * (long_count - slow_count) > row_count:
         return "percent" if 2 * fast_count > row_count else None
-    if default is None:
-        return "fraction" if 2 * short_count > row_count else None
-    return "fraction" if row_count else default
+    return "fraction"
 
 
 def clean_values(samples: Samples, sample_set: SampleSet, target: Quantity) -> Samples:

@@ -20,7 +20,8 @@ from splitcast.ingest.size_limit import check_memory
 from splitcast.ingest.source import format_option
 from splitcast.ingest.time_columns import DATE_CELL_PATTERN
 from splitcast.ingest.timestamps import format_clock
-from splitcast.ingest.workbook_styles import may_have_percent_formats
+from splitcast.ingest.validation import MAX_FRACTION_OUTLIER_SHARE
+from splitcast.ingest.workbook_styles import find_percent_formats
 from splitcast.region.table import find_decimal_marks
 
 BYTES_PER_XML_BYTE = 3
@@ -71,15 +72,40 @@ def read_workbook(stream: IO[bytes], context: ReadContext) -> SampleSet:
         )
     if (name := next(iter(data_names or errors))) in errors:
         raise errors[name]
-    facts, (low_count, count) = sample_sets[name].facts, sample_sets[name].occupancy_counts
-    if (
-        facts.has_hidden_formats
-        and facts.units.get("occupancy") == "percent"
-        and low_count == count
-    ):
-        columns = {first_columns[name] + index for index in facts.occupancy_columns}
-        facts.has_hidden_formats = may_have_percent_formats(stream, columns)
+    _apply_percent_formats(sample_sets[name], stream, name, first_columns[name])
     return sample_sets[name]
+
+
+def _apply_percent_formats(
+    sample_set: SampleSet, stream: IO[bytes], sheet_name: str, first_column: int
+) -> None:
+    """A cell that shows 12% holds the fraction 0.12, whatever its label says."""
+    context, facts = sample_set.context, sample_set.facts
+    low_count, count = sample_set.occupancy_counts
+    unit = facts.units.get("occupancy")
+    if context.description.occupancy_unit or unit == "fraction" or not low_count:
+        return
+    # Titles and footers may have percentages too.
+    windows = (samples["row"] for samples in sample_set.iterate_windows() if len(samples))
+    numbers = [int(number) for item in windows for number in (item.min(), item.max())]
+    rows = range(min(numbers, default=0), max(numbers, default=0) + 1)
+    columns = {first_column + index for index in facts.occupancy_columns}
+    formats = find_percent_formats(stream, sheet_name, rows, columns)
+    if formats == {True} and facts.has_hidden_formats and 2 * low_count > count:
+        facts.units["occupancy"] = "fraction"
+        facts.unit_mentions.pop("occupancy", None)
+        return
+    may_be_fractions = (
+        facts.has_hidden_formats
+        and unit == "percent"
+        and low_count >= (1 - MAX_FRACTION_OUTLIER_SHARE) * count
+    )
+    if may_be_fractions if formats is None else any(formats):
+        raise InputError(
+            f"{context.source}: the occupancies up to 1 may be percentages, or fractions in cells "
+            "that are formatted as percent; save them as .xlsx with one number format, or set "
+            f"{format_option('occupancy_unit')}, which is fraction if all cells show a percent sign"
+        )
 
 
 def _may_be_reading(shape: str, known_shapes: set[str]) -> bool:
