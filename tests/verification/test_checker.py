@@ -255,9 +255,9 @@ def test_null_forecast_is_allowed_only_after_an_empty_disk(tmp_path, fault_step,
     assert ("P3" in result["violated_promises"]) == is_violated
 
 
-@pytest.mark.parametrize(("first_failure", "expected"), [(9, []), (30, ["P8"])])
-def test_start_that_was_overdue_before_a_fault_misses_only_its_target(
-    tmp_path, first_failure, expected
+@pytest.mark.parametrize("first_failure", [9, 30])
+def test_site_counts_as_healthy_5_s_after_its_restart_even_if_it_has_not_served(
+    tmp_path, first_failure
 ):
     def fail_requests(site):
         site.requests["status"][first_failure:40] = record.Failure.UNREACHABLE
@@ -265,8 +265,17 @@ def test_start_that_was_overdue_before_a_fault_misses_only_its_target(
     crash = Fault("crash", "kill", ["a"], get_time(10), get_time(12))
     pause = Fault("pause", "pause", ["b"], get_time(30), get_time(50))
     result = check_changed_record(tmp_path, fail_requests, [crash, pause])
-    assert result["violated_promises"] == expected
-    assert (result["faults"][0]["serving_delay_s"] > 5) == (not expected)
+    assert result["violated_promises"] == ["P8"]
+    assert (result["faults"][0]["serving_delay_s"] > 5) == (first_failure == 9)
+
+
+def test_own_later_fault_does_not_hide_a_stall_without_polls(tmp_path):
+    def stall_site(site):
+        site.polls[45:] = [replace(poll, update_count=46) for poll in site.polls[90:]]
+
+    pause = Fault("pause", "pause", ["b"], get_time(30), get_time(40) + 0.1)
+    crash = Fault("crash", "kill", ["a"], get_time(61), get_time(90))
+    assert "P8" in check_changed_record(tmp_path, stall_site, [pause, crash])["violated_promises"]
 
 
 def test_own_fault_after_the_window_does_not_count_against_a_healthy_site(tmp_path):

@@ -13,6 +13,7 @@ from verification.record import MODES, Failure, Fault
 
 RECOVERY_WINDOW_S = 10.0  # a fault's window includes this much time after its end
 MIN_UPDATE_FRACTION = 0.95
+MAX_POLL_GAP_S = 1.5  # between the observer's status polls of a site that answers
 MAX_SERVING_DELAY_S = 5.0
 MAX_JOINT_DELAY_S = 10.0
 MAX_P99_MS = 10.0
@@ -49,7 +50,8 @@ class FaultReport:
 def get_update_fraction(timeline: Timeline, site_id: str, start: float, end: float) -> float:
     """Return saved updates per whole step period, between the polls that enclose the window.
 
-    No poll counts that follows the site's own next fault.
+    No poll counts that follows the site's own next fault. If the polls end earlier than that
+    explains, the rest of the window counts as time without updates.
     """
     own_starts = (
         fault.start
@@ -62,7 +64,8 @@ def get_update_fraction(timeline: Timeline, site_id: str, start: float, end: flo
         return 0.0
     first = next((poll for poll in reversed(polls) if poll.received_at <= start), polls[0])
     last = next((poll for poll in polls if poll.sent_at >= end), polls[-1])
-    slot_count = (last.sent_at - first.received_at) // period_s
+    last_time = max(last.sent_at, end - MAX_POLL_GAP_S) if next_start < np.inf else last.sent_at
+    slot_count = (last_time - first.received_at) // period_s
     return min(1.0, (last.update_count - first.update_count) / max(1, slot_count))
 
 
@@ -77,13 +80,6 @@ def measure_recovery(timeline: Timeline, site_id: str, end: float) -> list[float
     )
     conditions = (True, steps >= new_step, site.responses["mode"] == MODES.index("joint"))
     return [site.received_at[is_later & mask].min(initial=np.inf) - end for mask in conditions]
-
-
-def is_starting(timeline: Timeline, site_id: str, fault: Fault, time: float) -> bool:
-    """Return whether the restart after `fault` is unfinished at `time`, and finishes later."""
-    if fault.kind not in RESTART_KINDS:
-        return False
-    return time < fault.end + measure_recovery(timeline, site_id, fault.end)[0] < np.inf
 
 
 def list_untrained_edges(site: SiteTimeline, start: float, end: float) -> list[tuple[str, str]]:
@@ -119,9 +115,10 @@ def build_fault_report(
     unhealthy = {
         site_id
         for fault in timeline.faults
-        if fault.kind not in NETWORK_KINDS and fault.start < window_end
+        if fault.kind not in NETWORK_KINDS
+        and fault.start < window_end
+        and start < fault.end + MAX_SERVING_DELAY_S
         for site_id in fault.site_ids
-        if start < fault.end + MAX_SERVING_DELAY_S or is_starting(timeline, site_id, fault, start)
     }
     healthy = timeline.sites.keys() - unhealthy
     scheduled_us = timeline.requests["scheduled_us"]
