@@ -1,7 +1,7 @@
 import pytest
 
 from splitcast.engine.checkpoint import Provenance, SavedState
-from splitcast.protocol.clock import MAX_JUMP_S, Instant
+from splitcast.protocol.clock import Instant
 from tests.support.engine import FIRST, INCARNATION, SECOND, START_WALL, EngineDriver
 from tests.support.frames import GRADIENT, LIVE, TRAINING, create_message
 
@@ -43,15 +43,15 @@ def test_large_jump_needs_a_second_frame(driver):
         assert driver.get_region_time() == pytest.approx(expected, abs=0.01)
 
 
-@pytest.mark.parametrize("region_time", [-1.0, MAX_JUMP_S + 1000])
+@pytest.mark.parametrize("region_time", [-1.0, 400 * 86400, 1e9])
 def test_out_of_range_time_is_rejected(driver, region_time):
     assert not driver.deliver_frame(FIRST, region_time=region_time)
     assert driver.engine.drop_counts == {"frame_time_out_of_range": 1}
 
 
 def test_repeated_jumps_cannot_exclude_a_site_that_lost_its_state(driver):
-    for fraction in (0.63, 0.63, 1.26, 1.26, 1.9, 1.9):
-        driver.deliver_frame(FIRST, region_time=fraction * MAX_JUMP_S)
+    for region_time in (2e7, 2e7, 4e7, 4e7, 6e7, 6e7):
+        driver.deliver_frame(FIRST, region_time=region_time)
     lost = EngineDriver(SavedState(Provenance.LOST))
     for _ in range(2):
         lost.deliver_frame(FIRST, region_time=driver.get_region_time())
@@ -61,8 +61,8 @@ def test_repeated_jumps_cannot_exclude_a_site_that_lost_its_state(driver):
 def test_wall_clock_ahead_does_not_widen_the_range_of_region_times(driver):
     true_wall = driver.now.wall
     driver.now = Instant(driver.now.monotonic, true_wall + 10 * 365 * 86400)
-    assert not driver.deliver_frame(FIRST, region_time=MAX_JUMP_S + 35 * 86400, wall=true_wall)
-    assert driver.deliver_frame(FIRST, region_time=MAX_JUMP_S + 35 * 86400)
+    assert not driver.deliver_frame(FIRST, region_time=400 * 86400, wall=true_wall)
+    assert driver.deliver_frame(FIRST, region_time=400 * 86400)
 
 
 def test_two_neighbors_confirm_a_large_jump_with_one_frame_each(driver):

@@ -5,7 +5,7 @@ from splitcast.engine.checkpoint import Provenance, SavedState, pack_arrays
 from splitcast.engine.recovery import POLL_INTERVAL_S
 from splitcast.engine.report import build_status
 from splitcast.model.config import ModelConfig
-from splitcast.protocol.clock import MAX_JUMP_S, Instant
+from splitcast.protocol.clock import Instant
 from splitcast.protocol.messages import (
     WIRE_VERSION,
     PeerRecord,
@@ -60,7 +60,7 @@ def test_echoed_step_extrapolates_earlier_incarnations_only(driver):
 
 def test_remembered_step_counts_although_the_neighbor_clock_is_out_of_range():
     driver = EngineDriver()
-    assert not driver.deliver_frame(FIRST, region_time=2 * MAX_JUMP_S, receiver_step=5000)
+    assert not driver.deliver_frame(FIRST, region_time=1e9, receiver_step=5000)
     assert 5000 < driver.start_serving().step <= 5010
 
 
@@ -193,7 +193,48 @@ def test_repeated_starts_with_a_wrong_wall_clock_do_not_isolate_a_site(driver):
     for day_count in (92, 184, 276, 368, 460, 80_000):
         wrong = start_driver(saved_state, day_count * 86400).start_serving()
         saved_state = SavedState(Provenance.SAVED, wrong.engine.checkpoint)
-    assert driver.deliver_frame(FIRST, region_time=wrong.get_region_time())
+    assert deliver_clock(wrong, driver)
+
+
+def deliver_clock(sender, receiver):
+    """Deliver the region times of two frames of `sender`. Return whether they were accepted."""
+    results = []
+    for frame in [sender.run_steps()[FIRST]] * 2:
+        times = {"region_time": frame.region_time, "justified_time": frame.justified_time}
+        results.append(receiver.deliver_frame(FIRST, **times))
+    return all(results)
+
+
+@pytest.mark.parametrize("age_days", [0, 400, 1826])
+@pytest.mark.parametrize("wall_jump_days", [0, 400])
+def test_jump_of_400_days_is_rejected_also_after_its_site_restarts(age_days, wall_jump_days):
+    sender, receiver = (start_driver(SavedState(), age_days * 86400) for _ in range(2))
+    now = sender.start_serving().now
+    sender.now = Instant(now.monotonic + 400 * 86400, now.wall + wall_jump_days * 86400)
+    step = receiver.start_serving().step
+    assert not deliver_clock(sender, receiver)
+    saved_state = SavedState(Provenance.SAVED, sender.engine.checkpoint)
+    assert not deliver_clock(start_driver(saved_state, age_days * 86400).start_serving(), receiver)
+    receiver.run_steps()
+    assert receiver.step == step + 1
+
+
+def test_start_with_a_wrong_wall_clock_excludes_no_site_years_later(driver):
+    assert deliver_clock(start_driver(SavedState(), 3650 * 86400).start_serving(), driver)
+    driver.replace_engine()
+    driver.run_steps()
+    saved_state = SavedState(Provenance.SAVED, driver.engine.checkpoint)
+    relay = start_driver(saved_state, 800 * 86400).start_serving()
+    lost = start_driver(SavedState(Provenance.LOST), 800 * 86400)
+    assert deliver_clock(relay, lost)
+    assert lost.start_serving().step >= relay.step > 2 * 4450 * 86400
+
+
+def test_lost_site_with_a_wall_clock_years_behind_follows_its_neighbor():
+    neighbor = start_driver(SavedState(), 1826 * 86400).start_serving()
+    lost = EngineDriver(SavedState(Provenance.LOST))
+    assert deliver_clock(neighbor, lost)
+    assert lost.start_serving().step >= neighbor.step
 
 
 @pytest.mark.xfail(strict=True, reason="SV16: a wrong wall clock looks like a long downtime")

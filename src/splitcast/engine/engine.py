@@ -249,6 +249,7 @@ class Engine:
         if self.parameters.replay and (limit := now.monotonic - RELAY_TIMEOUT_S) > self._start_time:
             silent_ids = {key for key, item in self.neighbors.items() if item.arrival < limit}
             self.publisher.replay_origins.discard_relayed_origins(silent_ids)
+        self.recovery.justified_time += self.clock.step_period_s
         self._due_time = self._next_due_time
         self._next_due_time = self.clock.get_step_time(step + 1, self._phase)
         self.shedder.record_start(self._get_lateness(now))
@@ -423,6 +424,7 @@ class Engine:
                 for neighbor_id, neighbor in self.neighbors.items()
             },
             nominal_start_time=self.recovery.nominal_start_time,
+            justified_time=self.recovery.justified_time,
             replay_origins=self.publisher.replay_origins.origins,
             peer_records={name: neighbor.record for name, neighbor in self.neighbors.items()},
         )
@@ -456,5 +458,6 @@ class Engine:
             has_duplicate=neighbor.has_duplicate,
             receiver_monotonic=neighbor.estimate_monotonic(now.monotonic),
             origin_distance=self.publisher.get_origin_distance(neighbor_id),
+            justified_time=self.recovery.justified_time,
         )
         return encode_frame(frame)

@@ -60,7 +60,8 @@ class FrameReceiver:
         # The sender's wall clock limits the range too, unless recovery depends on its frame (P5).
         wall = min(arrival.wall, frame.wall) if self._recovery.is_complete else arrival.wall
         region_age_s = max(wall - self._parameters.created_at, 0.0)
-        time_limit = max(region_age_s + MAX_JUMP_S, own_time + MAX_UNCONFIRMED_JUMP_S)
+        justified_time = max(region_age_s, frame.justified_time)
+        time_limit = max(justified_time + MAX_JUMP_S, own_time + MAX_UNCONFIRMED_JUMP_S)
         is_answer = self._adopt_previous_step(frame, arrival.monotonic, time_limit)
         if not 0 <= frame.region_time <= time_limit:
             neighbor.is_clock_ignored = True
@@ -76,6 +77,8 @@ class FrameReceiver:
         if monitor.is_confirmed or lead_s <= MAX_UNCONFIRMED_RECORD_S:
             clock_offset = frame.region_time - arrival.monotonic
             neighbor.clock_offset = max(neighbor.clock_offset, clock_offset)
+            if frame.region_time >= frame.justified_time > self._recovery.justified_time:
+                self._recovery.justified_time = frame.justified_time
         is_small_jump = frame.region_time <= own_time + MAX_UNCONFIRMED_JUMP_S
         if is_small_jump or monitor.is_confirmed or self._is_corroborated(neighbor):
             neighbor.is_clock_ignored = not self._is_trusted(monitor, arrival.monotonic)

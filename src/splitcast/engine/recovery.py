@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from splitcast.engine.checkpoint import Checkpoint, Provenance
 from splitcast.engine.neighbor import Neighbor
-from splitcast.protocol.clock import MAX_JUMP_S, Instant, RegionClock, extrapolate_region_time
+from splitcast.protocol.clock import MAX_START_TIME_S, Instant, RegionClock, extrapolate_region_time
 from splitcast.protocol.messages import PeerRecord
 
 LISTEN_DURATION_S = 2.0
@@ -48,6 +48,8 @@ class Recovery:
         self._saved_step = checkpoint.step
         self._saved_region_time = checkpoint.region_time
         self._saved_wall_time = checkpoint.wall_time
+        justified_time = checkpoint.justified_time
+        self.justified_time = checkpoint.region_time if justified_time is None else justified_time
         self._provenance = provenance
         self.nominal_start_time = 0.0
         if provenance is Provenance.SAVED:
@@ -73,6 +75,7 @@ class Recovery:
         self.remembered_record, self.lost_span = previous.remembered_record, previous.lost_span
         self._saved_step, self._saved_wall_time = previous._saved_step, previous._saved_wall_time
         self._saved_region_time = previous._saved_region_time
+        self.justified_time = previous.justified_time
         self.is_complete, self.has_saved_step = previous.is_complete, previous.has_saved_step
 
     def shorten_listening(self, monotonic: float) -> None:
@@ -115,20 +118,24 @@ class Recovery:
             return False
         if not self._has_serving_answer and self._needs_neighbor():
             return False
-        self._clock.advance_to(self.get_nominal_time(now), now.monotonic)
+        start_time = justified_time = self.get_nominal_time(now)
         is_remembered = self._has_serving_answer and self.remembered_step > 0
         if not is_remembered and self._saved_wall_time >= self._created_at:
             # A wrong clock may have left the region ahead of the nominal time.
             downtime_s = self._select_wall_time(now) - self._saved_wall_time
             estimate = extrapolate_region_time(self._saved_region_time, downtime_s)
-            self._clock.advance_to(estimate, now.monotonic)
+            start_time = max(start_time, estimate)
+            unjustified_s = max(self._saved_region_time - self.justified_time, 0.0)
+            justified_time = max(justified_time, estimate - unjustified_s)
+        self._clock.advance_to(start_time, now.monotonic)
+        self.justified_time = max(self.justified_time, justified_time)
         self.is_complete = True
         return True
 
     def get_nominal_time(self, now: Instant) -> float:
         age_s = self._select_wall_time(now) - self._created_at
         if 0 < self.nominal_start_time - now.wall <= 2 * UPGRADE_PERIOD_S:  # more is a clock error
-            return min(age_s, MAX_JUMP_S)
+            return min(age_s, MAX_START_TIME_S)
         return extrapolate_region_time(0.0, age_s)
 
     def describe_wait(self) -> str:

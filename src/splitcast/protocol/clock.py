@@ -6,6 +6,9 @@ is ahead. It never moves backward.
 It also follows the nominal time, a function of the wall clock alone that runs DRIFT_MARGIN faster
 than any correct monotonic clock. So while the clocks are right, no site is ahead of the nominal
 time, and a site that starts at it is above every step that it has served, whatever it has lost.
+
+The justified time is the highest region time that a wall clock has set at any site's start, plus
+the steps since. No jump of a running site raises it, so it bounds the jumps that neighbors accept.
 """
 
 import math
@@ -17,7 +20,8 @@ from msgspec import Struct
 from splitcast.protocol.messages import Frame
 
 DRIFT_MARGIN = 0.001
-MAX_JUMP_S = 100 * 365 * 86400.0  # also the highest region time that a wall clock can set
+MAX_JUMP_S = 365 * 86400.0  # ahead of both the nominal time and the sender's justified time
+MAX_START_TIME_S = 100 * 365 * 86400.0  # the highest region time that a wall clock can set
 MAX_UNCONFIRMED_JUMP_S = 60.0
 MAX_UNCONFIRMED_RECORD_S = 365 * 86400.0  # the lead that is remembered of a single frame
 MAX_RATE_ERROR = 0.01
@@ -61,7 +65,7 @@ class RegionClock:
 
 def extrapolate_region_time(region_time: float, elapsed_s: float) -> float:
     """Return an upper bound on the region time, `elapsed_s` of wall time after `region_time`."""
-    return min(region_time + (1 + DRIFT_MARGIN) * max(elapsed_s, 0.0), MAX_JUMP_S)
+    return min(region_time + (1 + DRIFT_MARGIN) * max(elapsed_s, 0.0), MAX_START_TIME_S)
 
 
 def compute_phase(site_id: str) -> float:

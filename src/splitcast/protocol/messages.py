@@ -65,6 +65,7 @@ class Frame(Struct, frozen=True, gc=False):
     receiver_monotonic: float = 0.0
     # In a replay region, the edges between the sender and a site whose readings reach the origin.
     origin_distance: int = 0
+    justified_time: float = 0.0  # see protocol/clock.py; it is sent in whole days
 
 
 class PeerRecord(Struct, frozen=True, array_like=True):
@@ -89,7 +90,7 @@ class Hello(Struct, frozen=True):
 
 
 _HELLO = struct.Struct("<BQBQQQQIIQQQq")
-_HEADER = struct.Struct("<BBQQqqqQQqB")
+_HEADER = struct.Struct("<BBQQqqqQQqBH")
 _MESSAGE_HEADER = struct.Struct("<QQQ")
 _SERVING_FLAG = 1 << len(MessageKind)
 _DUPLICATE_FLAG = 2 * _SERVING_FLAG
@@ -173,6 +174,7 @@ def encode_frame(frame: Frame) -> bytes:
         frame.receiver_step,
         int(frame.receiver_monotonic * 1e6),
         frame.origin_distance,
+        min(int(frame.justified_time // 86400), 2**16 - 1),
     ) + b"".join(parts)
 
 
@@ -211,6 +213,7 @@ def decode_frames(data: bytes) -> tuple[list[Frame], bytes]:
                 flags & _DUPLICATE_FLAG != 0,
                 echoed[2] / 1e6,
                 echoed[3],
+                echoed[4] * 86400.0,
             )
         )
     return frames, data[offset:]
