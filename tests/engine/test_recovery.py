@@ -237,19 +237,53 @@ def test_lost_site_with_a_wall_clock_years_behind_follows_its_neighbor():
     assert lost.start_serving().step >= neighbor.step
 
 
-@pytest.mark.xfail(strict=True, reason="SV16: a wrong wall clock looks like a long downtime")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="SV16: a wrong wall clock looks like a long downtime"
+)
 def test_unanswered_start_with_a_wrong_wall_clock_does_not_move_the_step(driver):
     saved_state = SavedState(Provenance.SAVED, driver.engine.checkpoint)
     assert start_driver(saved_state, 30 * 86400).start_serving().step < driver.step + 100
 
 
-@pytest.mark.xfail(strict=True, reason="SV17: no disk, neighbor or clock has the served step")
+@pytest.mark.parametrize("provenance", [Provenance.LOST, Provenance.RESTORED])
+def test_site_without_neighbors_waits_while_its_wall_clock_is_provably_behind(driver, provenance):
+    checkpoint = driver.engine.checkpoint if provenance is Provenance.RESTORED else None
+    driver.run_steps(40)
+    error_s = 50 if checkpoint else 86400
+    restarted = start_driver(SavedState(provenance, checkpoint), -error_s, site_count=1)
+    restarted.run_steps(20)
+    assert restarted.get_forecast() is None
+    assert "correct the clock" in restarted.engine.recovery.describe_wait()
+    restarted.now = Instant(restarted.now.monotonic, driver.now.wall + 10)
+    assert restarted.start_serving().step > driver.step
+
+
+@pytest.mark.parametrize(("own_error_s", "neighbor_error_s"), [(0, -1.7e9), (-1.7e9, 0)])
+def test_wall_clock_before_the_creation_does_not_hold_back_an_old_disk(
+    driver, own_error_s, neighbor_error_s
+):
+    saved_state = SavedState(Provenance.SAVED, driver.engine.checkpoint)
+    driver.advance_time(3600)
+    driver.run_steps()
+    restarted = start_driver(saved_state, 3700 + own_error_s)
+    wall = restarted.now.wall - own_error_s + neighbor_error_s
+    restarted.deliver_frame(FIRST, region_time=0.0, wall=wall, serving=False)
+    assert driver.step < restarted.start_serving().step < driver.step + 300
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="SV17: no disk, neighbor or clock has the served step",
+)
 def test_lost_site_without_neighbors_and_with_a_wrong_clock_resumes_above_its_step(driver):
     lost = start_driver(SavedState(Provenance.LOST), -60, site_count=1)
     assert lost.start_serving().step > driver.step
 
 
-@pytest.mark.xfail(strict=True, reason="SV35: an edge between releases carries no clock")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="SV35: an edge between releases carries no clock"
+)
 def test_restored_site_serves_beside_an_only_neighbor_of_another_release():
     driver = EngineDriver(SavedState(Provenance.RESTORED), site_count=2)
     with pytest.raises(VersionError):
@@ -258,7 +292,11 @@ def test_restored_site_serves_beside_an_only_neighbor_of_another_release():
     assert driver.get_forecast() is not None
 
 
-@pytest.mark.xfail(strict=True, reason="SV30: a started site serves only after it has saved a step")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="SV30: a started site serves only after it has saved a step",
+)
 def test_site_that_restarts_on_a_failing_disk_serves(driver):
     restarted = EngineDriver(SavedState(Provenance.SAVED, driver.engine.checkpoint))
     for _ in range(60):

@@ -2,6 +2,7 @@
 
 listening   until every neighbor has answered or LISTEN_DURATION_S has passed; with lost or
             restored state, also until a serving neighbor has answered. It sends heartbeats.
+            A site without neighbors waits instead while its wall clock is provably behind.
 caught up   `is_complete`: the clock is set, and steps run from `remembered_step` on.
 serving     `has_saved_step`: frames say so, and may end a neighbor's wait.
 """
@@ -60,7 +61,7 @@ class Recovery:
         self._deadline = self._initial_deadline = now.monotonic + LISTEN_DURATION_S
         self._poll_time = now.monotonic
         self._answered_ids: set[str] = set()  # neighbors whose time was adopted
-        self._has_serving_answer = False
+        self._has_serving_answer = self._awaits_wall_clock = False
         self.remembered_step = 0  # the highest that a neighbor remembers of this site
         self.remembered_record = PeerRecord()  # of this site, with the highest epoch
         self.lost_span: LostSpan | None = None
@@ -118,6 +119,13 @@ class Recovery:
             return False
         if not self._has_serving_answer and self._needs_neighbor():
             return False
+        self._awaits_wall_clock = (
+            self._lacks_steps()
+            and not self._neighbors
+            and now.wall < max(self._saved_wall_time, self._created_at)
+        )
+        if self._awaits_wall_clock:
+            return False
         start_time = justified_time = self.get_nominal_time(now)
         is_remembered = self._has_serving_answer and self.remembered_step > 0
         if not is_remembered and self._saved_wall_time >= self._created_at:
@@ -141,14 +149,26 @@ class Recovery:
     def describe_wait(self) -> str:
         if self._needs_neighbor() and not self._has_serving_answer:
             return f"recovering: state was {self._provenance}; waiting for a serving neighbor"
+        if self._awaits_wall_clock:
+            return (
+                f"recovering: state was {self._provenance}, and the wall clock is before its last "
+                "step or the region's creation; correct the clock"
+            )
         return "recovering: listening for neighbor clocks"
 
     def _select_wall_time(self, now: Instant) -> float:
-        """Return the local wall time, unless it is far ahead of that of a neighbor."""
-        skews = (neighbor.wall_clock_skew_s for neighbor in self._neighbors if neighbor.frame)
-        skew_s = min(skews, default=0.0)
-        return now.wall + skew_s if skew_s < -MAX_ANSWER_DELAY_S else now.wall
+        """Return the local wall time, unless it is far ahead of that of a neighbor.
+
+        A wall time before the region's creation is wrong, so any other one is preferred.
+        """
+        walls = (now.wall + item.wall_clock_skew_s for item in self._neighbors if item.frame)
+        earliest_wall = self._created_at - MAX_ANSWER_DELAY_S
+        wall = min((wall for wall in walls if wall >= earliest_wall), default=now.wall)
+        return now.wall if earliest_wall <= now.wall <= wall + MAX_ANSWER_DELAY_S else wall
 
     def _needs_neighbor(self) -> bool:
         """A site without neighbors has only its wall clock to catch up with."""
-        return self._provenance in (Provenance.LOST, Provenance.RESTORED) and bool(self._neighbors)
+        return self._lacks_steps() and bool(self._neighbors)
+
+    def _lacks_steps(self) -> bool:
+        return self._provenance in (Provenance.LOST, Provenance.RESTORED)
