@@ -10,7 +10,7 @@ from splitcast.engine.hello import create_hello
 from splitcast.protocol.budget import TokenBucket
 from splitcast.protocol.clock import Instant
 from splitcast.protocol.messages import encode_hello
-from splitcast.simulation.schedule import Schedule
+from splitcast.simulation.schedule import Fault, FaultKind, Schedule
 from splitcast.simulation.simulator import Simulator
 from splitcast.transport.edge import Connection
 from splitcast.transport.flow_control import update_window
@@ -113,6 +113,14 @@ def test_site_whose_certificate_is_refused_dials_slowly(site):
     assert edge.state == "certificate_rejected" and edge.dial_time >= now.monotonic + 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SV28: a paused site looks dead")
-def test_copy_takes_no_edge_from_a_paused_site(site):
+@pytest.mark.parametrize("pause_s", [1.1, 2.3, 4.4])
+def test_copy_takes_no_edge_from_a_paused_process(pause_s):
+    simulator = Simulator(Schedule(0, 2, (Fault(FaultKind.PAUSE, (1,), 5, 15),), digest_model=True))
+    simulator.run_until(5 + pause_s)
+    site = simulator.sites["s000"]
+    test_second_process_takes_no_edge_from_one_that_is_sending(site, 0, 0, is_replaced=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SV28: a silent host looks dead")
+def test_copy_takes_no_edge_from_a_site_whose_host_is_silent(site):
     test_second_process_takes_no_edge_from_one_that_is_sending(site, 2, 0, is_replaced=False)

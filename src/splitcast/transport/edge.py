@@ -57,11 +57,16 @@ class Edge:
         return self.duplicate_incarnation if self.connection else 0
 
     def defer_incarnation(self, incarnation: int, frame_period_s: float, monotonic: float) -> None:
-        """Refuse a new process while the accepted one sends. If that goes on, both are running."""
+        """Refuse a new process while the accepted one exists. If that sends on, both are running.
+
+        A frame is sent only once the one before is acknowledged, so a recent `send_time` shows that
+        the neighbor's kernel still has the socket, even if its process is paused.
+        """
         if not self.connection or incarnation in (self.incarnation, self._replaced_incarnation):
             return
         arrival, max_gap_s = self.connection.statistics.arrival.monotonic, 1.5 * frame_period_s
-        if monotonic - arrival > max_gap_s or incarnation == self.duplicate_incarnation:
+        silence_s = monotonic - max(arrival, self.send_time)
+        if silence_s > max_gap_s or incarnation == self.duplicate_incarnation:
             return
         if incarnation != self._deferred_incarnation:
             self._deferred_incarnation, self._deferral_time = incarnation, monotonic
