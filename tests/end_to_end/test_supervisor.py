@@ -150,6 +150,25 @@ def test_a_stalled_site_directory_delays_no_restart(tmp_path):
             (tmp_path / "original.toml").replace(path)
 
 
+@pytest.mark.parametrize("replica_count", [1, 3])
+def test_a_stalled_directory_delays_no_start_and_starts_once_it_responds(tmp_path, replica_count):
+    create_two_site_region(tmp_path, "--site-replicas", "a", replica_count)
+    with run_cluster(tmp_path) as cluster:  # the first start needs all replicas
+        replicas = cluster.sites["a"].list_replicas()
+        wait_until(lambda: all(get_json(replica, "/v1/forecast") for replica in replicas))
+    path = tmp_path / "sites/a/site.toml"
+    original_path = path.replace(tmp_path / "original.toml")
+    os.mkfifo(path)
+    with run_cluster(tmp_path) as cluster:
+        wait_until(lambda: cluster.get_forecast("b"))
+        if replica_count > 1:
+            wait_until(lambda: cluster.get_forecast("a"))
+        with path.open("w") as pipe:
+            pipe.write(original_path.replace(path).read_text())
+        wait_until(lambda: path.parent.resolve() in find_site_processes() and "a" in cluster.sites)
+        cluster.wait_until_joint()
+
+
 def test_a_killed_site_leaves_no_zombie(tmp_path):
     with run_cluster(create_two_site_region(tmp_path)) as cluster:
         kill_and_await_restart(cluster, "a")

@@ -7,6 +7,7 @@ import os
 import ssl
 import threading
 from collections.abc import Container, Hashable, Iterable, Mapping
+from concurrent.futures import Future, wait
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -136,12 +137,15 @@ class SiteWatcher:
         self._entry = entry
         self._host = host
         self._snapshots: dict[Path, _DirectorySnapshot] = {}
+        self.pending_reads: dict[Path, Future[_DirectorySnapshot | None]] = {}
 
-    def scan_directories(self) -> None:
+    def scan_directories(self, timeout_s: float | None = None) -> None:
+        """A read that exceeds `timeout_s` goes on, and a later scan takes its result."""
         snapshots, self.errors = {}, []
         for path in self._list_directories():
             try:
-                snapshots[path] = self._read_snapshot(path)
+                if snapshot := self._await_snapshot(path, timeout_s):
+                    snapshots[path] = snapshot
             except FileNotFoundError:
                 if not os.path.isdir(self._replicas_directory.parent):
                     self.errors.append(f"{path} does not exist")
@@ -165,14 +169,31 @@ class SiteWatcher:
     def _list_directories(self) -> list[Path]:
         first = self._first_directory
         # Unlike pathlib, glob and os.path raise no error for a failed disk.
-        names = glob.glob(f"*/{REPLICA_FILE}", root_dir=self._replicas_directory)
-        paths = {*self._snapshots, *((self._replicas_directory / name).parent for name in names)}
-        if self._host in (None, self._entry.host) or os.path.exists(first / REPLICA_FILE):
-            paths.add(first)
+        names = glob.glob("*", root_dir=self._replicas_directory)
+        paths = {first, *self._snapshots, *(self._replicas_directory / name for name in names)}
         return sorted(paths, key=lambda path: (path != first, len(path.name), path))
 
-    def _read_snapshot(self, path: Path) -> _DirectorySnapshot:
-        """Raise FileNotFoundError if the directory was deleted."""
+    def _await_snapshot(self, path: Path, timeout_s: float | None) -> _DirectorySnapshot | None:
+        if path not in self.pending_reads:
+            self.pending_reads[path] = Future()
+            # An executor would join a stalled thread when the process exits.
+            threading.Thread(target=self._complete_read, args=(path,), daemon=True).start()
+            wait([self.pending_reads[path]], timeout_s)
+        if not self.pending_reads[path].done():
+            raise TimeoutError(f"reading {path} has taken over {timeout_s} s")
+        return self.pending_reads.pop(path).result()
+
+    def _complete_read(self, path: Path) -> None:
+        try:
+            self.pending_reads[path].set_result(self._read_snapshot(path))
+        except Exception as error:
+            self.pending_reads[path].set_exception(error)
+
+    def _read_snapshot(self, path: Path) -> _DirectorySnapshot | None:
+        """Return None if `path` is no replica. Raise FileNotFoundError if it was deleted."""
+        is_local = path == self._first_directory and self._host in (None, self._entry.host)
+        if not (is_local or path in self._snapshots or os.path.exists(path / REPLICA_FILE)):
+            return None
         (path if path == self._first_directory else path / REPLICA_FILE).stat()
         origins_path = path / ORIGINS_FILE
         origins_time = origins_path.stat().st_ctime_ns if origins_path.exists() else None
@@ -199,15 +220,17 @@ def _read_settings_position(directory: Path) -> tuple[float, int]:
     return max(origin.history.items()) if origin and origin.history else (0, 0)
 
 
-def watch_sites(directory: Path, host: str | None) -> list[SiteWatcher]:
+def watch_sites(
+    directory: Path, host: str | None, timeout_s: float | None = None
+) -> list[SiteWatcher]:
     """Scan every site of the manifest. Raise InputError unless one can run on `host`."""
     if not os.path.lexists(directory / REPLICAS_DIRECTORY):
         select_sites(directory, host)  # its errors name the cause
     entries, root = read_manifest(directory / MANIFEST_FILE).sites, directory.resolve()
     watchers = [SiteWatcher(root, site_id, entry, host) for site_id, entry in entries.items()]
     for watcher in watchers:
-        watcher.scan_directories()
-    if not any(watcher.description for watcher in watchers):
+        watcher.scan_directories(timeout_s)
+    if not any(watcher.description or watcher.pending_reads for watcher in watchers):
         _raise_first_error(watchers)
         raise InputError(f"{directory} has no site or replica on host {host!r}")
     return watchers

@@ -31,6 +31,7 @@ from splitcast.errors import InputError
 LOG_DIRECTORY = "logs"
 POLL_PERIOD_S = 0.1
 MAINTENANCE_PERIOD_S = 2.0
+READ_TIMEOUT_S = 1.0  # by which one stalled site directory delays the others
 MIN_RESTART_DELAY_S = 0.1
 MAX_RESTART_DELAY_S = 5.0  # also the uptime after which the delay is reset
 
@@ -80,7 +81,7 @@ class Supervisor:
         self._host = host
         self._restart = restart
         self._replicas_directory = directory.resolve() / REPLICAS_DIRECTORY
-        self._watchers = watch_sites(directory, host)
+        self._watchers = watch_sites(directory, host, READ_TIMEOUT_S)
         self._descriptions = {
             each.site_id: each.description for each in self._watchers if each.description
         }
@@ -117,7 +118,7 @@ class Supervisor:
 
     def _scan_sites(self) -> None:
         for watcher in self._watchers:
-            watcher.scan_directories()
+            watcher.scan_directories(READ_TIMEOUT_S)
             self._log_new_errors(f"site {watcher.site_id}", watcher.errors)
 
     def _log_new_errors(self, subject: str, errors: list[str]) -> None:
