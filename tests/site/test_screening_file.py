@@ -12,6 +12,7 @@ from splitcast.region.annotations import ANNOTATIONS_FILE, Annotation, encode_an
 from splitcast.site.screening_file import SCREENING_FILE, ScreeningFile
 from splitcast.site.screening_monitor import ScreeningMonitor
 from splitcast.storage.readings import ReadingStore
+from splitcast.storage.records import Metadata
 from tests.history.support import NOON, add_flows, create_parameters
 
 PARAMETERS = create_parameters(history_days=2)
@@ -90,11 +91,10 @@ def test_damaged_file_of_a_former_version_is_ignored(tmp_path):
     assert load_masked_ids(tmp_path) == []
 
 
-@pytest.mark.parametrize(
-    "saved_version",
-    [0, pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="FX10: it is not recorded"))],
-)
+@pytest.mark.parametrize("saved_version", [0, 3])
 def test_former_file_outlasts_a_deletion_after_the_upgrade(tmp_path, monkeypatch, saved_version):
+    with closing(ReadingStore(tmp_path, 300)) as store, store.open_records(False) as records:
+        records.import_metadata(Metadata(2, 300, version=5, rewrite_version=saved_version))
     snapshot = read_former_file(5)[8:]
     scope = repr((5, saved_version, ("flow", 300, tuple("abcd")))).encode()
     (tmp_path / SCREENING_FILE).write_bytes(xxhash.xxh3_64_digest(scope + snapshot) + snapshot)

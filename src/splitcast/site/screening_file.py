@@ -81,10 +81,12 @@ class ScreeningFile:
         return xxhash.xxh3_64_digest(repr(scope).encode() + snapshot)
 
     def _list_former_checksums(self, history: History, snapshot: bytes) -> list[bytes]:
-        """Those include the store's rewrite version, which may have been 0 until the upgrade."""
+        """Those include the store's rewrite version, which a later rewrite changes."""
+        store = self._store
+        rewrite_versions = {0, store.get_legacy_rewrite_version(), store.get_rewrite_version()}
         scope = history.parameters.target, history.parameters.interval_s, history.detector_ids
         return [
             xxhash.xxh3_64_digest(repr((version, rewrite_version, scope)).encode() + snapshot)
             for version in (4, 5)
-            for rewrite_version in {0, self._store.get_rewrite_version()}
+            for rewrite_version in rewrite_versions
         ]

@@ -104,6 +104,10 @@ class ReadingStore:
         """Return the newest version that a follower cannot reach by merging blocks."""
         return self._get_summary().metadata.rewrite_version
 
+    def get_legacy_rewrite_version(self) -> int:
+        """Return the last rewrite version before the migration from format 2, or 0."""
+        return self._get_summary().metadata.legacy_version
+
     def get_write(self, version: int) -> Chunk | None:
         """Return all that `version` changed, if it is the newest and a post to this process."""
         summary = self._summary  # a new one could wait for another process's transaction
