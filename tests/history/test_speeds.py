@@ -57,9 +57,10 @@ def test_followed_speed_stays_between_the_present_and_the_typical_one(target, ja
     assert 35 < speeds.min() < speeds.max() < 106
 
 
-def test_steady_speed_in_a_queue_is_followed():
+@pytest.mark.parametrize("occupancy", [2, np.nan])
+def test_steady_speed_in_a_queue_is_followed(occupancy):
     site = Region().site
-    block = site.generate_readings(3000, columns=slice(2, 5), speed=0.1, occupancy=2)
+    block = site.generate_readings(3000, columns=slice(2, 5), speed=0.1, occupancy=occupancy)
     block.values["speed"][:, 3] = 10
     site.history.add_readings(block)
     assert site.history.get_detector_flags(NOON + 3000) == {}
@@ -81,13 +82,31 @@ def test_queue_with_one_steady_speed_at_adjacent_detectors_is_followed():
     assert_allclose(site.history.read_means(np.array([NOON + 3000]), "speed")[0, 2:5], 10)
 
 
-@pytest.mark.xfail(strict=True, reason="FY6: adjacent stuck speeds look like a steady queue")
-def test_adjacent_stuck_speeds_are_no_queue():
-    site = Region().site
-    block = site.generate_readings(3000, occupancy=np.nan)
+NO_OCCUPANCY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="FY6: flow and speed alone equal those of a queue"
+)
+
+
+@pytest.mark.parametrize(
+    ("target", "occupancy"),
+    [("flow", 1), ("occupancy", 1), pytest.param("flow", np.nan, marks=NO_OCCUPANCY)],
+)
+@pytest.mark.parametrize("duration_s", [3000, 2 * DAY_S])
+def test_adjacent_stuck_speeds_are_no_queue(target, occupancy, duration_s):
+    site = Region(target).site
+    block = site.generate_readings(duration_s, occupancy=occupancy)
     block.values["speed"][:, 3:5] = 10
     site.history.add_readings(block)
-    assert site.history.get_detector_flags(NOON + 3000) == {"stuck": ["a3", "a4"]}
+    assert site.history.get_detector_flags(NOON + duration_s) == {"stuck": ["a3", "a4"]}
+
+
+@pytest.mark.parametrize(("occupancy", "first_speed"), [(2, 50), (np.nan, 65)])
+def test_steady_speed_of_a_queue_at_one_detector_is_followed(occupancy, first_speed):
+    site = Region().site
+    block = site.generate_readings(3000, columns=[3], occupancy=occupancy)
+    block.values["speed"][:, 3] = [first_speed] + 9 * [50]
+    site.history.add_readings(block)
+    assert site.history.get_detector_flags(NOON + 3000) == {}
 
 
 def test_shift_of_speed_omits_a_majority_without_speeds():

@@ -3,16 +3,22 @@
 from collections.abc import Mapping
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
-from splitcast.history.arrays import Booleans, Floats, Integers, sum_runs
+from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles, sum_runs
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import Cause, Causes
+from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.region.manifest import Quantity
 
 MAX_SPEED_FACTOR = 1.5  # times the highest free-flow speed of the site
 MAX_CONSTANT_DEVIATION = 0.2  # from the free-flow speed; many sensors rest near it
 QUEUE_OCCUPANCY = 0.2  # as a fraction
 MIN_STUCK_ROWS, MIN_STUCK_S = 6, 1200
+MAX_QUEUE_S = 4 * HOUR_S  # at one speed, if nothing else shows the queue
+MAX_IMPLIED_FACTOR = 1.5  # by which flow per occupancy may overestimate a true speed
+CALIBRATION_S, CALIBRATION_STEP_S = 21 * DAY_S, 900
+MIN_CALIBRATION_ROWS = 12
 
 
 def find_empty_intervals(
@@ -36,8 +42,9 @@ def find_speed_faults(
 ) -> Causes:
     """Return the causes of speeds beside another target. free_speeds is [1, D].
 
-    A speed is stuck if it repeats far from the free-flow speed while the target varies, and
-    neither its occupancy nor a nearby detector shows a queue.
+    A speed is stuck if it repeats far from the free-flow speed while the target varies, unless it
+    is in a queue. Its own flow and occupancy decide that. If they are missing or ambiguous, a
+    slow nearby detector or a gradual slowdown shows a queue.
     """
     speeds, targets = readings["speed"], readings[target]
     run_rows = max(MIN_STUCK_ROWS, MIN_STUCK_S // interval_s)
@@ -53,10 +60,61 @@ def find_speed_faults(
         changes = np.cumsum(np.vstack([np.zeros_like(is_change[:1]), is_change]), axis=0)
         lengths = sum_runs(is_repeat.astype(np.int32), ~is_repeat, np.zeros(1, np.int32))
         is_varying = 2 * (changes[run_rows:] - changes[:-run_rows]) > run_rows
+        is_stuck = (lengths[run_rows - 1 :] >= run_rows) & is_varying
         is_slow = values[run_rows:] < (1 - MAX_CONSTANT_DEVIATION) * free_speeds
         is_queue = np.pad(is_slow, ((0, 0), (0, 1)))[:, nearby].any(axis=2)
+        for column in np.flatnonzero((is_stuck & is_slow).any(axis=0)).tolist():
+            reported, free_speed = values[run_rows:, column], free_speeds.item(0, column)
+            is_queue[:, column] |= _find_gradual_runs(speeds, rows, column, free_speed, interval_s)
+            if "flow" in readings and "occupancy" in readings:
+                implied = _estimate_speeds(readings, rows, column, run_rows, free_speed, interval_s)
+                limits = MAX_IMPLIED_FACTOR * reported, (reported + free_speed) / 2
+                is_queue[implied < np.minimum(*limits), column] = True
+                is_queue[implied > np.maximum(*limits), column] = False
         if target != "occupancy" and (occupancies := readings.get("occupancy")):
             is_queue |= occupancies.read_rows(rows) >= QUEUE_OCCUPANCY
-        is_stuck = (lengths[run_rows - 1 :] >= run_rows) & is_varying & ~(is_slow & is_queue)
-        causes[is_stuck & (causes == Cause.NONE)] = Cause.STUCK
+        causes[is_stuck & ~(is_slow & is_queue) & (causes == Cause.NONE)] = Cause.STUCK
     return causes
+
+
+def _find_gradual_runs(
+    speeds: Ring, rows: range, column: int, free_speed: float, interval_s: int
+) -> Booleans:
+    """Return [row]: within MAX_QUEUE_S, the speed has reached its value from another slow one."""
+    age_limit = MAX_QUEUE_S // interval_s
+    values = speeds.read_rows(range(rows.start - age_limit, rows.stop), column)[:, 0]
+    windows = sliding_window_view(values, age_limit + 1)[:, ::-1]  # newest first
+    is_other = np.abs(windows - windows[:, :1]) > 0
+    previous = windows[np.arange(len(rows)), is_other.argmax(axis=1)]
+    return np.asarray(is_other.any(axis=1) & (previous < (1 - MAX_CONSTANT_DEVIATION) * free_speed))
+
+
+def _estimate_speeds(
+    readings: Mapping[Quantity, Ring],
+    rows: range,
+    column: int,
+    run_rows: int,
+    free_speed: float,
+    interval_s: int,
+) -> Floats:
+    """Return [row]: the median speed that flow per occupancy implies for run_rows rows, or NaN.
+
+    The factor, a vehicle's length per lane, is measured in free flow before the day of rows.
+    """
+
+    def read_ratios(indices: Integers | range) -> Floats:
+        flows = readings["flow"].read_rows(indices, column)[:, 0].astype(np.float32)
+        occupancies = readings["occupancy"].read_rows(indices, column)[:, 0]
+        return flows / np.where((flows > 0) & (occupancies > 0), occupancies, np.nan)
+
+    day_start = rows.start - rows.start % (DAY_S // interval_s)
+    step = max(CALIBRATION_STEP_S // interval_s, 1)
+    earlier = np.arange(day_start - CALIBRATION_S // interval_s, day_start, step)
+    speeds = readings["speed"].read_rows(earlier, column)[:, 0]
+    factors = speeds / read_ratios(earlier)
+    factors = factors[(factors > 0) & (np.abs(speeds / free_speed - 1) < MAX_CONSTANT_DEVIATION)]
+    if len(factors) < MIN_CALIBRATION_ROWS:
+        return np.full(len(rows), np.nan)
+    ratios = read_ratios(range(rows.start + 1 - run_rows, rows.stop))
+    (medians,) = compute_quantiles(sliding_window_view(ratios, run_rows).T, (0.5,))
+    return medians * float(np.median(factors))
