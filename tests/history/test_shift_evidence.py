@@ -271,11 +271,27 @@ def test_shift_of_confirmed_detectors_leaves_the_others_flagged():
     assert feed.compute_flags(feed.ids[:3]) == {"undecided": feed.ids}
 
 
-@pytest.mark.xfail(strict=True, reason="FY7: a weekly rise looks like a weekly fault")
-def test_moderate_weekly_rise_is_learned():
-    feed = Feed(MONDAY, NOON + 14 * DAY_S + 14 * HOUR_S)
-    is_raised = feed.select_rows(NOON) & (
-        (feed.times - NOON - 12 * HOUR_S) % (7 * DAY_S) < 3 * HOUR_S
-    )
+def create_weekly_feed(detector_count):
+    """Return a feed, and its rows of 3 hours in each of 3 weeks. It ends within the last ones."""
+    feed = Feed(MONDAY, NOON + 14 * DAY_S + 14 * HOUR_S, detector_count)
+    is_weekly = (feed.times - NOON - 12 * HOUR_S) % (7 * DAY_S) < 3 * HOUR_S
+    return feed, feed.select_rows(NOON) & is_weekly
+
+
+FEW_SAMPLES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="FY7: a small site's noise excludes no fault"
+)
+
+
+@pytest.mark.parametrize("detector_count", [16, pytest.param(4, marks=FEW_SAMPLES)])
+def test_moderate_weekly_rise_is_learned(detector_count):
+    feed, is_raised = create_weekly_feed(detector_count)
     feed.flow[is_raised] = feed.generator.poisson(260, feed.flow[is_raised].shape)
     assert feed.compute_flags() == {}
+
+
+@pytest.mark.parametrize(("factor", "constant"), [(4, 0), (4.3, 0), (0, 260)])
+def test_weekly_fault_stays_masked(factor, constant):
+    feed, is_raised = create_weekly_feed(16)
+    feed.flow[is_raised] = np.rint(feed.flow[is_raised] * factor + constant)
+    assert feed.compute_masked_share(feed.end - HOUR_S) == 1

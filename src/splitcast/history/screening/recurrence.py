@@ -6,20 +6,28 @@ lasts does not recur, because no usual hours lie between its days.
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers
+from splitcast.history.arrays import Booleans, Floats, Integers, average_present
 
 RECURRING_DAYS = 3  # of one type, in a row
 WEEK_AGES = (7, 14)
 MIN_USUAL_HOURS = 3  # between two occurrences
 LOW_RATIO, HIGH_RATIO = 0.08, 1.5  # to the typical value
+MIN_NOISE_SAMPLES = 16  # whole hours of detectors on one day
+MAX_NOISE_EXPONENT = 0.17  # of the rise's factor
+MIN_NOISE_RATIO = 0.5  # to the usual noise; a lower one is that of constant values
 
 
 def find_recurring_levels(
-    means: Floats, rejected: Floats, typical: Floats, is_same_type: Booleans, ages: Integers
+    means: Floats,
+    rejected: Floats,
+    noise: Floats,
+    typical: Floats,
+    is_same_type: Booleans,
+    ages: Integers,
 ) -> tuple[Floats, Booleans]:
     """Return [hour, D]: the recurring level or NaN, and where zeros are to be expected.
 
-    means and rejected are Statistics [day, hour, D], oldest first; ages [day] ends with today's 0.
+    The first three are Statistics [day, hour, D], oldest first; ages [day] ends with today's 0.
     """
     is_candidate = (rejected >= 0).any(axis=0)
     levels, is_empty = np.full_like(typical, np.nan), np.zeros(typical.shape, np.bool_)
@@ -27,6 +35,8 @@ def find_recurring_levels(
         return levels, is_empty
     seen = np.where(rejected >= 0, rejected, means)
     is_low, is_high = seen <= LOW_RATIO * typical, seen > HIGH_RATIO * np.fmax(typical, 0)
+    is_traffic = _find_added_traffic(means, rejected, noise, typical)[:, None, None]
+    is_traffic = is_traffic | np.isnan(rejected)
     is_usual = (means > 0) & np.isnan(rejected)
     usual_counts = is_usual.reshape(-1, typical.shape[1]).cumsum(axis=0).reshape(seen.shape)
     is_earlier = is_same_type & (ages[:, None] > 0)
@@ -38,7 +48,8 @@ def find_recurring_levels(
         is_continued = is_used[1:] & (usual_counts[1:] - previous_counts[:-1] < MIN_USUAL_HOURS)
         is_separate = ~is_continued.any(axis=0)
         # Two rises a week apart may as well be a weekly fault of the feed.
-        for is_unusual in (is_low, is_high) if day_count == RECURRING_DAYS else (is_low,):
+        is_rise = is_high if day_count == RECURRING_DAYS else is_high & is_traffic
+        for is_unusual in (is_low, is_rise):
             is_recurring = is_separate & ((is_used & is_unusual).sum(axis=0) == day_count)
             np.copyto(levels, np.fmin.reduce(np.where(is_used, seen, np.nan)), where=is_recurring)
     # Nothing is due at an hour that has had no traffic on this weekday, but has had some since.
@@ -46,3 +57,21 @@ def find_recurring_levels(
     has_reopened = usual_counts[-1] - (usual_counts * is_used).max(axis=0) >= MIN_USUAL_HOURS
     is_empty = is_used.any(axis=0) & ~(is_used & ~is_low).any(axis=0) & has_reopened
     return levels, is_empty | (levels <= LOW_RATIO * typical)
+
+
+def _find_added_traffic(
+    means: Floats, rejected: Floats, noise: Floats, typical: Floats
+) -> Booleans:
+    """Return [day]: the noise of its rejected rises is that of more vehicles.
+
+    More vehicles leave the noise of square roots unchanged. A factor multiplies it by its own root.
+    """
+    usual = np.sqrt(average_present(np.where(means >= 0, np.square(noise), np.nan)))
+    is_sample = (rejected > HIGH_RATIO * typical) & (typical > 0) & (usual > 0) & (noise >= 0)
+    is_traffic = np.zeros(len(rejected), np.bool_)
+    for day in np.flatnonzero(is_sample.sum(axis=(1, 2)) >= MIN_NOISE_SAMPLES):
+        mask = is_sample[day]
+        ratio = np.sqrt(np.square(noise[day, mask] / usual[mask]).mean())
+        factor = np.median(rejected[day, mask] / typical[mask])
+        is_traffic[day] = MIN_NOISE_RATIO < ratio < factor**MAX_NOISE_EXPONENT
+    return is_traffic

@@ -48,7 +48,9 @@ class Statistics(NamedTuple):
     """Each is [hour, D], and NaN for an hour without a usable reading."""
 
     mean: Floats
-    noise: Floats  # root mean square change between the square roots of consecutive readings
+    # The root mean square change between the square roots of consecutive readings. In a rejected
+    # hour without a mean, it is that of the masked ones.
+    noise: Floats
     repeat_rate: Floats  # of the readings above 0
     zero_rate: Floats
     floor: Floats  # the day's lowest reading, if it repeats
@@ -98,16 +100,23 @@ def summarize_day(values: Floats, causes: Causes, speeds: Floats, ceiling: Float
     lowest = np.fmin.reduce(usable)
     has_floor = sum_hours((changes == 0) & (usable == lowest)) > 0
     with np.errstate(invalid="ignore", divide="ignore"):
+        noise = np.sqrt(sum_hours(np.fmax(changes, 0)) / pair_counts)
+        rejected = _summarize_rejected(values, causes * ~is_excessive)
+        if (rejected > 0).any():
+            roots = np.sqrt(np.where(causes >= FIRST_SUSPECT, values, np.float32(np.nan)))
+            squares = np.square(roots - np.roll(roots, 1, axis=0))
+            masked_noise = np.sqrt(sum_hours(np.fmax(squares, 0)) / sum_hours(squares >= 0))
+            np.copyto(noise, masked_noise, where=(rejected > 0) & (counts == 0))
         statistics = Statistics(
             mean=sum_hours(np.fmax(usable, 0)) / counts,
-            noise=np.sqrt(sum_hours(np.fmax(changes, 0)) / pair_counts),
+            noise=noise,
             repeat_rate=sum_hours((changes == 0) & (usable > 0))
             / sum_hours((changes >= 0) & (usable > 0)),
             zero_rate=np.where(counts > 0, sum_hours(values == 0) / sum_hours(values >= 0), np.nan),
             floor=np.where(has_floor, lowest, np.nan),
             is_excessive=np.tile(is_excessive.astype(np.float32), (HOURS, 1)),
             speed=sum_hours(np.fmax(speeds, 0)) / sum_hours(speeds >= 0),
-            rejected=_summarize_rejected(values, causes * ~is_excessive),
+            rejected=rejected,
         )
     return np.array(statistics)
 
@@ -143,7 +152,7 @@ def build_reference(
     days = Statistics(*summaries.swapaxes(0, 1))  # each [day, hour, D]
     low, median, high = compute_quantiles(days.mean, (0.25, 0.5, 0.9))
     (typical,) = compute_quantiles(np.where(is_same_type[:, :, None], days.mean, np.nan), (0.5,))
-    (noise,) = compute_quantiles(days.noise, (0.75,))
+    (noise,) = compute_quantiles(np.where(days.mean >= 0, days.noise, np.nan), (0.75,))
     (zero_rate,) = compute_quantiles(days.zero_rate, (0.75,))
     day_counts = _combine_adjacent_hours(np.add, (days.repeat_rate >= 0).sum(0, dtype=np.float32))
     repeats = _combine_adjacent_hours(np.add, np.fmax(days.repeat_rate, 0).sum(axis=0))
@@ -159,7 +168,7 @@ def build_reference(
     if not tolerances.is_count:
         typical = high.copy()  # a jam that is typical of an hour may be absent
     recurring, is_empty = find_recurring_levels(
-        days.mean, days.rejected, replace_nan(typical, median), is_same_type, ages
+        days.mean, days.rejected, days.noise, replace_nan(typical, median), is_same_type, ages
     )
     zero_rate[is_empty] = 1
     if previous is not None:

@@ -62,7 +62,7 @@ def find_speed_faults(
         is_varying = 2 * (changes[run_rows:] - changes[:-run_rows]) > run_rows
         is_stuck = (lengths[run_rows - 1 :] >= run_rows) & is_varying
         is_slow = values[run_rows:] < (1 - MAX_CONSTANT_DEVIATION) * free_speeds
-        is_queue = np.pad(is_slow, ((0, 0), (0, 1)))[:, nearby].any(axis=2)
+        is_queue = np.asarray(np.pad(is_slow, ((0, 0), (0, 1)))[:, nearby].any(axis=2))
         for column in np.flatnonzero((is_stuck & is_slow).any(axis=0)).tolist():
             reported, free_speed = values[run_rows:, column], free_speeds.item(0, column)
             is_queue[:, column] |= _find_gradual_runs(speeds, rows, column, free_speed, interval_s)
