@@ -14,6 +14,7 @@ from splitcast.history.baselines import (
     MAX_SERVED_BIN_SHARE,
     compute_typical,
     get_full_occupancy,
+    round_readings,
     round_served_values,
 )
 from splitcast.history.feed_health import Disruption, FeedHealth
@@ -23,7 +24,6 @@ from splitcast.region.manifest import Quantity
 BIN_WEIGHTS = np.array([1, 0.5, 0.25, 0.125], np.float32)  # newest first
 POOLING_COUNT = 15.0  # vehicles, at which a detector's own factor weighs as much as the site's
 MIN_EVENT_DEVIATIONS = 2.0  # of noise; a declared event that shows less is left to the model
-SPEED_ROOT_STEP = 0.1  # resolution of the root of a followed speed beside flow
 RECOVERY_WIDENING = 0.15  # of the interval, in the hour after a disruption
 MAX_OUTAGE_FACTOR = 1.15  # by which the neighbors may move a whole site in an outage without a flag
 MIN_CHANGE_COUNT = 10  # between consecutive bins, to measure a disruption's noise
@@ -107,8 +107,11 @@ def adjust_forecasts(
 
 def _compute_typical_bounds(history: History, origin: int) -> Floats:
     """Return [D, 3]: the typical values, coarse enough to serve even where they are one reading."""
-    typical = compute_typical(history, origin + history.grid.label_ends_s).T
-    return round_geometrically(np.ascontiguousarray(typical), TYPICAL_RESOLUTION)
+    end_times, target = origin + history.grid.label_ends_s, history.parameters.target
+    typical = compute_typical(history, end_times, MAX_SERVED_BIN_SHARE)
+    if np.isnan(typical).any():
+        replace_nan(typical, round_readings(history, compute_typical(history, end_times), target))
+    return round_geometrically(np.ascontiguousarray(typical.T), TYPICAL_RESOLUTION)
 
 
 def _follow_readings(
@@ -151,8 +154,11 @@ def _follow_readings(
         noise = (share or 1 / np.sqrt(row_counts, dtype=np.float32)) * health.noise
         noise = round_geometrically(noise, NOISE_RESOLUTION)
         # A read token gets the forecast, from which an exact level would reveal the readings.
-        step = noise / 2**0.5 if quantity == history.parameters.target else SPEED_ROOT_STEP
-        recent = np.square(np.rint(np.sqrt(recent) / step) * step)
+        if quantity == "speed":
+            recent = round_readings(history, recent, quantity)
+        else:
+            step = noise / 2**0.5
+            recent = np.square(np.rint(np.sqrt(recent) / step) * step)
         # An event's visitors add to the usual traffic. Any other change scales it.
         factors = np.where(disruption.is_declared | (usual == 0), 1, np.inf)
         factors = np.minimum(replace_nan(recent / usual, 1), factors)

@@ -28,6 +28,9 @@ MAX_SERVED_BIN_SHARE = 0.501  # two equal bins pass, despite rounding
 # The resolution of a served value's square root: about 2 of 100 vehicles, or 1 of 100 km/h.
 SERVED_ROOT_STEPS: dict[Quantity, float] = {"flow": 0.1, "speed": 0.05, "occupancy": 0.01}
 UNSMOOTHED_STEP_FACTOR = 3  # the values of consecutive days then differ by a single reading
+# The step and the exponent of the scale on which a value that may be a single reading is rounded.
+# A step spans several whole readings: 6 of 100 vehicles, 3 km/h or mph, 4 of 10%.
+READING_GRIDS = {"flow": (0.3, 0.5), "speed": (3.0, 1.0), "occupancy": (0.06, 0.5)}
 MIN_MATURE_DAYS, MATURE_RESOLUTION = 4, 1.02
 
 
@@ -128,6 +131,23 @@ def round_served_values(
         np.divide(np.rint(rounded * grid.rows_per_bin), grid.rows_per_bin, rounded)
     elif quantity == "occupancy":
         np.minimum(rounded, get_full_occupancy(history), out=rounded)
+    return rounded
+
+
+def round_readings(
+    history: History, values: Floats, quantity: Quantity, offsets: Floats | float = 0.5
+) -> Floats:
+    """Round values so coarsely that a read token may get them even if they are single readings.
+
+    offsets, from 0 to 1, move the grid by that share of a step. 0 and NaN stay.
+    """
+    step, exponent = READING_GRIDS[quantity]
+    if quantity == "occupancy":
+        step *= get_full_occupancy(history) ** exponent
+    elif quantity == "speed" and history.parameters.get_speed_unit() == "m/s":
+        step /= 3.6
+    indices = np.rint(values**exponent / step - offsets) + offsets
+    rounded: Floats = (np.abs(indices) * step) ** (1 / exponent) * (values > 0)
     return rounded
 
 

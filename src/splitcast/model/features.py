@@ -229,10 +229,6 @@ def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
     bases[:, 5] = (shapes[:, 3:6] - future) / unit
     expected = changes[:, _EXPECTED_SHAPES]
     has_label = window.labels >= 0
-    # A constant detector would not hide the others of its group, so it counts as inactive.
-    near_readings = window.today[:, :NEAR_COUNT]
-    is_varying = np.fmax.reduce(near_readings, 1) > np.fmin.reduce(near_readings, 1)
-    has_reading = np.concatenate([is_varying[:, None], is_present[:, :2]], 1)
     has_profile = span_coverage[:, [0, 2]].min(axis=1) >= MIN_SHARED_COVERAGE
     has_profile &= highest > 1.001 * lowest
     return Inputs(
@@ -246,11 +242,19 @@ def build_inputs(window: Window, levels: Levels, block_count: int) -> Inputs:
         recent=recent,
         expectations=compute_relative_changes(expected, present_profile, means),
         has_profile=has_profile,
-        has_reading=has_reading,
+        has_reading=mark_readings(window),
         targets=(np.fmax(window.labels, 0) - future) / unit * has_label,
         has_label=has_label,
         is_congested=window.labels < CONGESTED_RATIO * highs,
     )
+
+
+def mark_readings(window: Window) -> Booleans:
+    """Return `Inputs.has_reading`."""
+    # A constant detector would not hide the others of its group, so it counts as inactive.
+    near_readings = window.today[:, :NEAR_COUNT]
+    is_varying = np.fmax.reduce(near_readings, 1) > np.fmin.reduce(near_readings, 1)
+    return np.concatenate([is_varying[:, None], near_readings[:, :2] >= 0], 1)
 
 
 def compute_interval_factors(inputs: Inputs) -> Floats:

@@ -1,16 +1,28 @@
 """Reads a site's history as network inputs."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from splitcast.history.arrays import Floats, Integers, average_present
+from splitcast.history.baselines import round_readings
 from splitcast.history.congestion import compute_free_flow_speeds
 from splitcast.history.history import History
 from splitcast.history.time_grid import HOUR_S
-from splitcast.model.features import Inputs, build_inputs
+from splitcast.model.features import Inputs, build_inputs, mark_readings
 from splitcast.model.site_layout import SiteLayout
-from splitcast.model.window import COVARIATE_LAGS, TRAINING_LAGS, Levels, read_window
+from splitcast.model.window import (
+    COVARIATE_LAGS,
+    PAST_COUNT,
+    TRAINING_LAGS,
+    Levels,
+    get_column_offsets,
+    read_window,
+)
 from splitcast.region.manifest import Quantity
 
+MIN_EXACT_COLUMNS = 12  # of Window.today: 3 hours of readings, or 7 at hourly intervals
+_GOLDEN_RATIO = (1 + 5**0.5) / 2
 _HOUR_SAMPLE_AGES_S = np.array([HOUR_S // 6, HOUR_S * 2 // 3])
 
 
@@ -57,8 +69,23 @@ class SampleReader:
         return average_present(self.read_means(np.add.outer(-ages_s, end_times), quantity))
 
     def read_live_inputs(self, origin: int, quantity: Quantity) -> Inputs:
+        """Round a new detector's first readings, which its forecast would otherwise reveal."""
         window = read_window(self, quantity, np.array([origin]), self._all_lags)
-        return build_inputs(window, self.get_levels(quantity), self._layout.block_count)
+        levels, block_count = self.get_levels(quantity), self._layout.block_count
+        counts = (window.today[0] >= 0).sum(axis=0)
+        is_new = (counts > 0) & (counts < MIN_EXACT_COLUMNS)
+        if is_new.any():
+            is_new[is_new] = ~(window.days[..., is_new] >= 0).any(axis=(0, 1, 2))
+        if not is_new.any():
+            return build_inputs(window, levels, block_count)
+        # Each time has its own grid, so that the rounding errors of a steady level cancel out.
+        rows = (origin + get_column_offsets(self.grid)[:PAST_COUNT, None]) // self.grid.interval_s
+        row_offsets = (rows * _GOLDEN_RATIO % 1).astype(np.float32)
+        rounded = round_readings(self.history, window.today, quantity, row_offsets)
+        today = np.where(is_new, rounded, window.today)
+        means, highs = np.where(is_new, _summarize_samples(today[0]), levels)
+        inputs = build_inputs(replace(window, today=today), Levels(means, highs), block_count)
+        return replace(inputs, has_reading=mark_readings(window))
 
     def read_training_inputs(
         self, origins: Integers, quantity: Quantity, hidden_s: Integers
@@ -75,10 +102,14 @@ class SampleReader:
 
     def _compute_levels(self, quantity: Quantity) -> Levels:
         samples = self._order_columns(self.history.sample_window(quantity))
-        is_known = samples >= 0
-        totals, counts = samples.sum(axis=0, where=is_known), is_known.sum(axis=0, dtype=np.float32)
         if quantity == "flow":  # the levels have a floor, and a substitute for an unknown mean
-            self._mean_counts = totals / np.where(counts, counts, np.nan)
-        site_mean = max(float(totals.sum()) / max(float(counts.sum()), 1), 1e-3)
-        means = np.maximum((totals + 0.01 * site_mean) / (counts + 0.01), 0.02 * site_mean)
-        return Levels(means, np.fmax(compute_free_flow_speeds(samples), means))
+            self._mean_counts = average_present(samples)
+        return _summarize_samples(samples)
+
+
+def _summarize_samples(samples: Floats) -> Levels:
+    is_known = samples >= 0
+    totals, counts = samples.sum(axis=0, where=is_known), is_known.sum(axis=0, dtype=np.float32)
+    site_mean = max(float(totals.sum()) / max(float(counts.sum()), 1), 1e-3)
+    means = np.maximum((totals + 0.01 * site_mean) / (counts + 0.01), 0.02 * site_mean)
+    return Levels(means, np.fmax(compute_free_flow_speeds(samples), means))

@@ -1,0 +1,62 @@
+"""A served value that depends on one reading is the same for several possible readings."""
+
+from itertools import pairwise
+
+import numpy as np
+import pytest
+
+from splitcast.history.adjustments import Estimates, adjust_forecasts
+from splitcast.history.history import History
+from splitcast.region.manifest import Link
+from tests.history.support import DAY_S, HOUR_S, NOON
+from tests.history.test_disruptions import Region
+
+
+@pytest.mark.parametrize(
+    ("target", "readings"),
+    [("flow", range(100, 112)), ("speed", range(90, 102)), ("occupancy", np.arange(5, 17) / 100)],
+)
+@pytest.mark.parametrize("row_count", [1, 2, 4])
+def test_forecast_of_a_new_detector_does_not_identify_its_reading(target, readings, row_count):
+    region, forecasts = Region(target), set()
+    site = region.site
+    block = site.generate_readings(300 * row_count)
+    site.now += 300 * row_count
+    for reading in readings:
+        block.values[target][-1, 0] = reading
+        site.history = History(site.history.parameters, site.ids)
+        site.history.add_readings(block)
+        served = region.predict(uses_neighbor=False)
+        forecasts.add(np.array([served.values, served.lower, served.upper]).tobytes())
+    assert 2 <= len(forecasts) <= 5
+
+
+@pytest.mark.parametrize("target", ["flow", "speed", "occupancy"])
+def test_followed_speed_does_not_identify_its_reading(target):
+    site, readings = Region(target).site, np.arange(10, 25)
+    site.declare("event", slice(None), NOON, NOON + DAY_S)
+    block, speeds = site.generate_readings(300), []
+    model = Estimates(*np.ones((4, len(site.ids), 3), np.float32))
+    for reading in readings:
+        block.values["speed"][0, 0] = reading
+        site.history.add_readings(block)
+        speeds.append(adjust_forecasts(site.history, NOON + 300, model, False).estimates.speed[0])
+    assert np.abs(speeds - readings[:, None]).max() < 2
+    assert len(np.unique(speeds, axis=0)) <= 6
+
+
+def test_bound_of_a_closure_does_not_identify_the_only_earlier_reading():
+    site, readings, bounds = Region(interval_s=HOUR_S, mean=1).site, range(8, 20), set()
+    site.now -= DAY_S + 4 * HOUR_S
+    block = site.generate_readings(DAY_S + 4 * HOUR_S)
+    links = [Link(*pair, 500.0) for pair in pairwise(site.ids)]
+    block.values["flow"][-2:, :4] = 0
+    for reading in readings:
+        block.values["flow"][4, 1] = reading
+        history = History(site.history.parameters, site.ids, links)
+        history.add_readings(block)
+        model = Estimates(*np.ones((4, len(site.ids), 3), np.float32))
+        served = adjust_forecasts(history, NOON, model, False)
+        assert "a1" in served.detector_flags["closed"]
+        bounds.add(served.estimates.upper[1, 0])
+    assert 2 <= len(bounds) <= 6
