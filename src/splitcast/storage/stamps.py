@@ -46,6 +46,10 @@ class StampedBlock(ReadingBlock):
     def get_stamps(self, quantity: Quantity) -> Stamps:
         return self._get_array(self.stamps, quantity, np.int64(NO_STAMP))
 
+    def compute_newest_stamps(self) -> Stamps:
+        """Return the maximum over the quantities."""
+        return reduce(np.maximum, self.stamps.values())
+
     def select_cells(self, masks: Mapping[Quantity, Mask]) -> "StampedBlock":
         """Keep the quantities of `masks`, where their mask is true."""
         return StampedBlock(
@@ -82,21 +86,28 @@ class StampedBlock(ReadingBlock):
         return np.full((len(self.timestamps), len(self.detector_ids)), default)
 
 
+class Session(NamedTuple):
+    """The first write after a store was opened. Only there can a copy diverge from its original."""
+
+    stamp: int
+    time: float
+
+
 class StampShift(NamedTuple):
-    """Moves a new store's writes after those of a backup whose clock was ahead."""
+    """Moves a store's newest writes after those of a backup whose clock was ahead."""
 
     first: int
     last: int
-    offset: int
+    offset: int  # exceeds last - first, so that a repetition changes nothing
 
-    def shift_chunk(self, chunk: Chunk, saved_chunks: Sequence[Chunk]) -> Chunk:
-        """The stamps of `saved_chunks` are the backup's own, from an earlier merge."""
-        saved = np.frombuffer(b"".join(data for each in saved_chunks for data in each.stamps), RUN)
+    def shift_stamp(self, stamp: int) -> int:
+        return stamp + self.offset * (self.first <= stamp <= self.last)
+
+    def shift_chunk(self, chunk: Chunk) -> Chunk:
         shifted = []
         for data in chunk.stamps:
             stamps = (runs := np.frombuffer(data, RUN).copy())["stamp"]
-            is_own = (self.first <= stamps) & (stamps <= self.last)
-            stamps[is_own & ~np.isin(stamps, saved["stamp"])] += self.offset
+            stamps[(self.first <= stamps) & (stamps <= self.last)] += self.offset
             shifted.append(runs.tobytes())
         return replace(chunk, stamps=shifted)
 
@@ -126,7 +137,7 @@ def encode_chunk(block: StampedBlock, imported: bool = False) -> Chunk | None:
     """Omit the rows without a value or a tombstone. Return None if no row remains."""
     if not block.values:
         return None
-    newest = reduce(np.maximum, block.stamps.values())
+    newest = block.compute_newest_stamps()
     if not len(rows := np.flatnonzero((newest != NO_STAMP).any(axis=1))):
         return None
     is_shared = all(((each == newest) | (each == NO_STAMP)).all() for each in block.stamps.values())
