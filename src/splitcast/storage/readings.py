@@ -53,6 +53,7 @@ class ReadingStore:
             self._directory, MAP_SIZE, exclusive_reads, syncs_marker=True
         )
         self._mapped_chunk_count = 0
+        self._has_session = False
         self.written_version = 0  # after this process's last operation, and so durable
         try:
             with self.open_records() as records:
@@ -67,8 +68,11 @@ class ReadingStore:
             state_machine = StateMachine(records)
             result = state_machine.apply_operation(operation)
             records.metadata.applied_index = log_index or records.metadata.applied_index
+            if not (self._has_session or log_index):
+                records.add_session(operation.time)
             records.write_metadata()
             commit_id, summary = records.transaction.id(), self._summary
+        self._has_session = True
         self.written_version = records.metadata.version
         posted = state_machine.posted_chunks
         is_next = (commit_id, self.written_version) == (
@@ -103,6 +107,10 @@ class ReadingStore:
     def get_rewrite_version(self) -> int:
         """Return the newest version that a follower cannot reach by merging blocks."""
         return self._get_summary().metadata.rewrite_version
+
+    def get_legacy_rewrite_version(self) -> int:
+        """Return the last rewrite version before the migration from format 2, or 0."""
+        return self._get_summary().metadata.legacy_version
 
     def get_write(self, version: int) -> Chunk | None:
         """Return all that `version` changed, if it is the newest and a post to this process."""

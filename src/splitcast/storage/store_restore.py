@@ -23,7 +23,7 @@ from splitcast.storage.lock import lock_store
 from splitcast.storage.operations import MergeRecords, OperationResult
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.restoration import Restoration, RestoredReadings
-from splitcast.storage.salvage import Losses, salvage_store
+from splitcast.storage.salvage import LossError, Losses, salvage_store
 
 
 @dataclass
@@ -33,6 +33,7 @@ class ReadingsResult:
     corruption: str | None = None  # why the store is replaced
     losses: Losses | None = None
     source_version: int = 0  # the higher of the versions of the store and the backup
+    backup_version: int = 0
     version: int = 0  # of the restored store
 
     @property
@@ -49,14 +50,19 @@ class StoreRestore:
         configuration: SiteConfiguration,
         backup: ReadingStore,
         backup_path: Path,
+        backup_time: float,
         temporary_directory: Path | None = None,
     ) -> None:
         self._configuration, self._backup, self._backup_path = configuration, backup, backup_path
-        self._temporary_directory = temporary_directory
+        self._backup_time, self._temporary_directory = backup_time, temporary_directory
         self._directory = configuration.state_directory / "readings"
 
     def restore_open_store(
-        self, store: ReadingStore, writer: OperationWriter, overwrite: bool = True
+        self,
+        store: ReadingStore,
+        writer: OperationWriter,
+        overwrite: bool = True,
+        losses: Losses | None = None,
     ) -> ReadingsResult:
         configuration, result = self._configuration, ReadingsResult()
         result.source_version = store.get_version()
@@ -66,15 +72,18 @@ class StoreRestore:
             ),
             add_aliases(writer, configuration.detector_aliases),
             self._backup,
+            self._backup_time,
             store.compute_expiry_end(configuration.settings.retention_days),
         )
-        result.merged = restoration.merge_backup()
+        result.merged = restoration.merge_backup(losses.reading_spans if losses else ())
         result.reverted = restoration.revert_to_backup(self._backup_path) if overwrite else None
         return result
 
-    def preview_open_store(self, store: ReadingStore) -> ReadingsResult:
+    def preview_open_store(
+        self, store: ReadingStore, losses: Losses | None = None
+    ) -> ReadingsResult:
         with self._create_store(store) as copy:
-            return self.restore_open_store(copy, copy.apply_operation)
+            return self.restore_open_store(copy, copy.apply_operation, losses=losses)
 
     def preview_store(self) -> ReadingsResult:
         if not has_store(self._directory):
@@ -84,12 +93,14 @@ class StoreRestore:
                 losses = salvage_store(
                     self._directory, copy, self._backup, self._configuration.detector_aliases
                 )
-                result = self.restore_open_store(copy, copy.apply_operation)
+                result = self.restore_open_store(copy, copy.apply_operation, losses=losses)
             return ReadingsResult(result.merged, result.reverted, corruption, losses)
         with closing(self._open_store()) as store:
             return self.preview_open_store(store)
 
-    def restore_store(self, overwrite: bool, create_archive: Callable[[], Path]) -> ReadingsResult:
+    def restore_store(
+        self, overwrite: bool, accept_loss: bool, create_archive: Callable[[], Path]
+    ) -> ReadingsResult:
         """`create_archive` returns the directory for a store that is corrupt or loses values."""
         if not has_store(self._directory) and self._link_backup():
             result = ReadingsResult()
@@ -98,7 +109,9 @@ class StoreRestore:
                 losses = salvage_store(
                     self._directory, copy, self._backup, self._configuration.detector_aliases
                 )
-                result = self._restore_with_consent(copy, overwrite)
+                if losses.needs_consent and not accept_loss:
+                    raise LossError(losses)
+                result = self._restore_with_consent(copy, overwrite, losses=losses)
                 self._replace_store(copy, create_archive() / self._directory.name)
             result.corruption, result.losses = corruption, losses
             result.source_version = losses.version
@@ -108,13 +121,18 @@ class StoreRestore:
         with closing(self._open_store()) as store:
             store.apply_operation(MergeRecords(time=time.time(), stamp=0))  # writes the marker
             result.version = store.get_version()
-        result.source_version = max(result.source_version, self._backup.get_version())
+        result.backup_version = self._backup.get_version()
+        result.source_version = max(result.source_version, result.backup_version)
         return result
 
     def _restore_with_consent(
-        self, store: ReadingStore, overwrite: bool, create_archive: Callable[[], Path] | None = None
+        self,
+        store: ReadingStore,
+        overwrite: bool,
+        create_archive: Callable[[], Path] | None = None,
+        losses: Losses | None = None,
     ) -> ReadingsResult:
-        preview = self.preview_open_store(store)
+        preview = self.preview_open_store(store, losses)
         if preview.replaced_count and not overwrite:
             raise InputError(
                 f"nothing was changed, because the backup would replace {preview.replaced_count:,} "
@@ -122,7 +140,7 @@ class StoreRestore:
             )
         if preview.replaced_count and create_archive:
             store.environment.copy_snapshot(create_archive() / self._directory.name)
-        result = self.restore_open_store(store, store.apply_operation, overwrite)
+        result = self.restore_open_store(store, store.apply_operation, overwrite, losses)
         result.reverted = result.reverted or preview.reverted
         return result
 
