@@ -2,6 +2,7 @@
 
 listening   until every neighbor has answered or LISTEN_DURATION_S has passed; with lost or
             restored state, also until a serving neighbor has answered. It sends heartbeats.
+            A site without neighbors waits instead while its wall clock is provably behind.
 caught up   `is_complete`: the clock is set, and steps run from `remembered_step` on.
 serving     `has_saved_step`: frames say so, and may end a neighbor's wait.
 """
@@ -12,7 +13,7 @@ from typing import NamedTuple
 
 from splitcast.engine.checkpoint import Checkpoint, Provenance
 from splitcast.engine.neighbor import Neighbor
-from splitcast.protocol.clock import MAX_JUMP_S, Instant, RegionClock, extrapolate_region_time
+from splitcast.protocol.clock import MAX_START_TIME_S, Instant, RegionClock, extrapolate_region_time
 from splitcast.protocol.messages import PeerRecord
 
 LISTEN_DURATION_S = 2.0
@@ -48,6 +49,8 @@ class Recovery:
         self._saved_step = checkpoint.step
         self._saved_region_time = checkpoint.region_time
         self._saved_wall_time = checkpoint.wall_time
+        justified_time = checkpoint.justified_time
+        self.justified_time = checkpoint.region_time if justified_time is None else justified_time
         self._provenance = provenance
         self.nominal_start_time = 0.0
         if provenance is Provenance.SAVED:
@@ -58,7 +61,7 @@ class Recovery:
         self._deadline = self._initial_deadline = now.monotonic + LISTEN_DURATION_S
         self._poll_time = now.monotonic
         self._answered_ids: set[str] = set()  # neighbors whose time was adopted
-        self._has_serving_answer = False
+        self._has_serving_answer = self._awaits_wall_clock = False
         self.remembered_step = 0  # the highest that a neighbor remembers of this site
         self.remembered_record = PeerRecord()  # of this site, with the highest epoch
         self.lost_span: LostSpan | None = None
@@ -73,6 +76,7 @@ class Recovery:
         self.remembered_record, self.lost_span = previous.remembered_record, previous.lost_span
         self._saved_step, self._saved_wall_time = previous._saved_step, previous._saved_wall_time
         self._saved_region_time = previous._saved_region_time
+        self.justified_time = previous.justified_time
         self.is_complete, self.has_saved_step = previous.is_complete, previous.has_saved_step
 
     def shorten_listening(self, monotonic: float) -> None:
@@ -115,33 +119,56 @@ class Recovery:
             return False
         if not self._has_serving_answer and self._needs_neighbor():
             return False
-        self._clock.advance_to(self.get_nominal_time(now), now.monotonic)
+        self._awaits_wall_clock = (
+            self._lacks_steps()
+            and not self._neighbors
+            and now.wall < max(self._saved_wall_time, self._created_at)
+        )
+        if self._awaits_wall_clock:
+            return False
+        start_time = justified_time = self.get_nominal_time(now)
         is_remembered = self._has_serving_answer and self.remembered_step > 0
         if not is_remembered and self._saved_wall_time >= self._created_at:
             # A wrong clock may have left the region ahead of the nominal time.
             downtime_s = self._select_wall_time(now) - self._saved_wall_time
             estimate = extrapolate_region_time(self._saved_region_time, downtime_s)
-            self._clock.advance_to(estimate, now.monotonic)
+            start_time = max(start_time, estimate)
+            unjustified_s = max(self._saved_region_time - self.justified_time, 0.0)
+            justified_time = max(justified_time, estimate - unjustified_s)
+        self._clock.advance_to(start_time, now.monotonic)
+        self.justified_time = max(self.justified_time, justified_time)
         self.is_complete = True
         return True
 
     def get_nominal_time(self, now: Instant) -> float:
         age_s = self._select_wall_time(now) - self._created_at
         if 0 < self.nominal_start_time - now.wall <= 2 * UPGRADE_PERIOD_S:  # more is a clock error
-            return min(age_s, MAX_JUMP_S)
+            return min(age_s, MAX_START_TIME_S)
         return extrapolate_region_time(0.0, age_s)
 
     def describe_wait(self) -> str:
         if self._needs_neighbor() and not self._has_serving_answer:
             return f"recovering: state was {self._provenance}; waiting for a serving neighbor"
+        if self._awaits_wall_clock:
+            return (
+                f"recovering: state was {self._provenance}, and the wall clock is before its last "
+                "step or the region's creation; correct the clock"
+            )
         return "recovering: listening for neighbor clocks"
 
     def _select_wall_time(self, now: Instant) -> float:
-        """Return the local wall time, unless it is far ahead of that of a neighbor."""
-        skews = (neighbor.wall_clock_skew_s for neighbor in self._neighbors if neighbor.frame)
-        skew_s = min(skews, default=0.0)
-        return now.wall + skew_s if skew_s < -MAX_ANSWER_DELAY_S else now.wall
+        """Return the local wall time, unless it is far ahead of that of a neighbor.
+
+        A wall time before the region's creation is wrong, so any other one is preferred.
+        """
+        walls = (now.wall + item.wall_clock_skew_s for item in self._neighbors if item.frame)
+        earliest_wall = self._created_at - MAX_ANSWER_DELAY_S
+        wall = min((wall for wall in walls if wall >= earliest_wall), default=now.wall)
+        return now.wall if earliest_wall <= now.wall <= wall + MAX_ANSWER_DELAY_S else wall
 
     def _needs_neighbor(self) -> bool:
         """A site without neighbors has only its wall clock to catch up with."""
-        return self._provenance in (Provenance.LOST, Provenance.RESTORED) and bool(self._neighbors)
+        return self._lacks_steps() and bool(self._neighbors)
+
+    def _lacks_steps(self) -> bool:
+        return self._provenance in (Provenance.LOST, Provenance.RESTORED)
