@@ -166,15 +166,31 @@ def test_replay_origin_of_a_neighbor_outlasts_a_restart():
 def test_replay_origin_that_a_silent_neighbor_has_relayed_expires(distance, offset_s):
     driver = EngineDriver(replay=True).start_serving()
     driver.deliver_live_embedding(FIRST, driver.step, START_WALL - 300, origin_distance=distance)
-    driver.run_steps(62)
+    for step_count in (31, 31):
+        driver.deliver_live_embedding(SECOND, driver.step, START_WALL - 600)
+        driver.run_steps(step_count)
     assert driver.get_forecast().origin == START_WALL + offset_s
 
 
-@pytest.mark.xfail(strict=True, reason="FY8: a silent relay may hide the removal of a reading")
-def test_replay_origin_outlasts_a_stopped_relay():
+def test_isolated_site_keeps_a_relayed_origin_until_a_neighbor_returns():
     driver = EngineDriver(replay=True).start_serving()
     driver.deliver_live_embedding(FIRST, driver.step, START_WALL - 300, origin_distance=1)
     driver.run_steps(62)
+    assert driver.get_forecast().origin == START_WALL - 300
+    driver.deliver_live_embedding(SECOND, driver.step, START_WALL - 600)
+    driver.run_steps()
+    assert driver.get_forecast().origin == START_WALL - 600
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="FY8: a silent relay may hide a reading's removal"
+)
+def test_replay_origin_outlasts_a_stopped_relay():
+    driver = EngineDriver(replay=True).start_serving()
+    driver.deliver_live_embedding(FIRST, driver.step, START_WALL - 300, origin_distance=1)
+    for step_count in (31, 31):
+        driver.deliver_live_embedding(SECOND, driver.step, START_WALL - 300, origin_distance=64)
+        driver.run_steps(step_count)
     assert driver.get_forecast().origin == START_WALL - 300
 
 

@@ -248,7 +248,8 @@ class Engine:
 
         if self.parameters.replay and (limit := now.monotonic - RELAY_TIMEOUT_S) > self._start_time:
             silent_ids = {key for key, item in self.neighbors.items() if item.arrival < limit}
-            self.publisher.replay_origins.discard_relayed_origins(silent_ids)
+            if len(silent_ids) < len(self.neighbors):  # an isolated site's origin reaches no other
+                self.publisher.replay_origins.discard_relayed_origins(silent_ids)
         self.recovery.justified_time += self.clock.step_period_s
         self._due_time = self._next_due_time
         self._next_due_time = self.clock.get_step_time(step + 1, self._phase)
