@@ -11,5 +11,8 @@ covered 7%.
 Coverage was 89% in the script. The value itself stays wrong, so the script still fails: ignoring such neighbors would
 raise the MAE of clean outages on LUZERN from 12.2 to 18.4 at the origins that they move by over 25%.
 
+**Open.** No fix of the value is possible. With its own feed down, the site has only its neighbors' embeddings. Those are
+the same bytes whether a neighbor's counts were halved by a fault or by a storm, and the two need different forecasts.
+
 **Test.** tests/history/test_disruptions.py: `test_outage_beside_a_changed_neighbor_is_undecided_and_covered`. Expected
 to fail: tests/history/test_inference_limits.py: `test_site_in_an_outage_ignores_neighbors_in_a_wrong_unit`.

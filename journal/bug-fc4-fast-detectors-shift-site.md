@@ -11,7 +11,8 @@ shift only with proof of a unit, and ends a followed one only after an hour. Qui
 refute a shift by their sum. The cost is that a shift starts and ends only when most readings are in.
 
 **Open.** Since FX1, detectors that have been silent for an hour do not count. An incident at the few that still report is
-then a shift, though only of those few. The test's case of 3 hours is expected to fail.
+then a shift, though only of those few. No fix of that is possible: a storm over the whole site sends exactly
+the same readings, and FX1 requires that it is followed. The test's case of 3 hours is expected to fail.
 
 **Test.** tests/history/test_shift_evidence.py: `test_drop_at_the_detectors_that_report_first_is_no_shift`,
 `test_drop_at_the_only_busy_detectors_is_no_shift`.

@@ -145,15 +145,7 @@ def test_served_occupancy_is_at_most_full(unit, limit):
     assert_allclose([item[0, 0] for item in served[:3]], [limit, 0.9 * limit, limit], rtol=1e-6)
 
 
-@pytest.mark.parametrize(
-    "day_count",
-    [
-        7,
-        pytest.param(
-            3, marks=pytest.mark.xfail(strict=True, reason="FX7: few days need coarse steps")
-        ),
-    ],
-)
+@pytest.mark.parametrize("day_count", [7, 3])
 def test_small_typical_occupancy_of_many_days_is_precise(day_count):
     history = History(create_parameters(target="occupancy", unit="fraction", interval_s=3600), "a")
     values = {
@@ -170,3 +162,22 @@ def test_typical_occupancy_of_a_single_weekend_day_is_coarse():
     history.add_readings(ReadingBlock(times, ("a",), {"occupancy": values}))
     typical = np.unique([predict_typical(history, end + 300 * index) for index in range(60)])
     assert np.diff(typical).min() > 2 * 0.01 / 9  # twice the step of the smoothed readings
+
+
+@pytest.mark.parametrize(("interval_s", "resolution"), [(60, 0.01), (300, 0.001), (300, 1 / 255)])
+def test_typical_occupancy_of_few_digits_is_coarse_at_any_resolution(interval_s, resolution):
+    history = History(create_parameters(target="occupancy", interval_s=interval_s), "a")
+    generator, times = np.random.default_rng(0), np.arange(NOON - DAY_S, NOON, interval_s)
+    values = (generator.integers(2, 5, (len(times), 1)) * resolution).astype(np.float32)
+    values[generator.random(values.shape) < 0.1] = np.nan
+    history.add_readings(ReadingBlock(times, ("a",), {"occupancy": values}))
+    typical = np.unique([predict_typical(history, NOON + 300 * index) for index in range(60)])
+    assert np.nanmin(np.diff(typical)) > 2 * resolution / 9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FX7: few digits need coarse steps")
+def test_small_typical_occupancy_of_few_digits_and_days_is_precise():
+    history = History(create_parameters(target="occupancy", unit="fraction", interval_s=3600), "a")
+    values = {"occupancy": np.full((72, 1), 0.01, np.float32)}
+    history.add_readings(ReadingBlock(NOON + 3600 * np.arange(-72, 0), ("a",), values))
+    assert_allclose(predict_typical(history, NOON), 0.01, rtol=0.04)

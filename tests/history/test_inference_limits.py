@@ -25,7 +25,9 @@ def test_interval_of_a_new_site_covers_an_outage():
     assert np.mean(coverages) >= 0.75
 
 
-@pytest.mark.xfail(strict=True, reason="FC22: neighbors in a wrong unit look like a storm")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="FC22: neighbors in a wrong unit look like a storm"
+)
 def test_site_in_an_outage_ignores_neighbors_in_a_wrong_unit():
     region = Region()
     region.neighbor.feed(2 * HOUR_S, unit=0.5)
@@ -34,7 +36,11 @@ def test_site_in_an_outage_ignores_neighbors_in_a_wrong_unit():
     assert region.predict().values[:, 0].mean() == pytest.approx(expected, rel=0.1)
 
 
-@pytest.mark.xfail(strict=True, reason="FC26: a slot does not show that its queue will spread")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="FC26: a slot does not show that its queue will spread",
+)
 def test_site_in_an_outage_follows_a_queue_across_its_boundary():
     region = Region()
     region.neighbor.feed(HOUR_S)
@@ -43,7 +49,9 @@ def test_site_in_an_outage_follows_a_queue_across_its_boundary():
     assert region.predict().congestion[-1, 0] > 0.5
 
 
-@pytest.mark.xfail(strict=True, reason="FC27: one detector that is 3 times too high passes")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="FC27: one detector that is 3 times too high passes"
+)
 def test_single_detector_that_triples_is_flagged():
     road = Road(300)
     road.feed(8 * HOUR_S)
@@ -51,7 +59,9 @@ def test_single_detector_that_triples_is_flagged():
     assert road.get_flags()
 
 
-@pytest.mark.xfail(strict=True, reason="FC28: a new site takes its first jam for free flow")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="FC28: a new site takes its first jam for free flow"
+)
 def test_new_site_in_a_jam_forecasts_congestion():
     region = Region()
     restart_history(region.site, HOUR_S, speed=0.3)

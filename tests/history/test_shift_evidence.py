@@ -58,7 +58,9 @@ def compute_commuter_rates(times, first_workday=MONDAY):
     )
 
 
-SILENT_MAJORITY = pytest.mark.xfail(strict=True, reason="FC4: silent detectors do not count")
+SILENT_MAJORITY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="FC4: silent detectors do not count"
+)
 
 
 @pytest.mark.parametrize(

@@ -32,6 +32,8 @@ UNSMOOTHED_STEP_FACTOR = 3  # the values of consecutive days then differ by a si
 # A step spans several whole readings: 6 of 100 vehicles, 3 km/h or mph, 4 of 10%.
 READING_GRIDS = {"flow": (0.3, 0.5), "speed": (3.0, 1.0), "occupancy": (0.06, 0.5)}
 MIN_MATURE_DAYS, MATURE_RESOLUTION = 4, 1.02
+# At this multiple of the readings' resolution, a fine step spans several values of a smoothed day.
+MIN_RESOLUTION_RATIO = 25
 
 
 def compute_typical(
@@ -46,7 +48,7 @@ def compute_typical(
     It is a weighted mean of the same local time on earlier days. Each day is first clipped to the
     spread of the days of the same type, which bounds the influence of any one of them. It is NaN
     where a single bin has more than `max_bin_share` of the weight, or where fewer than
-    `min_day_count` days of the same type have readings.
+    `min_day_count` days of the same type have readings, unless those have a fine resolution.
     """
     grid = history.grid
     first_ages = (
@@ -80,12 +82,26 @@ def compute_typical(
         days = np.fmin(np.fmax(days, np.fmin(low, median - limit)), np.fmax(high, median + limit))
         typical: Floats = (zero_missing(days) * weights).sum(axis=0) / weights.sum(axis=0)
     if min_day_count:
-        typical[(similar_days >= 0).sum(axis=0) < min_day_count] = np.nan
+        is_immature = ((similar_days >= 0).sum(axis=0) < min_day_count) & (typical >= 0)
+        if is_immature.any():
+            resolutions = _measure_resolutions(history, times * is_same_type, quantity)
+            typical[is_immature & ~(typical >= MIN_RESOLUTION_RATIO * resolutions)] = np.nan
     if max_bin_share < 1:
         bin_weights = (kernel[:, None, None, None] * presence).max(axis=0)
         largest = (bin_weights * similarity[:, :, None]).max(axis=0)
         typical[largest > max_bin_share * weights.sum(axis=0)] = np.nan
     return typical
+
+
+def _measure_resolutions(history: History, times: Integers, quantity: Quantity | None) -> Floats:
+    """Return [T, D]: a bound on the resolution of the readings around times [day, T], or NaN."""
+    grid = history.grid
+    offsets = grid.bin_s * np.arange(-MAX_SMOOTHING_BINS, MAX_SMOOTHING_BINS + 1)
+    means = np.sort(history.read_means(np.concatenate(np.add.outer(offsets, times)), quantity), 0)
+    gaps = np.diff(means, axis=0)
+    gaps[gaps <= 1e-5 * means[1:]] = np.nan  # equal values, apart from floating-point error
+    resolutions: Floats = np.fmin.reduce(gaps) * grid.rows_per_bin
+    return resolutions
 
 
 def _smooth_bins(values: Floats, kernel: Floats) -> Floats:
@@ -104,7 +120,7 @@ def predict_typical(history: History, origin: int) -> Floats:
     values = round_served_values(history, values, history.parameters.target)
     if history.parameters.target != "occupancy":
         return values
-    # Those steps are coarse for a small occupancy, and a mean of several days allows finer ones.
+    # Those steps are coarse for a small occupancy. Several days or many digits allow finer ones.
     mature = compute_typical(
         history, end_times, MAX_SERVED_BIN_SHARE, None, MIN_MATURE_DAYS
     ).T.copy()
