@@ -242,6 +242,15 @@ def test_one_undo_corrects_a_growing_file_of_any_size(feed, monkeypatch, row_cou
     assert feed.read_flows() == expected
 
 
+def test_large_repetitions_accumulate_no_layers(feed, monkeypatch):
+    monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 1)
+    for _ in range(10):
+        feed.post_rows([(0, 1), (5, 2)])
+    with feed.store.open_records() as records:
+        index = records.list_chunk_indexes()[0]
+        assert len(records.read_layers(index, records.read_chunk(index))) == 2
+
+
 def test_undo_keeps_what_a_large_repetition_has_added(feed, monkeypatch):
     monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 1)
     for rows in ([(0, 1)], [(0, 9)], [(0, 9), (5, 2)]):

@@ -518,3 +518,17 @@ def test_only_a_complete_backup_ends_a_loss_before_the_start(site, tmp_path, sec
         closing(ReadingStore(site / "state", 60)) as store,
     ):
         assert bool(LossMonitor(checkpoints, store, None).loss) == (second_command != "3.zip")
+
+
+def test_overwrite_keeps_a_retried_row_that_is_older_than_an_undone_import(site, tmp_path):
+    def post_rows(minutes):
+        operation = replace(plan_post(create_block(minutes, flow=7)), request_id="key")
+        run_plan(site, lambda _: [operation])
+
+    post_rows([2])
+    run_plan(site, lambda planner: planner.plan_import([create_block([1], flow=99)], ""))
+    undo_last_change(site)
+    backup_path = create_backup(site, tmp_path)[0]
+    post_rows([1, 2])
+    restore_backup(backup_path, site, overwrite=True)
+    assert read_flows(site / "state") == {0: 5, 1: 7, 2: 7}

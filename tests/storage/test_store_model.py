@@ -7,13 +7,16 @@ import pytest
 from tests.storage.store_model import Scenario
 from tests.support.readings import create_sites
 
+SEED_COUNT = int(os.environ.get("STORE_MODEL_SEEDS", "12"))
+REGRESSION_SEEDS = (29, 56, 63, 195, 330)
+
 
 @pytest.fixture(scope="module")
 def sites(tmp_path_factory):
     return create_sites(tmp_path_factory.mktemp("model"))
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("STORE_MODEL_SEEDS", "12"))))
+@pytest.mark.parametrize("seed", sorted({*range(SEED_COUNT), *REGRESSION_SEEDS}))
 def test_store_equals_its_model_after_every_step(sites, tmp_path, monkeypatch, seed):
     scenario = Scenario(shutil.copytree(sites / "north", tmp_path / "north"), seed)
     monkeypatch.setattr(time, "time", scenario.get_time)

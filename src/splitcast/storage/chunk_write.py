@@ -39,6 +39,17 @@ class ChunkWrite:
         self.layers = rename_layers(records.read_layers(index, self._stored), aliases)
         self.new_layers: list[Layer] = []  # `commit_layers` sets each empty change_id
 
+    def merge_complete_posts(self) -> None:
+        """Otherwise each repetition of a large post would add a layer that slows every write."""
+
+        def is_complete(layer: Layer) -> bool:
+            change = self._records.read_change(layer.change_id)
+            return bool(change and change.is_complete)
+
+        self.layers = combine_layers(
+            replace(layer, change_id="") if is_complete(layer) else layer for layer in self.layers
+        )
+
     def set_new_layers(self, new_layers: Sequence[Layer], stamp: int) -> None:
         interval_s, self.new_layers = self._records.interval_s, list(new_layers)
         if any(layer.period_s > 0 for layer in self.layers):

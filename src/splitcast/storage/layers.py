@@ -5,7 +5,7 @@ and the union of two stores' layers has the writes of both. See journal/write-st
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import permutations
 
 import numpy as np
@@ -107,13 +107,18 @@ def find_valid_parts(layers: Sequence[Layer], block: ReadingBlock, interval_s: i
     """Return, on the axes of `block`, whether an interval has a part that no barrier covers."""
     barriers = merge_contents(layers, BARRIERS).align_cells(block)
     has_part = np.zeros((len(block.timestamps), len(block.detector_ids)), np.bool_)
-    for period_s in {layer.period_s for layer in layers if layer.period_s > 0}:
-        parts = merge_contents(layers, period_s)
-        for offset_s in range(0, interval_s, period_s):
-            axes = ReadingBlock(block.timestamps + offset_s, block.detector_ids, {})
-            for quantity, stamps in parts.align_cells(axes).stamps.items():
+    for layer in (item for item in layers if item.period_s > 0 and not item.is_undone):
+        for parts in align_parts(layer, block, interval_s):
+            for quantity, stamps in parts.stamps.items():
                 has_part |= stamps >= np.maximum(barriers.get_stamps(quantity), 0)
     return has_part
+
+
+def align_parts(layer: Layer, block: ReadingBlock, interval_s: int) -> Iterator[StampedBlock]:
+    """Yield `layer` on the axes of `block`, once for each of its parts of an interval."""
+    content = decode_chunk(layer.content)
+    for offset_s in range(0, interval_s, layer.period_s if layer.period_s > 0 else interval_s):
+        yield content.align_cells(ReadingBlock(block.timestamps + offset_s, block.detector_ids, {}))
 
 
 def has_imported_content(layers: Iterable[Layer]) -> bool:

@@ -5,7 +5,8 @@ sequence have the same content. `changes.py` splits long imports, deletions and 
 operations of bounded size. Time spans are half-open, in Unix seconds.
 """
 
-from typing import Any, Literal
+import math
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from msgspec import Struct, msgpack
@@ -29,8 +30,13 @@ class Change(Struct, kw_only=True):
     deleted: int = 0
     is_undone: bool = False
     is_listed: bool = True  # false for a post of several operations, until one of them overwrites
+    is_complete: bool = False  # that post has ended without overwriting, so it stays unlisted
     reversal_stamp: int = 0  # of its last undo or redo
     stamp: int = 0  # of this record
+
+    def mark_updated(self, now: float) -> None:
+        """A restore compares updated_at, so it increases whatever the clock does."""
+        self.updated_at = max(now, math.nextafter(self.updated_at, math.inf))
 
     def is_past_undo_period(self, now: float) -> bool:
         return now - self.updated_at > (UNDO_PERIOD_DAYS if self.is_listed else 1) * 86_400
@@ -41,6 +47,13 @@ class FinalChange(Struct, frozen=True, array_like=True):
 
     change_id: str
     is_undone: bool
+
+
+class Session(NamedTuple):
+    """The first write after a store was opened. Only there can a copy diverge from its original."""
+
+    stamp: int
+    time: float
 
 
 class OperationResult(Struct, frozen=True, omit_defaults=True):
@@ -95,6 +108,7 @@ class StoreReadings(_Operation, frozen=True, kw_only=True):
     parts: tuple[ReadingParts, ...] = ()
     imported: bool = False  # exempt from retention
     is_split: bool = False  # the request has several operations
+    is_last: bool = False  # of those
     legacy_position: int = 0  # release 0.5.0 recorded this operation as REQUEST_ID-POSITION
     # Unless it is None, the first result of a request has its stamp. 0 selects the next one.
     stamp: int | None = None
@@ -161,6 +175,7 @@ class MergeRecords(_Operation, frozen=True, kw_only=True):
 
     stamp: int  # the backup's highest
     history_id: int = 0
+    sessions: list[Session] = []
     backup_time: float = 0
     changes: list[Change] = []
     final_changes: list[FinalChange] = []

@@ -56,6 +56,7 @@ def plan_request(contents: list[ReadingParts], request_id: str = "") -> list[Sto
             _plan_operation([item]),
             request_id=request_id,
             is_split=True,
+            is_last=position == len(contents) - 1,
             legacy_position=position if was_split and position < len(legacy) else 0,
         )
         for position, item in enumerate(contents)

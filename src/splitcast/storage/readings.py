@@ -13,7 +13,7 @@ from splitcast.region.readings import ReadingBlock
 from splitcast.storage.chunks import CHUNK_INTERVALS, Chunk, merge_chunks, select_rows, split_block
 from splitcast.storage.environment import Environment
 from splitcast.storage.layers import has_imported_content
-from splitcast.storage.operations import Change, Operation, OperationResult, StoreReadings
+from splitcast.storage.operations import Change, Operation, OperationResult, Session, StoreReadings
 from splitcast.storage.records import (
     CONTENT_PREFIXES,
     EXPIRY_PREFIX,
@@ -69,7 +69,7 @@ class ReadingStore:
             result = state_machine.apply_operation(operation)
             records.metadata.applied_index = log_index or records.metadata.applied_index
             if not (self._has_session or log_index):
-                records.add_session(operation.time)
+                records.add_sessions([Session(records.metadata.stamp, operation.time)])
             records.write_metadata()
             commit_id, summary = records.transaction.id(), self._summary
         self._has_session = True

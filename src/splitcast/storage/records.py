@@ -34,8 +34,8 @@ from splitcast.storage import migration
 from splitcast.storage.checksums import add_checksum, verify_checksum
 from splitcast.storage.chunks import CHUNK_INTERVALS, Chunk
 from splitcast.storage.layers import WHOLE_INTERVALS, Layer, combine_layers, has_imported_content
-from splitcast.storage.operations import Change, FinalChange, RequestRecord
-from splitcast.storage.stamps import STAMP_STEP, Session, StampShift, has_tombstones
+from splitcast.storage.operations import Change, FinalChange, RequestRecord, Session
+from splitcast.storage.stamps import STAMP_STEP, StampShift, has_tombstones
 
 FORMAT_VERSION = 3
 REQUEST_LIMIT = 32_768  # ids that are remembered: 22 days of one request a minute
@@ -131,9 +131,9 @@ class Records:
     def write_metadata(self) -> None:
         self._write_record(METADATA_KEY, replace(self.metadata, format_version=FORMAT_VERSION))
 
-    def add_session(self, time: float) -> None:
-        self.metadata.sessions.append(Session(self.metadata.stamp, time))
-        del self.metadata.sessions[:-MAX_SESSION_COUNT]
+    def add_sessions(self, sessions: Iterable[Session]) -> None:
+        by_time = {session.time: session for session in (*sessions, *self.metadata.sessions)}
+        self.metadata.sessions = sorted(by_time.values())[-MAX_SESSION_COUNT:]
 
     def import_metadata(self, metadata: Metadata) -> None:
         """Begin an empty store with the metadata of another, of any format."""

@@ -22,10 +22,16 @@ from splitcast.storage.changes import (
 )
 from splitcast.storage.chunks import Chunk, count_differences
 from splitcast.storage.layers import Layer, compute_readings, has_imported_content
-from splitcast.storage.operations import Change, MergeRecords, OperationResult, RestoreValues
+from splitcast.storage.operations import (
+    Change,
+    MergeRecords,
+    OperationResult,
+    RestoreValues,
+    Session,
+)
 from splitcast.storage.readings import MAX_CHUNKS_PER_TRANSACTION, ReadingStore
 from splitcast.storage.records import LAYERS_PREFIX, MAX_SESSION_COUNT, Metadata
-from splitcast.storage.stamps import POST_BIT, STAMP_STEP, Session
+from splitcast.storage.stamps import POST_BIT, STAMP_STEP
 
 MAX_BATCH_BYTES = 2 << 20
 MAX_BATCH_RECORD_COUNT = 1000
@@ -75,7 +81,9 @@ class Restoration:
         The store's values in `lost_spans` are outdated, so their replacement is not counted.
         """
         self._shift_later_writes()
-        result = self._writer(self._create_merge(time=time.time()))  # advances the store's stamp
+        result = self._writer(
+            self._create_merge(time=time.time(), sessions=self._metadata.sessions)
+        )
         with self._store.open_records() as records:
             changes = {item.change_id: item for item in records.list_changes()}
             final_ids = {item.change_id for item in records.list_final_changes()}

@@ -11,6 +11,7 @@ from splitcast.storage.layers import (
     BARRIERS,
     WHOLE_INTERVALS,
     Layer,
+    align_parts,
     compute_readings,
     merge_contents,
 )
@@ -210,13 +211,13 @@ def select_restored_cells(
         return None, 0
     saved = decode_chunk(readings)
     stored = decode_chunk(current).align_cells(saved)
-    redone = [replace(item, is_undone=False) for item in saved_layers if item.period_s != BARRIERS]
-    newest = decode_chunk(compute_readings(redone, interval_s)).align_cells(saved)
     masks, is_kept = {}, np.zeros_like(find_readings(saved))
     for quantity, values in saved.values.items():
         stamps = stored.get_stamps(quantity)
-        saved_stamps = np.maximum(saved.stamps[quantity], newest.get_stamps(quantity))
-        is_later_post = (stamps > saved_stamps) & (stamps & POST_BIT != 0)
+        is_later_post = (stamps > saved.stamps[quantity]) & (stamps & POST_BIT != 0)
+        for layer in (item for item in saved_layers if item.is_undone):  # it may be redone since
+            for block in align_parts(layer, saved, interval_s):
+                is_later_post &= stamps != block.get_stamps(quantity) | POST_BIT
         is_different = np.isfinite(values) & (values != stored.get_values(quantity))
         masks[quantity] = is_different & ~is_later_post
         is_kept |= is_different & is_later_post

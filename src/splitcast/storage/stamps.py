@@ -86,13 +86,6 @@ class StampedBlock(ReadingBlock):
         return np.full((len(self.timestamps), len(self.detector_ids)), default)
 
 
-class Session(NamedTuple):
-    """The first write after a store was opened. Only there can a copy diverge from its original."""
-
-    stamp: int
-    time: float
-
-
 class StampShift(NamedTuple):
     """Moves a store's newest writes after those of a backup whose clock was ahead."""
 

@@ -96,6 +96,8 @@ class StateMachine:
         stamp, writes = request.stamp | POST_BIT, []
         for index, new_layers in self._split_operation(operation, stamp).items():
             write = ChunkWrite(records, index, operation.aliases)
+            if operation.is_split:
+                write.merge_complete_posts()
             if earlier:
                 new_layers = remove_repeated_cells(
                     new_layers, write.layers, earlier, records.interval_s
@@ -110,6 +112,8 @@ class StateMachine:
         self.posted_chunks = list(filter(None, map(ChunkWrite.select_written_readings, writes)))
         change = self._select_post_change(operation, request, writes, result) if writes else None
         change_ids = [change.change_id] if change else []
+        if change and not change.is_listed:
+            change.is_complete = operation.is_last
         if not (change and change.is_listed):
             adds_readings = bool(request.added or result.added)
             for change_id in self._join_repeated_changes(writes, adds_readings, operation.time):
@@ -197,6 +201,7 @@ class StateMachine:
         if operation.stamp:
             self._metadata.stamp = max(self._metadata.stamp, compute_next_stamp(operation.stamp, 0))
             self._metadata.history_id = operation.history_id
+            records.add_sessions(operation.sessions)
         for final in operation.final_changes:
             if not (
                 records.read_change(final.change_id) or records.read_final_change(final.change_id)
@@ -313,11 +318,9 @@ class StateMachine:
         is_listed = bool(result.overwritten)
         own_id = request.change_id if request.overwritten else None
         for change in map(self._records.read_change, request.change_ids):
-            if (
-                change
-                and not change.reversal_stamp
-                and (change.change_id == own_id or not change.is_listed)
-            ):
+            if not change or change.reversal_stamp or change.is_complete:
+                continue
+            if change.change_id == own_id or not change.is_listed:
                 change.is_listed |= is_listed
                 return change
         if not (is_listed or operation.is_split):
@@ -334,7 +337,7 @@ class StateMachine:
                 and max(start - change.end, change.start - end) <= max_gap_s
             ):
                 return change
-        open_ids.insert(0, change_id := self._create_change_id())
+        open_ids.insert(0, change_id := self._create_change_id(now))
         del open_ids[MAX_OPEN_POST_CHANGE_COUNT:]
         return Change(
             change_id=change_id,
@@ -366,11 +369,13 @@ class StateMachine:
             for change_id in write.assign_repeated_cells(list(changes), adds_readings):
                 joined[change_id] = changes[change_id]
         for change in joined.values():
-            self._records.write_change(replace(change, updated_at=now))
+            change.mark_updated(now)
+            self._records.write_change(change)
         return sorted(joined, key=lambda change_id: joined[change_id].created_at)
 
-    def _create_change_id(self) -> str:
-        records, seed = self._records, b"%d" % self._metadata.stamp
+    def _create_change_id(self, now: float) -> str:
+        """Diverged copies repeat each other's stamps while those are ahead of `now`."""
+        records, seed = self._records, b"%d %f" % (self._metadata.stamp, now)
         ids = (xxhash.xxh32_hexdigest(seed, number) for number in count())
         return next(
             key for key in ids if not (records.read_change(key) or records.read_final_change(key))
@@ -390,7 +395,8 @@ class StateMachine:
         change.added += result.added
         change.overwritten += result.overwritten
         change.deleted += result.deleted
-        change.updated_at, change.is_undone = now, False
+        change.is_undone = False
+        change.mark_updated(now)
         self._records.write_change(change)
         return replace(result, change_id=change.change_id) if change.is_listed else result
 
