@@ -13,7 +13,7 @@ from splitcast.region.readings import ReadingBlock
 from splitcast.storage.chunks import CHUNK_INTERVALS, Chunk, merge_chunks, select_rows, split_block
 from splitcast.storage.environment import Environment
 from splitcast.storage.layers import has_imported_content
-from splitcast.storage.operations import Change, Operation, OperationResult, StoreReadings
+from splitcast.storage.operations import Change, Operation, OperationResult, Session, StoreReadings
 from splitcast.storage.records import (
     CONTENT_PREFIXES,
     EXPIRY_PREFIX,
@@ -69,7 +69,7 @@ class ReadingStore:
             result = state_machine.apply_operation(operation)
             records.metadata.applied_index = log_index or records.metadata.applied_index
             if not (self._has_session or log_index):
-                records.add_session(operation.time)
+                records.add_sessions([Session(records.metadata.stamp, operation.time)])
             records.write_metadata()
             commit_id, summary = records.transaction.id(), self._summary
         self._has_session = True
@@ -107,6 +107,10 @@ class ReadingStore:
     def get_rewrite_version(self) -> int:
         """Return the newest version that a follower cannot reach by merging blocks."""
         return self._get_summary().metadata.rewrite_version
+
+    def get_legacy_rewrite_version(self) -> int:
+        """Return the last rewrite version before the migration from format 2, or 0."""
+        return self._get_summary().metadata.legacy_version
 
     def get_write(self, version: int) -> Chunk | None:
         """Return all that `version` changed, if it is the newest and a post to this process."""
