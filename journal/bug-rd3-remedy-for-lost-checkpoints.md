@@ -7,7 +7,9 @@ readings that the voter had.
 
 Cause: One message covered both stores.
 
-Fix: If the reading store is current, the message names the voter itself. A serving replica cannot see the log of a
-voter that has exited, and still names itself.
+Fix: If the reading store is current, the message names the voter itself. With one or two voters, each has every
+confirmed change. So `replica recover` at a replica without a vote then needs `--accept-loss`, and that replica's remedy
+names a voter first. With more voters no single one is known to be complete, and the survivors compare their logs.
 
-Test: `tests/end_to_end/test_outdated_replicas.py::test_only_voter_exits_if_a_store_is_missing`.
+Test: `tests/end_to_end/test_outdated_replicas.py::test_only_voter_exits_if_a_store_is_missing` and
+`test_serving_replica_does_not_silently_replace_the_only_voter`.

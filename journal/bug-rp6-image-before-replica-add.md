@@ -16,10 +16,15 @@ otherwise stop any site by inventing a record.
 An unverified sole voter waits 3 s, needs the votes of pending voters, and never elects itself once an unknown voter has
 contacted it.
 
-What remains: an image that no neighbor answers, and a sole voter's image that no replica reaches, confirm posts until
-one does. From inside, that is a reboot during an outage, in which a site must keep working. Those posts stay on its
-disk. A notice from the replicas to the image's peer port was considered and not built: it would help only where a
-majority is left, and no neighbor runs.
+A site without neighbors stayed split for good. So a replica whose connection the first replica's machine refuses now
+sends a signed notice to that machine's peer port, four times a second, as a TLS server name. It needs no majority.
+Cost: a restarted site holds its posts and queries for 0.6 s.
+
+What remains: an image that neither a neighbor nor a replica reaches confirms posts until one does. After a reboot no
+fix is possible. Its disk, its memory and its messages equal those of a site that never got replicas and reboots during
+an outage, which must keep working (P8). Without a reboot, a mark in `/dev/shm` could tell; that was not built. There is
+no notice once the first replica is removed, and an image with a key from before `rotate-certificate` cannot verify one.
+The posts stay on its disk.
 
 Test: `tests/end_to_end/test_outdated_replicas.py::test_image_from_before_the_first_replica_confirms_nothing`, its
-expected failure `_without_a_neighbor`, and `tests/replication/test_node.py`.
+variant `_without_a_neighbor`, the expected failure `_in_isolation`, and `tests/replication/test_node.py`.
