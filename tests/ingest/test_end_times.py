@@ -26,6 +26,13 @@ def format_quarter(index):
     return "{:02}:{:02}".format(*divmod(15 * index, 60))
 
 
+def test_midnight_is_placed_in_the_zone_of_a_column():
+    rows = (f"2024-03-31,{clock},a,9,Europe/London" for clock in ("00:00", "02:00"))
+    parameters = create_parameters(interval_s=3600, time_zone="Europe/Berlin")
+    parsed = parse_table(" / ".join(["date,end time,id,flow,tz", *rows]), parameters)
+    assert parsed.merge_blocks().timestamps.tolist() == [1711839600, 1711843200]
+
+
 @pytest.mark.parametrize("time", ["@,{} - {}", "@,{} to {}", ",@ {} - @ {}"])
 def test_range_that_ends_at_24_moves_no_row(time):
     rows = [f"{time.format('23:30', '23:45')},a,1", f"{time.format('23:45', '24:00')},a,2"]

@@ -1,6 +1,8 @@
 """Assigns the rows of a repeated daylight-saving hour to its two passes."""
 
 from collections.abc import Callable
+from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,34 +11,84 @@ from splitcast.ingest.samples import QUANTITIES, Samples
 
 UNDETERMINED = -1
 MIN_LIVE_DELAY_S, MAX_LIVE_DELAY_S = -60, 1800  # from the end of a reading to its arrival
+MAX_SERIES_GAP_S = 900  # unless the period is longer; a longer gap may hide the clock change
+
+
+class RepeatedRows(NamedTuple):
+    """Samples whose timestamps are those of the first pass."""
+
+    samples: Samples
+    periods_s: NDArray[np.int64]
+    delays_s: NDArray[np.float64]  # [pass, sample]
+    # [pass, sample]: to the detector's last row before the hour, or to its first row after it.
+    distances_s: NDArray[np.float64]
+
+    def select_rows(self, indexes: NDArray[np.intp]) -> "RepeatedRows":
+        return RepeatedRows._make(array[..., indexes] for array in self)
+
+    def find_live_rows(self) -> NDArray[np.bool_]:
+        return (self.delays_s >= MIN_LIVE_DELAY_S) & (self.delays_s < MAX_LIVE_DELAY_S)
 
 
 def assign_passes(
-    samples: Samples,
-    delays_s: NDArray[np.float64],
-    direction: int,
-    has_duplicates: Callable[[], bool],
+    rows: RepeatedRows, direction: int, has_duplicates: Callable[[], bool]
 ) -> NDArray[np.int8]:
-    """Return 0, 1 or UNDETERMINED for each sample, from the order of rows or else their arrival.
+    """Return 0, 1 or UNDETERMINED for each sample, from its order, adjacent rows or its arrival.
 
-    Timestamps are those of the first pass. `delays_s` is [pass, sample]. The other rows of the
-    input are oldest first if `direction` is positive, and newest first if it is negative.
+    The other rows of the input are oldest first if `direction` is positive, and newest first if it
+    is negative.
     """
-    is_live = (delays_s >= MIN_LIVE_DELAY_S) & (delays_s < MAX_LIVE_DELAY_S)
-    passes = np.where(is_live[0], 0, UNDETERMINED).astype(np.int8)
+    samples = rows.samples
+    passes = np.full(len(samples), UNDETERMINED, np.int8)
     values = np.nan_to_num([samples[quantity] for quantity in QUANTITIES], nan=-1).T
     order = np.lexsort((samples["timestamp"] // 86_400 // 30, samples["detector"]))
     detectors, timestamps = samples["detector"][order], samples["timestamp"][order]
     is_boundary = (np.diff(detectors) != 0) | (np.abs(np.diff(timestamps)) > 86_400)
-    for indexes in np.split(order, np.flatnonzero(is_boundary) + 1):
-        steps = np.diff(samples["timestamp"][indexes])
-        sign = np.sign(np.sign(steps).sum()) or np.sign(direction)
-        restarts = np.flatnonzero(steps * sign <= 0) + 1
-        # A single repeated row is a correction. Each pass must have a third of the rows.
-        if sign and len(restarts) == 1 and len(indexes) <= 3 * restarts[0] <= 2 * len(indexes):
-            first, second = np.split(values[indexes], restarts)
-            if not (np.array_equal(first, second) and has_duplicates()):
-                passes[indexes] = (np.arange(len(indexes)) >= restarts[0]) == (sign > 0)
-        elif is_live[:, indexes].any(axis=0).all():  # not among older rows, as in a backfill
-            passes[indexes] = is_live[1, indexes]
+    for group in np.split(order, np.flatnonzero(is_boundary) + 1):
+        sign = np.sign(np.sign(np.diff(samples["timestamp"][group])).sum()) or np.sign(direction)
+        indexes = group[::-1] if sign < 0 else group
+        selected = rows.select_rows(indexes)
+        if not (sign and (restart := _find_restart(selected))):
+            passes[indexes] = _assign_series(selected)
+        elif not (np.array_equal(*np.split(values[indexes], [restart])) and has_duplicates()):
+            passes[indexes] = np.arange(len(indexes)) >= restart
+    return passes
+
+
+def _find_restart(rows: RepeatedRows) -> int:
+    """Return the index at which one detector's ascending rows begin the second pass, or 0."""
+    times = rows.samples["timestamp"]
+    restarts = np.flatnonzero(np.diff(times) <= 0) + 1
+    if len(restarts) != 1:
+        return 0
+    restart, is_live = int(restarts[0]), rows.find_live_rows()[1]
+    shift_s = rows.delays_s[0, 0] - rows.delays_s[1, 0]
+    max_gap_s = max(MAX_SERIES_GAP_S, rows.periods_s[restart])
+    distances_s = rows.distances_s[[0, 1], [0, -1]]
+    is_continuous = times[restart] + shift_s - times[restart - 1] <= max_gap_s
+    if is_live[restart - 1] and not (is_continuous and is_live[-1]):
+        return 0  # live rows, and then corrections
+    if is_continuous and (np.isinf(distances_s) | (distances_s <= max_gap_s)).all():
+        return restart
+    # Where rows are missing, each pass must have a third of the others. Fewer are corrections.
+    is_balanced = len(times) <= 3 * restart <= 2 * len(times)
+    return restart if is_balanced and np.isfinite(distances_s).any() else 0
+
+
+def _assign_series(rows: RepeatedRows) -> NDArray[np.int8]:
+    """Give each series of one detector the pass that its adjacent rows and its arrival agree on."""
+    times, is_live = rows.samples["timestamp"], rows.find_live_rows()
+    steps, max_gap_s = np.diff(times), max(MAX_SERIES_GAP_S, rows.periods_s.max())
+    passes = np.where(is_live[0], 0, UNDETERMINED).astype(np.int8)
+    has_earlier_rows, has_later_rows = np.isfinite(rows.distances_s[:, 0])
+    if is_live.any(axis=0).all() and (is_live[0, 0] or not has_earlier_rows):
+        return np.asarray(is_live[1], np.int8)
+    if (steps <= 0).any() or (has_earlier_rows and has_later_rows):
+        return passes  # both passes may be mixed or merged
+    for start, end in pairwise([0, *np.flatnonzero(steps > max_gap_s) + 1, len(times)]):
+        is_first, is_second = rows.distances_s[[0, 1], [start, end - 1]] <= max_gap_s
+        is_first |= rows.delays_s[1, end - 1] + rows.periods_s[end - 1] < MIN_LIVE_DELAY_S
+        is_second |= is_live[1, end - 1]
+        if is_first != is_second and not (is_second and has_earlier_rows):
+            passes[start:end] = is_second
     return passes

@@ -14,11 +14,17 @@ from zoneinfo import ZoneInfo
 import numpy as np
 from numpy.typing import NDArray
 
-from splitcast.history.time_grid import HOUR_S
+from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.ingest.cells import Column, quote_text
-from splitcast.ingest.daylight_saving import MIN_LIVE_DELAY_S, UNDETERMINED, assign_passes
+from splitcast.ingest.daylight_saving import (
+    MIN_LIVE_DELAY_S,
+    UNDETERMINED,
+    RepeatedRows,
+    assign_passes,
+)
 from splitcast.ingest.detector_index import UNKNOWN_DETECTOR, DetectorIndex
 from splitcast.ingest.evidence import Evidence
+from splitcast.ingest.gaps import encode_keys
 from splitcast.ingest.samples import REJECTED, SAMPLE_TYPE, Findings, InputFacts, Samples, get_keys
 from splitcast.ingest.source import SourceDescription, format_option
 from splitcast.ingest.spool import Spool
@@ -233,16 +239,16 @@ class SampleSet:
         self._repeated_hours = []
         context = self.context
         # Without a stated period, a detector's rows cover at most the grid that they lie on.
-        grids = np.full(len(context.detectors.detector_ids), context.interval_s or 1, np.int64)
+        grids = np.full(len(context.detectors.detector_ids), context.interval_s or HOUR_S, np.int64)
         np.gcd.at(grids, samples["detector"], samples["timestamp"])
         period_s = context.description.source_interval or self.facts.period_s
         periods = np.where(
             samples["period_s"] > 0, samples["period_s"], period_s or grids[samples["detector"]]
         )
         ends = np.array([samples["timestamp"], second_times]) + periods * (not self.is_end_time)
-        passes = assign_passes(
-            samples, context.now - ends, self._direction, cache(self._has_duplicates)
-        )
+        distances = self._measure_distances(samples, second_times)
+        rows = RepeatedRows(samples, periods, context.now - ends, distances)
+        passes = assign_passes(rows, self._direction, cache(self._has_duplicates))
         passes[context.now - second_times < MIN_LIVE_DELAY_S] = 0  # the second has not begun
         for start in self.time_parser.repeated_hour_starts:
             # In a table with each time of day once, 02:00 ends the period before the repeated
@@ -269,6 +275,22 @@ class SampleSet:
         self._keep_samples(
             self.findings.reject_samples(samples, mask, "invalid_timestamp", message)
         )
+
+    def _measure_distances(
+        self, samples: Samples, second_times: NDArray[np.int64]
+    ) -> NDArray[np.float64]:
+        """Return RepeatedRows.distances_s, with inf where a detector has no row within a day."""
+        keys = encode_keys(samples["detector"], np.array([samples["timestamp"], second_times]))
+        distances = np.full(keys.shape, np.inf)
+        days = np.unique(second_times // DAY_S)[:, None] + [-1, 0, 1]
+        for window in self.iterate_windows():
+            others = window[np.isin(window["timestamp"] // DAY_S, days)]
+            other_keys = np.sort(encode_keys(others["detector"], others["timestamp"]))
+            bounds = np.concatenate([[-DAY_S], other_keys, [keys.max() + DAY_S]])
+            indexes = other_keys.searchsorted(keys[0], "right"), other_keys.searchsorted(keys[1])
+            gaps = [keys[0] - bounds[indexes[0]], bounds[indexes[1] + 1] - keys[1]]
+            distances = np.minimum(distances, gaps)
+        return np.where(distances < DAY_S, distances, np.inf)
 
     def _has_times_between(self, start: int, end: int) -> bool:
         windows = (samples["timestamp"] for samples in self.iterate_windows())

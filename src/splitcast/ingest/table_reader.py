@@ -110,7 +110,7 @@ class _TableReader:
         detectors = self._get_detectors(batch)
         times = self._get_times(batch, detectors)
         if layout.time.zone is not None:
-            times = self._append_zones(times, batch.columns[layout.time.zone])
+            times = self._append_zones(times, batch.columns[layout.time.zone].repeat_cells(width))
         for index, quantities in layout.unit_columns.items():
             self._apply_units(index, batch.columns[index].repeat_cells(width), quantities)
         for index, quality_column in layout.quality_columns.items():
@@ -169,7 +169,7 @@ class _TableReader:
             default = evidence.require_value("time_zone") or ""
             default = "an empty cell" if evidence.is_contradicted("time_zone") else default
         zones = Column([ZONE_SEPARATOR + (text or default) for text in texts], zones.codes)
-        return combine_columns(times, zones.repeat_cells(self._width), str.__add__)
+        return combine_columns(times, zones, str.__add__)
 
     def _apply_units(self, index: int, column: Column, quantities: tuple[Quantity, ...]) -> None:
         for quantity, texts in self._units.find_mismatches(index, column.texts, quantities).items():
@@ -250,7 +250,7 @@ class _TableReader:
                 texts = ["24:00" if text == SPREADSHEET_DAY_END else text for text in clocks.texts]
                 clocks = Column(texts, clocks.codes)
             times = combine_columns(dates, clocks, join)
-            if self.sample_set.is_end_time and self._ends_date(times, clocks, detectors):
+            if self.sample_set.is_end_time and self._ends_date(batch, times, clocks, detectors):
                 times = combine_columns(dates, _replace_midnight(clocks), join)
         if time.end is not None:
             ends = combine_columns(times, _replace_midnight(batch.columns[time.end]), join)
@@ -264,11 +264,15 @@ class _TableReader:
         message = f"the row's end or period is not 1 to {MAX_PERIOD_S} s after its start"
         self._reject_rows(periods == INVALID_PERIOD, message)
 
-    def _ends_date(self, times: Column, clocks: Column, detectors: Column) -> bool:
+    def _ends_date(
+        self, batch: CellBatch, times: Column, clocks: Column, detectors: Column
+    ) -> bool:
         """Return whether an end time of 00:00 is the end of its date, as adjacent rows prove."""
         evidence, context = self._evidence, self._context
         if not (is_midnight := clocks.map_texts(MIDNIGHT_PATTERN.fullmatch, np.bool_)).any():
             return False
+        if (zone_index := self._layout.time.zone) is not None:
+            times = self._append_zones(times, batch.columns[zone_index])
         seconds = self.sample_set.time_parser.parse_texts(times.texts)[0, times.codes]
         order = np.argsort(ids := detectors.codes[:: self._width], kind="stable")
         signs = np.diff(is_midnight[order].astype(int)) * (np.diff(ids[order]) == 0)

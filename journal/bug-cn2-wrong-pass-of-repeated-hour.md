@@ -1,0 +1,21 @@
+# CN2: Rows go to the wrong pass of the repeated autumn hour
+
+State: partly fixed
+
+**Found by** the independent tester `connectors`, a model. A backfill of 01:45 to 02:14 CEST, sent at 02:20 CET,
+overwrote the second pass. The live rows 02:12 to 02:14 CET, followed by two corrections, overwrote the first.
+
+**Cause.** The rule for live rows saw only the ambiguous rows, and any one step back in time counted as the clock change.
+
+**Fix.** Rows that follow rows from before the hour are not live in the second pass. That backfill is rejected, since a
+live source that keeps one row per local time sends the same bytes. A step back is the clock change only if the passes
+then adjoin, or if the detector also has rows outside the hour, and not if live rows precede older ones.
+
+**Failed attempt.** Deciding each ascending run on its own misplaced rows in 21 of 120 random posts that were sorted by
+local time (2 before, 3 now). Posts with corrections have a misplaced row in 4 of 120 (32 before).
+
+**Open.** A post of only ambiguous times that is 60 to 90 minutes late equals a live one, and corrections that happen to
+adjoin across the change equal both passes. No fix is possible without UTC offsets. Since the fix of CN3, the first case
+includes posts that span over 30 minutes.
+
+**Tests.** `tests/ingest/test_daylight_saving.py`, which has the expected failure.

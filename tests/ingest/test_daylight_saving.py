@@ -1,0 +1,56 @@
+"""Feeds with local times in the hour that the autumn clock change repeats."""
+
+import io
+from datetime import datetime
+from zoneinfo import ZoneInfo
+
+import pytest
+
+from splitcast.ingest.request import parse_readings_request
+from tests.support.readings import START, create_configuration, create_parameters, get_cells
+
+ZONE = ZoneInfo("Europe/Berlin")
+CHANGE_TIME = int(datetime.fromisoformat("2024-10-27T01:00Z").timestamp())
+
+
+def post_minutes(now_minute, minutes):
+    """Return the minutes that are stored, each at its own time. Minute 0 begins the second pass."""
+    times = (datetime.fromtimestamp(CHANGE_TIME + 60 * minute, ZONE) for minute in minutes)
+    rows = (f"{time:%F %R},a,{300 + minute}" for time, minute in zip(times, minutes, strict=True))
+    parsed = parse_readings_request(
+        io.BytesIO("\n".join(["time,id,flow", *rows]).encode()),
+        "text/csv",
+        {"source_interval": "60"},
+        create_configuration(create_parameters(time_zone=ZONE.key)),
+        CHANGE_TIME + 60 * now_minute + 10,
+    )
+    cells = get_cells(parsed.merge_blocks())
+    flows = {minute + (START - CHANGE_TIME) / 60: flow for (minute, _), flow in cells.items()}
+    assert flows == {minute: 300 + minute for minute in flows}
+    return set(flows)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+@pytest.mark.parametrize(("length", "step"), [(3, 1), (35, 1), (60, 5), (60, 60), (120, 15)])
+def test_feed_with_a_sliding_window_loses_no_reading(length, step, order):
+    posts = (post_minutes(now, range(now - length, now)[::order]) for now in range(-60, 121, step))
+    assert set().union(*posts) == set(range(-60 - length, 120))
+
+
+def test_backfill_has_the_pass_of_the_adjacent_rows():
+    assert post_minutes(600, range(-75, -45)) == set(range(-75, -45))
+    assert post_minutes(600, range(45, 75)) == set(range(45, 75))
+
+
+def test_backfill_that_may_also_be_live_is_rejected():
+    assert post_minutes(20, range(-75, -45)) == set(range(-75, -60))
+
+
+def test_corrections_after_live_rows_are_no_second_pass():
+    assert post_minutes(15, [12, 13, 14, 10, 11]) == set(range(10, 15))
+    assert post_minutes(50, [47, 48, 49, 10, 11]) == set()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN2: it equals a live post")
+def test_post_that_is_one_hour_late_is_not_stored_in_the_second_pass():
+    post_minutes(20, range(-55, -45))
