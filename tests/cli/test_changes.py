@@ -16,6 +16,8 @@ from splitcast.cli.main import SITE_COMMANDS
 from splitcast.errors import InputError
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.readings import ReadingParts
+from splitcast.region.site_configuration import load_site_configuration
+from splitcast.site.history_loader import create_history_loader
 from splitcast.site.replica.editing import ReadingWriter
 from splitcast.storage.changes import plan_post
 from splitcast.storage.readings import ReadingStore
@@ -121,6 +123,20 @@ def test_restore_names_a_loss_and_stops_without_consent(site, tmp_path):
     assert "The readings from 2024-03-15T17" in result.stdout and "--accept-loss" in result.stderr
     invoke_command(*arguments, "--accept-loss")
     assert export_readings(site) == expected
+
+
+@pytest.mark.parametrize("options", [[], ["--readings-only"]])
+def test_recreated_store_gets_the_screening_snapshot_of_the_backup(site, tmp_path, options):
+    (path := site / "state/screening.msgpack").write_bytes(b"saved")
+    invoke_command("backup", site, tmp_path / "backup.zip")
+    shutil.rmtree(site / "state/readings")
+    path.write_bytes(b"without the history")
+    with closing(ReadingStore(site / "state", 60)) as store:
+        store.write_block(create_block([2000], flow=7), imported=False)
+    invoke_command("restore", site, tmp_path / "backup.zip", *options)
+    with closing(ReadingStore(site / "state", 60)) as store:
+        create_history_loader(load_site_configuration(site), store)
+        assert path.read_bytes() == b"saved" and (store.get_rewrite_version() or not options)
 
 
 def test_deletion_asks_on_a_terminal_and_removes_only_its_range(site):

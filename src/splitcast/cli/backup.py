@@ -1,6 +1,7 @@
 """`site backup` and `site restore`."""
 
 import shlex
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -15,17 +16,21 @@ from splitcast.cli.options import (
 )
 from splitcast.cli.signals import interrupt_on_termination
 from splitcast.ingest.timestamps import format_timestamp
+from splitcast.region.files import PRIVATE_MODE, replace_file
 from splitcast.region.replica_settings import start_generation
 from splitcast.region.site_configuration import SETTINGS_FILE, load_site_configuration
 from splitcast.site.priority import yield_to_site
 from splitcast.site.replica.editing import update_replica_stores
+from splitcast.site.screening_file import RESTORED_FILE
 from splitcast.storage.backup import (
     BackupIndex,
     create_backup,
     open_backup,
     preview_restore,
+    read_screening_file,
     restore_backup,
 )
+from splitcast.storage.operations import MergeRecords
 from splitcast.storage.restoration import RestoredReadings
 from splitcast.storage.salvage import LossError, Losses
 from splitcast.storage.store_restore import ReadingsResult, StoreRestore
@@ -138,6 +143,9 @@ def _restore_readings_only(directory: Path, backup: Path, dry_run: bool, overwri
                 "change stored values", "--overwrite", not (overwrite or preview.replaced_count)
             )
         readings = restore.restore_open_store(editor.store, editor.writer, overwrite)
+        if readings.was_recreated and (content := read_screening_file(store)):
+            replace_file(configuration.state_directory / RESTORED_FILE, content, PRIVATE_MODE)
+            editor.writer(MergeRecords(time=time.time(), stamp=0, is_rewrite=True))
     click.echo(f"Restored the readings of {_describe_backup(index)}")
     _print_readings(readings, is_overwritten=True)
 

@@ -212,9 +212,9 @@ def restore_backup(
             sync_directory(create_archive())
         checkpoints.directory.rename(destination)
         open_version_marker(site_directory).path.unlink(missing_ok=True)
-        if (staging / SCREENING_MEMBER).exists() and not (
-            site_directory / SCREENING_MEMBER
-        ).exists():
+        if (staging / SCREENING_MEMBER).exists() and (
+            result.readings.was_recreated or not (site_directory / SCREENING_MEMBER).exists()
+        ):
             _sync_paths([staging / SCREENING_MEMBER], owner)
             (staging / SCREENING_MEMBER).rename(site_directory / SCREENING_MEMBER)
         for name in sorted(result.restored_files, key=lambda name: name == SETTINGS_FILE):
@@ -228,6 +228,12 @@ def restore_backup(
         for path in (state_directory, site_directory, site_directory.resolve().parent):
             sync_directory(path)
     return result
+
+
+def read_screening_file(backup: ReadingStore) -> bytes | None:
+    """`backup` is from `open_backup`."""
+    path = backup.environment.directory.parents[1] / SCREENING_MEMBER
+    return path.read_bytes() if path.exists() else None
 
 
 def _open_readings(configuration: SiteConfiguration) -> ReadingStore:

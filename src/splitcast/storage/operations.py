@@ -175,6 +175,7 @@ class MergeRecords(_Operation, frozen=True, kw_only=True):
 
     stamp: int  # the backup's highest
     history_id: int = 0
+    is_rewrite: bool = False  # makes a running site reload its history
     sessions: list[Session] = []
     backup_time: float = 0
     changes: list[Change] = []

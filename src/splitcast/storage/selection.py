@@ -214,7 +214,8 @@ def select_restored_cells(
     masks, is_kept = {}, np.zeros_like(find_readings(saved))
     for quantity, values in saved.values.items():
         stamps = stored.get_stamps(quantity)
-        is_later_post = (stamps > saved.stamps[quantity]) & (stamps & POST_BIT != 0)
+        # A retry that adds a part changes the sum, and not its stamp.
+        is_later_post = (stamps >= saved.stamps[quantity]) & (stamps & POST_BIT != 0)
         for layer in (item for item in saved_layers if item.is_undone):  # it may be redone since
             for block in align_parts(layer, saved, interval_s):
                 is_later_post &= stamps != block.get_stamps(quantity) | POST_BIT

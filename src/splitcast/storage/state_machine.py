@@ -202,6 +202,8 @@ class StateMachine:
             self._metadata.stamp = max(self._metadata.stamp, compute_next_stamp(operation.stamp, 0))
             self._metadata.history_id = operation.history_id
             records.add_sessions(operation.sessions)
+        if operation.is_rewrite:
+            self._metadata.rewrite_version = self._metadata.version
         for final in operation.final_changes:
             if not (
                 records.read_change(final.change_id) or records.read_final_change(final.change_id)

@@ -34,6 +34,7 @@ class ReadingsResult:
     losses: Losses | None = None
     source_version: int = 0  # the higher of the versions of the store and the backup
     backup_version: int = 0
+    was_recreated: bool = False  # the store began without the backup's readings
     version: int = 0  # of the restored store
 
     @property
@@ -75,7 +76,9 @@ class StoreRestore:
             self._backup_time,
             store.compute_expiry_end(configuration.settings.retention_days),
         )
+        has_other_history = restoration.has_other_history()
         result.merged = restoration.merge_backup(losses.reading_spans if losses else ())
+        result.was_recreated = has_other_history and bool(result.merged.added) and not losses
         result.reverted = restoration.revert_to_backup(self._backup_path) if overwrite else None
         return result
 
