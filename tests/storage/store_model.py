@@ -5,6 +5,7 @@ import random
 import shutil
 from contextlib import closing
 from dataclasses import dataclass, field
+from itertools import accumulate
 from typing import NamedTuple
 from unittest.mock import patch
 
@@ -20,6 +21,7 @@ from splitcast.storage.salvage import LossError
 from tests.support.readings import START, get_cells
 
 MINUTES = (0, 1, 2, 40, 41, 100)  # in three chunks
+CHUNKS = {minute: (START // 60 + minute) // 32 for minute in MINUTES}
 DETECTOR_IDS = ("a", "b")
 MANY_DETECTORS = 10**6  # makes the planner use one chunk per operation
 
@@ -82,7 +84,11 @@ class Model:
         if (last.offset_s, last.value) != (offset_s, value) or last.order >= order:
             return None
         values = set()
-        for kept_ids in (post_ids, set(), *({change_id} for change_id in post_ids)):
+        chunk_writes = [
+            item for item in self.list_active_writes() if CHUNKS[item.cell[0]] == CHUNKS[cell[0]]
+        ]
+        groups = [{item.change_id} for item in chunk_writes if item.change_id in post_ids]
+        for kept_ids in (set(), *groups, *accumulate(groups, set.union)):
             kept = {item for item in writes if item.change_id not in post_ids - kept_ids}
             values |= set(Model(kept).get_values().values())
         return last.change_id if len(values) > 1 or not only_overwrites else None

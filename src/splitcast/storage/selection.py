@@ -1,6 +1,6 @@
 """Selects the cells that a repeated post, a conditional import or a restore may write."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -12,6 +12,7 @@ from splitcast.storage.layers import (
     WHOLE_INTERVALS,
     Layer,
     align_parts,
+    combine_layers,
     compute_readings,
     merge_contents,
 )
@@ -89,8 +90,9 @@ def split_repeated_cells(
     """
     others = [layer for layer in layers if layer.change_id not in change_ids]
     groups = {key: [layer for layer in layers if layer.change_id == key] for key in change_ids}
-    variants = [layers, others, *(others + group for group in groups.values())]
-    readings = [compute_readings(each, interval_s) for each in variants if only_overwrites]
+    readings = (
+        list(_compute_variants(others, groups.values(), interval_s)) if only_overwrites else []
+    )
     result = []
     for layer in new_layers:
         block, imported = decode_chunk(layer.content), layer.content.imported
@@ -223,6 +225,20 @@ def select_restored_cells(
         masks[quantity] = is_different & ~is_later_post
         is_kept |= is_different & is_later_post
     return encode_chunk(saved.select_cells(masks), readings.imported), int(is_kept.sum())
+
+
+def _compute_variants(
+    base: list[Layer], groups: Iterable[list[Layer]], interval_s: int
+) -> Iterator[Chunk | None]:
+    """Yield the readings of `base` with no group, each group, and each prefix of `groups`.
+
+    The prefixes have the sums whose parts are in several groups.
+    """
+    yield compute_readings(prefix := base, interval_s)
+    for group in groups:
+        yield compute_readings(base + group, interval_s)
+        prefix = combine_layers(replace(layer, change_id="") for layer in prefix + group)
+        yield compute_readings(prefix, interval_s)
 
 
 def _find_conflicts(chunks: Sequence[Chunk | None], block: StampedBlock, interval_s: int) -> Mask:
