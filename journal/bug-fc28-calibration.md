@@ -7,9 +7,15 @@ probabilities are 10 to 20 points off.
 
 **Cause.** Pretraining has no long outage at a new site, and a new site does not know its free-flow speed.
 
-**Fix.** The widening of model-site-adaptation.md is now served; the test's coverage rises from 63% to 93%. Not fixed,
-and not attempted, since they need other weights or weeks of running: the congestion probabilities, the error of a flat
-feed, and the measurement of drift.
+**Fix.** The widening of model-site-adaptation.md is now served; the test's coverage rises from 63% to 93%.
+
+**Failed attempts.** We scored the congestion probabilities of 300 new sites in each of PEMS04, PEMS08, AMSTERDAM and
+METR-LA. Raising each free-flow speed to the site's median cut the Brier score by 2% to 32%. But where a quarter of the
+detectors lie on slower roads, it raised that score 3- to 16-fold. Doing so only above 20% occupancy gained 15% and 20% on the
+two with occupancies, but would treat a loop at a stop line the same way. Denser samples of the history gained under 3%.
+
+**Open.** A site that has seen only a jam has the same speeds and flows as one on a slow road, so its congestion cannot be
+known from them. The error of a flat feed needs other weights, and the drift over weeks of running is unmeasured.
 
 **Test.** tests/history/test_inference_limits.py: `test_interval_of_a_new_site_covers_an_outage`. Expected to fail:
 `test_new_site_in_a_jam_forecasts_congestion`.

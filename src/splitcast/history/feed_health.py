@@ -164,12 +164,13 @@ class FeedHealth:
         for quantity in {readings.target, "speed"} & readings.means.keys():
             shift = shifts.get(quantity)
             is_shifted = shift.mark_columns(width) if shift else np.zeros(width, np.bool_)
-            span = range(self._stop_row - len(next_rows), self._stop_row)
-            if (
-                shift
-                and 2 * (is_silent := readings.find_silent_columns(quantity, span)).sum() >= width
-            ):
-                is_shifted &= ~is_silent  # the others do not speak for them
+            if shift:
+                is_silent = np.ones(width, np.bool_)  # at the shift's start, and now
+                for stop in (shift.first_row + 1, self._stop_row):
+                    span = range(stop - len(next_rows), stop)
+                    is_silent &= readings.find_silent_columns(quantity, span)
+                if 2 * is_silent.sum() >= width:
+                    is_shifted &= ~is_silent  # the others do not speak for them
             if shift and not shift.is_wrong:
                 may_be_wrong = ~is_declared[:, None] & (shift.is_unit_sized > shift.is_explained)
                 first_rows = np.where(is_shifted, shift.first_row, event_rows)
