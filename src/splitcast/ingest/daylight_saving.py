@@ -50,7 +50,9 @@ def assign_passes(
         selected = rows.select_rows(indexes)
         if not (sign and (restart := _find_restart(selected))):
             passes[indexes] = _assign_series(selected)
-        elif not (np.array_equal(*np.split(values[indexes], [restart])) and has_duplicates()):
+            continue
+        first, second = np.split(values[indexes], [restart])
+        if not (np.array_equal(first, second) and has_duplicates()):
             passes[indexes] = np.arange(len(indexes)) >= restart
     return passes
 
