@@ -1,6 +1,6 @@
 # RC7: a hand edit of the key or the weights stops the other replicas
 
-State: partly fixed
+State: fixed
 
 Found by the independent tester `replica-changes`, a model. An `identity.pem` without its key replaced the valid one
 everywhere. A weights file that only one machine had kept another replica from starting.
@@ -9,8 +9,9 @@ Cause: Only the certificate was checked. The path of the weights is shared, but 
 
 Fix: Both identity files must load as a key with its certificate, and the card must list that of `identity.pem`.
 
-What remains: every machine needs the weights file. A replica without it exits at its start, and names the file. Sharing
-it was not built.
+A replica without the weights file starts, serves, votes and reports `configuration_rejected`. If it is elected, it hands
+over after about 10 s. Sharing the file was rejected: its 0.7 MB would travel with the access lease at each change of a token.
 
-Test: `tests/site/test_configuration_files.py::test_unusable_identity_is_not_shared` and
-`test_weights_that_only_one_machine_has_stop_no_other_replica`.
+Test: `tests/site/test_configuration_files.py::test_unusable_identity_is_not_shared`,
+`tests/end_to_end/test_outdated_replicas.py::test_replica_without_the_weights_file_serves_and_hands_over` and
+`tests/replication/test_simulator.py::test_leader_whose_engine_cannot_start_hands_over`.

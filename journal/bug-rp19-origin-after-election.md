@@ -10,10 +10,12 @@ last step, although the trainer may renew it within that step.
 
 Fix: The clock is compared first: 0 of 8 jumps. A successor serves the newest forecast of that step that it has held.
 
-What remains: a trainer that is cut off can renew its forecast during its last lease, and no other replica learns of it.
-The successor then serves the previous origin until its first step (11 of 55,699 answers in one load run, in one
-failover). The step is right. Renewing only with a committed step would end that, but would delay each reading by up to
-a step, and freeze the origin while all disks are full, so it was not built.
+A trainer that was cut off could still renew its forecast during its last lease (11 of 55,699 answers in one load run).
+It now serves a renewal only after a majority has answered a later heartbeat, which costs one round trip.
+
+What remains: the trainer can be cut off between that answer and the arrival of the renewal. The successor then serves
+the previous origin until its first step. The step is right. Renewing only with a committed step would end that, but
+would freeze the origin while all disks are full.
 
 Test: `tests/site/test_replica.py::test_step_of_a_wrong_wall_clock_does_not_enter_the_log` and
 `tests/replication/test_simulator.py::test_successor_serves_the_newest_forecast_of_the_last_step`.

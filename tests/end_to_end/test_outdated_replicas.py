@@ -6,6 +6,7 @@ import signal
 import time
 from contextlib import closing
 from functools import partial
+from importlib.resources import files
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -14,7 +15,8 @@ import pytest
 from msgspec.structs import replace
 
 from splitcast.region.membership import read_card
-from splitcast.site.replica.editing import edit_site
+from splitcast.region.site_configuration import read_settings
+from splitcast.site.replica.editing import edit_settings, edit_site
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.replica_log import read_log
 from tests.support.cluster import (
@@ -191,6 +193,31 @@ def test_serving_replica_does_not_silently_replace_the_only_voter(tmp_path):
         wait_until(lambda: "recover` on a voter" in str(get_json(serving, "/v1/status")))
         stop_replicas(site, serving)
         run_command(*recover, "--accept-loss")
+
+
+def test_replica_without_the_weights_file_serves_and_hands_over(tmp_path, monkeypatch):
+    with run_site(tmp_path, 2) as site:
+        wait_for_roles(site.replicas)
+        owner, other = site.replicas
+        shutil.copy(files("splitcast.model") / "weights/joint.npz", tmp_path / "own.npz")
+
+        def start_owner():
+            with monkeypatch.context() as machine:  # the path is relative to it
+                machine.chdir(tmp_path)
+                site.start_replicas(owner)
+
+        stop_replicas(site, owner)
+        start_owner()
+        wait_for_roles(site.replicas)
+        model = {"weights": "own.npz"}
+        edit_settings(Path(owner.directory), lambda settings: replace(settings, model=model))
+        wait_until(lambda: read_settings(Path(other.directory)).model == model)
+        stop_replicas(site, owner, other)  # so that it likely has the longer log
+        site.start_replicas(other)
+        start_owner()
+        assert wait_for_roles(site.replicas)[0] is owner
+        confirm_reading(other, 41)
+        assert "configuration_rejected" in list_problem_codes(other)
 
 
 def test_commands_with_full_volumes(site, monkeypatch):

@@ -1,7 +1,9 @@
 import pytest
 
+from splitcast.replication.follower import Follower
+from splitcast.replication.leases import Publication, ReadLease
 from splitcast.replication.log import Log, StoreMark, VoteRecord, build_first_base
-from splitcast.replication.messages import Group, Member, Standing, VoteRequest
+from splitcast.replication.messages import Group, Member, Removal, Standing, VoteRequest
 from splitcast.replication.node import Node
 from splitcast.replication.timing import Timing
 
@@ -38,3 +40,13 @@ def test_only_a_successor_gets_the_vote_of_a_promised_voter(own_epoch, is_succes
     node._make_promise("r1", 5)
     node.receive_message("r2", VoteRequest(2, False, 5, (1, 1), is_successor), 5)
     assert (log.vote.voted_for == "r2") == is_successor
+
+
+def test_removed_replica_keeps_no_lease_that_it_could_not_return():
+    members = {key: Member(host="", port=0, has_vote=True) for key in ("r1", "r2")}
+    log = Log(VoteRecord(1), build_first_base(Group(members)), [], 1, StoreMark(1))
+    node = Node("r1", log, Timing(), 1, 0.0, {})
+    node.follower = Follower("r2", log, 1)
+    node.follower.leases.lease = ReadLease(Publication(7, b"", 6), 6)
+    node.receive_message("r2", Removal(1), 5)
+    assert node.get_read_lease() is None

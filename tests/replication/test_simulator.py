@@ -219,9 +219,9 @@ def test_forecasts_are_renewed_within_two_seconds_while_the_trainer_fails():
     assert run_schedule(Schedule(0, 3, 0, (fault,), fault_end=12)).max_training_gap_s <= 2
 
 
-def start_site(reader_count=0):
+def start_site(reader_count=0, duration_s=60):
     """Return the driver after 4 s, a function that runs it until a time, and its voters."""
-    site = Simulator(Schedule(0, 3, reader_count, (), fault_end=60)).driver
+    site = Simulator(Schedule(0, 3, reader_count, (), fault_end=duration_s)).driver
 
     def run_until(time):
         while site.time < time:
@@ -454,6 +454,49 @@ def test_trainer_with_a_slow_link_hands_over_and_elections_end(monkeypatch, slow
             epochs.add(trainer.core.node.leader.epoch)
     assert len(epochs) == 1
     assert slow_count == 3 or site.find_leader().name not in slow_names
+
+
+@pytest.mark.parametrize("slow_count", [1, 3])
+def test_trainer_whose_entries_delay_its_heartbeats_is_replaced(monkeypatch, slow_count):
+    site, run_until, voters = start_site()
+    queue_ends = {replica.name: 0.0 for replica in voters[:slow_count]}
+    send_message = driver.Driver._send_message
+
+    def send_through_queue(self, sender, recipient, message):
+        if sender in queue_ends:
+            step_count = sum(bool(entry.step) for entry in getattr(message, "entries", []))
+            queue_ends[sender] = max(queue_ends[sender], self.time) + 0.45 * step_count
+        send_time = queue_ends.get(sender, 0.0)
+        self.call_at(send_time, partial(send_message, self, sender, recipient, message))
+
+    monkeypatch.setattr(driver.Driver, "_send_message", send_through_queue)
+    run_until(12)
+    if slow_count == 1:
+        assert site.find_leader() in voters[1:]
+        assert voters[0].core.node.health.get_recent_fault(voters[0].read_clock(12)) == "slow_link"
+    step = site.checker.highest_step
+    run_until(30)
+    assert site.checker.highest_step > step + 3
+
+
+@pytest.mark.parametrize("isolated_count", [1, 3])
+def test_trainer_that_reaches_no_neighbor_hands_over_once(isolated_count):
+    site, run_until, voters = start_site(duration_s=110)
+    trainers = []
+    for time in range(5, 110):
+        run_until(time)
+        if (trainer := site.find_leader()) and trainers[-1:] != [trainer]:
+            trainers.append(trainer)
+            if trainer in voters[:isolated_count]:
+                trainer.core.node.health.isolation_time = trainer.read_clock(time)
+    assert len(trainers) == len(set(trainers)) == min(isolated_count + 1, 3)
+
+
+def test_leader_whose_engine_cannot_start_hands_over():
+    site, run_until, (trainer, *others) = start_site()
+    trainer.core.node.health.start_failure_time = trainer.read_clock(site.time)
+    run_until(7)
+    assert site.find_leader() in others
 
 
 def test_follower_that_was_upgraded_at_another_entry_takes_a_snapshot():

@@ -4,7 +4,6 @@ import itertools
 import math
 import re
 from contextlib import closing, suppress
-from importlib.resources import files
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -259,15 +258,6 @@ def test_unusable_identity_is_not_shared(site, has_key):
     paths[0].write_bytes(foreign if has_key else read_certificate(paths[0]).encode())
     site.update_files()
     assert paths[1].read_bytes() == content
-
-
-@pytest.mark.xfail(strict=True, reason="RC7: the path is shared, but the weights file is not")
-def test_weights_that_only_one_machine_has_stop_no_other_replica(site, tmp_path):
-    path = tmp_path / "own.npz"
-    path.write_bytes((files("splitcast.model") / "weights/joint.npz").read_bytes())
-    edit_settings(site.directories[0], model={"weights": str(path)})
-    site.update_files()
-    assert read_settings(site.directories[1]).model.get("weights") != str(path)
 
 
 @pytest.mark.parametrize(

@@ -250,7 +250,6 @@ def test_follower_with_a_stalled_disk_does_not_answer_from_its_stores(
     assert read_flow(follower) == 9
 
 
-@pytest.mark.xfail(strict=True, reason="LD2: a replica whose disk stalls for seconds answers 503")
 def test_request_outlasts_a_slow_update_of_the_files(trainer, monkeypatch):
     configuration, disk_ready = trainer.replica.configuration, threading.Event()
     wait_until(lambda: configuration.has_current_files)
@@ -259,11 +258,31 @@ def test_request_outlasts_a_slow_update_of_the_files(trainer, monkeypatch):
     try:
         waiting = asyncio.run_coroutine_threadsafe(configuration.wait_for_files(), loop)
         with pytest.raises(TimeoutError):
-            waiting.result(timeout=30)
+            waiting.result(timeout=2.5)
+        disk_ready.set()
+        waiting.result()
     finally:
         monkeypatch.undo()
         disk_ready.set()
         configuration.update_needed.set()
+
+
+def test_query_outlasts_a_slow_write_of_the_log(replicas, trainer, monkeypatch):
+    follower = next(each for each in replicas if each is not trainer)
+    store, disk_ready = follower.replica._service.log_writer.store, threading.Event()
+    write_log, node = store.write_log, follower.replica._service.node
+    monkeypatch.setattr(replica_module, "DISK_TIMEOUT_S", 60, raising=False)
+    monkeypatch.setattr(store, "write_log", lambda write: disk_ready.wait() and write_log(write))
+    with ThreadPoolExecutor() as executor:
+        try:
+            trainer.training.apply_operation(post_flow(10))
+            wait_until(lambda: node.health.get_present_fault(read_monotonic()) == "slow_disk")
+            waiting = executor.submit(follower.channel.call_method, Replica.wait_for_stores)
+            with pytest.raises(TimeoutError):
+                waiting.result(timeout=0.2)
+        finally:
+            disk_ready.set()
+        assert waiting.result()
 
 
 def test_oversized_command_is_refused(trainer):

@@ -1,6 +1,9 @@
+import os
 import random
 import shutil
 from contextlib import closing
+
+import pytest
 
 from splitcast.replication.configuration import Change
 from splitcast.replication.log import StoreMark, VoteRecord, build_first_base
@@ -83,6 +86,14 @@ def test_witness_keeps_the_admissions_that_the_log_lacks(tmp_path, monkeypatch):
         witness.record_admissions({"r2": (4, 7)})
     with closing(Witness(b"r1")) as witness, closing(ReplicaLogStore(tmp_path, witness)) as store:
         assert store.load_log().get_admission("r2") == (4, 7)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_log_that_root_creates_belongs_to_the_user_of_the_site(tmp_path):
+    os.chown(tmp_path, 65534, 65534)
+    with closing(ReplicaLogStore(tmp_path / "state")) as store:
+        store.reset_log(ADMITTED, build_first_base(Group()), StoreMark(1))
+    assert {path.stat().st_uid for path in tmp_path.rglob("*")} == {65534}
 
 
 def test_copied_state_is_suspect_until_it_is_admitted_again(tmp_path):

@@ -8,7 +8,7 @@ predecessor's lease would have ended.
 
 import math
 
-from splitcast.replication.health import Health
+from splitcast.replication.health import ISOLATION_TIMEOUT_S, Health
 from splitcast.replication.leader import Leader
 from splitcast.replication.log import Log
 from splitcast.replication.messages import Entry, Fault, Handover
@@ -16,7 +16,8 @@ from splitcast.replication.timing import Timing
 
 MAX_CLOCK_DIFFERENCE_S = 10.0  # between wall clocks that agree
 SLOW_LINK_TIMEOUT_S = 10.0  # for the entries that the successor lacks
-SLOW_FAULTS: tuple[Fault, ...] = ("slow_disk", "slow_link")
+# The faults with which a replica can train. A successor's must have a lower rank than the leader's.
+FAULT_RANKS: dict[Fault | None, int] = {None: 0, "no_neighbors": 1, "slow_disk": 2, "slow_link": 2}
 
 
 def find_wrong_clocks(name: str, log: Log, leader: Leader, health: Health, now: float) -> set[str]:
@@ -65,13 +66,14 @@ class Succession:
         fault = "wrong_clock" if self._name in wrong_clocks else self._get_fault(now)
         if not (fault or self.is_requested) or now < leader.inherited_expiry:
             return
-        accepted = (None,) if fault in SLOW_FAULTS else (None, *SLOW_FAULTS)
+        rank = FAULT_RANKS.get(fault, math.inf) if fault else math.inf
         voters = self._log.group.list_voters()
         candidates = [
-            (request.fault is None, progress.durable_index, name)
+            (-FAULT_RANKS[request.fault], progress.durable_index, name)
             for name, progress in leader.list_responsive_followers(now).items()
             if name in voters and name not in wrong_clocks
-            if (request := progress.acknowledgment) and request.fault in accepted
+            if (request := progress.acknowledgment)
+            and FAULT_RANKS.get(request.fault, math.inf) < rank
         ]
         self.is_requested = False  # the proposal is repeated
         if candidates:
@@ -89,6 +91,8 @@ class Succession:
         served = leader.leases.active
         if self._fault == "slow_link":
             self._health.slow_link_time = now
+        elif self._fault == "no_neighbors":
+            self._health.isolated_handover_time = now
         return self.successor, Handover(
             epoch=leader.epoch,
             incarnation=progress.acknowledgment.incarnation,
@@ -113,8 +117,12 @@ class Succession:
         fault = self._health.get_present_fault(now)
         if self._leader.commit_delays.is_link_slow(now) and self._health.get_recent_fault(now) in (
             None,
+            "no_neighbors",
             "slow_link",
         ):
             fault = "slow_link"
+        is_isolated = now - self._health.isolation_time > ISOLATION_TIMEOUT_S
+        if is_isolated and not (fault or self.is_requested):
+            fault = "no_neighbors"
         is_new = now < self._leader.inherited_expiry + self._timing.min_tenure_s
         return None if fault == "worker_stalled" and is_new else fault

@@ -13,7 +13,13 @@ from splitcast.replication.configuration import Change, Configuration, Position
 ENTRY_OVERHEAD_BYTES = 200
 
 Fault = Literal[
-    "disk_failed", "slow_disk", "slow_link", "store_corrupt", "worker_stalled", "wrong_clock"
+    "disk_failed",
+    "no_neighbors",
+    "slow_disk",
+    "slow_link",
+    "store_corrupt",
+    "worker_stalled",
+    "wrong_clock",
 ]
 STORAGE_FAULTS: tuple[Fault, ...] = ("disk_failed", "store_corrupt")
 

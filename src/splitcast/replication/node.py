@@ -95,6 +95,7 @@ class Node:
         self._vote_time = -math.inf  # of the next vote request
         self._backoff_s = timing.mean_vote_period_s
         self._step_time = -math.inf  # at which a step last entered the log
+        self._lease_loss_time = self._deferral_end = -math.inf  # see `Timing.lease_loss_window_s`
         self._deferred_vote: tuple[str, VoteRequest] | None = None
 
     @property
@@ -103,6 +104,8 @@ class Node:
 
     def get_read_lease(self) -> ReadLease | None:
         """Return what this replica may serve until the lease's expiry."""
+        if self.log.vote.is_removed:  # it has forgotten which leases it has returned
+            return None
         if self.leader and self.leader.leases.active:
             return ReadLease(self.leader.leases.active, self.leader.lease_expiry)
         return (self.follower.leases.lease if self.follower else None) or self._previous_lease
@@ -184,6 +187,8 @@ class Node:
             self._observe_voter(sender)
         if isinstance(message, VoteRequest):
             self._record_newer_log(sender, message.last_entry, now)
+            if message.epoch:  # that candidate may need this replica's log
+                self._deferral_end = min(self._deferral_end, now + self.timing.lease_s)
             self._answer_vote_request(sender, message, now)
             return
         # A leader ignores the epoch of a replica that is no member.
@@ -286,15 +291,19 @@ class Node:
             log.vote = replace(log.vote, newer_log=(position, name))
 
     def _check_leadership(self, now: float) -> None:
-        is_expired = self.leader and now >= self.leader.lease_expiry
-        if is_expired and len(self.log.group.list_voters()) > 1:
+        timing, expiry = self.timing, self.leader.lease_expiry if self.leader else math.inf
+        if now >= expiry and len(self.log.group.list_voters()) > 1:
             self._resign()
+            if now - expiry < timing.heartbeat_period_s:  # otherwise this process was paused
+                if now - self._lease_loss_time < timing.lease_loss_window_s:
+                    self._deferral_end = now + timing.max_deferral_s
+                self._lease_loss_time = now
 
     def _resign(self) -> None:
         """The followers' read leases last until the leader's own would have ended."""
         self._previous_lease = self.get_read_lease()
         if self.leader:
-            self._promised_to = None
+            self._promised_to, self.health.isolation_time = None, math.inf
             self._promise_expiry = max(self._promise_expiry, self.leader.lease_expiry)
             self.leader = self._succession = None
 
@@ -314,6 +323,8 @@ class Node:
             self.follower = Follower(sender, self.log, self.incarnation)
             self.log.vote = replace(self.log.vote, voted_for=sender)
             self._backoff_s = self.timing.mean_vote_period_s
+            if now < self._deferral_end:
+                self.health.slow_link_time, self._deferral_end = now, -math.inf
         self._make_promise(sender, now)
         self.follower.receive_append(message)
         if any(entry.step for entry in message.entries):
@@ -392,7 +403,7 @@ class Node:
                 self._vote_time = now + timing.election_timeout_s
                 request = VoteRequest(0, True, now, log.get_durable_position())
                 self.outbox += [(name, request) for name in log.group.members if name != self.name]
-            elif not (self._campaign or self._is_disk_stalled(now)):
+            elif not (self._campaign or self._is_disk_stalled(now) or now < self._deferral_end):
                 self._campaign = Campaign(log.vote.epoch + 1, is_prevote=True, started_at=now)
             self._request_votes(now)
         if self._campaign and (self._campaign.is_prevote or log.is_vote_durable()):

@@ -19,4 +19,7 @@ class Timing:
     min_tenure_s: float = 10.0  # before a successor's stalled worker causes another handover
     # An unverified sole voter may be an image from before others joined. They get this long.
     sole_voter_delay_s: float = 3.0
+    # A leader that loses its lease twice within this time lets the others campaign first.
+    lease_loss_window_s: float = 30.0
+    max_deferral_s: float = 5.0  # of its own campaign, while its delayed messages still bind them
     max_forecast_age_s: float = 30.0  # a new leader does not serve its predecessor's older forecast

@@ -1,11 +1,14 @@
 """Connects the engine to the stores and the network, and replaces it when its settings change."""
 
+import dataclasses
 import logging
 import socket
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Protocol
+
+from msgspec.structs import replace
 
 from splitcast.archive.recorder import ForecastRecorder
 from splitcast.engine.checkpoint import PendingStep, SavedState
@@ -88,6 +91,11 @@ class SiteRuntime:
         self._serving_loader = self.loader = create_history_loader(configuration, self._readings)
         self.detector_flags: dict[str, list[str]] = {}  # of a recently served forecast
         self.recorder = ForecastRecorder(configuration)
+        if listener is None:  # an idle engine needs no weights file, which this machine may lack
+            settings = replace(
+                configuration.settings, model=configuration.settings.model | {"weights": "joint"}
+            )
+            configuration = dataclasses.replace(configuration, settings=settings)
         self.engine = self._create_engine(configuration, epoch=0)
         self._engine_settings = _get_engine_settings(configuration)
         network = PeerNetwork(self.engine, listener, configuration) if listener else None
@@ -106,6 +114,7 @@ class SiteRuntime:
         """Continue from the last step in `steps`, with a new incarnation and an empty bucket."""
         self._checkpoints, self._serving_loader = steps, self.loader
         self.engine = self._create_engine(configuration, epoch)
+        self._engine_settings = _get_engine_settings(configuration)
         listener = open_listener(configuration.settings)
         self.network = PeerNetwork(self.engine, listener, configuration)
 

@@ -11,8 +11,9 @@ whole shared files in a record `a`, and the change time of the seal's file as th
 had a record `o` and no write number. The first write migrates either.
 """
 
+import os
 import secrets
-from contextlib import closing
+from contextlib import closing, suppress
 from itertools import chain
 from pathlib import Path
 from typing import NamedTuple, cast
@@ -154,7 +155,14 @@ class ReplicaLogStore:
             self._environment.unmap_pages()
 
     def close(self) -> None:
+        """Under sudo, the site's user gets the stores that a command has created."""
         self._environment.close()
+        state_directory = self._directory.parent
+        if os.geteuid() == 0 and (owner := state_directory.parent.stat()).st_uid:
+            for path in (state_directory, *state_directory.rglob("*")):
+                with suppress(FileNotFoundError):
+                    if path.lstat().st_uid == 0:
+                        os.lchown(path, owner.st_uid, owner.st_gid)
 
     def _read_header(self, records: LogRecords) -> tuple[_Header, Base]:
         header = records.read_record(HEADER_KEY, _Header) or _Header(FORMAT_VERSION)

@@ -13,13 +13,13 @@ from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.replication.configuration import Change, Configuration, Edits, compute_edits
 from splitcast.site.replica import documents
 from splitcast.site.replica.configuration_files import REJECTED_SUFFIX, ConfigurationFiles, Plan
-from splitcast.site.replica.service import ELECTION_TIMEOUT_S, ReplicaService
+from splitcast.site.replica.service import DISK_TIMEOUT_S, ELECTION_TIMEOUT_S, ReplicaService
 from splitcast.site.replica.stores import PRESERVED_DIRECTORY
 from splitcast.transport.system_clock import read_monotonic
 
 RETRY_DELAY_S = 1.0
 SCAN_PERIOD_S = 30.0  # for edits that the kernel does not report
-FILE_TIMEOUT_S = 2.0
+MIN_FILE_TIMEOUT_S = 2.0
 
 
 class ConfigurationService:
@@ -73,8 +73,11 @@ class ConfigurationService:
             event = asyncio.Event()
             self._file_waiters.append(event)
             self.update_needed.set()
-            with suppress(TimeoutError):
-                await asyncio.wait_for(event.wait(), FILE_TIMEOUT_S)
+            stall_s = max(read_monotonic() - self.service.node.health.file_update_time, 0)
+            with suppress(TimeoutError):  # in a lasting stall, clients should soon try another
+                await asyncio.wait_for(
+                    event.wait(), max(DISK_TIMEOUT_S - stall_s, MIN_FILE_TIMEOUT_S)
+                )
             if self.error or not event.is_set():
                 cause = self.error or "its disk is stalled"
                 raise ReplicaUnavailableError(f"this replica cannot update its files: {cause}")

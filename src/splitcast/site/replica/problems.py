@@ -37,6 +37,12 @@ _FAULTS: dict[Fault, tuple[str, Severity, str, str]] = {
         "cannot write to its disk",
         "free space on that disk, or repair it",
     ),
+    "no_neighbors": (
+        "replica_no_neighbors",
+        "info",
+        "has handed over, because it reached no neighbor",
+        "unless the neighbors were down, check that machine's route to them",
+    ),
     "slow_disk": (
         "slow_disk",
         "warning",
@@ -46,7 +52,7 @@ _FAULTS: dict[Fault, tuple[str, Severity, str, str]] = {
     "slow_link": (
         "replica_slow_link",
         "warning",
-        "has handed over, because its steps reached the others too slowly",
+        "has handed over, because its messages reached the others too slowly",
         "check the rate and the packet loss of that machine's network",
     ),
     "store_corrupt": (

@@ -36,7 +36,7 @@ from splitcast.site.replica.links import ReplicaLinks
 from splitcast.site.replica.log_writer import LogWriter
 from splitcast.site.replica.migration import migrate_files
 from splitcast.site.replica.notices import send_notices
-from splitcast.site.replica.service import MAX_HOLD_S, ReplicaService
+from splitcast.site.replica.service import DISK_TIMEOUT_S, MAX_HOLD_S, ReplicaService
 from splitcast.site.replica.snapshots import SnapshotTransfer
 from splitcast.site.shared_record import SharedRecord
 from splitcast.site.threads import StartThread
@@ -44,7 +44,6 @@ from splitcast.storage.witness import Witness
 from splitcast.transport.system_clock import read_monotonic
 
 FLUSH_TIMEOUT_S = 1.0
-STORE_TIMEOUT_S = 4.0  # below the API's timeout, whose message would not name the cause
 COMMIT_POLL_PERIOD_S = 0.5  # at which a waiting trainer publishes its forecast
 TRAINER_LEASE = struct.Struct("Qd")  # its epoch and expiry, in the record that the worker reads
 
@@ -201,14 +200,13 @@ class Replica:
             return False
 
         def is_decided() -> bool:
-            is_failing = node.health.get_present_fault(read_monotonic()) in (
-                *STORAGE_FAULTS,
-                "slow_disk",
-            )
+            health, now = node.health, read_monotonic()
+            is_stalled = now - health.write_time > DISK_TIMEOUT_S
+            is_failing = is_stalled or health.get_present_fault(now) in STORAGE_FAULTS
             needs_snapshot = node.follower is not None and node.follower.needs_snapshot
             return applier.has_applied(index) or is_failing or needs_snapshot
 
-        await service.wait_until(is_decided, STORE_TIMEOUT_S)
+        await service.wait_until(is_decided, DISK_TIMEOUT_S)
         return applier.has_applied(index)
 
     async def run_request(self, start_request: Callable[[], asyncio.Future[bytes]]) -> bytes:
@@ -277,6 +275,13 @@ class Replica:
 
     def report_epoch(self, epoch: int) -> None:
         self._service.run_core(lambda _: self._service.node.observe_epoch(epoch))
+
+    def report_isolation(self, epoch: int, is_isolated: bool) -> None:
+        if (node := self._service.node).leader and node.leader.epoch == epoch:
+            node.health.isolation_time = read_monotonic() if is_isolated else inf
+
+    def report_start_failure(self) -> None:
+        self._service.node.health.start_failure_time = read_monotonic()
 
     def report_corruption(self) -> None:
         self._service.core.applier.is_corrupt = True

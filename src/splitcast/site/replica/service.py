@@ -38,6 +38,7 @@ from splitcast.transport.system_clock import read_monotonic
 COMMAND_TIMEOUT_S = 10.0
 ELECTION_TIMEOUT_S = 2.0  # without a trainer for this long, a command fails at once
 MAX_HOLD_S = 1.0  # for which requests wait for a lease, before they get 503
+DISK_TIMEOUT_S = 4.5  # below the API's timeout, whose message would not name the cause
 MIN_INSPECTED_SILENCE_S = 1.0  # of a trainer's worker, which may be hung or may wait for a CPU
 INSPECTION_PERIOD_S = 0.25
 MAX_IDLE_S = 1.0  # of the core; the worker counts as stalled unless it is observed

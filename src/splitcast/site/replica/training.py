@@ -9,7 +9,8 @@ from msgspec import msgpack
 
 from splitcast.engine.checkpoint import PendingStep, Provenance, SavedState
 from splitcast.engine.forecast import Forecast
-from splitcast.errors import ReplicaUnavailableError, SplitcastError
+from splitcast.engine.model_settings import parse_model_settings
+from splitcast.errors import InputError, ReplicaUnavailableError, SplitcastError
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.replication.messages import Step
 from splitcast.site.channel import Channel
@@ -65,6 +66,7 @@ class Training(RoleListener):
         self._refresh_publication = refresh_publication
         self._recorded_key: tuple[float, int | None] | None = None  # origin and latest reading
         self._shared_loss: tuple[int, bytes] | None = None  # with the epoch of its commit
+        self._isolation = 0, False  # as last reported, with the epoch
         self._encoder = PublicationEncoder()
         self._decoders = ForecastDecoder(), ForecastDecoder()
 
@@ -109,7 +111,7 @@ class Training(RoleListener):
         epoch, expiry = self.get_lease()
         if self.epoch and epoch != self.epoch:
             self._stop_training()
-        if not epoch:
+        if not epoch or not (self.epoch or self._can_start_engine(configuration)):
             self.role_changed.wait(FOLLOWER_POLL_PERIOD_S)
             self._record_served_forecast()
             return None
@@ -127,6 +129,11 @@ class Training(RoleListener):
             logger.info("elected as trainer", extra={"epoch": epoch})
         if (remembered_epoch := self._runtime.engine.recovery.remembered_record.epoch) > epoch:
             self._channel.send_notification(Replica.report_epoch, remembered_epoch)
+        edges = self._runtime.network.edges.values() if self._runtime.network else ()
+        isolation = epoch, bool(edges) and all(edge.state == "unreachable" for edge in edges)
+        if isolation != self._isolation:
+            self._isolation = isolation
+            self._channel.send_notification(Replica.report_isolation, *isolation)
         return expiry
 
     def publish_forecast(self, epoch: int, data: bytes) -> None:
@@ -159,6 +166,16 @@ class Training(RoleListener):
                 epoch, expiry = TRAINER_LEASE.unpack(data)
                 return (epoch, expiry) if read_monotonic() < expiry else (0, 0.0)
         return 0, 0.0
+
+    def _can_start_engine(self, configuration: SiteConfiguration) -> bool:
+        """The settings may name a weights file that only other machines have."""
+        try:
+            parse_model_settings(configuration.settings.model)
+        except InputError as error:
+            logger.error("this replica cannot train", extra={"cause": str(error)})
+            self._channel.send_notification(Replica.report_start_failure)
+            return False
+        return True
 
     def _stop_training(self) -> None:
         logger.warning("the trainer's lease has ended", extra={"epoch": self.epoch})
