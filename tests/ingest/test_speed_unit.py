@@ -40,14 +40,14 @@ def test_header_gives_a_new_region_a_speed_unit(tmp_path):
     assert read_manifest(create_manifest(tmp_path)).parameters.speed_unit == "km/h"
 
 
-@pytest.mark.xfail(strict=True, reason="TL7: manifests before 0.5.0 record no unit of speed")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="TL7: 0.4.0 recorded no speed unit")
 def test_manifest_without_a_speed_unit_does_not_claim_one(tmp_path):
     path = create_manifest(tmp_path)
     path.write_text(re.sub(r"speed_unit = .*\n", "", path.read_text()))
     assert read_manifest(path).parameters.speed_unit == "unspecified"
 
 
-@pytest.mark.xfail(strict=True, reason="IX10: 0.5.0 wrote unspecified even if it stored km/h")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IX10: unspecified may be km/h")
 def test_feed_in_mph_keeps_its_speeds_after_an_upgrade():
     parsed = parse_body(TABLE, parameters=create_parameters(speed_unit="unspecified"))
     assert not parsed.get_reply().get("ignored_values")

@@ -103,6 +103,7 @@ def test_rows_with_a_padded_hour_do_not_count_as_labels():
     [
         ("units", ['"veh, km/h, min"']),
         ("units", ['"veh, kph, sec"']),
+        ("units", ['"veh, min"']),
         ("zone", ["WEST", "NORTH WEST", "EAST"]),
         ("zone", ["EST", "OUEST", "NORD"]),
         ("timezoneOffset", ["-60"]),

@@ -126,3 +126,40 @@ def test_offset_without_a_leading_zero(zone, clock, offset):
     parameters = create_parameters(interval_s=900, time_zone=zone)
     parsed = parse_table(f"time,id,flow,utc_offset / @ {clock},a,90,{offset}", parameters)
     assert get_cells(parsed.merge_blocks()) == {(0, "a"): 90}
+
+
+@pytest.mark.parametrize("index", [0, 30, 60])
+@pytest.mark.parametrize("padding", ["", ",,"])
+@pytest.mark.parametrize(
+    ("note", "option"), [("Notes,All times in UTC", "time_zone"), ("Flows in veh/h", "flow_unit")]
+)
+def test_statement_below_the_header_needs_its_option(note, option, padding, index):
+    rows = [f"@ {quarter // 4}:{quarter % 4 * 15:02},a,90" for quarter in range(60)]
+    rows.insert(index, note + padding[note.count(",") :])
+    text = " / ".join(["time,id,flow", *rows])
+    with pytest.raises(InputError, match=option.replace("_", "-")):
+        parse_table(text, BERLIN)
+    assert parse_table(text, BERLIN, **{option: OPTIONS[option]}).accepted_count == 60
+
+
+def test_export_time_below_the_header_is_not_applied():
+    parsed = parse_table("time,id,flow / Exported 10:00 UTC / @ 09:00,a,90", BERLIN)
+    assert get_cells(parsed.merge_blocks()) == {(0, "a"): 90}
+
+
+def test_dates_settle_a_mention_in_a_later_title():
+    text = f"{TABLE} / Ramp (CET) / {TABLE.replace(',a,', ',b,')}"
+    assert parse_table(text, BERLIN).accepted_count == 2
+    assert "--time-zone" in describe_refusal(text.replace("@", "2024-07-01"), parameters=BERLIN)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Local time (converted from UTC),id,flow / @ 09:00,a,90",
+        "time,id,flow,tz / @ 09:00,a,90,local (not UTC)",
+        "time,id,flow,zone / @ 09:00,a,90,EST / @ 09:15,a,90,NULL",
+    ],
+)
+def test_ambiguous_zone_of_a_label_or_column_needs_the_option(text):
+    assert "--time-zone" in describe_refusal(text, parameters=BERLIN)

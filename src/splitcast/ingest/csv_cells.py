@@ -73,12 +73,13 @@ def _split_blocks(
         else:
             yield from _split_any_rows(table, sections, bool(context.description.no_header))
         line_number += line_count
+    sections.apply_notes()
 
 
 def _is_one_section(
     table: Table, sections: Sections, rows: NDArray[np.int32], times: Column
 ) -> bool:
-    """Return whether a block is known to have no header, empty row or trailing title."""
+    """Return whether a block is known to have no header, statement, empty row or last title."""
     if not (indexes := sections.find_label_indexes(times.texts)):
         return True
     is_label = np.isin(times.codes, indexes)
@@ -87,7 +88,11 @@ def _is_one_section(
     lines = io.StringIO(table.body, newline="").readlines()
     selected = {lines[index] for index in (rows[is_label] - table.header_line_number - 1).tolist()}
     table = replace(table, header=("",) * len(table.header), body="".join(selected))
-    return sum(not sections.is_header(row) for _, row in table.iterate_rows()) == len(selected)
+    is_plain = (
+        not (sections.is_header(row) or sections.has_statement(row))
+        for _, row in table.iterate_rows()
+    )
+    return sum(is_plain) == len(selected)
 
 
 def _number_rows(table: Table, line_count: int, column: Column) -> NDArray[np.int32] | None:

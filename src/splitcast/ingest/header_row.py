@@ -13,6 +13,7 @@ from splitcast.ingest.samples import QUANTITIES
 from splitcast.ingest.source import format_option
 from splitcast.ingest.time_of_day_columns import find_time_of_day_columns
 from splitcast.ingest.time_zones import mentions_time_zone
+from splitcast.ingest.title_zones import EXPORT_TIME_PATTERN
 from splitcast.region.table import (
     DELIMITERS,
     MAX_HEADER_LINE_NUMBER,
@@ -124,7 +125,7 @@ def merge_label_row(header: Header) -> Header | None:
     ]
     is_wide = bool(id_columns.match_detector_columns(header))
     is_statement = [
-        mentions_time_zone(cell)
+        mentions_time_zone(EXPORT_TIME_PATTERN.sub("", cell))
         if index in times
         else (is_wide and match_roles(cell))
         or any(labels.is_unit(cell, item) for item in QUANTITIES)

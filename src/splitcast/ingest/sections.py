@@ -3,8 +3,10 @@
 import re
 from collections import deque
 from collections.abc import Sequence
+from datetime import tzinfo
 from functools import cached_property
 from itertools import zip_longest
+from zoneinfo import ZoneInfo
 
 from splitcast.errors import InputError
 from splitcast.ingest.columns import END_NAME_PATTERN, MAX_LABEL_LENGTH, match_roles
@@ -12,8 +14,14 @@ from splitcast.ingest.header_row import is_other_header
 from splitcast.ingest.labels import SYMBOL_WORDS
 from splitcast.ingest.layout import Layout
 from splitcast.ingest.sample_set import ReadContext
+from splitcast.ingest.time_zones import is_seasonal_name
 from splitcast.ingest.title_zones import find_title_zones
-from splitcast.ingest.titles import find_title_dates, find_title_units
+from splitcast.ingest.titles import (
+    MAX_STATEMENT_LINE_LENGTH,
+    TitleUnit,
+    find_title_dates,
+    find_title_units,
+)
 from splitcast.region.table import Table, clean_labels, normalize_column_name
 
 TIME_CELL_PATTERN = re.compile(r"^\d|\d,?\s{1,3}\d\d?:\d\d|, \d{4}$")
@@ -51,6 +59,27 @@ class Sections:
             return True
         return is_other_header(self._clean_labels(row), self._header, self._context)
 
+    def has_statement(self, row: list[str]) -> bool:
+        return any(self._parse_note(self._table.delimiter.join(row)))
+
+    def apply_notes(self) -> None:
+        """Treat the statements of lines that no header follows, such as a footer, as mentions."""
+        layout, description = self._layout, self._context.description
+        while self._title_lines:
+            line = self._title_lines.pop()
+            zones, units = self._parse_note("" if self.error else line)
+            if not description.time_zone:
+                layout.time.zone_mentions.update(dict.fromkeys(map(str, zones), line))
+            for quantity, unit, *_ in units:
+                if not getattr(description, f"{quantity}_unit"):
+                    layout.facts.unit_mentions.setdefault(quantity, {})[unit.unit] = line
+
+    @staticmethod
+    def _parse_note(line: str) -> tuple[list[tzinfo], list[TitleUnit]]:
+        line = line[: MAX_STATEMENT_LINE_LENGTH + 1]
+        units = [item for item in find_title_units(line) if item.is_statement]
+        return find_title_zones(line, "").stated, units
+
     @staticmethod
     def _clean_labels(row: list[str]) -> tuple[str, ...]:
         return clean_labels([row[0].removeprefix("\ufeff").strip('"'), *row[1:]])
@@ -65,7 +94,7 @@ class Sections:
             and TIME_CELL_PATTERN.search(row[index])
             and any(row[1:])
         ):
-            self._title_lines.clear()
+            self.apply_notes()
             return None
         labels = self._clean_labels(row)
         if labels == self._header:
@@ -108,6 +137,11 @@ class Sections:
             if (self._is_matrix or item.quantity in layout.facts.quantities)
             and (item.is_statement or not getattr(description, f"{item.quantity}_unit"))
         )
+        zone = layout.zone or ZoneInfo(self._context.default_time_zone)
+        is_compared = not (description.time_zone or stated or title == self._table.title)
+        for text in list(mentions) if is_compared else ():
+            if is_seasonal_name(text, zone):  # the dates of the rows decide
+                layout.time.zone_mentions[text] = mentions.pop(text)
         dates = find_title_dates(title) if layout.time.stated_date else ()
         return {*units, *dates, *(map(str, stated) if description.time_zone else mentions)}
 

@@ -42,6 +42,7 @@ def read_table(
     """Start again whenever a later cell proves what an earlier one needed, such as a date order."""
     evidence = Evidence(context.description)
     units = UnitColumns(context, layout.facts, evidence)
+    mentions = layout.time.zone_mentions
     while True:
         reader = _TableReader(layout, context, evidence, units, is_point_default)
         with closing(open_batches()) as batches:
@@ -50,6 +51,8 @@ def read_table(
                 if evidence.pop_late_proofs():
                     break
             else:
+                if reader.sample_set.time_parser.zone_mentions.keys() != mentions.keys():
+                    continue  # a later title or a footer has added one
                 _check_date_order(evidence, reader.sample_set, context.source)
                 reader.check_time_position()
                 if line := reader.sample_set.time_parser.conflicting_title_line:
@@ -87,7 +90,7 @@ class _TableReader:
         self._units, has_end_column = units, layout.time.end is not None
         self.sample_set = SampleSet(context, layout.facts, evidence, layout.zone, has_end_column)
         self._layout, self._context, self._evidence = layout, context, evidence
-        self.sample_set.time_parser.zone_mentions = layout.time.zone_mentions
+        self.sample_set.time_parser.zone_mentions = dict(layout.time.zone_mentions)
         self._findings = self.sample_set.findings
         self._numbers = NumberParser(evidence, is_point_default, context.decimal_marks)
         self._width = len(layout.value_columns[layout.target])  # samples per row

@@ -14,7 +14,7 @@ from splitcast.ingest.source import format_option
 from splitcast.ingest.time_zones import describe_zone_error, mentions_time_zone, parse_time_zone
 from splitcast.ingest.timestamps import UNIT_SECONDS, parse_period
 from splitcast.ingest.title_zones import find_title_zones
-from splitcast.region.table import normalize_column_name
+from splitcast.region.table import MISSING_TEXTS, normalize_column_name
 
 NUMERIC_DATE = r"\d{1,4}[-/._]\d\d?[-/._]\d{1,4}"
 CLOCK_PATTERN = re.compile(r"(\d\d?):(\d\d)(?::(\d\d))?")
@@ -151,6 +151,7 @@ def find_time_zone(header: Header, columns: TimeColumns) -> tzinfo | None:
 
 def _has_zone_cells(cells: set[str]) -> bool:
     """Return whether a column that is only called `zone` or `offset` holds time zones."""
+    cells = {cell for cell in cells if cell.lower() not in {*MISSING_TEXTS, "unknown"}}
     texts = {DISTRICT_PATTERN.sub("", cell) for cell in cells if ZONE_CELL_PATTERN.match(cell)}
     zones = set(filter(mentions_time_zone, texts))
     may_be_districts = all(DISTRICT_PATTERN.search(zone.title()) for zone in zones)

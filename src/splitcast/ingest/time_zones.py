@@ -41,6 +41,10 @@ LOCAL_TIME_PATTERN = re.compile(
 NO_DST_PATTERN = re.compile(
     rf"\b(not?|never|without) (adjust|correct)\w+ for {DST}|{DST} (is )?not \w+", re.IGNORECASE
 )
+# A zone that the times do not have.
+NEGATION_PATTERN = re.compile(
+    r"(?<![a-z])(not( in)?|non|(convert|shift)ed[ _]from)[ _-](utc|gmt|[a-z]+/)", re.IGNORECASE
+)
 WORD_BOUNDARY_PATTERN = re.compile(r"(?<=[a-z])(?=[A-Z])|(?<=UTC|GMT)(?=[A-Z][a-z])")
 MINUS_SIGNS = str.maketrans("\u2212\u2013\u00a0", "-- ")
 GERMAN_ABBREVIATIONS = {"MEZ": "CET", "MESZ": "CEST"}
@@ -51,6 +55,8 @@ MAX_OFFSET = timedelta(hours=14)
 def parse_time_zone(label: str) -> tzinfo | None:
     """Return the zone that `label` states. Raises ValueError(text) if it is not unique."""
     label = label.translate(MINUS_SIGNS)
+    if NEGATION_PATTERN.search(label):
+        raise ValueError(label)
     if keys := find_zone_keys(label):
         return ZoneInfo(keys[0])
     match = re.fullmatch(r"(?i)(date)?[ _/]?time\w* [(\[]([a-z ]+?)( time)?[)\]]", label)
@@ -121,6 +127,12 @@ def is_zone_of(text: str, local_time: datetime) -> bool:
     except ValueError:
         zone = match_local_offset(text, local_time)
     return zone is not None and local_time.astimezone(zone).utcoffset() == local_time.utcoffset()
+
+
+def is_seasonal_name(text: str, zone: tzinfo) -> bool:
+    """Return whether `text` names the offset that `zone` has in January or July."""
+    year = datetime.now().year
+    return any(is_zone_of(text, datetime(year, month, 1, tzinfo=zone)) for month in (1, 7))
 
 
 def mentions_time_zone(text: str) -> bool:

@@ -77,13 +77,10 @@ def _select_unit(text: str, quantity: Quantity) -> str:
     if len(parts) == 1:
         return parts[0]
     selected = [part for part in parts if _find_subject(part, QUANTITIES) in (quantity, None)]
-    if selected != parts:  # each part is a whole unit, so "min" is that of a duration
-        selected = [
-            part
-            for part in selected
-            if part.lower() == "hourly" or not get_unit_seconds(part.lower())
-        ]
-    return " ".join(selected)
+    # Each part is a whole unit, so "min" is that of a duration.
+    return " ".join(
+        part for part in selected if part.lower() == "hourly" or not get_unit_seconds(part.lower())
+    )
 
 
 def _find_subject(text: str, quantities: tuple[Quantity, ...]) -> Quantity | None:
