@@ -37,6 +37,10 @@ class Group(Struct, frozen=True):
     def list_voters(self) -> list[str]:
         return [name for name, member in self.members.items() if member.has_vote]
 
+    def list_complete_voters(self) -> list[str]:
+        """Return those that are in every majority, and so have every committed entry."""
+        return voters if len(voters := self.list_voters()) <= 2 else []
+
 
 class Step(Struct, frozen=True, array_like=True):
     number: int
@@ -87,6 +91,7 @@ class Vote(_Message, frozen=True):
     admission: Position  # see `Group`
     durable_entry: Position
     is_durable: bool  # False from a failed disk; the vote then only shows that its log is no newer
+    admissions: dict[str, Position] = {}  # see `Log`
 
 
 class Append(_Message, frozen=True):
@@ -106,6 +111,7 @@ class Append(_Message, frozen=True):
     proposal_number: int  # of the follower's last proposal that is in the log
     proposal_sent_at: float  # of its newest `Proposal` that has arrived
     legacy_index: int | None = None  # of the leader's stores, if they are valid; see `StoreMark`
+    admissions: dict[str, Position] = {}  # see `Log`
 
 
 class Acknowledgment(_Message, frozen=True):
