@@ -14,6 +14,9 @@ timestamps of a change of period. Requiring four misaligned rows in a run caused
 neighbors' flow, and whole intervals are level. If a likelihood ratio does not tell, the intervals of three to seven
 misaligned rows are rejected. The flows never cause a sum that the timestamps do not show.
 
+A run must also be too long for the detector's scattered extra rows to form by chance. Before, such a run made a file of 2
+million valid rows and 5% extra rows lose over 100,000 of the valid ones as `incomplete`.
+
 **Measured** on random inputs of 60 intervals with Poisson flows of 0.4 to 45 vehicles per minute, as inputs with a wrong
 value, of 200 each. One to six intervals have the extra rows or parts.
 

@@ -191,6 +191,13 @@ def test_first_part_among_whole_intervals_is_not_stored_as_one():
     assert (list_flows(parsed), parsed.rejection_counts) == (whole, {"wrong_interval": 3})
 
 
+def test_chance_run_of_scattered_extra_rows_rejects_no_whole_interval():
+    generator, expected = random.Random(0), dict.fromkeys(range(0, 300_000, 60), 10)
+    extra = {item + 30 for item in expected if generator.random() < 0.05 or 600 <= item < 840}
+    parsed = parse_seconds(sorted([*expected, *extra]))
+    assert (list_flows(parsed), parsed.rejection_counts) == (expected, {"misaligned": len(extra)})
+
+
 def test_long_run_of_extra_rows_is_not_summed():
     parsed = parse_seconds(sorted([*range(0, 3600, 60), *range(630, 1230, 60)]))
     assert set(list_flows(parsed).values()) == {10}

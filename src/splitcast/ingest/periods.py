@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.errors import InputError
-from splitcast.ingest.coarse_spans import MIN_COARSE_ROW_COUNT, find_coarse_spans
+from splitcast.ingest.coarse_spans import MAX_CHANCE, MIN_COARSE_ROW_COUNT, find_coarse_spans
 from splitcast.ingest.gaps import (
     TIMESTAMP_BITS,
     GapCounts,
@@ -248,8 +248,12 @@ class _Spacing:
             return False
         minimum = max(MIN_FINE_GAP_COUNT, self.gap_counts[detector][gap_s] // 2 + 1)
         series_counts = self._series_counts[detector]
+        # In a long input, scattered extra rows form some runs by chance. Each makes two gaps.
+        gap_count = self.gap_counts[detector].total()
+        extra_share = (self.gap_counts[detector][gap_s] - series_counts[gap_s]) / 2 / gap_count
+        chance = gap_count * extra_share ** (run_length // 2)
         return (
-            run_length >= LONG_RUN_GAP_COUNT
+            (run_length >= LONG_RUN_GAP_COUNT and chance < MAX_CHANCE)
             or self._run_counts[detector][gap_s] >= minimum
             or series_counts[gap_s] >= max(minimum, series_counts.total() / 4)
         )
