@@ -109,7 +109,7 @@ class Scenario:
         self.history = []  # for the message of a failure
         self._site, self._random, self._model = site, random.Random(seed), Model()
         self._backups, self._requests, self._last_values = [], [], {}
-        self._has_wrong_clock = seed % 3 == 0
+        self._has_wrong_clock, self._id_random = seed % 3 == 0, random.Random(seed)
 
     def run_step(self):
         self.now += self._random.choice([1, 1, 1, 3600, 50 * 86_400])
@@ -130,7 +130,8 @@ class Scenario:
         self.history.append([action.__name__])
         is_ahead = self._has_wrong_clock and action == self.post_readings
         self.now += (offset_s := is_ahead * self._random.choice([0, 0, 0, 400 * 86_400]))
-        action()
+        with patch("secrets.token_hex", lambda size: self._id_random.randbytes(size).hex()):
+            action()
         self.now -= offset_s
         assert self._read_values() == self._model.get_values(), self.history
 

@@ -403,8 +403,9 @@ def test_undo_history_of_the_backup_replaces_a_corrupt_one(site, tmp_path, monke
 def test_repair_of_an_overwritten_chunk_needs_no_consent(site, tmp_path):
     write_flow(site, [0, 1], 123.456)
     backup_path = create_backup(site, tmp_path)[0]
-    corrupt_flow(site, 123.456)
-    assert restore_backup(backup_path, site).readings.losses[:5] == ([], [], 0, 0, True)
+    for _ in range(2):  # the first restore changes the chunk's version
+        corrupt_flow(site, 123.456)
+        assert restore_backup(backup_path, site).readings.losses[:5] == ([], [], 0, 0, True)
     assert read_flows(site / "state") == pytest.approx({0: 123.456, 1: 123.456})
     undo_last_change(site)
     assert read_flows(site / "state") == {0: 5, 1: 5}

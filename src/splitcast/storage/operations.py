@@ -15,6 +15,7 @@ from msgspec.structs import asdict
 from splitcast.region.readings import ReadingBlock, ReadingParts
 
 UNDO_PERIOD_DAYS = 90
+LOST_CHANGE_DESCRIPTION = "a change whose record was corrupt"
 
 
 class Change(Struct, kw_only=True):

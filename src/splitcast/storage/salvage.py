@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from splitcast.errors import InputError
 from splitcast.storage import migration
 from splitcast.storage import records as keys
-from splitcast.storage.checksums import CHECKSUM_SIZE
+from splitcast.storage.checksums import CHECKSUM_SIZE, compute_checksum
 from splitcast.storage.chunks import Chunk, count_differences
 from splitcast.storage.commit_marker import CommitMarker
 from splitcast.storage.environment import DATA_FILE
@@ -27,7 +27,7 @@ from splitcast.storage.layers import (
     create_barriers,
     rename_layers,
 )
-from splitcast.storage.operations import Change, FinalChange, RequestRecord
+from splitcast.storage.operations import LOST_CHANGE_DESCRIPTION, Change, FinalChange, RequestRecord
 from splitcast.storage.page_scan import PageScanner, ScannedValue
 from splitcast.storage.readings import MAX_CHUNKS_PER_TRANSACTION, ReadingStore
 from splitcast.storage.records import Metadata, Records, StoredLayers, decode_integer, get_key
@@ -103,7 +103,7 @@ class _Salvage:
         self._aliases = aliases
         self._descriptor, self._target, self._backup = descriptor, target, backup
         self._candidates: dict[bytes, list[_Candidate]] = defaultdict(list)
-        self._changed_keys: set[bytes] = set()  # corrupt, with another checksum than in the backup
+        self._checksums: dict[bytes, bytes] = {}  # of the corrupt values
         self.scanner = PageScanner(descriptor)
         self.versions: dict[int, int] = {}  # by chunk index, from the keys that have them
         self.lost_indexes: set[int] = set()
@@ -175,10 +175,8 @@ class _Salvage:
             ]
         chunk = self._read_newest(candidates, Chunk)
         chunk = chunk and migration.convert_chunk(chunk)
-        if not is_current and get_key(keys.CHUNK_PREFIX, index) not in self._changed_keys:
-            with self._backup.open_records() as backup:
-                if (saved := backup.read_chunk(index)) and saved.version == version:
-                    chunk, is_current = saved, True
+        if not is_current and version and (saved := self._read_saved_chunk(index, version)):
+            chunk, is_current = saved, True
         stored = self._read_record(get_key(keys.LAYERS_PREFIX, index), StoredLayers)
         self.lost_indexes.discard(index)
         current_version = chunk.version if chunk and is_current else -1
@@ -205,6 +203,16 @@ class _Salvage:
         if index in self.history_indexes or not self.scanner.has_intact_tree:
             return [*self._reconcile_chunk(records, index, chunk), *layers]
         return [Layer("", chunk), *layers] if chunk else layers
+
+    def _read_saved_chunk(self, index: int, version: int) -> Chunk | None:
+        """Return the backup's chunk if it is the lost one. A restore changes versions."""
+        with self._backup.open_records() as backup:
+            if not (saved := backup.read_chunk(index)):
+                return None
+        chunk = replace(saved, version=version)
+        if checksum := self._checksums.get(get_key(keys.CHUNK_PREFIX, index)):
+            return chunk if compute_checksum(msgpack.encode(chunk)) == checksum else None
+        return chunk if saved.version == version else None
 
     def _reconcile_chunk(self, records: Records, index: int, chunk: Chunk | None) -> list[Layer]:
         """Return the layers that give the readings `chunk` together with those of the backup."""
@@ -254,7 +262,7 @@ class _Salvage:
         if data[:CHECKSUM_SIZE] == value.checksum:
             return data[CHECKSUM_SIZE:]
         if any(value.checksum):  # a zeroed page is no evidence
-            self._changed_keys.add(value.key)
+            self._checksums[value.key] = value.checksum
         return b""
 
     def _identify_record(
@@ -318,12 +326,13 @@ def _register_layer(records: Records, layer: Layer) -> None:
         change = records.read_change(layer.change_id) or Change(
             change_id=layer.change_id,
             kind="post",
-            description="a change whose record was corrupt",
+            description=LOST_CHANGE_DESCRIPTION,
             created_at=stamp / 1e9,
             updated_at=stamp / 1e9,
             start=start,
             end=end,
             is_undone=layer.is_undone,
+            reversal_stamp=records.metadata.stamp,  # or an older backup's state would replace it
         )
         records.write_change(
             replace(change, start=min(change.start, start), end=max(change.end, end))

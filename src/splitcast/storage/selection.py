@@ -213,12 +213,20 @@ def select_restored_cells(
         return None, 0
     saved = decode_chunk(readings)
     stored = decode_chunk(current).align_cells(saved)
+    redone_layers = [
+        replace(item, is_undone=False) for item in saved_layers if item.period_s != BARRIERS
+    ]
+    redone = decode_chunk(compute_readings(redone_layers, interval_s)).align_cells(saved)
     masks, is_kept = {}, np.zeros_like(find_readings(saved))
     for quantity, values in saved.values.items():
         stamps = stored.get_stamps(quantity)
         # A retry that adds a part changes the sum, and not its stamp.
         is_later_post = (stamps >= saved.stamps[quantity]) & (stamps & POST_BIT != 0)
-        for layer in (item for item in saved_layers if item.is_undone):  # it may be redone since
+        # A redo since the backup is no later post.
+        is_later_post &= (stamps != redone.get_stamps(quantity) | POST_BIT) | (
+            stored.get_values(quantity) != redone.get_values(quantity)
+        )
+        for layer in (item for item in saved_layers if item.is_undone):
             for block in align_parts(layer, saved, interval_s):
                 is_later_post &= stamps != block.get_stamps(quantity) | POST_BIT
         is_different = np.isfinite(values) & (values != stored.get_values(quantity))

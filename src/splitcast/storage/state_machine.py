@@ -11,6 +11,7 @@ from splitcast.storage.chunks import Chunk, create_tombstones
 from splitcast.storage.layers import BARRIERS, Layer, can_expire, rename_layers
 from splitcast.storage.migration import find_legacy_stamp
 from splitcast.storage.operations import (
+    LOST_CHANGE_DESCRIPTION,
     Change,
     DeleteReadings,
     ExpireReadings,
@@ -211,15 +212,8 @@ class StateMachine:
                 records.write_final_change(final)
         for saved in operation.changes:
             if not records.read_final_change(saved.change_id):
-                change = records.read_change(saved.change_id) or saved
                 records.write_change(
-                    replace(
-                        saved if saved.updated_at > change.updated_at else change,
-                        start=min(change.start, saved.start),
-                        end=max(change.end, saved.end),
-                        is_undone=change.is_undone,
-                        reversal_stamp=change.reversal_stamp,
-                    )
+                    _merge_changes(records.read_change(saved.change_id) or saved, saved)
                 )
         records.merge_requests(operation.requests)
         for index, data in operation.layers.items():
@@ -410,6 +404,22 @@ class StateMachine:
             for write in writes
             if any(layer.change_id == operation.change_id for layer in write.layers)
         ]
+
+
+def _merge_changes(own: Change, saved: Change) -> Change:
+    """The result keeps own.is_undone, which the store's layers have too."""
+    newer = max(
+        own, saved, key=lambda item: (item.description != LOST_CHANGE_DESCRIPTION, item.updated_at)
+    )
+    saved_stamp = saved.reversal_stamp if saved.is_undone == own.is_undone else 0
+    return replace(
+        newer,
+        updated_at=max(own.updated_at, saved.updated_at),
+        start=min(own.start, saved.start),
+        end=max(own.end, saved.end),
+        is_undone=own.is_undone,
+        reversal_stamp=max(own.reversal_stamp, saved_stamp),
+    )
 
 
 def _get_span(writes: list[ChunkWrite]) -> tuple[int, int]:
