@@ -18,12 +18,14 @@ The upper bound of a closure or a shift was also yesterday's count, at an hourly
 one whole reading.
 
 **Fix.** `round_readings` rounds all three to steps of several readings. A new detector's readings are rounded before the
-network gets them, so that knowing the weights does not help.
+network gets them, so that those forecasts cannot reveal more.
 
 **Cost.** In a detector's first 3 hours, the MAE of speed rises by 8% (PEMS08) and 3% (AMSTERDAM), and that of occupancy
 by 18%. That of flow changes by under 1%. A first attempt with one grid for all times cut the coverage of occupancy from 82%
 to 48%; it is now 89%.
 
 **Limit.** Forecasts still approximate readings, and so give away a value that hardly varies, such as a night's 0.
+Later forecasts depend on exact readings; solving for a whole history with a copy of the network was not tried. The status's
+`loss` now has 2 digits as a precaution: no reading was recovered from it.
 
 **Test.** tests/history/test_served_precision.py.

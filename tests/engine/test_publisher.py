@@ -213,3 +213,8 @@ def test_new_origin_waits_briefly_for_its_readings(driver, has_reading):
         driver.add_readings(START_WALL, START_WALL + 60)
     driver.run_steps(1 if has_reading else 10)
     assert driver.get_forecast().origin == START_WALL + 60
+
+
+def test_status_has_no_exact_loss(driver):
+    driver.engine.loss = 1.67425
+    assert build_status(driver.engine, driver.now).loss == 1.7

@@ -36,7 +36,8 @@ def build_status(engine: Engine, now: Instant) -> SiteStatus:
         gradients_applied=sum(checkpoint.gradient_counts.values()),
         incarnation=f"{engine.incarnation:016x}",
         model_id=f"{checkpoint.model_id:016x}",
-        loss=engine.loss,
+        # A read token gets it, and a small site's batch may have a single label.
+        loss=engine.loss and float(f"{engine.loss:.2g}"),
         origin=origin,
         latest_reading=engine.history.latest_timestamp,
         drop_counts=dict(engine.drop_counts),

@@ -69,7 +69,7 @@ class SiteStatus(Struct, kw_only=True):
     gradients_applied: Annotated[int, Meta(description="Neighbor gradients applied")]
     incarnation: Annotated[str, Meta(description="A random id that changes at each start")]
     model_id: Annotated[str, Meta(description="A random id that changes if the weights are lost")]
-    loss: Annotated[float | None, Meta(description="The loss of the last batch")]
+    loss: Annotated[float | None, Meta(description="The loss of the last batch, to 2 digits")]
     origin: Annotated[int, Meta(description="The forecast origin, in Unix seconds")]
     latest_reading: Annotated[
         int | None, Meta(description="The newest reading's time, in Unix seconds")
