@@ -129,6 +129,17 @@ def test_state_machine_imports_no_io(name):
     assert names.isdisjoint({"socket", "selectors", "time", "logging", "system_clock", "threading"})
 
 
+@pytest.mark.parametrize("degree", [3, 12])
+def test_hub_keeps_its_budget_when_an_outage_begins_in_a_post_quantum_handshake(
+    monkeypatch, degree
+):
+    monkeypatch.setattr("splitcast.simulation.link.TLS_FLIGHT_SIZES", (1452, 1798, 460))
+    outage = Fault(FaultKind.PARTITION, (0,), 2.34, 5.34)
+    simulator = create_star(degree, outage, budget_bytes_per_s=5000, latency_s=0.002)
+    simulator.run_until(60)
+    assert all(edge.connection for edge in get_machine(simulator).edges.values())
+
+
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="SV14: resets of closed connections")
 def test_hub_keeps_its_budget_when_packets_are_held_for_longer_than_its_connections():
     spike = Fault(FaultKind.DELAY_SPIKE, (0,), 30, 70)

@@ -51,6 +51,7 @@ MAX_OUTAGE_DELAY_S = 0.75 * HANDSHAKE_TIMEOUT_S
 HANDSHAKE_BUDGET_FRACTION = 0.5
 DIAL_COST = 2 * SEGMENT_OVERHEAD
 TLS_HANDSHAKE_COST = 2600  # covers an ML-KEM key share; corrected when the attempt ends
+MAX_FLIGHT_RETRANSMISSIONS = 5  # within HANDSHAKE_TIMEOUT_S
 MAX_INBOUND_ATTEMPTS = 64
 MAX_FRAMES_PER_STEP = 64
 PROBE_PERIOD_S = 4.0  # between steps that send to silent edges, while that blocks the others
@@ -422,7 +423,10 @@ class PeerMachine:
         wire_bytes = connection.statistics.wire_bytes + extra
         if connection.edge is None:
             # The kernel answers any segment. Charging that would let anyone starve the edges.
-            wire_bytes = min(wire_bytes, connection.prepaid_bytes)
+            # So only an admitted handshake counts, with the retransmissions of its flight.
+            flight_bytes = connection.statistics.unacknowledged_bytes
+            limit = connection.prepaid_bytes + MAX_FLIGHT_RETRANSMISSIONS * flight_bytes
+            wire_bytes = min(wire_bytes, max(limit, connection.measured_bytes))
         else:
             connection.edge.bytes_sent += wire_bytes - connection.measured_bytes
         self._engine.bucket.get_tokens(now.monotonic)  # an earlier refill must not cover them
