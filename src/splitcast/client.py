@@ -23,6 +23,7 @@ from urllib.parse import quote, urlencode, urlsplit
 
 import msgspec
 
+from splitcast.api.client_socket import connect_for_post, interrupt_connection
 from splitcast.api.forecast_schema import Forecast, Horizon, Inclusion
 from splitcast.api.readings_endpoint import IngestReply, Reading
 from splitcast.errors import InputError, SplitcastError
@@ -59,6 +60,7 @@ class _Request:
     body: bytes | None
     deadline: float
     reusing_urls: set[str] = field(default_factory=set)  # where an idle connection has not answered
+    posting_connections: set[http.client.HTTPConnection] = field(default_factory=set)
 
 
 class _Latencies:
@@ -118,6 +120,11 @@ class _ConnectionPool:
         try:
             if connection.sock:
                 connection.sock.settimeout(connection.timeout)
+            if request.body is not None:
+                connect_for_post(connection)
+                request.posting_connections.add(connection)
+                if time.monotonic() >= request.deadline:
+                    raise TimeoutError("timed out")
             path = self._parts.path.rstrip("/") + request.path
             connection.request(method, path, request.body, request.headers)
             response = connection.getresponse()
@@ -128,6 +135,7 @@ class _ConnectionPool:
             self._close_idle_connections()  # after a restart of the replica, all of them are stale
             raise
         request.reusing_urls.discard(self.url)
+        request.posting_connections.discard(connection)
         self._idle_connections.append((connection, time.monotonic()))
         if self._is_closed:
             self._close_idle_connections()
@@ -190,6 +198,7 @@ class Client:
         self._headers = {"Authorization": f"Bearer {token}"}
         self._timeout_s = timeout_s
         self._latencies = _Latencies()
+        self._unconfirmed_keys: dict[tuple[str, str, bytes], str] = {}  # only of the last post
 
     def __enter__(self) -> Self:
         return self
@@ -231,12 +240,19 @@ class Client:
         """Store rows, or a file's content, once. Check the reply's `rejected_count`.
 
         All attempts have the same Idempotency-Key, so a late one cannot overwrite a correction.
+        After an UnavailableError, the next post keeps that key if its arguments are the same.
         """
         if not isinstance(readings, bytes):
             readings = msgspec.json.encode({"readings": list(readings)})
-        headers = {"Content-Type": content_type, "Idempotency-Key": secrets.token_hex(16)}
         path = f"/v1/readings?{urlencode(query, doseq=True)}"
-        content = self._send_request(path, self._headers | headers, readings)
+        keys, self._unconfirmed_keys = self._unconfirmed_keys, {}
+        key = keys.get((path, content_type, readings)) or secrets.token_hex(16)
+        headers = {"Content-Type": content_type, "Idempotency-Key": key}
+        try:
+            content = self._send_request(path, self._headers | headers, readings)
+        except UnavailableError:
+            self._unconfirmed_keys = {(path, content_type, readings): key}
+            raise
         return msgspec.json.decode(content, type=IngestReply)
 
     def _send_request(self, path: str, headers: dict[str, str], body: bytes | None = None) -> bytes:
@@ -262,6 +278,8 @@ class Client:
         finally:
             for attempt in attempts:
                 attempt.cancel()
+        for connection in request.posting_connections.copy():
+            interrupt_connection(connection)
         for failure in errors.values():  # the other replicas are down
             if isinstance(failure, ApiError) and _is_credential_error(failure):
                 raise failure

@@ -1,6 +1,8 @@
 """The client's retry rules, against scripted servers. end_to_end/test_failover.py uses sites."""
 
 import json
+import select
+import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -10,6 +12,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 from splitcast.client import ApiError, Client, UnavailableError
+from splitcast.cluster.api_client import send_request
 from splitcast.errors import InputError
 from tests.support.cluster import wait_until
 
@@ -106,7 +109,7 @@ def test_attempts_of_one_post_share_a_key_and_the_timeout_names_each_cause(start
     for call_count in (1, 2):
         started_at = time.monotonic()
         with pytest.raises(UnavailableError, match=r"HTTP 503.*closed connection.*timed out"):
-            client.post_readings([])
+            client.post_readings([{"flow": call_count}])
         assert time.monotonic() - started_at >= 1.0
         keys = {key for server in servers for _, key in server.requests}
         assert len(keys - {None}) == len(keys) == call_count
@@ -145,3 +148,38 @@ def test_silent_idle_connection_is_replaced(start_servers):
         assert reply.result() == {"url": server.url}
     first, second, third = (address for address, _ in server.requests)
     assert first == second != third
+
+
+@pytest.mark.parametrize("is_feeder", [False, True])
+def test_a_post_that_timed_out_is_reset_instead_of_being_left_to_the_kernel(is_feeder):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+        with (
+            Client(url, "token", timeout_s=1) as client,
+            pytest.raises((UnavailableError, OSError)),
+        ):
+            if is_feeder:
+                send_request(url, "/", "token", None, 1, {})
+            else:
+                client.post_readings(b"rows")
+        with listener.accept()[0] as accepted:
+            poller = select.poll()
+            poller.register(accepted, select.POLLERR)
+            assert poller.poll(10_000)
+
+
+def test_only_a_direct_repetition_of_a_failed_post_keeps_its_key(monkeypatch):
+    keys = []
+
+    def fail_request(path, headers, body):
+        keys.append(headers["Idempotency-Key"])
+        if len(keys) == 5:
+            raise ApiError(400, "an answer")
+        raise UnavailableError("no answer")
+
+    with Client("http://127.0.0.1", "token") as client:
+        monkeypatch.setattr(client, "_send_request", fail_request)
+        for body in (b"111", b"111", b"22", b"111", b"111", b"111"):
+            with pytest.raises((UnavailableError, ApiError)):
+                client.post_readings(body)
+    assert [keys.index(key) for key in keys] == [0, 0, 2, 3, 3, 5]

@@ -8,6 +8,7 @@ from urllib.parse import urlsplit
 
 import orjson
 
+from splitcast.api.client_socket import connect_for_post
 from splitcast.cluster.inventory import ClusterSite
 
 REQUEST_TIMEOUT_S = 10.0
@@ -59,6 +60,7 @@ def send_request(
             if body is None:
                 connection.request("GET", path, headers=headers)
             else:
+                connect_for_post(connection)
                 connection.request("POST", path, orjson.dumps(body), headers)
             response = connection.getresponse()
             content = response.read()
