@@ -2,8 +2,10 @@ import pytest
 from msgspec.structs import replace
 
 from splitcast.engine.checkpoint import Provenance, SavedState, pack_arrays
+from splitcast.engine.engine import Engine
 from splitcast.engine.recovery import POLL_INTERVAL_S
 from splitcast.engine.report import build_status
+from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
 from splitcast.protocol.clock import Instant
 from splitcast.protocol.messages import (
@@ -14,7 +16,7 @@ from splitcast.protocol.messages import (
     decode_hello,
 )
 from splitcast.region.manifest import RegionParameters
-from tests.support.engine import FIRST, SECOND, EngineDriver
+from tests.support.engine import FIRST, INCARNATION, SECOND, EngineDriver
 
 
 def test_saved_site_resumes_alone_above_its_saved_step(driver):
@@ -374,3 +376,24 @@ def test_steps_stay_those_of_the_earlier_release_after_two_weeks(driver):
     upgraded.advance_time(15 * 86400)
     upgraded.run_steps()
     assert upgraded.step == pytest.approx(earlier.step + 2 * 15 * 86400, abs=20)
+
+
+def test_saved_step_is_served_at_once_with_changed_detectors(driver):
+    site = driver.manifest.sites["s000"]
+    site = replace(site, detectors=(*site.detectors, "added"))
+    manifest = replace(driver.manifest, sites=driver.manifest.sites | {"s000": site})
+    history, engine = History(manifest.parameters, site.detectors), driver.engine
+    saved_state = SavedState(Provenance.SAVED, engine.checkpoint)
+    expected = driver.step, site.detectors
+
+    driver.engine = engine.create_successor(manifest, history, engine.options, driver.now)
+    assert (driver.get_forecast().step, driver.get_forecast().detector_ids) == expected
+
+    driver.engine = Engine(
+        manifest, "s000", history, engine.options, saved_state, INCARNATION, driver.now
+    )
+    for neighbor_id in (FIRST, SECOND):
+        driver.deliver_frame(neighbor_id)
+    assert driver.begin_step() is None
+    driver.engine.publish_step()
+    assert (driver.get_forecast().step, driver.get_forecast().detector_ids) == expected

@@ -125,7 +125,7 @@ class Engine:
         )
         self._start_time, origins = now.monotonic, self.checkpoint.replay_origins
         self.publisher.replay_origins.restore_origins(origins, self.neighbors)
-        self.serving_publisher = self.publisher  # a predecessor's, until a step is saved
+        self.serving_publisher = self.publisher  # a predecessor's, until a step is published
         self.bucket = TokenBucket(options.budget_bytes_per_s, now.monotonic)
         self.drop_counts: Counter[str] = Counter()
         self.shedder = UpdateShedder()
@@ -183,6 +183,10 @@ class Engine:
                 successor.neighbors[neighbor_id] = self.neighbors[neighbor_id]
                 if successor.layout_digests[neighbor_id] != self.layout_digests[neighbor_id]:
                     self.neighbors[neighbor_id].discard_messages()
+            served = self.serving_publisher.snapshot
+            if served and served.step == self.checkpoint.step:  # the next step may be far away
+                successor._prepare_saved_step(now)
+                successor.publish_step()
         return successor
 
     def receive_frame(self, neighbor_id: str, frame: Frame, arrival: Instant) -> bool:
@@ -348,13 +352,14 @@ class Engine:
             self._saved_state == SavedState(Provenance.SAVED, saved)
             and saved.step == self.clock.get_step(now.monotonic, self._phase)
             and self.recovery.lost_span is None
-            and pack_arrays(self.model.get_state()) == saved.model_state
         ):
-            messages = self._admit_live_messages(saved.step, now)
-            forecaster = self.model.create_forecaster()
-            self._confirmed = self.publisher.prepare_publication(
-                saved.step, forecaster, messages, now
-            )
+            self._prepare_saved_step(now)
+
+    def _prepare_saved_step(self, now: Instant) -> None:
+        """Its weights are the saved ones, as `load_state` converts them to the present settings."""
+        step = self.checkpoint.step
+        messages, forecaster = self._admit_live_messages(step, now), self.model.create_forecaster()
+        self._confirmed = self.publisher.prepare_publication(step, forecaster, messages, now)
 
     def _renew_inputs(self, now: Instant) -> None:
         """Replace or omit the inputs that would expire before the next step."""

@@ -142,11 +142,9 @@ class SimulatedSite:
                 yield 1e-4
 
     def _replace_engine(self, engine: Engine) -> Engine:
-        predictions = self.get_model().predictions  # the replaced model serves until the next save
         self.engine = engine.create_successor(
             self._manifest, self._history, self._options, self._read_clocks()
         )
-        self.get_model().predictions = predictions
         self.steps.check_resumed_state(self.get_model(), self.host.saved_state.checkpoint)
         return self.engine
 

@@ -84,7 +84,7 @@ class SiteRuntime:
         self._state_directory = configuration.state_directory
         self._history_thread = ThreadPoolExecutor(1, "history")
         self._next_loader: tuple[tuple[object, ...], Future[HistoryLoader]] | None = None
-        # A replaced history is served until the new engine has saved a step.
+        # A replaced history is served until the new engine has published a step.
         self._serving_loader = self.loader = create_history_loader(configuration, self._readings)
         self.detector_flags: dict[str, list[str]] = {}  # of a recently served forecast
         self.recorder = ForecastRecorder(configuration)
@@ -147,6 +147,8 @@ class SiteRuntime:
         if self.network:
             self.network.replace_engine(engine, configuration)
         self.engine, self.loader = engine, loader
+        if engine.publisher.snapshot:
+            self._serving_loader = loader
         self._engine_settings = _get_engine_settings(configuration)
         logger.info("engine started", extra={"saved_step": engine.checkpoint.step})
 
