@@ -10,7 +10,6 @@ BERLIN = create_parameters(interval_s=900, time_zone="Europe/Berlin")
 EXPECTED = {(0, "a"): 90}
 
 
-@pytest.mark.xfail(strict=True, reason="IZ4: two pairs of extra rows look like parts")
 def test_two_pairs_of_extra_rows_change_no_whole_interval():
     expected = dict.fromkeys(range(0, 7200, 60), 10)
     assert list_flows(parse_seconds(sorted([*expected, 630, 690, 810, 870]))) == expected
@@ -21,7 +20,6 @@ def test_hourly_in_a_unit_list_is_not_discarded():
     assert get_cells(parse_table(text, BERLIN).merge_blocks()) == EXPECTED
 
 
-@pytest.mark.xfail(strict=True, reason="IZ7: formats of all worksheets count")
 def test_percent_format_of_another_worksheet_is_irrelevant(tmp_path):
     rows = [["Time", "Detector", "Flow", "Occupancy (%)"], [f"{DAY} 08:00", "a", 300, 0.6]]
     notes = [["Site", "a", "HGV share", (0.1, "percent")]]

@@ -35,6 +35,7 @@ from splitcast.site.replica.link import open_replication_listener
 from splitcast.site.replica.links import ReplicaLinks
 from splitcast.site.replica.log_writer import LogWriter
 from splitcast.site.replica.migration import migrate_files
+from splitcast.site.replica.notices import send_notices
 from splitcast.site.replica.service import MAX_HOLD_S, ReplicaService
 from splitcast.site.replica.snapshots import SnapshotTransfer
 from splitcast.site.shared_record import SharedRecord
@@ -84,7 +85,9 @@ class Replica:
         self._listener = open_replication_listener(configuration.settings.peer_host, settings.port)
         links = ReplicaLinks(directory, settings)
         identity = (directory / REPLICATION_IDENTITY_FILE).read_bytes() + settings.name.encode()
-        log_writer = LogWriter(state_directory, Witness(identity))
+        self._witness = Witness(identity)
+        self._recorded_admissions: object = None
+        log_writer = LogWriter(state_directory, self._witness)
         log = log_writer.open_log()
         migrate_files(directory, log_writer.store, log)
         self.site_settings: SiteSettings | None = None  # as committed; None until the first lease
@@ -111,7 +114,7 @@ class Replica:
         )
         self._settings, self._local_settings = settings, configuration.settings
         self._channel, self._lease_record = channel, records[1]
-        self._on_settings = on_settings
+        self._directory, self._on_settings = directory, on_settings
         self._trainer_lease: TrainerLease | None = None
         self._recent_publications = b"", b""  # newest first
         self._published = b"", Publication()
@@ -122,6 +125,8 @@ class Replica:
         start_thread("replica-log", self._service.run_log_writes)
         start_thread("replica-files", self.configuration.run_file_updates)
         self._service.loop.call_soon(self._service.start_protocol, self._listener)
+        links = self._service.links
+        links.start_task(send_notices(self._directory, self._service.node, links))
 
     def attach_worker(self, stores: StoreMark) -> None:
         """`stores` says what a starting worker has found in them."""
@@ -130,7 +135,7 @@ class Replica:
         if not is_valid and self.get_group().list_voters() == [self._settings.name]:
             store, survivor = "checkpoint", "this one, which has all readings"
             if stores.readings_version < mark.readings_version:
-                store, survivor = "reading", "a serving one, or with --accept-loss on this one"
+                store, survivor = "reading", "a serving one or else on this one, with --accept-loss"
             raise StorageError(
                 f"the {store} store of the only voter is lost or outdated; stop all replicas, "
                 f"and run `replica recover` on {survivor}"
@@ -293,6 +298,9 @@ class Replica:
         await self.configuration.update_file(name, transform)
 
     def _observe_ready(self, ready: Ready) -> None:
+        if (admissions := self._service.node.log.admissions) is not self._recorded_admissions:
+            self._witness.record_admissions(admissions)
+            self._recorded_admissions = admissions
         access, previous = ready.access_lease, self._service.access
         if access.expiry > -inf and (
             access.configuration is not previous.configuration or self.site_settings is None
