@@ -12,6 +12,7 @@ from splitcast.api.limits import ApiLimits
 from splitcast.cluster.feeder import FeedClock, Feeder, create_file_source, create_synthetic_source
 from splitcast.cluster.inventory import ClusterSite
 from splitcast.errors import StorageError
+from splitcast.ingest.request import parse_readings_request
 from splitcast.region.parameters import create_parameters
 from splitcast.region.readings import ReadingBlock
 from splitcast.region.site_configuration import get_api_url
@@ -20,6 +21,7 @@ from splitcast.simulation.topology import generate_topology
 from splitcast.simulation.traffic import SiteTraffic
 from tests.support.api import READ_TOKEN, WRITE_TOKEN, RunningApi, build_forecast
 from tests.support.cluster import wait_until
+from tests.support.readings import create_configuration, get_cells
 
 START = 1704699000
 END = START + 100 * 60
@@ -98,6 +100,25 @@ def test_failed_sites_delay_no_other_and_catch_up(start_site, feeder):
         wait_until_finished(thread)
         assert list_stored_flows(backend) == list(range(100))
         assert list_acknowledged_flows(feeder, site.site_id) == list(range(100))
+
+
+def test_future_rows_are_sent_again_and_9999_is_no_error_code(start_site, feeder, monkeypatch):
+    site_times, flows = iter([END - 7200]), {}
+    parameters = replace(feeder.parameters, interval_s=600)
+
+    def request_json(site, path, body, **options):
+        stream, now = io.BytesIO(json.dumps(body).encode()), next(site_times, END)
+        parsed = parse_readings_request(stream, "", {}, create_configuration(parameters), now)
+        flows.update(get_cells(parsed.merge_blocks()))
+        return parsed.get_reply()
+
+    monkeypatch.setattr("splitcast.cluster.feeder.request_json", request_json)
+    block = ReadingBlock(TIMESTAMPS[:20:10], ("a",), {"flow": np.float32([[5], [9999]])})
+    feeder = Feeder(FeedClock(), parameters, feeder.stop_requested, END)
+    wait_until_finished(
+        feeder.start_site(start_site()[1], create_file_source(block, ("a",)), START)
+    )
+    assert list(flows.values()) == [5, 9999]
 
 
 def test_acknowledgments_omit_exactly_the_rejected_rows(start_site, feeder, caplog):

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 
 from splitcast.cluster.api_client import RequestRefusedError, TokenRefusedError, request_json
 from splitcast.cluster.inventory import ClusterSite, InventoryCache
+from splitcast.ingest.samples import LITERAL_TEXTS
 from splitcast.region.manifest import UNSPECIFIED_UNIT, RegionParameters
 from splitcast.region.readings import ReadingBlock
 from splitcast.simulation.traffic import MAX_LATE_S, SiteTraffic
@@ -21,6 +22,7 @@ RETRY_DELAY_S = 1.0
 MAX_TOKEN_RETRY_COUNT = 30  # `cluster up` lists a rotated token after about 2 s
 MAX_INTERVALS_PER_REQUEST = 30
 MAX_READINGS_PER_REQUEST = 5000  # under 1 MiB with usual ids
+LITERALS_BY_CODE = {code: text for text, code in LITERAL_TEXTS.items()}
 
 Reading = dict[str, Any]
 # Returns the readings that a feed delivers in the data time range (start, end].
@@ -134,9 +136,16 @@ class Feeder:
         path = f"/v1/readings?source_interval={self.interval_s}"
         unit = self.parameters.unit if self.parameters.target == "occupancy" else "fraction"
         path += "" if unit == UNSPECIFIED_UNIT else f"&occupancy_unit={unit}"
+        delay_s = RETRY_DELAY_S
         # A reply names only some rejected rows, so repeat until every one of them is known.
         while readings:
-            reply = request_json(site, path, {"readings": readings})
+            reply = request_json(site, path, {"readings": list(map(_escape_error_codes, readings))})
+            if "future" in reply["rejected_by_cause"]:
+                if delay_s == RETRY_DELAY_S:
+                    logger.warning("site %s: its clock is behind; retrying", site.site_id)
+                if not self.stop_requested.wait(min(delay_s, self.interval_s)):
+                    delay_s += RETRY_DELAY_S
+                    continue
             rejections = {rejection["row"]: rejection["message"] for rejection in reply["rejected"]}
             readings = [reading for row, reading in enumerate(readings) if row not in rejections]
             if rejections:
@@ -150,6 +159,11 @@ class Feeder:
             record = {"site_id": site.site_id, "acknowledged_at": time.time(), "readings": readings}
             self.acknowledgment_log.write(orjson.dumps(record) + b"\n")
             self.acknowledgment_log.flush()
+
+
+def _escape_error_codes(reading: Reading) -> Reading:
+    """A source has only valid values, so its 9999 is a real one."""
+    return {key: LITERALS_BY_CODE.get(value, value) for key, value in reading.items()}
 
 
 def _fetch_latest_timestamp(site: ClusterSite) -> int | None:
