@@ -8,6 +8,7 @@ Found by the independent tester `known`, a model.
   another replica.
 - **Cause:** Nothing orders the requests of two servers.
 - **Fix:** None is possible without a key. A request that waited in a network or in a paused server's socket is identical to one that was
-  sent after the correction, which must replace it. Any finite memory of keys has the same limit beyond its end.
+  sent after the correction, which must replace it. Any finite memory of keys has the same limit beyond its end. Ordering by the servers' clocks at
+  arrival would cover a request that waits inside a server, but any skew would then discard a correction that follows a confirmed post.
 - **Test:** `test_delayed_post_without_a_key_keeps_a_correction_at_another_replica` in tests/api/test_readings_endpoint.py, which is
   expected to fail.

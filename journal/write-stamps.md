@@ -39,8 +39,8 @@ CPU time of one operation for 50 detectors and three quantities, from one run ea
 
 ## Limits
 
-- After a clock was ahead, stamps stay ahead until that time. Within one store that changes nothing. A store that was created anew has
-  another history id, so a restore moves its writes after those of such a backup. A rolled-back store has the same id (ST41).
+- After a clock was ahead, stamps stay ahead until that time. Within one store that changes nothing. A restore first moves the writes
+  that came after such a backup above its stamps (ST41).
 - Format 2 left no trace of deletions and undone imports that it had finalized, so an older backup still brings those readings back.
 
 ## Checks
@@ -48,3 +48,6 @@ CPU time of one operation for 50 detectors and three quantities, from one run ea
 tests/storage/test_store_model.py compares the store with a list of writes after each of 60 random steps: posts, parts, repeated keys,
 imports, deletions, undo, redo, finalization, backups, and restores after damage, loss and rollback. All of its 12 seeds fail on 0.5.0. Of the first 200 seeds, four
 failed because of the model: three repetitions whose cell a later post of the same change had replaced, and one fault that emptied a store.
+
+It missed SE3 and SE4, so it now also splits and interrupts posts, corrects a growing file, corrupts records of each kind, and posts
+with a clock that is ahead. That found ST43, and faults in the first fixes of SE4, ST41 and ST42. `REGRESSION_SEEDS` keeps those seeds.

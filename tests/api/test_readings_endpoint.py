@@ -198,7 +198,11 @@ def test_sparse_post_has_small_operations():
     assert sum(np.nansum(operation.block.values["flow"]) for operation in operations) == 1500
 
 
-@pytest.mark.xfail(strict=True, reason="ST30: without a key, posts to two replicas have no order")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="ST30: without a key, posts to two replicas have no order",
+)
 def test_delayed_post_without_a_key_keeps_a_correction_at_another_replica(feed):
     feed.post_rows([(0, 2)], arrival_time=2)
     feed.backend.store_post = PostWriter(feed.store.apply_operation, 300).store_post

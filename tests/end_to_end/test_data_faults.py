@@ -232,7 +232,9 @@ def test_suspended_import_does_not_block_the_feed(cluster, site, tmp_path):
         assert process.wait(120) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="ST22: no evidence of the loss survives")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="ST22: no evidence of the loss survives"
+)
 def test_site_without_a_neighbor_reports_a_rollback_of_its_directory(cluster, site, tmp_path):
     cluster.send_signal("b", signal.SIGKILL)
     kill_site(cluster)

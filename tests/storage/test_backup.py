@@ -358,6 +358,44 @@ def test_later_post_stays_although_the_clock_of_the_backup_was_ahead(
         assert read_flows(site / "state") == {0: 5, 1: 5, 2: 7, 3: flow}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ST41: no date is provably wrong")
+def test_later_post_stays_once_the_wrong_date_of_the_backup_has_passed(site, tmp_path, monkeypatch):
+    old_site = shutil.copytree(site, tmp_path / "old")
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 86_400)
+        write_flow(site, [2], 5)
+        backup_path = create_backup(site, tmp_path)[0]
+    write_flow(old_site, [2], 7)
+    monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 2 * 86_400)
+    restore_backup(backup_path, old_site, overwrite=True)
+    assert read_flows(old_site / "state")[2] == 7
+
+
+def test_shift_of_later_posts_can_be_interrupted_at_any_operation(site, tmp_path, monkeypatch):
+    old_site, apply_operation = (
+        shutil.copytree(site, tmp_path / "old"),
+        ReadingStore.apply_operation,
+    )
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 86_400)
+        write_flow(site, [2, 3, 5000], 5)
+    backup_path = create_backup(site, tmp_path)[0]
+    write_flow(old_site, [2, 5000], 7)
+    for limit in range(7):
+        copy, counter = shutil.copytree(old_site, tmp_path / str(limit)), itertools.count(-limit)
+
+        def interrupt_operation(store, operation, copy=copy, counter=counter):
+            if store.environment.directory == copy / "state/readings" and not next(counter):
+                raise KeyboardInterrupt
+            return apply_operation(store, operation)
+
+        monkeypatch.setattr(ReadingStore, "apply_operation", interrupt_operation)
+        with pytest.raises(KeyboardInterrupt):
+            restore_backup(backup_path, copy, overwrite=True)
+        restore_backup(backup_path, copy)
+        assert read_flows(copy / "state") == {0: 5, 1: 5, 2: 7, 3: 5, 5000: 7}
+
+
 @pytest.fixture
 def weights_path(site, tmp_path):
     path = tmp_path / "own.npz"
