@@ -68,7 +68,10 @@ class Model:
         return {cell: value for cell, (value, _) in self.replay_writes().items()}
 
     def add_writes(self, order, kind, change_id, values):
-        parts = {(item.cell, item.offset_s): item.value for item in self.list_active_writes()}
+        parts = {
+            (item.cell, item.offset_s): item.value if item.order <= order else np.nan
+            for item in self.list_active_writes()
+        }
         for (cell, offset_s), value in values.items():
             total = parts.get((cell, 0), np.nan) + parts.get((cell, 30), np.nan)
             is_barrier = offset_s is None and abs(total - value) > 0
@@ -263,8 +266,8 @@ class Scenario:
             assert self._read_values() == before
             restore_backup(path, self._site, overwrite := True)
         assert overwrite or before.items() <= self._model.get_values().items(), self.history
-        live_ids = set(self._read_changes())
-        self._model.final_ids |= saved.final_ids - live_ids
+        self._model.final_ids |= saved.final_ids
+        assert self._model.final_ids.isdisjoint(self._read_changes()), self.history
         self._discard_final_writes()
         if overwrite:
             self._revert_model(saved, restore_time)

@@ -13,7 +13,7 @@ from splitcast.storage.operations import (
     encode_operation,
 )
 from splitcast.storage.readings import ReadingStore
-from tests.support.readings import START, create_block, get_cells
+from tests.support.readings import START, create_block, create_flows, get_cells
 
 MANY_DETECTORS = 10**6  # makes the planner use one chunk per operation
 
@@ -326,6 +326,18 @@ def test_undo_keeps_the_row_that_the_retry_of_a_repetition_has_added(store):
         store.apply_operation(StoreReadings(time=START, block=block, request_id=request_id))
     revert_change(store, store.list_changes()[0].change_id)
     assert read_cells(store) == {(0, "a"): 1, (1, "a"): 9}
+
+
+def test_retried_row_keeps_a_sum_that_was_completed_since(store):
+    def post_part(offset_s):
+        part = ReadingParts(30, create_flows({(START + offset_s, "a"): 2}))
+        store.apply_operation(StoreReadings(time=START, block=create_block([]), parts=(part,)))
+
+    for offset_s, minutes in (0, [1]), (30, [0, 1]):
+        post_part(offset_s)
+        block = create_block(minutes, flow=9)
+        store.apply_operation(StoreReadings(time=START, block=block, request_id="k"))
+    assert read_cells(store) == {(0, "a"): 4, (1, "a"): 9}
 
 
 def test_undo_keeps_what_later_posts_of_a_growing_file_have_added(store):

@@ -126,6 +126,10 @@ class ChangePlanner:
             yield create_operation(time=time.time(), start=start, end=end)
         yield create_operation(time=time.time(), start=MIN_TIME, end=MIN_TIME, is_last=True)
 
+    def plan_finalization(self, change: Change, now: float) -> Iterator[Operation]:
+        for start, end in self._list_change_spans(change):
+            yield FinalizeChange(time=now, change_id=change.change_id, start=start, end=end)
+
     def plan_retention(
         self, readings_before: int, now: float, delay_s: int = 0
     ) -> Iterator[Operation]:
@@ -137,8 +141,7 @@ class ChangePlanner:
             changes = records.list_changes()
         for change in changes:
             if change.is_past_undo_period(now - delay_s):
-                for start, end in self._list_change_spans(change):
-                    yield FinalizeChange(time=now, change_id=change.change_id, start=start, end=end)
+                yield from self.plan_finalization(change, now)
         span_s = self.store.chunk_span_s
         expiry_end, limit = ((readings_before - each) // span_s * span_s for each in (0, delay_s))
         for start, end in self._list_spans(None, limit, EXPIRY_PREFIX) or [(limit, limit)]:

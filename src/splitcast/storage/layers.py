@@ -83,13 +83,14 @@ def create_barriers(
 ) -> list[Layer]:
     """Invalidate the complete parts whose sum the whole values of `block` contradict.
 
-    Otherwise one repeated part would bring the old sum back.
+    Otherwise one repeated part would bring the old sum back. A sum after `stamp` stays.
     """
     barriers = []
     for sums in compute_sums([item for item in layers if item.period_s > 0], interval_s).values():
         aligned = sums.align_cells(block)
         masks = {
-            quantity: np.abs(aligned.get_values(quantity) - values) > 0
+            quantity: (np.abs(aligned.get_values(quantity) - values) > 0)
+            & (aligned.get_stamps(quantity) <= stamp)
             for quantity, values in block.values.items()
         }
         tombstones = StampedBlock(

@@ -97,6 +97,8 @@ class Restoration:
             state = newer or self._final_changes.get(change_id)
             if state and state.is_undone != change.is_undone:
                 result += self._revert_change(change, newer.reversal_stamp if newer else 0)
+            if change_id in self._final_changes:  # no undo could remove the backup's copy of it
+                run_operations(self._writer, self._planner.plan_finalization(change, time.time()))
         with self._backup.open_records() as records:
             requests = [item for item in records.read_requests() if item[0] not in request_ids]
         requests.reverse()

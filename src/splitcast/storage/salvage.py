@@ -31,7 +31,7 @@ from splitcast.storage.operations import LOST_CHANGE_DESCRIPTION, Change, FinalC
 from splitcast.storage.page_scan import PageScanner, ScannedValue
 from splitcast.storage.readings import MAX_CHUNKS_PER_TRANSACTION, ReadingStore
 from splitcast.storage.records import Metadata, Records, StoredLayers, decode_integer, get_key
-from splitcast.storage.selection import remove_saved_cells
+from splitcast.storage.restore_selection import remove_saved_cells
 from splitcast.storage.stamps import (
     STAMP_STEP,
     decode_chunk,

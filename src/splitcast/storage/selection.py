@@ -1,4 +1,4 @@
-"""Selects the cells that a repeated post, a conditional import or a restore may write."""
+"""Selects the cells that a repeated post or a conditional import may write."""
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
@@ -11,16 +11,13 @@ from splitcast.storage.layers import (
     BARRIERS,
     WHOLE_INTERVALS,
     Layer,
-    align_parts,
     combine_layers,
     compute_readings,
     merge_contents,
 )
-from splitcast.storage.migration import MAX_LEGACY_STAMP, find_legacy_stamp
-from splitcast.storage.operations import UNDO_PERIOD_DAYS, RequestRecord
+from splitcast.storage.operations import RequestRecord
 from splitcast.storage.stamps import (
     NO_STAMP,
-    POST_BIT,
     Mask,
     StampedBlock,
     decode_chunk,
@@ -53,7 +50,7 @@ def remove_repeated_cells(
                     mask &= stored.get_stamps(quantity) < request.stamp
         return masks
 
-    return _select_layers(new_layers, compute_masks)
+    return select_layers(new_layers, compute_masks)
 
 
 def remove_overwriting_cells(
@@ -74,7 +71,7 @@ def remove_overwriting_cells(
             is_kept &= np.isnan(values) | (values == new.get_values(quantity))
         return dict.fromkeys(block.values, is_kept)
 
-    return _select_layers(new_layers, compute_masks), conflict_count
+    return select_layers(new_layers, compute_masks), conflict_count
 
 
 def split_repeated_cells(
@@ -117,124 +114,6 @@ def split_repeated_cells(
     return result
 
 
-def remove_saved_cells(chunk: Chunk, saved: Chunk | None, legacy_end: int = 0) -> Chunk | None:
-    """Remove the writes that a backup's readings have too. Its layers have their changes.
-
-    Stamps up to `legacy_end` identify no write, so an equal value suffices for them.
-    """
-    block = decode_chunk(chunk)
-    other = decode_chunk(saved).align_cells(block)
-    masks = {
-        key: (block.values[key] != other.get_values(key))
-        | ((stamps | POST_BIT != other.get_stamps(key) | POST_BIT) & (stamps > legacy_end))
-        for key, stamps in block.stamps.items()
-    }
-    return encode_chunk(block.select_cells(masks), chunk.imported)
-
-
-def remove_salvaged_cells(
-    layers: list[Layer], saved_layers: list[Layer], interval_s: int
-) -> list[Layer]:
-    """Remove what a salvage has stored in place of lost layers, where `saved_layers` are those."""
-    has_history = any(layer.change_id or layer.period_s for layer in saved_layers)
-    if not (layers and has_history and (saved := compute_readings(saved_layers, interval_s))):
-        return layers
-
-    def compute_masks(barriers: StampedBlock, _: int) -> Masks:
-        newest = decode_chunk(saved).align_cells(barriers).compute_newest_stamps()
-        return {key: each | POST_BIT != newest | POST_BIT for key, each in barriers.stamps.items()}
-
-    result = []
-    for layer in layers:
-        if layer.change_id or layer.period_s > 0:
-            result.append(layer)
-        elif layer.period_s == BARRIERS:
-            result += _select_layers([layer], compute_masks)
-        elif content := remove_saved_cells(layer.content, saved):
-            result.append(replace(layer, content=content))
-    return result
-
-
-def remove_concurrent_cells(
-    saved_layers: list[Layer],
-    layers: list[Layer],
-    backup_time: float,
-    interval_s: int,
-    only_posts: bool = False,
-) -> tuple[list[Layer], int]:
-    """Remove and count a backup's readings that conflict with values of format 2 it never had.
-
-    Those have no time, so their stamps cannot show that they are later. A backup that has replaced
-    a value still has it, or its change, until the undo period ends.
-    """
-    if not find_legacy_stamp(layers):
-        return saved_layers, 0
-    stored = decode_chunk(compute_readings(layers, interval_s))
-    masks = {
-        key: (stamps != NO_STAMP)
-        & (stamps < MAX_LEGACY_STAMP)
-        & ((stamps & POST_BIT != 0) | (not only_posts))
-        for key, stamps in stored.stamps.items()
-    }
-    has_conflict = np.zeros_like(find_readings(stored))
-    for layer in saved_layers:
-        saved = decode_chunk(layer.content).align_cells(stored)
-        own_layers = [item for item in layers if item.change_id == layer.change_id]
-        own = merge_contents(own_layers, WHOLE_INTERVALS).align_cells(stored)
-        for key, mask in masks.items():
-            if layer.change_id:
-                was_replaced = own.get_stamps(key) == stored.stamps[key]
-            else:  # no reading is written before its own time
-                times = np.maximum(saved.get_stamps(key) / 1e9, stored.timestamps[:, None])
-                was_replaced = times < backup_time - UNDO_PERIOD_DAYS * 86_400
-            is_equal = (saved.get_values(key) == stored.values[key]) & (not layer.period_s)
-            is_saved = saved.get_stamps(key) != NO_STAMP
-            mask &= ~(is_saved & (was_replaced | is_equal))
-            has_conflict |= is_saved
-    kept = stored.select_cells({key: mask & has_conflict for key, mask in masks.items()})
-    if not (kept_count := int(find_readings(kept).sum())):
-        return saved_layers, 0
-
-    def compute_masks(block: StampedBlock, _: int) -> Masks:
-        aligned = kept.align_cells(block, interval_s)
-        return {key: aligned.get_stamps(key) == NO_STAMP for key in block.values}
-
-    return _select_layers(saved_layers, compute_masks), kept_count
-
-
-def select_restored_cells(
-    saved_layers: Sequence[Layer], current: Chunk | None, interval_s: int
-) -> tuple[Chunk | None, int]:
-    """Return a backup's values that `current` lacks, unless later posts have replaced them.
-
-    Also return the number of readings that such posts have replaced.
-    """
-    if (readings := compute_readings(saved_layers, interval_s)) is None:
-        return None, 0
-    saved = decode_chunk(readings)
-    stored = decode_chunk(current).align_cells(saved)
-    redone_layers = [
-        replace(item, is_undone=False) for item in saved_layers if item.period_s != BARRIERS
-    ]
-    redone = decode_chunk(compute_readings(redone_layers, interval_s)).align_cells(saved)
-    masks, is_kept = {}, np.zeros_like(find_readings(saved))
-    for quantity, values in saved.values.items():
-        stamps = stored.get_stamps(quantity)
-        # A retry that adds a part changes the sum, and not its stamp.
-        is_later_post = (stamps >= saved.stamps[quantity]) & (stamps & POST_BIT != 0)
-        # A redo since the backup is no later post.
-        is_later_post &= (stamps != redone.get_stamps(quantity) | POST_BIT) | (
-            stored.get_values(quantity) != redone.get_values(quantity)
-        )
-        for layer in (item for item in saved_layers if item.is_undone):
-            for block in align_parts(layer, saved, interval_s):
-                is_later_post &= stamps != block.get_stamps(quantity) | POST_BIT
-        is_different = np.isfinite(values) & (values != stored.get_values(quantity))
-        masks[quantity] = is_different & ~is_later_post
-        is_kept |= is_different & is_later_post
-    return encode_chunk(saved.select_cells(masks), readings.imported), int(is_kept.sum())
-
-
 def _compute_variants(
     base: list[Layer], groups: Iterable[list[Layer]], interval_s: int
 ) -> Iterator[Chunk | None]:
@@ -259,7 +138,7 @@ def _find_conflicts(chunks: Sequence[Chunk | None], block: StampedBlock, interva
     return has_conflict
 
 
-def _select_layers(
+def select_layers(
     layers: Sequence[Layer], compute_masks: Callable[[StampedBlock, int], Masks]
 ) -> list[Layer]:
     selected = []

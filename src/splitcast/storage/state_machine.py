@@ -28,12 +28,14 @@ from splitcast.storage.operations import (
     StoreReadings,
 )
 from splitcast.storage.records import EXPIRY_PREFIX, LAYERS_PREFIX, Records
-from splitcast.storage.selection import (
+from splitcast.storage.restore_selection import (
     remove_concurrent_cells,
-    remove_overwriting_cells,
-    remove_repeated_cells,
     remove_salvaged_cells,
     select_restored_cells,
+)
+from splitcast.storage.selection import (
+    remove_overwriting_cells,
+    remove_repeated_cells,
 )
 from splitcast.storage.stamps import POST_BIT, STAMP_STEP, StampShift, compute_next_stamp, set_stamp
 
@@ -271,7 +273,7 @@ class StateMachine:
                 only_posts=True,
             )
             content, kept_count = select_restored_cells(
-                saved_layers, write.previous, self._records.interval_s
+                saved_layers, write.layers, write.previous, self._records.interval_s
             )
             result += OperationResult(kept=kept_count + concurrent_count)
             if content:
