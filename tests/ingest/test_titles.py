@@ -56,6 +56,8 @@ def test_title_in_an_exact_form(title, expected):
         ("Time zone: UTC, rows in local time", "time_zone"),
         ("Time zone,UTC,-5", "time_zone"),
         ("Survey, London time", "time_zone"),
+        ("Time zone: GMT/BST", "time_zone"),
+        ("Time zone: Eastern", "time_zone"),
         ("Main Street, EST", "time_zone"),
         ("All times in WIB", "time_zone"),
         ("Remark " * 60 + ", times in UTC", "time_zone"),
@@ -88,7 +90,17 @@ def test_mention_beside_an_unknown_word_is_refused(mention):
 
 
 @pytest.mark.parametrize(
-    "title", ["Survey (UTC+1)", "Zeiten in MEZ", "Paris time", "Ramp km/h", "A4 counts per 15 min"]
+    "title",
+    [
+        "Survey (UTC+1)",
+        "Zeiten in MEZ",
+        "Paris time",
+        "Time zone: CET/CEST",
+        "Time zone: Berlin",
+        "Time zone: Central European Time",
+        "Ramp km/h",
+        "A4 counts per 15 min",
+    ],
 )
 def test_mention_that_changes_no_reading_needs_no_option(title):
     assert read_row(title) == UNCHANGED

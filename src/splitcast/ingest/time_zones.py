@@ -28,6 +28,7 @@ ABBREVIATION_PATTERN = re.compile(
     r"|(?<=[(\[])([ECMP]T|eastern|central|mountain|pacific)(?=( time)?[)\]])",
     re.IGNORECASE,
 )
+PAIR_PATTERN = re.compile(f"(GMT|{ABBREVIATION})/({ABBREVIATION})")  # in winter and in summer
 SEASON_PATTERN = re.compile(
     r"(?<!no )(?<!without )(\bdst\b|daylight|summer ?time|sommerzeit)|[a-z] standard time",
     re.IGNORECASE,
@@ -120,6 +121,9 @@ def match_local_offset(text: str, local_time: datetime) -> tzinfo | None:
 
 def is_zone_of(text: str, local_time: datetime) -> bool:
     """Return whether the zone that `text` names has the offset of the aware `local_time`."""
+    if match := PAIR_PATTERN.fullmatch(text):
+        names = {GERMAN_ABBREVIATIONS.get(name, name) for name in match.groups()}
+        return names == {local_time.replace(month=month, day=1).tzname() for month in (1, 7)}
     if re.fullmatch(r"(?i)\w+ (standard|daylight|summer|european( summer)?) time", text):
         text = "".join(word[0] for word in text.split())  # "Eastern Standard Time" is EST
     try:

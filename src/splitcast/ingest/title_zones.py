@@ -66,6 +66,7 @@ LOCATION_PATTERN = re.compile(
     rf"|\btimes? \({LOCATION}\)",
     re.IGNORECASE,
 )
+VALUE_PATTERN = re.compile(rf"\b(?:{KEYWORD}){SEPARATOR}([^,]{{1,40}})(?=,|$)", re.IGNORECASE)
 LOCAL_PATTERN = re.compile(
     rf"(?:(?:{KEYWORD})(?: is| used)?{SEPARATOR})?"
     rf"\b(?<!not )(?:{time_zones.LOCAL_TIME_PATTERN.pattern})"
@@ -111,6 +112,15 @@ def _iterate_mentions(text: str, local_zone_name: str) -> Iterator[str]:
     for key in time_zones.find_zone_keys(text):
         yield key
         text = re.sub(re.escape(key), "", text, flags=re.IGNORECASE)
+    if match := VALUE_PATTERN.search(text):
+        keys = time_zones.list_location_keys(match[1].lower().removesuffix(" time"))
+        if (
+            keys
+            or time_zones.PAIR_PATTERN.fullmatch(match[1])
+            or MENTION_PATTERN.fullmatch(match[1])
+        ):
+            yield keys[-1] if keys else match[1]
+            text = text.replace(match[0], "", 1)
     words = time_zones.WORD_BOUNDARY_PATTERN.sub(" ", text)
     for match in MENTION_PATTERN.finditer(words):
         # A keyword outside a statement stands for a zone that is not understood.
