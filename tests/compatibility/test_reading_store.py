@@ -163,12 +163,16 @@ def test_restore_keeps_a_post_of_format_2_that_the_backup_never_had(site, overwr
         assert get_cells(*store.read_blocks(end=START + 120)) == {(0, "a"): 11, (1, "a"): 1}
 
 
-def test_backup_that_has_corrected_a_value_of_format_2_replaces_it(site):
-    copy_stage(site, "2")
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_backup_that_has_corrected_a_value_of_format_2_replaces_it(site, is_deleted):
+    copy_stage(site, "4" if is_deleted else "2")
     with open_store(site) as store:
+        if is_deleted:  # the post then discards the deleted value
+            operations = ChangePlanner(store, 1).plan_deletion(START, START + 60, None)
+            run_operations(store.apply_operation, operations)
         store.write_block(create_block([0], flow=1), imported=False)
     backup_path = create_backup(site, site.parent)[0]
-    copy_stage(site, "1")
+    copy_stage(site, "4" if is_deleted else "1")
     restore_backup(backup_path, site, overwrite=True)
     with open_store(site) as store:
         assert get_cells(*store.read_blocks())[0, "a"] == 1

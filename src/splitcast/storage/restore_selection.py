@@ -77,7 +77,7 @@ def remove_concurrent_cells(
     """Remove and count a backup's readings that conflict with values of format 2 it never had.
 
     Those have no time, so their stamps cannot show that they are later. A backup that has replaced
-    a value still has it, or its change, until the undo period ends.
+    a value still has it, or a change of that reading, until the undo period ends.
     """
     if not find_legacy_stamp(layers):
         return saved_layers, 0
@@ -89,6 +89,9 @@ def remove_concurrent_cells(
         for key, stamps in stored.stamps.items()
     }
     has_conflict = np.zeros_like(find_readings(stored))
+    changed = [layer for layer in saved_layers if layer.change_id]
+    blocks = (block for layer in changed for block in align_parts(layer, stored, interval_s))
+    has_change = np.any([each != NO_STAMP for item in blocks for each in item.stamps.values()], 0)
     for layer in saved_layers:
         saved = decode_chunk(layer.content).align_cells(stored)
         own_layers = [item for item in layers if item.change_id == layer.change_id]
@@ -98,7 +101,7 @@ def remove_concurrent_cells(
                 was_replaced = own.get_stamps(key) == stored.stamps[key]
             else:  # no reading is written before its own time
                 times = np.maximum(saved.get_stamps(key) / 1e9, stored.timestamps[:, None])
-                was_replaced = times < backup_time - UNDO_PERIOD_DAYS * 86_400
+                was_replaced = has_change | (times < backup_time - UNDO_PERIOD_DAYS * 86_400)
             is_equal = (saved.get_values(key) == stored.values[key]) & (not layer.period_s)
             is_saved = saved.get_stamps(key) != NO_STAMP
             mask &= ~(is_saved & (was_replaced | is_equal))
