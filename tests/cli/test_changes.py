@@ -126,17 +126,21 @@ def test_restore_names_a_loss_and_stops_without_consent(site, tmp_path):
 
 
 @pytest.mark.parametrize("options", [[], ["--readings-only"]])
-def test_recreated_store_gets_the_screening_snapshot_of_the_backup(site, tmp_path, options):
+@pytest.mark.parametrize(("minute", "expected"), [(2000, b"saved"), (200_000, b"own")])
+def test_recreated_store_gets_the_screening_snapshot_of_the_backup(
+    site, tmp_path, options, minute, expected
+):
     (path := site / "state/screening.msgpack").write_bytes(b"saved")
     invoke_command("backup", site, tmp_path / "backup.zip")
     shutil.rmtree(site / "state/readings")
-    path.write_bytes(b"without the history")
+    path.write_bytes(b"own")
     with closing(ReadingStore(site / "state", 60)) as store:
-        store.write_block(create_block([2000], flow=7), imported=False)
+        store.write_block(create_block([minute], flow=7), imported=False)
     invoke_command("restore", site, tmp_path / "backup.zip", *options)
     with closing(ReadingStore(site / "state", 60)) as store:
         create_history_loader(load_site_configuration(site), store)
-        assert path.read_bytes() == b"saved" and (store.get_rewrite_version() or not options)
+        assert path.read_bytes() == expected
+        assert store.get_rewrite_version() or not options or expected == b"own"
 
 
 def test_deletion_asks_on_a_terminal_and_removes_only_its_range(site):

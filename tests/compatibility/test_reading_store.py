@@ -191,3 +191,16 @@ def test_command_does_not_convert_the_store_of_a_running_earlier_release(site):
         with closing(CheckpointStore(site / "state")) as checkpoints:
             LossMonitor(checkpoints, store, None)  # as at the start of this release
         assert writer.apply_operation(operation).added == 1
+
+
+def test_backup_without_undo_history_corrects_an_older_copy(site):
+    """Format 1 kept no trace of a replaced value."""
+    copy_stage(site, "4")
+    with open_store(site) as store:
+        store.write_block(create_block([0], flow=1), imported=False)
+        run_operations(store.apply_operation, ChangePlanner(store, 1).plan_retention(0, 4e9))
+    backup_path = create_backup(site, site.parent)[0]
+    copy_stage(site, "4")
+    restore_backup(backup_path, site, overwrite=True)
+    with open_store(site) as store:
+        assert get_cells(*store.read_blocks())[0, "a"] == 1

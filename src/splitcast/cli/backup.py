@@ -143,7 +143,7 @@ def _restore_readings_only(directory: Path, backup: Path, dry_run: bool, overwri
                 "change stored values", "--overwrite", not (overwrite or preview.replaced_count)
             )
         readings = restore.restore_open_store(editor.store, editor.writer, overwrite)
-        if readings.was_recreated and (content := read_screening_file(store)):
+        if readings.needs_screening and (content := read_screening_file(store)):
             replace_file(configuration.state_directory / RESTORED_FILE, content, PRIVATE_MODE)
             editor.writer(MergeRecords(time=time.time(), stamp=0, is_rewrite=True))
     click.echo(f"Restored the readings of {_describe_backup(index)}")

@@ -213,7 +213,7 @@ def restore_backup(
         checkpoints.directory.rename(destination)
         open_version_marker(site_directory).path.unlink(missing_ok=True)
         if (staging / SCREENING_MEMBER).exists() and (
-            result.readings.was_recreated or not (site_directory / SCREENING_MEMBER).exists()
+            result.readings.needs_screening or not (site_directory / SCREENING_MEMBER).exists()
         ):
             _sync_paths([staging / SCREENING_MEMBER], owner)
             (staging / SCREENING_MEMBER).rename(site_directory / SCREENING_MEMBER)

@@ -57,6 +57,13 @@ class Session(NamedTuple):
     time: float
 
 
+class LegacyFork(NamedTuple):
+    """Evidence that a store went on in format 2 without the writes of a backup."""
+
+    stamp: int  # from which on its chunks were certainly written since
+    final_before: float  # the backup may have no trace of what it replaced before this time
+
+
 class OperationResult(Struct, frozen=True, omit_defaults=True):
     """Counts of readings, each of one detector and interval."""
 
@@ -178,7 +185,7 @@ class MergeRecords(_Operation, frozen=True, kw_only=True):
     history_id: int = 0
     is_rewrite: bool = False  # makes a running site reload its history
     sessions: list[Session] = []
-    backup_time: float = 0
+    fork: LegacyFork | None = None
     changes: list[Change] = []
     final_changes: list[FinalChange] = []
     requests: list[tuple[str, RequestRecord]] = []  # newest first
@@ -191,7 +198,7 @@ class RestoreValues(_Operation, frozen=True, kw_only=True):
     change_id: str
     description: str
     layers: dict[int, bytes]  # as in MergeRecords
-    backup_time: float = 0
+    fork: LegacyFork | None = None
 
 
 Operation = (

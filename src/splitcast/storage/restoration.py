@@ -22,8 +22,11 @@ from splitcast.storage.changes import (
 )
 from splitcast.storage.chunks import Chunk, count_differences
 from splitcast.storage.layers import Layer, compute_readings, has_imported_content
+from splitcast.storage.migration import MAX_LEGACY_STAMP
 from splitcast.storage.operations import (
+    UNDO_PERIOD_DAYS,
     Change,
+    LegacyFork,
     MergeRecords,
     OperationResult,
     RestoreValues,
@@ -31,7 +34,7 @@ from splitcast.storage.operations import (
 )
 from splitcast.storage.readings import MAX_CHUNKS_PER_TRANSACTION, ReadingStore
 from splitcast.storage.records import LAYERS_PREFIX, MAX_SESSION_COUNT, Metadata
-from splitcast.storage.stamps import POST_BIT, STAMP_STEP
+from splitcast.storage.stamps import NO_STAMP, POST_BIT, STAMP_STEP, decode_chunk
 
 MAX_BATCH_BYTES = 2 << 20
 MAX_BATCH_RECORD_COUNT = 1000
@@ -63,13 +66,14 @@ class Restoration:
     ) -> None:
         self._planner, self._store, self._writer = planner, planner.store, writer
         self._backup, self._backup_time, self._expiry_end = backup, backup_time, expiry_end
+        self._fork = _find_legacy_fork(self._store, backup, backup_time)
         with backup.open_records() as records:
             self._metadata = saved = records.metadata
             self._create_merge = partial(
                 MergeRecords,
                 stamp=saved.stamp,
                 history_id=saved.history_id,
-                backup_time=backup_time,
+                fork=self._fork,
             )
             self._indexes = set(records.list_chunk_indexes())
             self._changes = {item.change_id: item for item in records.list_changes()}
@@ -158,7 +162,7 @@ class Restoration:
         create_operation = partial(
             RestoreValues,
             change_id=create_change_id(),
-            backup_time=self._backup_time,
+            fork=self._fork,
             description=limit_text(f"restore {backup_path.name}"),
         )
         operations = (
@@ -227,6 +231,23 @@ class Restoration:
                 batch[index] = data
         if batch:
             yield batch
+
+
+def _find_legacy_fork(
+    store: ReadingStore, backup: ReadingStore, backup_time: float
+) -> LegacyFork | None:
+    """An older copy has no reading of format 2 after the backup's newest."""
+    start, stamps = (backup.get_latest_timestamp(int(backup_time)) or 0) + 1, []
+    with store.open_records() as records:
+        indexes = records.list_chunk_indexes(start)
+    for index in indexes:
+        block = decode_chunk(_read_content(store, index)[0])
+        for array in (each[block.timestamps >= start] for each in block.stamps.values()):
+            stamps.append(int(array.min(initial=MAX_LEGACY_STAMP, where=array != NO_STAMP)))
+    if (stamp := min(stamps, default=MAX_LEGACY_STAMP)) == MAX_LEGACY_STAMP:
+        return None
+    undo_period_s = UNDO_PERIOD_DAYS * 86_400 if _read_metadata(backup).format_version > 1 else 0
+    return LegacyFork(stamp - stamp % STAMP_STEP, backup_time - undo_period_s)
 
 
 def _read_metadata(store: ReadingStore) -> Metadata:

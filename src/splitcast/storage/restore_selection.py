@@ -16,7 +16,7 @@ from splitcast.storage.layers import (
     merge_contents,
 )
 from splitcast.storage.migration import MAX_LEGACY_STAMP, find_legacy_stamp
-from splitcast.storage.operations import UNDO_PERIOD_DAYS
+from splitcast.storage.operations import LegacyFork
 from splitcast.storage.selection import Masks, select_layers
 from splitcast.storage.stamps import (
     NO_STAMP,
@@ -70,7 +70,7 @@ def remove_salvaged_cells(
 def remove_concurrent_cells(
     saved_layers: list[Layer],
     layers: list[Layer],
-    backup_time: float,
+    fork: LegacyFork | None,
     interval_s: int,
     only_posts: bool = False,
 ) -> tuple[list[Layer], int]:
@@ -79,7 +79,7 @@ def remove_concurrent_cells(
     Those have no time, so their stamps cannot show that they are later. A backup that has replaced
     a value still has it, or a change of that reading, until the undo period ends.
     """
-    if not find_legacy_stamp(layers):
+    if not (fork and find_legacy_stamp(layers)):
         return saved_layers, 0
     stored = decode_chunk(compute_readings(layers, interval_s))
     masks = {
@@ -101,7 +101,8 @@ def remove_concurrent_cells(
                 was_replaced = own.get_stamps(key) == stored.stamps[key]
             else:  # no reading is written before its own time
                 times = np.maximum(saved.get_stamps(key) / 1e9, stored.timestamps[:, None])
-                was_replaced = has_change | (times < backup_time - UNDO_PERIOD_DAYS * 86_400)
+                may_be_final = (times < fork.final_before) & (stored.stamps[key] < fork.stamp)
+                was_replaced = has_change | may_be_final
             is_equal = (saved.get_values(key) == stored.values[key]) & (not layer.period_s)
             is_saved = saved.get_stamps(key) != NO_STAMP
             mask &= ~(is_saved & (was_replaced | is_equal))

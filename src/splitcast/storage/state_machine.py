@@ -225,7 +225,7 @@ class StateMachine:
                 each for item in saved_layers if (each := records.adopt_layer(item, write.layers))
             ]
             adopted, _ = remove_concurrent_cells(
-                adopted, write.layers, operation.backup_time, records.interval_s
+                adopted, write.layers, operation.fork, records.interval_s
             )
             layers = remove_salvaged_cells(write.layers, adopted, records.interval_s)
             sides = sorted((layers, adopted), key=find_legacy_stamp, reverse=True)
@@ -268,7 +268,7 @@ class StateMachine:
             saved_layers, concurrent_count = remove_concurrent_cells(
                 rename_layers(msgpack.decode(data, type=list[Layer]), operation.aliases),
                 write.layers,
-                operation.backup_time,
+                operation.fork,
                 self._records.interval_s,
                 only_posts=True,
             )

@@ -34,7 +34,7 @@ class ReadingsResult:
     losses: Losses | None = None
     source_version: int = 0  # the higher of the versions of the store and the backup
     backup_version: int = 0
-    was_recreated: bool = False  # the store began without the backup's readings
+    needs_screening: bool = False  # the site has screened its window without the backup's readings
     version: int = 0  # of the restored store
 
     @property
@@ -78,7 +78,12 @@ class StoreRestore:
         )
         has_other_history = restoration.has_other_history()
         result.merged = restoration.merge_backup(losses.reading_spans if losses else ())
-        result.was_recreated = has_other_history and bool(result.merged.added) and not losses
+        if has_other_history and result.merged.added and not losses:
+            own, saved = (
+                each.get_latest_timestamp(int(time.time())) or 0 for each in (store, self._backup)
+            )
+            window_s = configuration.manifest.parameters.history_days * 86_400
+            result.needs_screening = own - saved < window_s
         result.reverted = restoration.revert_to_backup(self._backup_path) if overwrite else None
         return result
 
