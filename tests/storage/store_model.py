@@ -68,7 +68,10 @@ class Model:
         return {cell: value for cell, (value, _) in self.replay_writes().items()}
 
     def add_writes(self, order, kind, change_id, values):
-        parts = {(item.cell, item.offset_s): item.value for item in self.list_active_writes()}
+        parts = {
+            (item.cell, item.offset_s): item.value if item.order <= order else np.nan
+            for item in self.list_active_writes()
+        }
         for (cell, offset_s), value in values.items():
             total = parts.get((cell, 0), np.nan) + parts.get((cell, 30), np.nan)
             is_barrier = offset_s is None and abs(total - value) > 0
@@ -109,7 +112,7 @@ class Scenario:
         self.history = []  # for the message of a failure
         self._site, self._random, self._model = site, random.Random(seed), Model()
         self._backups, self._requests, self._last_values = [], [], {}
-        self._has_wrong_clock = seed % 3 == 0
+        self._has_wrong_clock, self._id_random = seed % 3 == 0, random.Random(seed)
 
     def run_step(self):
         self.now += self._random.choice([1, 1, 1, 3600, 50 * 86_400])
@@ -130,7 +133,8 @@ class Scenario:
         self.history.append([action.__name__])
         is_ahead = self._has_wrong_clock and action == self.post_readings
         self.now += (offset_s := is_ahead * self._random.choice([0, 0, 0, 400 * 86_400]))
-        action()
+        with patch("secrets.token_hex", lambda size: self._id_random.randbytes(size).hex()):
+            action()
         self.now -= offset_s
         assert self._read_values() == self._model.get_values(), self.history
 
@@ -262,8 +266,8 @@ class Scenario:
             assert self._read_values() == before
             restore_backup(path, self._site, overwrite := True)
         assert overwrite or before.items() <= self._model.get_values().items(), self.history
-        live_ids = set(self._read_changes())
-        self._model.final_ids |= saved.final_ids - live_ids
+        self._model.final_ids |= saved.final_ids
+        assert self._model.final_ids.isdisjoint(self._read_changes()), self.history
         self._discard_final_writes()
         if overwrite:
             self._revert_model(saved, restore_time)

@@ -11,6 +11,7 @@ from splitcast.storage.chunks import Chunk, create_tombstones
 from splitcast.storage.layers import BARRIERS, Layer, can_expire, rename_layers
 from splitcast.storage.migration import find_legacy_stamp
 from splitcast.storage.operations import (
+    LOST_CHANGE_DESCRIPTION,
     Change,
     DeleteReadings,
     ExpireReadings,
@@ -27,12 +28,14 @@ from splitcast.storage.operations import (
     StoreReadings,
 )
 from splitcast.storage.records import EXPIRY_PREFIX, LAYERS_PREFIX, Records
-from splitcast.storage.selection import (
+from splitcast.storage.restore_selection import (
     remove_concurrent_cells,
-    remove_overwriting_cells,
-    remove_repeated_cells,
     remove_salvaged_cells,
     select_restored_cells,
+)
+from splitcast.storage.selection import (
+    remove_overwriting_cells,
+    remove_repeated_cells,
 )
 from splitcast.storage.stamps import POST_BIT, STAMP_STEP, StampShift, compute_next_stamp, set_stamp
 
@@ -211,15 +214,8 @@ class StateMachine:
                 records.write_final_change(final)
         for saved in operation.changes:
             if not records.read_final_change(saved.change_id):
-                change = records.read_change(saved.change_id) or saved
                 records.write_change(
-                    replace(
-                        saved if saved.updated_at > change.updated_at else change,
-                        start=min(change.start, saved.start),
-                        end=max(change.end, saved.end),
-                        is_undone=change.is_undone,
-                        reversal_stamp=change.reversal_stamp,
-                    )
+                    _merge_changes(records.read_change(saved.change_id) or saved, saved)
                 )
         records.merge_requests(operation.requests)
         for index, data in operation.layers.items():
@@ -229,7 +225,7 @@ class StateMachine:
                 each for item in saved_layers if (each := records.adopt_layer(item, write.layers))
             ]
             adopted, _ = remove_concurrent_cells(
-                adopted, write.layers, operation.backup_time, records.interval_s
+                adopted, write.layers, operation.fork, records.interval_s
             )
             layers = remove_salvaged_cells(write.layers, adopted, records.interval_s)
             sides = sorted((layers, adopted), key=find_legacy_stamp, reverse=True)
@@ -272,12 +268,12 @@ class StateMachine:
             saved_layers, concurrent_count = remove_concurrent_cells(
                 rename_layers(msgpack.decode(data, type=list[Layer]), operation.aliases),
                 write.layers,
-                operation.backup_time,
+                operation.fork,
                 self._records.interval_s,
                 only_posts=True,
             )
             content, kept_count = select_restored_cells(
-                saved_layers, write.previous, self._records.interval_s
+                saved_layers, write.layers, write.previous, self._records.interval_s
             )
             result += OperationResult(kept=kept_count + concurrent_count)
             if content:
@@ -410,6 +406,22 @@ class StateMachine:
             for write in writes
             if any(layer.change_id == operation.change_id for layer in write.layers)
         ]
+
+
+def _merge_changes(own: Change, saved: Change) -> Change:
+    """The result keeps own.is_undone, which the store's layers have too."""
+    newer = max(
+        own, saved, key=lambda item: (item.description != LOST_CHANGE_DESCRIPTION, item.updated_at)
+    )
+    saved_stamp = saved.reversal_stamp if saved.is_undone == own.is_undone else 0
+    return replace(
+        newer,
+        updated_at=max(own.updated_at, saved.updated_at),
+        start=min(own.start, saved.start),
+        end=max(own.end, saved.end),
+        is_undone=own.is_undone,
+        reversal_stamp=max(own.reversal_stamp, saved_stamp),
+    )
 
 
 def _get_span(writes: list[ChunkWrite]) -> tuple[int, int]:
