@@ -8,7 +8,6 @@ was the site's only copy. This was a regression of RP6's fix.
 Cause: A restore by 0.5.0 writes no `.generation.toml`, and the neighbor still had the former trainer's record.
 
 Fix: A neighbor's record is ignored if 0.5.0 has saved a step in this directory after that trainer was last seen. An
-image has no such step. A replica that still runs fences the directory all the same. The time is known only at the first
-start after the upgrade; if no neighbor answers during that run, the error's `replica recover` is still needed.
+image has no such step. A replica that still runs fences the directory all the same.
 
 Test: `tests/site/test_fencing.py::test_later_step_of_an_earlier_release_supersedes_the_replicas`.

@@ -195,6 +195,24 @@ def test_successor_serves_the_newest_forecast_of_the_last_step(cut_delay_s):
     assert (served[:2] == (5, renewed)) == (cut_delay_s > 0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RP19: only the trainer served it")
+def test_successor_serves_a_renewal_whose_grants_were_lost():
+    site, run_until, (trainer, *others) = start_site()
+    trainer.worker_stall_end, renewed = 60, b"99 0"
+    run_until(4.2)
+    node, now = trainer.core.node, trainer.read_clock(site.time)
+    publication = Publication(site.checker.highest_step, renewed, now)
+    node.publish_forecast(node.leader.epoch, publication, now)
+    while trainer.ready.read_lease.publication != publication:
+        site.run_next_event()
+    site.cut_ends |= {(trainer.name, each.name): 60 for each in others}
+    for each in others:
+        each.core.node.follower.leases.accept_grant = lambda _: None
+    while site.find_leader() not in others or not site.find_leader().ready.trainer_lease:
+        site.run_next_event()
+    assert site.find_leader().ready.read_lease.publication.forecast == renewed
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="RP25: a starved server looks like a paused one"
 )

@@ -289,6 +289,25 @@ def test_removal_of_a_directory_is_not_shared(site, monkeypatch, later_names, is
     assert len(read_annotations(other)) == (0 if is_shared else 1)
 
 
+@pytest.mark.parametrize("is_log_outdated", [False, True])
+def test_files_that_return_with_an_old_log_are_no_edits(site, is_log_outdated):
+    copied, other = site.directories
+    content, old_configuration = (copied / "site.toml").read_bytes(), site.configuration
+    edit_settings(other, write_tokens=("new-token-" * 4,))
+    (other / "annotations.toml").write_text(ANNOTATION.format("closure"))
+    site.update_files()
+    (copied / "site.toml").write_bytes(content)
+    (copied / "annotations.toml").unlink()
+    site.restart_replicas()
+    logged = old_configuration if is_log_outdated else site.configuration
+    site.replicas[0].reject_outdated_files(logged)
+    site.update_files()
+    for directory in site.directories:
+        assert ("new-token-" * 4 in read_settings(directory).write_tokens) == is_log_outdated
+        assert len(read_annotations(directory)) == is_log_outdated
+    assert len(site.list_rejected_files()) == is_log_outdated
+
+
 def test_card_and_key_of_another_site_are_not_shared(site, tmp_path):
     names = "card.toml", "identity.pem"
     contents = [(site.directories[1] / name).read_bytes() for name in names]

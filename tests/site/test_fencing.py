@@ -29,7 +29,7 @@ def observe_trainer(fence, directory, wall_time):
 
 
 def test_later_step_of_an_earlier_release_supersedes_the_replicas(directory):
-    observe_trainer(create_fence(directory, 3000, is_legacy=True), directory, 2000)
+    create_fence(directory, 3000, is_legacy=True)  # no neighbor answers in this run
     observe_trainer(create_fence(directory, 4000, is_legacy=False), directory, 2000)
     with pytest.raises(OutdatedSiteError):
         observe_trainer(create_fence(directory, 4000, is_legacy=False), directory, 3500)

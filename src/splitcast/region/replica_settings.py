@@ -36,7 +36,7 @@ class _Generation(Struct, frozen=True):
     format_version: int = GENERATION_VERSION
     restored_at: int = 0
     replicated_at: int = 0  # as a neighbor or a replica has shown
-    legacy_saved_at: int = 0  # see `is_superseded`
+    legacy_saved_at: int = 0  # see `update_legacy_time`
 
 
 def read_replica_settings(directory: Path) -> ReplicaSettings | None:
@@ -59,18 +59,15 @@ def start_generation(directory: Path) -> None:
     write_toml(directory / GENERATION_FILE, _Generation(restored_at=restored_at))
 
 
-def is_superseded(directory: Path, active_at: int, legacy_saved_at: int) -> bool:
-    """Return whether `directory` has replaced the replicas that were last seen at `active_at`.
+def update_legacy_time(directory: Path, saved_at: int) -> int:
+    """Record and return the time of the last step that release 0.5.0 or earlier has saved.
 
-    A restore by release 0.5.0 starts no generation. So the time of the last step that it has saved
-    counts instead, which only the first start after the upgrade knows.
+    A restore by such a release starts no generation, so this time supersedes earlier replicas.
     """
-    generation = _read_generation(directory)
-    if generation.legacy_saved_at <= active_at < legacy_saved_at:
-        generation = replace(generation, legacy_saved_at=legacy_saved_at)
+    if saved_at > (generation := _read_generation(directory)).legacy_saved_at:
         with suppress(OSError):
-            write_toml(directory / GENERATION_FILE, generation)
-    return active_at < generation.legacy_saved_at
+            write_toml(directory / GENERATION_FILE, replace(generation, legacy_saved_at=saved_at))
+    return max(saved_at, generation.legacy_saved_at)
 
 
 def record_replica_generation(directory: Path, replicated_at: int) -> None:

@@ -17,7 +17,7 @@ from splitcast.engine.checkpoint import Checkpoint
 from splitcast.engine.recovery import LISTEN_DURATION_S, Recovery
 from splitcast.errors import OutdatedSiteError, ReplicaUnavailableError
 from splitcast.protocol.messages import PeerRecord
-from splitcast.region.replica_settings import is_superseded, record_replica_generation
+from splitcast.region.replica_settings import record_replica_generation, update_legacy_time
 from splitcast.region.site_configuration import IDENTITY_FILE
 from splitcast.replication.election import GENERATION_SHIFT
 from splitcast.transport.system_clock import read_monotonic
@@ -45,7 +45,8 @@ class Fence:
     def __init__(self, directory: Path, checkpoint: Checkpoint) -> None:
         self._directory = directory
         is_legacy = checkpoint.nominal_start_time is None  # saved by release 0.5.0 or earlier
-        self._legacy_time = int(checkpoint.wall_time) if is_legacy and checkpoint.step else 0
+        saved_at = int(checkpoint.wall_time) if is_legacy and checkpoint.step else 0
+        self._legacy_time = update_legacy_time(directory, saved_at)
         self._notice_deadline = read_monotonic() + (NOTICE_TIMEOUT_S if checkpoint.step else 0)
         self._checked_record = PeerRecord()
         self._deadline = read_monotonic() + LISTEN_DURATION_S
@@ -58,8 +59,7 @@ class Fence:
             self._checked_record, nonce = record, record.incarnation >> SIGNATURE_BITS
             generation = record.epoch >> GENERATION_SHIFT
             is_signed = record.incarnation == _sign_nonce(self._directory, record.epoch, nonce)
-            active_at = max(generation, record.wall)
-            if is_signed and not is_superseded(self._directory, active_at, self._legacy_time):
+            if is_signed and max(generation, record.wall) >= self._legacy_time:
                 self._record_generation(generation)
         if recovery.is_complete and not self._has_listened.is_set():
             self._has_listened.set()

@@ -146,6 +146,23 @@ class ConfigurationFiles:
         names = [name for name in origins if (self._directory / name).exists()]
         return {key: value for name in names for key, value in origins[name].values.items()}
 
+    def reject_outdated_files(self, logged: Configuration) -> None:
+        """Undo the edits of files whose origins are newer than `logged`, that of the starting log.
+
+        They may be an old copy, put back with its log but without the hidden record of origins.
+        """
+        for name, origin in list(self._origins.items()):
+            if all(map(logged.includes_change, (origin.history or {}).items())):
+                continue
+            try:
+                values = documents.read_values(self._directory, name)
+            except (InputError, OSError):  # such a file is never shared
+                continue
+            if values != origin.select_base(values).values:
+                if content := self._read_content(name):
+                    keep_rejected_file(self._directory, name, content, ["it may be an old copy"])
+                self.write_file(name, replace(origin, successor=None))
+
     def update_files(self, configuration: Configuration) -> None:
         committed = documents.group_by_file(configuration.items)
         names = {

@@ -91,6 +91,8 @@ class Replica:
         migrate_files(directory, log_writer.store, log)
         self.site_settings: SiteSettings | None = None  # as committed; None until the first lease
         self.configuration = ConfigurationService(configuration)
+        if list(log.group.members) != [settings.name]:  # `replica recover` edits the card
+            self.configuration.files.reject_outdated_files(log.find_configuration(log.last_index))
         values, incarnation = (
             self.configuration.files.read_initial_values(),
             secrets.randbits(63) + 1,
