@@ -8,6 +8,5 @@ Found by the independent tester `lifecycle`, a model.
 - **Cause:** the stamp of a value of format 2 is its chunk's version, which says nothing across two histories.
 - **Fix:** a backup that has replaced a value keeps it, or its change, for the undo period. A stored value of format 2 that the backup has
   no trace of is therefore from another history, and stays.
-- **Limit:** if the backup's value is older than the undo period, or has a change beside it, it may be a correction. Then
-  the stamps decide, with consent.
+- **Limit:** it needs evidence that the store went on (OP12). Without that, or if the backup has a change of that reading, the stamps decide, with consent.
 - **Test:** `test_restore_keeps_a_post_of_format_2_that_the_backup_never_had` in tests/compatibility/test_reading_store.py.

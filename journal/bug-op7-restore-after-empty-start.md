@@ -8,5 +8,4 @@ Found by the independent tester `lifecycle`, a model.
 - **Cause:** the site had written a screening snapshot without its history, and a restore supplied only a missing one.
 - **Fix:** if the restore adds readings to a store of another history, the backup's snapshot replaces the site's. With `--readings-only`
   it goes through a second file, which the site cannot overwrite before it rebuilds its history.
-- **Limit:** on replicas, the snapshot takes effect only if the command runs at the trainer. Replicas were not tested.
 - **Test:** `test_recreated_store_gets_the_screening_snapshot_of_the_backup` in tests/cli/test_changes.py.

@@ -16,12 +16,10 @@ from splitcast.cli.options import (
 )
 from splitcast.cli.signals import interrupt_on_termination
 from splitcast.ingest.timestamps import format_timestamp
-from splitcast.region.files import PRIVATE_MODE, replace_file
 from splitcast.region.replica_settings import start_generation
 from splitcast.region.site_configuration import SETTINGS_FILE, load_site_configuration
 from splitcast.site.priority import yield_to_site
 from splitcast.site.replica.editing import update_replica_stores
-from splitcast.site.screening_file import RESTORED_FILE
 from splitcast.storage.backup import (
     BackupIndex,
     create_backup,
@@ -34,6 +32,8 @@ from splitcast.storage.operations import MergeRecords
 from splitcast.storage.restoration import RestoredReadings
 from splitcast.storage.salvage import LossError, Losses
 from splitcast.storage.store_restore import ReadingsResult, StoreRestore
+
+MAX_SHARED_SCREENING_BYTES = 15 << 20  # fits into one command of the replicas' log
 
 
 @click.command()
@@ -144,8 +144,10 @@ def _restore_readings_only(directory: Path, backup: Path, dry_run: bool, overwri
             )
         readings = restore.restore_open_store(editor.store, editor.writer, overwrite)
         if readings.needs_screening and (content := read_screening_file(store)):
-            replace_file(configuration.state_directory / RESTORED_FILE, content, PRIVATE_MODE)
-            editor.writer(MergeRecords(time=time.time(), stamp=0, is_rewrite=True))
+            if len(content) > MAX_SHARED_SCREENING_BYTES:
+                editor.store.write_restored_screening(content)
+                content = b""
+            editor.writer(MergeRecords(time=time.time(), stamp=0, screening=content))
     click.echo(f"Restored the readings of {_describe_backup(index)}")
     _print_readings(readings, is_overwritten=True)
 

@@ -25,10 +25,9 @@ from splitcast.region.annotations import (
     read_annotations,
 )
 from splitcast.region.files import PRIVATE_MODE, replace_file
-from splitcast.storage.readings import ReadingStore
+from splitcast.storage.readings import RESTORED_SCREENING_FILE, ReadingStore
 
 SCREENING_FILE = "screening.msgpack"
-RESTORED_FILE = "screening-restored.msgpack"  # from a backup; the next history starts with it
 SCREENING_VERSION = 6  # raise it, with a migration, when a rule or the snapshot's layout changes
 CHECKSUM_SIZE = 8
 # After midnight UTC, so that late readings are in, and colocated sites do not write together.
@@ -48,7 +47,7 @@ class ScreeningFile:
         with suppress(InputError):
             history.set_annotations(read_annotations(self._path.parent))
         with suppress(OSError):
-            self._path.with_name(RESTORED_FILE).replace(self._path)
+            self._path.with_name(RESTORED_SCREENING_FILE).replace(self._path)
         try:
             content = self._path.read_bytes()
         except OSError:

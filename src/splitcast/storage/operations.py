@@ -183,7 +183,7 @@ class MergeRecords(_Operation, frozen=True, kw_only=True):
 
     stamp: int  # the backup's highest
     history_id: int = 0
-    is_rewrite: bool = False  # makes a running site reload its history
+    screening: bytes | None = None  # the site reloads its history, with this snapshot if not empty
     sessions: list[Session] = []
     fork: LegacyFork | None = None
     changes: list[Change] = []

@@ -9,11 +9,19 @@ from typing import NamedTuple
 import numpy as np
 
 from splitcast.errors import StorageError
+from splitcast.region.files import PRIVATE_MODE, replace_file
 from splitcast.region.readings import ReadingBlock
 from splitcast.storage.chunks import CHUNK_INTERVALS, Chunk, merge_chunks, select_rows, split_block
 from splitcast.storage.environment import Environment
 from splitcast.storage.layers import has_imported_content
-from splitcast.storage.operations import Change, Operation, OperationResult, Session, StoreReadings
+from splitcast.storage.operations import (
+    Change,
+    MergeRecords,
+    Operation,
+    OperationResult,
+    Session,
+    StoreReadings,
+)
 from splitcast.storage.records import (
     CONTENT_PREFIXES,
     EXPIRY_PREFIX,
@@ -29,6 +37,7 @@ MAP_SIZE = 64 << 30
 MAX_CHUNKS_PER_TRANSACTION = 45  # one day of 1-minute readings
 MAX_READINGS_PER_TRANSACTION = 350_000  # 4.2 MB with three quantities
 MAX_MAPPED_CHUNK_COUNT = 16
+RESTORED_SCREENING_FILE = "screening-restored.msgpack"  # the next history starts with it
 
 
 class _Summary(NamedTuple):
@@ -64,6 +73,8 @@ class ReadingStore:
 
     def apply_operation(self, operation: Operation, log_index: int = 0) -> OperationResult:
         """Apply `operation` in one durable transaction, which also saves a nonzero `log_index`."""
+        if isinstance(operation, MergeRecords) and operation.screening:
+            self.write_restored_screening(operation.screening)
         with self.open_records(is_read_only=False) as records:
             state_machine = StateMachine(records)
             result = state_machine.apply_operation(operation)
@@ -84,6 +95,13 @@ class ReadingStore:
             latest_timestamp = max(summary.latest_timestamp, write.get_last_timestamp())
             self._summary = _Summary(commit_id, records.metadata, latest_timestamp, write)
         return result
+
+    def write_restored_screening(self, content: bytes) -> None:
+        path = self._directory.with_name(RESTORED_SCREENING_FILE)
+        try:
+            replace_file(path, content, PRIVATE_MODE)
+        except OSError as error:
+            raise StorageError(f"cannot write {path}: {error}") from error
 
     def preview_operation(self, operation: Operation) -> OperationResult:
         """Return the counts that `apply_operation` would return now, and change nothing."""

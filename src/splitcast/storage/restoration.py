@@ -264,7 +264,8 @@ def _read_content(store: ReadingStore, index: int) -> _Content:
 def _has_other_layers(saved: _Content, stored: _Content) -> bool:
     def encode_layers(layers: list[Layer]) -> set[bytes]:
         return {
-            msgpack.encode((item.period_s, replace(item.content, version=0))) for item in layers
+            msgpack.encode((item.change_id, item.period_s, replace(item.content, version=0)))
+            for item in layers
         }
 
     return not encode_layers(saved[1]) <= encode_layers(stored[1])

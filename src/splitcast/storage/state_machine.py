@@ -205,7 +205,7 @@ class StateMachine:
             self._metadata.stamp = max(self._metadata.stamp, compute_next_stamp(operation.stamp, 0))
             self._metadata.history_id = operation.history_id
             records.add_sessions(operation.sessions)
-        if operation.is_rewrite:
+        if operation.screening is not None:
             self._metadata.rewrite_version = self._metadata.version
         for final in operation.final_changes:
             if not (
