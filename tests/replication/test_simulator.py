@@ -52,7 +52,7 @@ BROKEN_BUILDS = {
         0,
     ),
     "no_fencing": (Node, "receive_message", "message.epoch == self.log.vote.epoch", "True", 6),
-    "no_drift_margin": (Leader, "_renew_lease", "* self._timing.drift_factor", "* 1.02", 419),
+    "no_drift_margin": (Leader, "_renew_lease", "* self._timing.drift_factor", "* 1.02", 467),
     "minority_acknowledgment": (Leader, "_get_durable_index", "get_majority_value(", "max(", 11),
     "acknowledgment_before_write": (
         Follower,
@@ -508,6 +508,31 @@ def test_trainer_that_reaches_no_neighbor_hands_over_once(isolated_count):
             if trainer in voters[:isolated_count]:
                 trainer.core.node.health.isolation_time = trainer.read_clock(time)
     assert len(trainers) == len(set(trainers)) == min(isolated_count + 1, 3)
+
+
+def run_distant_failover(monkeypatch, stop_time):
+    """Return the number of elections, and the serving gap in seconds."""
+    site, run_until, (trainer, *_) = start_site()
+    send_message, epoch = driver.Driver._send_message, trainer.core.node.leader.epoch
+
+    def send_later(self, *arguments):
+        self.call_at(self.time + 0.06, partial(send_message, self, *arguments))
+
+    monkeypatch.setattr(driver.Driver, "_send_message", send_later)
+    run_until(stop_time)
+    trainer.stop_server()
+    run_until(10)
+    return site.find_leader().core.node.leader.epoch - epoch, site.checker.max_serving_gap_s
+
+
+@pytest.mark.parametrize("stop_time", [5, 5.1, 5.2, 5.3])
+def test_distant_followers_do_not_split_the_votes(monkeypatch, stop_time):
+    assert run_distant_failover(monkeypatch, stop_time)[0] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RP40: it takes five round trips")
+def test_distant_replicas_serve_again_within_a_second(monkeypatch):
+    assert run_distant_failover(monkeypatch, 5.1)[1] < 1
 
 
 def test_leader_whose_engine_cannot_start_hands_over():

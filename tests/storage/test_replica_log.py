@@ -1,10 +1,14 @@
+import faulthandler
+import multiprocessing
 import os
 import random
+import resource
 import shutil
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
+from splitcast.errors import StorageError
 from splitcast.replication.configuration import Change
 from splitcast.replication.log import StoreMark, VoteRecord, build_first_base
 from splitcast.replication.messages import Entry, Group, Standing, Step
@@ -94,6 +98,29 @@ def test_log_that_root_creates_belongs_to_the_user_of_the_site(tmp_path):
     with closing(ReplicaLogStore(tmp_path / "state")) as store:
         store.reset_log(ADMITTED, build_first_base(Group()), StoreMark(1))
     assert {path.stat().st_uid for path in tmp_path.rglob("*")} == {65534}
+
+
+def write_to_damaged_log(state_directory):
+    faulthandler.disable()
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    store, path = ReplicaLogStore(state_directory), state_directory / "replication/data.mdb"
+    for index in range(1, 200, 20):
+        if index == 101:
+            with path.open("r+b") as file:  # the first node's offset in each page
+                for offset in range(2 * 4096 + 16, path.stat().st_size, 4096):
+                    os.pwrite(file.fileno(), b"\xff\xff", offset)
+        with suppress(StorageError):
+            entries = [Entry(1, b"x" * 200)] * 20
+            store.write_log(Write(VoteRecord(), Base(), index, entries, 0, 0, None))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RP41: LMDB trusts its open pages")
+def test_damaged_page_of_an_open_log_does_not_end_the_process(tmp_path):
+    context = multiprocessing.get_context("fork")
+    process = context.Process(target=write_to_damaged_log, args=[tmp_path])
+    process.start()
+    process.join()
+    assert process.exitcode == 0
 
 
 def test_copied_state_is_suspect_until_it_is_admitted_again(tmp_path):

@@ -359,6 +359,12 @@ class Node:
                 or (request.epoch == vote.epoch and vote.voted_for in (None, sender))
             )
         )
+        is_preferred = (request.last_entry, sender) > (position, self.name)
+        if is_granted and request.is_prevote and is_preferred and sender != self._promised_to:
+            # Two candidates would split the votes. The wait ends soon, since `sender` may not win.
+            retry_time = self._promise_expiry + self.timing.lease_s
+            if now < retry_time:
+                self._campaign, self._vote_time = None, retry_time
         if is_granted and not request.is_prevote:
             if request.epoch > vote.epoch:
                 self._enter_epoch(request.epoch)
