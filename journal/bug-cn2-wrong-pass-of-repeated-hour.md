@@ -15,7 +15,6 @@ then adjoin, or if the detector also has rows outside the hour, and not if live 
 local time (2 before, 3 now). Posts with corrections have a misplaced row in 4 of 120 (32 before).
 
 **Open.** A post of only ambiguous times that is 60 to 90 minutes late equals a live one, and corrections that happen to
-adjoin across the change equal both passes. No fix is possible without UTC offsets. Since the fix of CN3, the first case
-includes posts that span over 30 minutes.
+adjoin across the change equal both passes. No fix is possible without UTC offsets.
 
 **Tests.** `tests/ingest/test_daylight_saving.py`, which has the expected failure.

@@ -1,15 +1,18 @@
 # CN3: A feed whose posts span over 30 minutes loses readings in the autumn night
 
-State: fixed
+State: partly fixed
 
 **Found by** the independent tester `connectors`, a model. A poller that posted the last 60 minutes in local times lost
 20 readings, and an hourly file 62.
 
 **Cause.** A row was live only if all of its detector's ambiguous rows were, and each pass needed a third of the rows.
 
-**Fix.** A series takes its pass from the arrival of its newest row, or from the adjacent rows outside the hour. Passes
-that adjoin may have any lengths. 120 random feeds with such windows lose no reading (1,136 before).
+**Fix.** Passes that adjoin may have any lengths, and live rows that adjoin the rows after the hour are of the second.
 
-**Cost.** Such a post that is an hour late is taken for a live one, like a shorter post (CN2).
+**Failed attempt.** Giving a series the pass of its newest row stored wrong values (CN7), and was undone.
 
-**Test.** `tests/ingest/test_daylight_saving.py::test_feed_with_a_sliding_window_loses_no_reading`
+**Open.** A post that spans over 30 minutes, all within the second pass, is rejected. No fix is possible from the input:
+it equals a repetition of the first pass.
+
+**Tests.** `tests/ingest/test_daylight_saving.py` (`test_feed_with_a_sliding_window_loses_no_reading`, and the expected
+failure `test_hourly_file_of_the_second_pass_is_accepted`).

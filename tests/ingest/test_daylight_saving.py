@@ -31,15 +31,24 @@ def post_minutes(now_minute, minutes):
 
 
 @pytest.mark.parametrize("order", [1, -1])
-@pytest.mark.parametrize(("length", "step"), [(3, 1), (35, 1), (60, 5), (60, 60), (120, 15)])
+@pytest.mark.parametrize(("length", "step"), [(3, 1), (35, 1), (60, 5), (120, 15)])
 def test_feed_with_a_sliding_window_loses_no_reading(length, step, order):
     posts = (post_minutes(now, range(now - length, now)[::order]) for now in range(-60, 121, step))
     assert set().union(*posts) == set(range(-60 - length, 120))
 
 
-def test_backfill_has_the_pass_of_the_adjacent_rows():
-    assert post_minutes(600, range(-75, -45)) == set(range(-75, -45))
-    assert post_minutes(600, range(45, 75)) == set(range(45, 75))
+def test_first_pass_that_is_sent_again_is_not_stored_as_the_second():
+    assert post_minutes(65, range(-60, 0)) == set()
+    assert post_minutes(65, [*range(-55, -5), *range(60, 65)]) == set(range(60, 65))
+
+
+def test_window_that_is_sorted_by_local_time_overwrites_no_first_pass():
+    assert post_minutes(10, [*range(10), *range(-50, 0)]) == set(range(-50, 0))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN3: it equals the first pass")
+def test_hourly_file_of_the_second_pass_is_accepted():
+    assert post_minutes(60, range(60)) == set(range(60))
 
 
 def test_backfill_that_may_also_be_live_is_rejected():

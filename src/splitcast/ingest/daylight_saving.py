@@ -1,7 +1,6 @@
 """Assigns the rows of a repeated daylight-saving hour to its two passes."""
 
 from collections.abc import Callable
-from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -33,7 +32,7 @@ class RepeatedRows(NamedTuple):
 def assign_passes(
     rows: RepeatedRows, direction: int, has_duplicates: Callable[[], bool]
 ) -> NDArray[np.int8]:
-    """Return 0, 1 or UNDETERMINED for each sample, from its order, adjacent rows or its arrival.
+    """Return 0, 1 or UNDETERMINED for each sample, from the order of rows or else their arrival.
 
     The other rows of the input are oldest first if `direction` is positive, and newest first if it
     is negative.
@@ -49,7 +48,7 @@ def assign_passes(
         indexes = group[::-1] if sign < 0 else group
         selected = rows.select_rows(indexes)
         if not (sign and (restart := _find_restart(selected))):
-            passes[indexes] = _assign_series(selected)
+            passes[indexes] = _assign_by_arrival(selected)
             continue
         first, second = np.split(values[indexes], [restart])
         if not (np.array_equal(first, second) and has_duplicates()):
@@ -77,20 +76,16 @@ def _find_restart(rows: RepeatedRows) -> int:
     return restart if is_balanced and np.isfinite(distances_s).any() else 0
 
 
-def _assign_series(rows: RepeatedRows) -> NDArray[np.int8]:
-    """Give each series of one detector the pass that its adjacent rows and its arrival agree on."""
-    times, is_live = rows.samples["timestamp"], rows.find_live_rows()
-    steps, max_gap_s = np.diff(times), max(MAX_SERIES_GAP_S, rows.periods_s.max())
-    passes = np.where(is_live[0], 0, UNDETERMINED).astype(np.int8)
-    has_earlier_rows, has_later_rows = np.isfinite(rows.distances_s[:, 0])
+def _assign_by_arrival(rows: RepeatedRows) -> NDArray[np.int8]:
+    """Return the passes of one detector's live rows. Among older rows, they may be late ones."""
+    is_live, steps = rows.find_live_rows(), np.diff(rows.samples["timestamp"])
+    has_earlier_rows = np.isfinite(rows.distances_s[0, 0])
     if is_live.any(axis=0).all() and (is_live[0, 0] or not has_earlier_rows):
         return np.asarray(is_live[1], np.int8)
-    if (steps <= 0).any() or (has_earlier_rows and has_later_rows):
-        return passes  # both passes may be mixed or merged
-    for start, end in pairwise([0, *np.flatnonzero(steps > max_gap_s) + 1, len(times)]):
-        is_first, is_second = rows.distances_s[[0, 1], [start, end - 1]] <= max_gap_s
-        is_first |= rows.delays_s[1, end - 1] + rows.periods_s[end - 1] < MIN_LIVE_DELAY_S
-        is_second |= is_live[1, end - 1]
-        if is_first != is_second and not (is_second and has_earlier_rows):
-            passes[start:end] = is_second
+    passes = np.where(is_live[0], 0, UNDETERMINED).astype(np.int8)
+    if is_live[0, -1] and (steps > 0).all():
+        passes[rows.delays_s[1] < 0] = 0
+    adjoins_later_rows = rows.distances_s[1, -1] <= rows.periods_s[-1]
+    if adjoins_later_rows and (steps > 0).all() and not has_earlier_rows:
+        passes[is_live[1]] = 1
     return passes
