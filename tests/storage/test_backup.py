@@ -15,7 +15,9 @@ from msgspec.structs import replace
 
 from splitcast.cluster.site_directory import start_certificate_rotation
 from splitcast.engine.checkpoint import Provenance
+from splitcast.engine.model_settings import parse_model_settings
 from splitcast.errors import CorruptStoreError, InputError, StorageError
+from splitcast.model.parameters import load_pretrained_weights
 from splitcast.region.api_access import NamedToken
 from splitcast.region.readings import ReadingParts
 from splitcast.region.site_configuration import (
@@ -411,9 +413,19 @@ def test_restore_provides_the_own_weights_file(site, weights_path, is_new_direct
     weights_path.write_bytes(content) if content else weights_path.unlink()
     directory = site.with_name("new") if is_new_directory else site
     restore_backup(backup_path, directory)
-    source = Path(read_settings(directory).model["weights"])
+    source = directory / read_settings(directory).model["weights"]
     expected = content if content and not is_new_directory else b"own weights"
     assert (source.read_bytes(), source == weights_path) == (expected, content == expected)
+
+
+def test_restored_weights_move_with_the_site_directory(site, weights_path, tmp_path):
+    np.savez(weights_path, **load_pretrained_weights("joint"))
+    backup_path = create_backup(site, tmp_path)[0]
+    weights_path.unlink()
+    restore_backup(backup_path, tmp_path / "new")
+    moved = (tmp_path / "new").rename(tmp_path / "moved")
+    assert Path(parse_model_settings(read_settings(moved).model, moved).weights).parent == moved
+    assert create_backup(moved, tmp_path / "moved.zip")[1].weights_member
 
 
 def test_a_lost_weights_file_is_reported_and_prevents_no_backup(site, weights_path, caplog):
@@ -571,3 +583,13 @@ def test_overwrite_keeps_a_retried_row_that_is_older_than_an_undone_import(site,
     post_rows([1, 2])
     restore_backup(backup_path, site, overwrite=True)
     assert read_flows(site / "state") == {0: 5, 1: 7, 2: 7}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ST46: the import counts as a post")
+def test_overwrite_replaces_a_finalized_import_that_equals_a_corrected_post(site, tmp_path):
+    write_flow(site, [1], 7)
+    backup_path = create_backup(site, tmp_path)[0]
+    run_plan(site, lambda planner: planner.plan_import([create_block([1], flow=5)], ""))
+    run_plan(site, lambda planner: planner.plan_finalization(planner.store.list_changes()[-1], 0))
+    restore_backup(backup_path, site, overwrite=True)
+    assert read_flows(site / "state")[1] == 7

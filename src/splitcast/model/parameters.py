@@ -1,6 +1,7 @@
 """Named tensors: the pretrained weights, and views of one flat vector for the optimizer."""
 
 import math
+import os
 from collections.abc import Iterable, Mapping
 from functools import cache
 from pathlib import Path
@@ -38,6 +39,12 @@ class ParameterLayout:
 def select_member(weights: Mapping[str, Floats], member: str) -> Tensors:
     prefix = f"{member}."
     return {name[len(prefix) :]: item for name, item in weights.items() if name.startswith(prefix)}
+
+
+def resolve_weights_source(source: str, directory: Path) -> str:
+    """A relative path names a file in the site's `directory`, or else in the working directory."""
+    is_in_directory = source not in SHIPPED_WEIGHTS and os.path.isfile(directory / source)
+    return str(directory.absolute() / source) if is_in_directory else source
 
 
 @cache

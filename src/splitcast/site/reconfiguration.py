@@ -44,7 +44,7 @@ def validate_change(running: SiteConfiguration, edited: SiteConfiguration) -> No
     validate_parameter_change(running.manifest.parameters, edited.manifest.parameters)
     if _get_startup_settings(edited.settings) != _get_startup_settings(running.settings):
         raise InputError("changing site_id, https or an address needs a restart")
-    parse_model_settings(edited.settings.model)
+    parse_model_settings(edited.settings.model, edited.directory)
 
 
 def apply_access_settings(running: SiteConfiguration, edited: SiteSettings) -> SiteConfiguration:

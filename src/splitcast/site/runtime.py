@@ -56,7 +56,7 @@ def _get_history_settings(manifest: Manifest, site_id: str) -> tuple[object, ...
 
 def _build_engine_options(configuration: SiteConfiguration, epoch: int) -> EngineOptions:
     return EngineOptions(
-        model=parse_model_settings(configuration.settings.model),
+        model=parse_model_settings(configuration.settings.model, configuration.directory),
         strict_fallback=configuration.settings.fallback == "strict",
         budget_bytes_per_s=configuration.settings.peer_budget_bytes_per_s,
         epoch=epoch,

@@ -20,7 +20,7 @@ from pathlib import Path
 import msgspec
 
 from splitcast.errors import CorruptStoreError, InputError, StorageError
-from splitcast.model.parameters import SHIPPED_WEIGHTS
+from splitcast.model.parameters import SHIPPED_WEIGHTS, resolve_weights_source
 from splitcast.region.files import PRIVATE_MODE, replace_file, sync_directory
 from splitcast.region.manifest_file import MANIFEST_FILE
 from splitcast.region.replica_settings import REPLICATION_IDENTITY_FILE
@@ -115,7 +115,7 @@ def create_backup(site_directory: Path, destination: Path) -> tuple[Path, Backup
             raise CorruptStoreError(
                 str(error).replace(temporary_name, str(site_directory))
             ) from error
-        weights_member = _copy_weights(snapshot)
+        weights_member = _copy_weights(snapshot, site_directory)
         members = {
             name: Member(_compute_digest(path), path.stat().st_mode & 0o666)
             for path in sorted(snapshot.rglob("*"))
@@ -252,15 +252,17 @@ def _read_weights_source(directory: Path) -> Path | None:
 
 
 def _set_weights_source(directory: Path, path: Path) -> None:
+    """`path` is in the site directory, which may be moved."""
     settings = read_settings(directory)
-    model = settings.model | {"weights": str(path)}
+    model = settings.model | {"weights": path.name}
     write_settings(directory, msgspec.structs.replace(settings, model=model))
 
 
-def _copy_weights(snapshot: Path) -> str | None:
+def _copy_weights(snapshot: Path, site_directory: Path) -> str | None:
     """Add the site's own pretrained weights, without which it cannot start. Return their name."""
     if (source := _read_weights_source(snapshot)) is None:
         return None
+    source = Path(resolve_weights_source(str(source), site_directory))
     try:
         name = WEIGHTS_FILE.format(_compute_digest(source)[:16])
     except OSError as error:  # that must not prevent a backup of the readings
@@ -361,8 +363,8 @@ def _stage_restore(
         names.remove(NEXT_IDENTITY_FILE)  # if it is absent, its rotation has ended
     result = RestoreResult(index, [name for name in names if not (site_directory / name).exists()])
     if index.weights_member and weights_source and weights_source == _read_weights_source(staging):
-        # A relative path depends on the site's working directory, which is unknown here.
-        is_present = weights_source.is_absolute() and os.path.isfile(weights_source)
+        weights_source = site_directory / weights_source  # the working directory is unknown here
+        is_present = os.path.isfile(weights_source)
         if is_present and SETTINGS_FILE in result.restored_files:
             is_present = filecmp.cmp(weights_source, staging / index.weights_member, shallow=False)
         result.weights_path = (

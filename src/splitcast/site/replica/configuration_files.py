@@ -258,7 +258,7 @@ class ConfigurationFiles:
             return f"site_id must stay {self._site_id!r}"
         try:
             if key == f"{documents.SETTING_PREFIX}model":
-                parse_model_settings(json.decode(value or b"{}"))
+                parse_model_settings(json.decode(value or b"{}"), self._directory)
             elif key == documents.FILE_PREFIX + CARD_FILE:
                 if read_card(self._directory / CARD_FILE).site_id != self._site_id:
                     return f"{CARD_FILE} is not the card of site {self._site_id!r}"

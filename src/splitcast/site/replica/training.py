@@ -170,7 +170,7 @@ class Training(RoleListener):
     def _can_start_engine(self, configuration: SiteConfiguration) -> bool:
         """The settings may name a weights file that only other machines have."""
         try:
-            parse_model_settings(configuration.settings.model)
+            parse_model_settings(configuration.settings.model, configuration.directory)
         except InputError as error:
             logger.error("this replica cannot train", extra={"cause": str(error)})
             self._channel.send_notification(Replica.report_start_failure)
