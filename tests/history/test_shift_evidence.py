@@ -297,3 +297,11 @@ def test_weekly_fault_stays_masked(factor, constant):
     feed, is_raised = create_weekly_feed(16)
     feed.flow[is_raised] = np.rint(feed.flow[is_raised] * factor + constant)
     assert feed.compute_masked_share(feed.end - HOUR_S) == 1
+
+
+@pytest.mark.parametrize(("factor", "flag"), [(2, "undecided"), (12, "implausible")])
+def test_multiples_that_a_feed_always_had_prove_no_wrong_unit(factor, flag):
+    feed = Feed(MONDAY, NOON + HOUR_S)
+    feed.flow[-12:] = feed.generator.poisson(factor * 350, feed.flow[-12:].shape)
+    feed.flow *= 3
+    assert feed.compute_flags() == {flag: feed.ids}

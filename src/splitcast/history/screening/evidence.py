@@ -7,6 +7,8 @@ import numpy as np
 
 from splitcast.history.arrays import Floats, average_present, compute_quantiles
 from splitcast.history.ring import Ring
+from splitcast.history.screening.causes import Cause
+from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.region.manifest import Quantity
 
 COUNTING_PERIODS_S = (30, 60, 300, 900, 3600)  # that feeds state counts or rates for
@@ -15,6 +17,8 @@ MAX_RISE_ERROR, MAX_DROP_ERROR = math.log(2), math.log(1.4)
 MIN_MULTIPLE_SHARE = 0.85
 MIN_MULTIPLE_NATS = 12.0  # negative log probability that so many counts are multiples by chance
 MAX_PROOF_ROWS = 16
+MIN_LEARNED_HOURS = 12  # of multiples that are normal for a feed
+MIN_WINDOW_DAYS = 7  # a shorter window soon loses the counts from before a fault
 SPEED_FACTORS = np.array([1.609, 2.237, 3.6])  # between m/s, mph and km/h
 STEADY_S, MAX_SPEED_ERROR = 7200, 0.07
 # Flow is proportional to occupancy times speed.
@@ -36,6 +40,25 @@ def find_rescaling(flows: Ring, row: int, offset: float, interval_s: int) -> boo
                 return True
             counts = np.unique(recent[-row_count:][recent[-row_count:] > 0])
     return False
+
+
+def has_learned_multiples(
+    flows: Ring, causes: Ring, row: int, offset: float, interval_s: int
+) -> bool:
+    """Return whether each day before that of row had such multiples too, mostly unmasked."""
+    day_rows = DAY_S // interval_s
+    days = row // day_rows - np.arange(1, flows.capacity // day_rows + 1)
+    rows = days[:, None] * day_rows + np.arange(0, day_rows, max(HOUR_S // interval_s, 1))
+    counts, is_wrong = flows.read_rows(rows), causes.read_rows(rows) == Cause.WRONG_SCALE
+    has_count = (counts > 0).sum(axis=2) > 0  # [day, hour]
+    is_masked = 2 * is_wrong.sum(axis=(0, 1)) > (counts >= 0).sum(axis=(0, 1))
+    if len(days) <= MIN_WINDOW_DAYS or has_count.sum() < MIN_LEARNED_HOURS or is_masked.any():
+        return False
+    return any(
+        all(has_whole_values(day / factor) for day in counts[has_count.any(axis=1)])
+        for factor in _list_unit_factors(offset, interval_s)
+        if factor > 1
+    )
 
 
 def refutes_rescaling(counts: Floats, offset: float, interval_s: int) -> bool:

@@ -65,8 +65,8 @@ class Screener:
         # Of speeds beside another target. It has one column until there are any.
         self.speed_causes = Ring(self._targets.capacity, 1, np.uint8, Cause.NONE)
         self._target = target
-        self._target_shifts = ShiftFinder(target, readings, grid.interval_s)
-        self._speed_shifts = ShiftFinder("speed", readings, grid.interval_s)
+        self._target_shifts = ShiftFinder(target, readings, self.causes, grid.interval_s)
+        self._speed_shifts = ShiftFinder("speed", readings, self.causes, grid.interval_s)
         self.periods: frozenset[Period] = frozenset()
         self._empty_state = self.state = create_empty_state(width)
         self.first_state = self._empty_state  # at the start of the window's first day

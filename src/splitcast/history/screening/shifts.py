@@ -21,6 +21,7 @@ from splitcast.history.arrays import Booleans, Floats, compute_quantiles, fill_f
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.evidence import (
     find_rescaling,
+    has_learned_multiples,
     has_whole_values,
     is_explained_by_others,
     is_speed_rescaled,
@@ -157,7 +158,11 @@ class _Sample(NamedTuple):
 class ShiftFinder:
     """Tracks the level of one quantity. Steps are logarithms, in pairs of down and up."""
 
-    def __init__(self, quantity: Quantity, readings: Mapping[Quantity, Ring], interval_s: int):
+    def __init__(
+        self, quantity: Quantity, readings: Mapping[Quantity, Ring], causes: Ring, interval_s: int
+    ):
+        """causes are those of the target."""
+        self._causes = causes
         self._quantity, self._readings, self._interval_s = quantity, readings, interval_s
         tolerances = TOLERANCES[quantity]
         self._is_count = tolerances.is_count
@@ -480,7 +485,11 @@ class ShiftFinder:
 
     def _is_rescaled(self, row: int, offset: float) -> bool:
         flows = self._readings[self._quantity]
-        return self._is_count and find_rescaling(flows, row, offset, self._interval_s)
+        return (
+            self._is_count
+            and find_rescaling(flows, row, offset, self._interval_s)
+            and not has_learned_multiples(flows, self._causes, row, offset, self._interval_s)
+        )
 
     def _had_whole_counts(self, sample: _Sample) -> bool:
         """Return whether the counts before a step at sample, or before a gap, were integers."""
