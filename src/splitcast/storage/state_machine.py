@@ -228,7 +228,7 @@ class StateMachine:
                 adopted, write.layers, operation.fork, records.interval_s
             )
             layers = remove_salvaged_cells(write.layers, adopted, records.interval_s)
-            sides = sorted((layers, adopted), key=find_legacy_stamp, reverse=True)
+            sides = sorted((layers, combine_layers(adopted)), key=find_legacy_stamp, reverse=True)
             result += write.replace_layers(chain(*sides))
         return result
 
