@@ -538,16 +538,15 @@ def test_outdated_parts_of_the_backup_do_not_replace_a_salvaged_sum(site, tmp_pa
 
 
 def test_rolled_back_store_adopts_the_undo_and_the_redo_of_two_backups(site, tmp_path):
-    write_flow(site, [1], 7)
+    run_plan(site, lambda planner: planner.plan_import([create_block([2], flow=7)], ""))
     old_site = shutil.copytree(site, tmp_path / "old")
     undo_last_change(site)
     create_backup(site, tmp_path / "undone.zip")
     run_plan(site, lambda planner: planner.plan_reversal(planner.store.list_changes()[0], False))
-    write_flow(site, [1], 7)
     create_backup(site, tmp_path / "redone.zip")
-    for name, flow in (("undone.zip", 5), ("redone.zip", 7)):
-        restore_backup(tmp_path / name, old_site, overwrite=True)
-        assert read_flows(old_site / "state") == {0: 5, 1: flow}
+    restore_backup(tmp_path / "undone.zip", old_site, overwrite=True)
+    restore_backup(tmp_path / "redone.zip", old_site)
+    assert read_flows(old_site / "state") == {0: 5, 1: 5, 2: 7}
 
 
 @pytest.mark.parametrize("second_command", ["write", "2.zip", "3.zip"])
