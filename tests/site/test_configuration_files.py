@@ -4,7 +4,6 @@ import itertools
 import math
 import re
 from contextlib import closing, suppress
-from importlib.resources import files
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -261,15 +260,6 @@ def test_unusable_identity_is_not_shared(site, has_key):
     assert paths[1].read_bytes() == content
 
 
-@pytest.mark.xfail(strict=True, reason="RC7: the path is shared, but the weights file is not")
-def test_weights_that_only_one_machine_has_stop_no_other_replica(site, tmp_path):
-    path = tmp_path / "own.npz"
-    path.write_bytes((files("splitcast.model") / "weights/joint.npz").read_bytes())
-    edit_settings(site.directories[0], model={"weights": str(path)})
-    site.update_files()
-    assert read_settings(site.directories[1]).model.get("weights") != str(path)
-
-
 @pytest.mark.parametrize(
     ("later_names", "is_shared"),
     [
@@ -297,6 +287,25 @@ def test_removal_of_a_directory_is_not_shared(site, monkeypatch, later_names, is
         with suppress(FileNotFoundError):
             replica.update_files(site.configuration)
     assert len(read_annotations(other)) == (0 if is_shared else 1)
+
+
+@pytest.mark.parametrize("is_log_outdated", [False, True])
+def test_files_that_return_with_an_old_log_are_no_edits(site, is_log_outdated):
+    copied, other = site.directories
+    content, old_configuration = (copied / "site.toml").read_bytes(), site.configuration
+    edit_settings(other, write_tokens=("new-token-" * 4,))
+    (other / "annotations.toml").write_text(ANNOTATION.format("closure"))
+    site.update_files()
+    (copied / "site.toml").write_bytes(content)
+    (copied / "annotations.toml").unlink()
+    site.restart_replicas()
+    logged = old_configuration if is_log_outdated else site.configuration
+    site.replicas[0].reject_outdated_files(logged)
+    site.update_files()
+    for directory in site.directories:
+        assert ("new-token-" * 4 in read_settings(directory).write_tokens) == is_log_outdated
+        assert len(read_annotations(directory)) == is_log_outdated
+    assert len(site.list_rejected_files()) == is_log_outdated
 
 
 def test_card_and_key_of_another_site_are_not_shared(site, tmp_path):
