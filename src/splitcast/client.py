@@ -23,7 +23,7 @@ from urllib.parse import quote, urlencode, urlsplit
 
 import msgspec
 
-from splitcast.api.client_socket import connect_for_post, interrupt_connection
+from splitcast.api.client_socket import connect_for_post, interrupt_connection, is_uploading
 from splitcast.api.forecast_schema import Forecast, Horizon, Inclusion
 from splitcast.api.readings_endpoint import IngestReply, Reading
 from splitcast.errors import InputError, SplitcastError
@@ -259,17 +259,20 @@ class Client:
         request = _Request(path, headers, body, time.monotonic() + self._timeout_s)
         attempts: dict[Future[bytes], _ConnectionPool] = {}
         errors: dict[str, Exception] = {}
+        fallback_status: bytes | None = None  # returned once all replicas have been asked
         try:
-            for delay_s in self._submit_attempts(request, attempts, errors):
+            for index, delay_s in enumerate(self._submit_attempts(request, attempts, errors)):
                 delay_s = min(delay_s, request.deadline - time.monotonic())
-                if delay_s <= 0:
+                if delay_s <= 0 or (fallback_status and index >= len(self._pools)):
                     break
                 if not attempts:
                     time.sleep(delay_s)
                 for attempt in wait(attempts, delay_s, FIRST_COMPLETED).done:
                     url = attempts.pop(attempt).url
                     try:
-                        return attempt.result()
+                        if not _is_status_without_forecast(path, content := attempt.result()):
+                            return content
+                        fallback_status = content
                     except (ApiError, OSError, http.client.HTTPException) as error:
                         is_refused = isinstance(error, ApiError) and error.status < 500
                         if is_refused and not _is_credential_error(error):
@@ -278,6 +281,8 @@ class Client:
         finally:
             for attempt in attempts:
                 attempt.cancel()
+        if fallback_status:
+            return fallback_status
         for connection in request.posting_connections.copy():
             interrupt_connection(connection)
         for failure in errors.values():  # the other replicas are down
@@ -299,18 +304,29 @@ class Client:
         """
         while True:
             for pool in sorted(self._pools, key=_ConnectionPool.get_rank):
-                is_late = request.deadline - time.monotonic() < self._timeout_s / 2
-                max_count = 1 + (is_late and pool.url in request.reusing_urls)
+                max_count = 1 + (self._is_late(request) and pool.url in request.reusing_urls)
                 if list(attempts.values()).count(pool) < max_count:
                     attempts[attempt := pool.submit_request(request)] = pool
                     observe = partial(self._latencies.observe_attempt, request, time.monotonic())
                     attempt.add_done_callback(observe)
                     delay_s = min(self._latencies.get_hedge_delay_s(request), self._timeout_s / 4)
                     yield delay_s + len(request.body or b"") / HEDGE_BYTES_PER_S
+                    while not (attempt.done() or self._is_late(request)) and any(
+                        is_uploading(each, delay_s) for each in request.posting_connections.copy()
+                    ):
+                        yield RETRY_DELAY_S  # a copy would compete for the same uplink
             refusals = list(filter(_is_credential_error, errors.values()))
             if 2 * len(refusals) > len(self._pools):
                 raise refusals[0]
             yield RETRY_DELAY_S
+
+    def _is_late(self, request: _Request) -> bool:
+        return request.deadline - time.monotonic() < self._timeout_s / 2
+
+
+def _is_status_without_forecast(path: str, content: bytes) -> bool:
+    """A replica that is cut off answers with its last known step."""
+    return path == "/v1/status" and msgspec.json.decode(content).get("serving") is False
 
 
 def _is_credential_error(error: Exception) -> bool:

@@ -7,10 +7,11 @@ from contextlib import suppress
 from unittest.mock import Mock
 
 import psutil
+import pytest
 
 from splitcast.api import connection, limits, listener
 from splitcast.transport.system_clock import read_monotonic
-from tests.support.api import encode_request
+from tests.support.api import encode_post, encode_request
 from tests.support.cluster import wait_until
 
 HANDSHAKE_RECORD_TYPE = b"\x16"
@@ -115,6 +116,26 @@ def test_requests_that_clients_abandoned_during_a_pause_are_not_answered(api):
         time.sleep(1.1)  # the kernel measures their age
     assert api.send_request(encode_request()).status == 200
     assert api.server.counters.get_response_count() == 1
+
+
+@pytest.mark.parametrize(
+    ("is_closed", "pause_s", "expected_status"),
+    [(True, 1.1, 503), (False, 1.1, 200), (True, 0, 200)],
+)
+def test_post_that_its_client_abandoned_during_a_pause_is_not_stored(
+    api, monkeypatch, is_closed, pause_s, expected_status
+):
+    if not pause_s:
+        monkeypatch.setattr("splitcast.api.handshake_queue.MIN_ABANDONED_AGE_MS", 60_000)
+    client = api.connect()
+    assert client.send_request(encode_request()).status == 200
+    with api.pause_loop():
+        client.socket.sendall(encode_post())
+        if is_closed:
+            client.socket.shutdown(socket.SHUT_WR)
+        time.sleep(pause_s)
+    assert client.read_response().status == expected_status
+    assert api.backend.store_call_count == (expected_status == 200)
 
 
 def test_burst_of_handshakes_is_not_aborted(start_api):

@@ -106,6 +106,15 @@ def test_mutated_streams_raise_only_descriptive_errors():
     assert 0 < error_count < 3000
 
 
+def test_a_long_post_arrives_before_one_that_begins_during_its_body():
+    head = b"POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 1\r\n\r\n"
+    parser = RequestParser(lambda request: None)
+    parser.feed_data(head)
+    [correction] = parse_requests(head + b"2")
+    parser.feed_data(b"1")
+    assert parser.requests[0].arrival_time < correction.arrival_time
+
+
 def test_a_large_body_is_not_held_in_memory():
     body_size = 6 << 20
     parser = RequestParser(lambda request: None)

@@ -3,6 +3,7 @@
 import json
 import select
 import socket
+import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -33,7 +34,7 @@ class Handler(BaseHTTPRequestHandler):
         if server.status == DISCONNECT:
             self.close_connection = True
             return
-        body = json.dumps({"url": server.url}).encode()
+        body = json.dumps({"url": server.url} | server.fields).encode()
         self.send_response_only(200 if server.status == SILENT else server.status)
         self.send_header("Content-Length", len(body))
         self.end_headers()
@@ -50,7 +51,7 @@ def start_servers():
         def start_server(status):
             server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
             server.status, server.requests, server.released = status, [], threading.Event()
-            server.delay_s = 0
+            server.delay_s, server.fields = 0, {}
             server.url = f"http://127.0.0.1:{server.server_port}"
             threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
             stack.callback(server.shutdown)
@@ -183,3 +184,26 @@ def test_only_a_direct_repetition_of_a_failed_post_keeps_its_key(monkeypatch):
             with pytest.raises((UnavailableError, ApiError)):
                 client.post_readings(body)
     assert [keys.index(key) for key in keys] == [0, 0, 2, 3, 3, 5]
+
+
+@pytest.mark.parametrize("is_progressing", [False, True])
+def test_a_progressing_upload_is_copied_only_after_half_of_the_timeout(
+    start_servers, monkeypatch, is_progressing
+):
+    info = struct.pack("=24xI28xI", 10, 0 if is_progressing else 5000)
+    monkeypatch.setattr(socket.socket, "getsockopt", lambda *_: info)
+    client, servers = start_servers(SILENT, SILENT, timeout_s=8)
+    with ThreadPoolExecutor(1) as executor:
+        start_time = time.monotonic()
+        executor.submit(client.post_readings, [])
+        wait_until(lambda: all(server.requests for server in servers))
+        assert (time.monotonic() - start_time >= 4) == is_progressing
+        servers[0].released.set()
+
+
+@pytest.mark.parametrize("other_status", [200, 503, SILENT])
+def test_status_of_a_serving_replica_is_preferred(start_servers, monkeypatch, other_status):
+    monkeypatch.setattr("splitcast.client.MIN_HEDGE_DELAY_S", 0.01 if other_status == SILENT else 5)
+    client, (isolated, other) = start_servers(200, other_status)
+    isolated.fields, other.fields = {"serving": False}, {"serving": True}
+    assert {client.get_json("/v1/status")["serving"] for _ in range(20)} == {other_status == 200}

@@ -74,6 +74,27 @@ def test_an_unresolvable_replica_does_not_prevent_the_start(server):
         wait_until(lambda: get_status_code(address, "/v1/forecast") == 200)
 
 
+def test_a_post_is_not_repeated_after_its_client_has_left(server, monkeypatch):
+    monkeypatch.setattr(DelayingHandler, "protocol_version", "HTTP/1.1")
+    with run_haproxy([server.address] * 3, server.ca_file) as address, ThreadPoolExecutor() as pool:
+        wait_until(lambda: get_status_code(address, "/readyz") == 200)
+        with closing(HTTPConnection(address)) as connection:
+            for _ in range(9):  # leaves idle connections to all replicas
+                connection.request("GET", "/v1/status")
+                connection.getresponse().read()
+            server.response_delay_s, server.paths = 9, []
+            connection.send(  # in one segment, after which HAProxy need not read again
+                b"POST /v1/readings?abandoned HTTP/1.1\r\nHost: a\r\n"
+                b"Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n"
+            )
+            wait_until(lambda: server.paths)
+        status_code = pool.submit(get_status_code, address, "/v1/readings", [b"rows"])
+        wait_until(lambda: "/v1/readings" in server.paths)
+        server.response_delay_s = 1
+        assert status_code.result() == 200
+        assert server.paths == ["/v1/readings?abandoned", "/v1/readings", "/v1/readings"]
+
+
 def test_an_export_and_a_large_chunked_post_may_exceed_the_usual_timeout(server):
     server.response_delay_s = 6.5
     paths = ["/v1/archive?detectors=a&format=csv", "/v1/readings"]

@@ -7,6 +7,7 @@ import pickle
 import socket
 import ssl
 import threading
+import weakref
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
 
@@ -109,8 +110,12 @@ def encode_post(
 class FakeBackend:
     def __init__(self, directory, https):
         self.recent_rows = RecentRows()
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            port = listener.getsockname()[1]
+        # While it is bound, the kernel assigns the port to no other socket.
+        reservation = socket.socket()
+        weakref.finalize(self, reservation.close)
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        port = reservation.getsockname()[1]
         settings = SiteSettings(
             site_id="s1",
             peer_port=0,

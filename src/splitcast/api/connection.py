@@ -7,12 +7,14 @@ therefore never ages in a queue behind a slow reader or a slow POST.
 
 import asyncio
 from functools import partial
+from http import HTTPStatus
 from os import write
 from time import CLOCK_BOOTTIME, clock_gettime
 from typing import cast
 
 from splitcast.api.endpoint import Retry
 from splitcast.api.forecast_stream import STREAM_HEAD, EventStream
+from splitcast.api.handshake_queue import is_abandoned
 from splitcast.api.head_cache import Head
 from splitcast.api.iteration_limit import MIN_CONNECTION_COUNT
 from splitcast.api.limits import ConnectionLimiter
@@ -170,6 +172,8 @@ class HttpConnection(asyncio.Protocol):
         self.is_authenticated |= request.grant is not None
 
     def _answer_request(self, request: Request) -> None:
+        if self._reject_abandoned_change(request, has_waited=False):
+            return
         response = self._router.answer_request(request)
         if request.grant is not None:
             self.is_authenticated, self.last_request_time = True, read_monotonic()
@@ -186,8 +190,19 @@ class HttpConnection(asyncio.Protocol):
 
     def _repeat_request(self, request: Request, future: asyncio.Future[None]) -> None:
         if self._parser is not None:
-            self._parser.requests.insert(0, request)
+            if not self._reject_abandoned_change(request, has_waited=True):
+                self._parser.requests.insert(0, request)
             self._resume_processing()
+
+    def _reject_abandoned_change(self, request: Request, has_waited: bool) -> bool:
+        """A client that has left may have sent a correction since, also to another replica."""
+        if request.method not in (b"POST", b"DELETE") or self._transport.is_closing():
+            return False
+        if is_rejected := is_abandoned(self._transport.get_extra_info("socket"), has_waited):
+            message = "the client closed the connection while the request waited; repeat it"
+            error = HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message)
+            self._write_response(encode_error_response(error), request)
+        return is_rejected
 
     def _finish_job(self, request: Request, future: asyncio.Future[bytes]) -> None:
         if not (self._transport.is_closing() or future.cancelled()):

@@ -23,11 +23,12 @@ class AcceptedClient(NamedTuple):
     def is_established(self) -> bool:
         return self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == TCP_ESTABLISHED
 
-    def is_abandoned(self) -> bool:
-        """Return whether the client has closed the connection, which has waited since."""
-        info = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _STATE_AND_AGE.size)
-        state, age_ms = _STATE_AND_AGE.unpack(info)
-        return bool(state != TCP_ESTABLISHED and age_ms >= MIN_ABANDONED_AGE_MS)
+
+def is_abandoned(client_socket: socket.socket, has_waited: bool = False) -> bool:
+    """Return whether the client has closed the connection, and its request has waited."""
+    info = client_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _STATE_AND_AGE.size)
+    state, age_ms = _STATE_AND_AGE.unpack(info)
+    return bool(state != TCP_ESTABLISHED and (has_waited or age_ms >= MIN_ABANDONED_AGE_MS))
 
 
 class HandshakeQueue:

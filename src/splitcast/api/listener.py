@@ -9,7 +9,7 @@ import logging
 import socket
 from collections.abc import Callable
 
-from splitcast.api.handshake_queue import AcceptedClient, HandshakeQueue
+from splitcast.api.handshake_queue import AcceptedClient, HandshakeQueue, is_abandoned
 from splitcast.api.limits import MAX_TLS_CONNECTIONS, ApiCounters, reserve_descriptors
 
 LISTEN_BACKLOG = 4096
@@ -82,7 +82,7 @@ class Listener:
                 return
             client = AcceptedClient(client_socket, address[0])
             if not self._is_tls:
-                if client.is_abandoned():
+                if is_abandoned(client_socket):
                     client_socket.close()
                 else:
                     self._start_connection(client)

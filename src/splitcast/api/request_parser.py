@@ -13,6 +13,7 @@ import httptools
 from splitcast.api.authentication import Grant
 from splitcast.api.request_body import RequestBody
 from splitcast.api.responses import HttpError
+from splitcast.transport.system_clock import read_monotonic
 
 MAX_HEAD_BYTES = 64 * 1024
 MAX_BODY_BYTES = 8 * 1024 * 1024
@@ -46,9 +47,9 @@ class Request:
     path: bytes
     query: bytes  # percent-encoded
     keep_alive: bool
-    arrival_time: float  # monotonic; set when it is queued for a thread
 
     def __init__(self) -> None:
+        self.arrival_time = read_monotonic()  # of its first byte, so a long body is not overtaken
         self.target = b""
         self.headers: dict[bytes, bytes] = {}  # lower-case names in _RETAINED_HEADERS
         self.body: RequestBody | None = None  # None if the head announces no body

@@ -29,7 +29,6 @@ from splitcast.api.responses import (
 from splitcast.api.site_endpoints import build_site_endpoints
 from splitcast.api.static_files import build_not_found_error, read_static_response
 from splitcast.api.worker_endpoints import WORKER_ENDPOINTS
-from splitcast.transport.system_clock import read_monotonic
 
 MAX_LIVE_BODY_BYTES = 1 << 20  # a larger body has its own queue, so that the live feed never waits
 BULK_TIMEOUT_FACTOR = 12
@@ -171,7 +170,7 @@ class Router:
         start_job: StartJob = partial(self._backend.forward_request, request)
         if endpoint.thread == "server":
             start_job = cast(StartJob, partial(endpoint.handler, ServerCall(request)))
-        request.raw_bytes, request.arrival_time = b"", read_monotonic()
+        request.raw_bytes = b""
         is_bulk = len(request.body or b"") > MAX_LIVE_BODY_BYTES
         is_export = request.path == b"/v1/archive" and b"format=csv" in request.query.split(b"&")
         queue = self._queues["export" if is_export else "bulk" if is_bulk else endpoint.thread]

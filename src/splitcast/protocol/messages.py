@@ -133,6 +133,7 @@ def compute_edge_digest(parameters: RegionParameters) -> int:
         parameters.history_days,
         BATCH_SIZE,
         EMBEDDING_SIZE,
+        HEADER_SIZE,
     )
     return xxhash.xxh3_64_intdigest(repr(shared).encode())
 
