@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from splitcast.storage.chunk_write import ChunkWrite, mark_layers, split_into_layers
 from splitcast.storage.chunks import Chunk, create_tombstones
-from splitcast.storage.layers import BARRIERS, Layer, can_expire, rename_layers
+from splitcast.storage.layers import BARRIERS, Layer, can_expire, combine_layers, rename_layers
 from splitcast.storage.migration import find_legacy_stamp
 from splitcast.storage.operations import (
     LOST_CHANGE_DESCRIPTION,
@@ -205,7 +205,7 @@ class StateMachine:
             self._metadata.stamp = max(self._metadata.stamp, compute_next_stamp(operation.stamp, 0))
             self._metadata.history_id = operation.history_id
             records.add_sessions(operation.sessions)
-        if operation.is_rewrite:
+        if operation.screening is not None:
             self._metadata.rewrite_version = self._metadata.version
         for final in operation.final_changes:
             if not (
@@ -225,10 +225,10 @@ class StateMachine:
                 each for item in saved_layers if (each := records.adopt_layer(item, write.layers))
             ]
             adopted, _ = remove_concurrent_cells(
-                adopted, write.layers, operation.backup_time, records.interval_s
+                adopted, write.layers, operation.fork, records.interval_s
             )
             layers = remove_salvaged_cells(write.layers, adopted, records.interval_s)
-            sides = sorted((layers, adopted), key=find_legacy_stamp, reverse=True)
+            sides = sorted((layers, combine_layers(adopted)), key=find_legacy_stamp, reverse=True)
             result += write.replace_layers(chain(*sides))
         return result
 
@@ -268,7 +268,7 @@ class StateMachine:
             saved_layers, concurrent_count = remove_concurrent_cells(
                 rename_layers(msgpack.decode(data, type=list[Layer]), operation.aliases),
                 write.layers,
-                operation.backup_time,
+                operation.fork,
                 self._records.interval_s,
                 only_posts=True,
             )
