@@ -47,7 +47,7 @@ class ReadingEditor:
             description = "Counting" if dry_run else "Storing"
             return run_operations(writer, progress.track(operations, description=description))
 
-    def count_import(self, blocks: Iterable[ReadingBlock]) -> OperationResult:
+    def count_import(self, blocks: Iterable[ReadingBlock | ReadingParts]) -> OperationResult:
         return self.run_operations(self.planner.plan_import(blocks, ""), dry_run=True)
 
     def store_import(

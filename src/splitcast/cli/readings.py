@@ -2,6 +2,7 @@
 
 import json
 import time
+from itertools import chain
 from pathlib import Path
 from typing import IO, Any
 
@@ -45,6 +46,7 @@ def import_readings(
     yield_to_site(directory)
     configuration = load_site_configuration(directory)
     parser = create_site_parser(pop_description(options, directory), configuration, time.time())
+    parser.has_store = True
     with create_progress() as progress:
         task = progress.add_task("")
 
@@ -55,13 +57,17 @@ def import_readings(
         results = parse_files(parser, files, open_file)
 
     with open_editor(configuration) as editor:
-        counts = [editor.count_import(result.blocks.load_blocks()) for result in results]
+        counts = [
+            editor.count_import(chain(result.blocks.load_blocks(), result.parts))
+            for result in results
+        ]
     for result, count in zip(results, counts, strict=True):
         if as_json:
             changes = {"added": count.added, "overwritten": count.overwritten}
             report = {
                 **result.get_reply(),
                 **changes,
+                "unsummed_parts": result.unsummed_part_count,
                 "dry_run": dry_run,
                 "coverage": result.compute_coverage(),
             }
@@ -106,6 +112,8 @@ def _format_report(result: ParsedReadings) -> str:
             lines.append(f"detectors without readings: {_format_names(absent)}")
     if unknown_ids := list(result.findings.unknown_detectors):
         lines.append(f"unknown detectors: {_format_names(unknown_ids)}")
+    if count := result.unsummed_part_count:
+        lines.append(f"{count:,} rows are parts whose intervals need the parts of another input")
     if result.duplicate_count:
         lines.append(f"{result.duplicate_count:,} duplicates; the last value of each is used")
     for quantity, count in result.findings.ignored_counts.items():

@@ -37,8 +37,8 @@ SITE_TABLE_PATTERN = re.compile(
     b"MeasurementSiteTablePublication|measurementSiteRecord|messageContainer"
 )
 INCOMPLETE_MESSAGE = (
-    "the {period} s reading at {time} lacks the rest of its interval; a feed that sends that in "
-    f"another request must set {format_option('source_interval')}"
+    "the {period} s reading at {time} lacks the rest of its interval; if that is in "
+    f"another input, set {format_option('source_interval')}"
 )
 WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 
@@ -53,6 +53,7 @@ class ReadingsParser:
     def __init__(self, context: ReadContext) -> None:
         self._context = context
         self.recent_rows: RecentRows | None = None  # of the earlier requests to a running site
+        self.has_store = False  # which keeps the parts of incomplete intervals
         self._site_table: SiteTable = {}
         self._spool = Spool()
         self._incomplete: list[tuple[ParsedReadings, Samples]] = []
@@ -96,7 +97,10 @@ class ReadingsParser:
         return self._convert_samples(sample_set)
 
     def sum_remaining_parts(self) -> None:
-        """Sum the finer readings that span several inputs, and reject the incomplete rest."""
+        """Sum the finer readings that span several inputs, and reject the incomplete rest.
+
+        With `has_store` and source_interval, that rest is left for the store to sum.
+        """
         incomplete, self._incomplete = self._incomplete, []
         if not incomplete:
             return
@@ -109,9 +113,15 @@ class ReadingsParser:
         is_rejected = np.zeros(len(samples), np.bool_)
         for _, remaining in self._incomplete:
             is_rejected[remaining["row"]] = True
+        is_pending = self.has_store and self._context.description.source_interval
+        for _, remaining in self._incomplete if is_pending else ():
+            self._add_blocks(last_result, remaining, True)
         self._incomplete, position = [], 0
         for result, samples in incomplete:
             mask, position = is_rejected[position:][: len(samples)], position + len(samples)
+            if is_pending:
+                result.unsummed_part_count += int(np.count_nonzero(mask))
+                continue
             result.accepted_count -= int(np.count_nonzero(mask))
             result.findings.add_rejections(samples, mask, "incomplete", INCOMPLETE_MESSAGE)
 

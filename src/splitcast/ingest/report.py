@@ -29,6 +29,7 @@ class ParsedReadings:
     # By period_s, the parts that `blocks` has the sums of. A later post may correct one of them.
     summed_parts: dict[int, SpooledBlocks] = field(default_factory=dict)
     accepted_count: int = 0
+    unsummed_part_count: int = 0  # accepted rows of an import whose intervals lack other parts
     duplicate_count: int = 0
     dry_run: bool = False
 

@@ -1,0 +1,39 @@
+"""`site import` of an interval's parts in several commands."""
+
+import pytest
+
+from splitcast.errors import InputError
+from tests.cli.test_changes import export_readings, invoke_command, list_changes
+from tests.support.readings import START, create_sites
+
+
+@pytest.fixture
+def site(tmp_path):
+    return create_sites(tmp_path) / "north"
+
+
+def import_parts(site, seconds, flow=10, *options):
+    rows = "".join(f"{START + second},a,{flow}\n" for second in seconds)
+    (path := site.parent / "parts.csv").write_text(f"time,id,flow\n{rows}")
+    return invoke_command("import", site, path, "--source-interval", 30, *options)
+
+
+def list_flows(site):
+    return [line.split(",")[2] for line in export_readings(site).splitlines()[1:]]
+
+
+def test_later_import_completes_an_interval(site):
+    assert "1 rows are parts" in import_parts(site, [0, 30, 60])
+    import_parts(site, [90, 120, 150])
+    assert list_flows(site) == ["20"] * 3
+    invoke_command("undo", site, list_changes(site)[-1]["change_id"])
+    assert list_flows(site) == ["20"]
+
+
+def test_single_part_changes_a_stored_reading_only_with_overwrite(site):
+    import_parts(site, [0, 30])
+    with pytest.raises(InputError, match="--overwrite"):
+        import_parts(site, [30], 5)
+    assert list_flows(site) == ["20"]
+    import_parts(site, [30], 5, "--overwrite")
+    assert list_flows(site) == ["15"]
