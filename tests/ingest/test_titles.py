@@ -119,7 +119,7 @@ def test_rows_with_their_own_zone_settle_a_mention(table):
     assert get_cells(parsed.merge_blocks()) == {(0, "a"): 90}
 
 
-@pytest.mark.parametrize("title", ["Unit: km/h", "Traffic speeds (km/h)"])
+@pytest.mark.parametrize("title", ["Unit: km/h", "Traffic speeds (km/h)", "Average speeds"])
 def test_wide_table_of_speeds_is_not_stored_as_flows(title):
     assert "--quantity" in describe_refusal(f"{title} / time,a / @ 08:00,88")
 
@@ -175,3 +175,8 @@ def test_dates_settle_a_mention_in_a_later_title():
 )
 def test_ambiguous_zone_of_a_label_or_column_needs_the_option(text):
     assert "--time-zone" in describe_refusal(text, parameters=BERLIN)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IN22: any single date applies")
+def test_unrelated_date_is_not_that_of_a_daily_table():
+    assert "--date-column" in describe_refusal("Calibrated 2024-01-20 / id,09:00,09:15 / a,1,2")

@@ -265,11 +265,13 @@ def _find_title_unit(facts: InputFacts, header: Header, quantity: Quantity) -> l
     facts.unit_mentions[quantity] = {item.unit.unit: item.line for item in units}
     if facts.is_matrix and not units:  # only the title says what its cells hold
         named = titles.find_title_quantities(header.title)
-        for item in all_units if quantity not in named else ():
-            if item.is_statement or item.quantity in named:
-                raise InputError(
-                    f"{header.source}: the title states {item.quantity}, not {quantity}; set "
-                    f"{format_option('quantity', item.quantity)}, or else "
-                    f"{format_option(f'{quantity}_unit')}"
-                )
+        others = titles.find_heading_quantities(header.title) | {
+            item.quantity for item in all_units if item.is_statement or item.quantity in named
+        }
+        if others and quantity not in named:
+            raise InputError(
+                f"{header.source}: the title states {min(others)}, not {quantity}; set "
+                f"{format_option('quantity', min(others))}, or else "
+                f"{format_option(f'{quantity}_unit')}"
+            )
     return next((item.unit for item in units if item.is_statement), labels.StatedUnit())

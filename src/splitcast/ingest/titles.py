@@ -160,6 +160,13 @@ def find_title_quantities(title: str) -> set[Quantity]:
     return {name for name, pattern in SUBJECTS.items() if re.search(rf"\b({pattern})\b", text)}
 
 
+def find_heading_quantities(title: str) -> set[Quantity]:
+    """Return the quantities of lines such as "Average speeds" and "Occupancy by detector"."""
+    text = "\n".join(split_title_lines(title.lower()))
+    heading = r"(?m)^((average|mean|traffic|vehicle) ){{0,2}}({})( data)?($| - | by | for )"
+    return {name for name, pattern in SUBJECTS.items() if re.search(heading.format(pattern), text)}
+
+
 def find_title_dates(title: str) -> set[str]:
     """Return the dates of the title, other than those of its export."""
     dates = set()
