@@ -90,8 +90,8 @@ def split_repeated_cells(
     readings = (
         list(_compute_variants(others, groups.values(), interval_s)) if only_overwrites else []
     )
-    result = []
-    for layer in new_layers:
+    new_barriers, result = [item for item in new_layers if item.period_s == BARRIERS], []
+    for layer in (item for item in new_layers if item.period_s != BARRIERS):
         block, imported = decode_chunk(layer.content), layer.content.imported
         current = merge_contents(layers, layer.period_s).align_cells(block)
         barriers = merge_contents(layers, BARRIERS).align_cells(block, interval_s)
@@ -111,7 +111,18 @@ def split_repeated_cells(
                 block = block.select_cells({key: ~mask for key, mask in masks.items()})
         if content := encode_chunk(block, imported):
             result.append(replace(layer, content=content))
-    return result
+    return result + [item for layer in result for item in _select_barriers(new_barriers, layer)]
+
+
+def _select_barriers(barriers: list[Layer], layer: Layer) -> list[Layer]:
+    """Return those that the whole values of `layer` have caused, in its change."""
+
+    def compute_masks(block: StampedBlock, _: int) -> Masks:
+        own = merge_contents([layer], WHOLE_INTERVALS).align_cells(block)
+        return {key: own.get_stamps(key) != NO_STAMP for key in block.values}
+
+    selected = select_layers(barriers, compute_masks)
+    return [replace(item, change_id=layer.change_id) for item in selected]
 
 
 def _compute_variants(
