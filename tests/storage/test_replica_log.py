@@ -10,7 +10,7 @@ import pytest
 
 from splitcast.errors import StorageError
 from splitcast.replication.configuration import Change
-from splitcast.replication.log import StoreMark, VoteRecord, build_first_base
+from splitcast.replication.log import Base, StoreMark, VoteRecord, Write, build_first_base
 from splitcast.replication.messages import Entry, Group, Standing, Step
 from splitcast.storage import logged_steps
 from splitcast.storage import witness as witness_module
