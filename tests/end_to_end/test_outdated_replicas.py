@@ -1,5 +1,6 @@
 """A replica that is not current neither answers nor acts as if it were."""
 
+import itertools
 import resource
 import shutil
 import signal
@@ -137,6 +138,24 @@ def test_query_at_a_follower_has_what_it_has_only_just_applied(site):
     assert all(answer in (flow, None) for flow, answer in answers.items())
 
 
+def test_trainer_loads_a_followers_post_without_the_maintenance_delay(tmp_path):
+    with run_site(tmp_path, 2, age_s=14_400) as site:
+        _, (follower,) = wait_for_roles(site.replicas)
+        numbers = itertools.count()
+
+        def measure_delay():
+            number, latest = next(numbers), get_json(follower, "/v1/forecast").get("latest_reading")
+            time.sleep(0.6 + number % 5 / 10)  # after the last pass, and at each phase of a step
+            confirm_reading(follower, 20, TIMESTAMP + 86_400 - 3600 + 60 * number)
+            start = time.monotonic()
+            while get_json(follower, "/v1/forecast").get("latest_reading", latest) == latest:
+                assert time.monotonic() < start + 60
+                time.sleep(0.01)
+            return time.monotonic() - start
+
+        wait_until(lambda: measure_delay() < 0.4)
+
+
 def test_lost_store_needs_consent_and_is_reported_by_later_trainers(site, tmp_path):
     survivor, _ = wait_for_roles(site.replicas)
     confirm_reading(survivor, 41)
@@ -272,6 +291,7 @@ def test_trainer_with_outdated_files_hands_over_and_is_not_relied_on(site, tmp_p
     wait_for_problem(followers[0], "replica_disk_failed", trainer)
     assert "may be outdated" in get_refusal("site", "backup", trainer.directory, tmp_path)
     assert "second" in run_command("site", "list-tokens", trainer.directory).stdout
+    assert "another replica's card" in get_refusal("site", "rotate-certificate", trainer.directory)
     limits = 0, resource.RLIM_INFINITY
     psutil.Process(site.get_pid(trainer)).rlimit(resource.RLIMIT_FSIZE, limits)
     remove = "replica", "remove", followers[0].directory

@@ -535,6 +535,24 @@ def test_distant_replicas_serve_again_within_a_second(monkeypatch):
     assert run_distant_failover(monkeypatch, 5.1)[1] < 1
 
 
+def test_successor_serves_no_forecast_from_before_a_downtime():
+    site, run_until, (trainer, *others) = start_site(duration_s=99)
+    for each in others:
+        each.stall_end = 5
+    run_until(4.9)
+    for each in (trainer, *others):
+        each.stop_server()
+        each.worker_stall_end = 99
+    run_until(50)
+    for each in (trainer, others[0]):
+        site.start_replica(each)
+    run_until(52)
+    trainer.stop_server()
+    site.start_replica(others[1])
+    run_until(55)
+    assert site.find_leader() is others[0] and others[0].ready.read_lease is None
+
+
 def test_leader_whose_engine_cannot_start_hands_over():
     site, run_until, (trainer, *others) = start_site()
     trainer.core.node.health.start_failure_time = trainer.read_clock(site.time)

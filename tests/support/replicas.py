@@ -93,8 +93,9 @@ def observe_steps(replicas):
 
 
 @contextmanager
-def run_site(directory, replica_count):
-    region, servers = create_two_site_region(directory, "--site-replicas", "a", replica_count), {}
+def run_site(directory, replica_count, age_s=0):
+    region = create_two_site_region(directory, "--site-replicas", "a", replica_count, age_s=age_s)
+    servers = {}
     site, neighbor = build_inventory(region)
     with ExitStack() as stack:
 

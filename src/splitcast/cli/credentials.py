@@ -19,7 +19,7 @@ from splitcast.region.site_configuration import (
     read_settings,
     replace_derived_token,
 )
-from splitcast.site.replica.editing import edit_settings, edit_site, read_site
+from splitcast.site.replica.editing import edit_settings, edit_site, read_site, wait_for_card
 
 scope_argument = click.argument("scope", type=click.Choice(["read", "write", "operator"]))
 
@@ -73,6 +73,7 @@ def rotate_certificate(directory: Path, finish: bool) -> None:
         certificate = edit_site(directory, site_directory.start_certificate_rotation)
         next_step = "After this site and its neighbors have joined, repeat with --finish."
     click.echo(f"Fingerprint: {compute_fingerprint(certificate)}")
+    wait_for_card(directory)
     click.echo(f"Send {directory / CARD_FILE} to the manifest's maintainer. {next_step}")
 
 

@@ -34,7 +34,7 @@ from splitcast.region.site_configuration import (
     write_settings,
 )
 from splitcast.region.topology_files import read_detectors
-from splitcast.site.replica.editing import edit_site, read_site
+from splitcast.site.replica.editing import edit_site, read_site, wait_for_card
 
 DETECTORS_HELP = (
     "CSV of all the site's detectors: detector_id, optional latitude and longitude, and name, "
@@ -142,6 +142,7 @@ def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **ad
     if edit_site(directory, update_files) == previous_card:
         click.echo("The card is unchanged, so the manifest needs no change.")
         return
+    wait_for_card(directory)
     click.echo(f"Send {directory / CARD_FILE} to the manifest's maintainer, then run `site join`.")
 
 

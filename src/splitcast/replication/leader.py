@@ -76,6 +76,7 @@ class Leader:
         self.inherited_expiry = inherited_expiry
         self.lease_expiry = -math.inf
         self.legacy_index: int | None = None  # see `Append`
+        self.step_time = -math.inf  # at which the log's newest step was made
         self.commit_delays = CommitDelays(timing)
         self._name = name
         self._log = log
@@ -377,5 +378,6 @@ class Leader:
             proposal_sent_at=self._proposal_times.get(incarnation, -math.inf),
             legacy_index=self.legacy_index,
             admissions=self._log.admissions,
+            step_age_s=now - self.step_time,
         )
         self._outbox.append((name, message))

@@ -118,6 +118,7 @@ class Append(_Message, frozen=True):
     proposal_sent_at: float  # of its newest `Proposal` that has arrived
     legacy_index: int | None = None  # of the leader's stores, if they are valid; see `StoreMark`
     admissions: dict[str, Position] = {}  # see `Log`
+    step_age_s: float = 0.0  # of the newest step in the leader's log
 
 
 class Acknowledgment(_Message, frozen=True):

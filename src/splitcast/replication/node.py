@@ -94,7 +94,7 @@ class Node:
         self.contact_times: dict[str, float] = {}  # of each replica's last message
         self._vote_time = -math.inf  # of the next vote request
         self._backoff_s = timing.mean_vote_period_s
-        self._step_time = -math.inf  # at which a step last entered the log
+        self._step_time = -math.inf  # at which the log's newest step was made
         self._lease_loss_time = self._deferral_end = -math.inf  # see `Timing.lease_loss_window_s`
         self._deferred_vote: tuple[str, VoteRequest] | None = None
 
@@ -135,7 +135,7 @@ class Node:
         """Return the entry's index, or None unless this replica is the leader of `epoch`."""
         if not (leader := self.get_trainer(now)) or leader.epoch != epoch or self.is_handing_over:
             return None
-        self._step_time = now
+        self._step_time = leader.step_time = now
         index = leader.append_entry(Entry(epoch, command, step=step))
         leader.commit_delays.observe_step(index, self.log.uncommitted_byte_count, now)
         return index
@@ -328,7 +328,7 @@ class Node:
         self._make_promise(sender, now)
         self.follower.receive_append(message)
         if any(entry.step for entry in message.entries):
-            self._step_time = now
+            self._step_time = now - message.step_age_s
         # New entries are acknowledged when their write ends.
         if not message.entries or self.log.durable_index == self.log.last_index:
             self._acknowledge_append(self.follower, now)
@@ -484,5 +484,5 @@ class Node:
             step_number, forecast = handover.step, handover.forecast
             served = None if forecast is None else Publication(step_number, forecast, -math.inf)
             leader.leases.inherit_leases(served, expiry)
-        self.leader = leader
+        self.leader, leader.step_time = leader, self._step_time
         self._succession = Succession(self.name, log, leader, self.health, timing)

@@ -12,7 +12,8 @@ from splitcast.site.runtime import SiteRuntime
 from splitcast.site.shared_record import SharedRecord
 from splitcast.transport.system_clock import read_monotonic
 
-MAX_PUBLICATION_PERIOD_S = 1.0  # each one tells the server that the worker is not hung
+# Each one tells the server that the worker is not hung. A new reading must be served within 1 s.
+MAX_PUBLICATION_PERIOD_S = 0.75
 # Building the status costs a twentieth of a step. Its counters are published with every step, and
 # the rest when the content, an error or an edge changes, by `expire_status`, and at this period.
 STATUS_PERIOD_S = 10.0

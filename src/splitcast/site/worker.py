@@ -171,6 +171,10 @@ class Worker:
                 if running.peers.keys() - edited.peers.keys():
                     self._runtime.reconfigure_peers(edited)
 
+    def _observe_command(self) -> None:
+        self._backend.start_loading()
+        request_maintenance()
+
     def _start_replica(self) -> None:
         # A site without replicas does not pay for these modules.
         from splitcast.site.replica.stores import StoreAccess
@@ -184,7 +188,7 @@ class Worker:
         access = StoreAccess(
             checkpoints,
             readings,
-            request_maintenance,
+            self._observe_command,
             lambda: self._runtime.loader.rebuild_history(),
         )
         channel.add_target(access)

@@ -117,6 +117,15 @@ class WorkerBackend:
             futures.wait([self._loading_thread.submit(self._runtime.load_readings)], LOAD_TIMEOUT_S)
         return result
 
+    def start_loading(self) -> None:
+        """The trainer's forecasts need the readings that another replica has confirmed."""
+        if self._runtime.network:
+            self._loading_thread.submit(self._load_changes)
+
+    def _load_changes(self) -> None:
+        if not self._runtime.load_recent_write():
+            self._runtime.load_readings()
+
     def _add_aliases(self, operation: Operation) -> Operation:
         """A post gets those of its own detectors only, which keeps a small one small."""
         if not (isinstance(operation, StoreReadings) and self.configuration.detector_aliases):

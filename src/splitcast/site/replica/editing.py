@@ -35,6 +35,7 @@ from splitcast.site.replica.configuration_files import (
     write_origins,
 )
 from splitcast.site.replica.control import (
+    POLL_PERIOD_S,
     REQUEST_TIMEOUT_S,
     ChangeConfiguration,
     GetStatus,
@@ -50,6 +51,7 @@ from splitcast.storage.witness import WITNESS_DIRECTORY
 from splitcast.storage.writer_process import WriterProcess
 
 MIN_COPY_SPACE_BYTES = 32 << 20
+CARD_TIMEOUT_S = 5.0
 
 Result = TypeVar("Result")
 
@@ -98,6 +100,24 @@ def read_site(directory: Path, read_files: Callable[[Path], Result]) -> Result:
         with suppress(StorageError):  # without a majority, no files are known to be newer
             return edit_site(directory, read_files, other)
     return read_files(directory)
+
+
+def wait_for_card(directory: Path) -> None:
+    """Return once the card in `directory`, which the operator sends on, is the committed one."""
+    if not (read_replica_settings(directory) and is_site_running(directory)):
+        return
+
+    def read_content(files: Path) -> bytes:
+        return (files / CARD_FILE).read_bytes()
+
+    deadline = time.monotonic() + CARD_TIMEOUT_S
+    while edit_site(directory, read_content) != read_content(directory):
+        if time.monotonic() > deadline:
+            raise ReplicaUnavailableError(
+                f"the change is committed, but this replica cannot write {directory / CARD_FILE}; "
+                f"send another replica's {CARD_FILE} to the manifest's maintainer"
+            )
+        time.sleep(POLL_PERIOD_S)
 
 
 def edit_settings(
