@@ -11,11 +11,15 @@ last step, although the trainer may renew it within that step.
 Fix: The clock is compared first: 0 of 8 jumps. A successor serves the newest forecast of that step that it has held.
 
 A trainer that was cut off could still renew its forecast during its last lease (11 of 55,699 answers in one load run).
-It now serves a renewal only after a majority has answered a later heartbeat, which costs one round trip.
+It now serves a renewal only after a majority has answered a later heartbeat, which costs one round trip. After all disks
+were full, a successor also served the step that had waited for its commit, with its old origin (11 of 42,270 answers).
+It now waits for its own first step if it has seen a later renewal.
 
 What remains: the trainer can be cut off between that answer and the arrival of the renewal. The successor then serves
 the previous origin until its first step. The step is right. Renewing only with a committed step would end that, but
 would freeze the origin while all disks are full.
 
 Test: `tests/site/test_replica.py::test_step_of_a_wrong_wall_clock_does_not_enter_the_log` and
-`tests/replication/test_simulator.py::test_successor_serves_the_newest_forecast_of_the_last_step`.
+`tests/replication/test_simulator.py::test_successor_serves_the_newest_forecast_of_the_last_step`,
+`test_successor_serves_no_step_that_is_older_than_a_renewal`, and the expected failure
+`test_successor_serves_a_renewal_whose_grants_were_lost`.

@@ -13,4 +13,7 @@ What remains: all replicas share one key, so someone who edits that directory ca
 needs a key for each replica, or a rotation that absent replicas survive; neither was built. `replica recover` replaces
 the key.
 
+No check of the request can help: with another replica's `replica.toml`, the removed directory equals an old copy of
+that replica, which must rejoin and run commands. A secret for each replica would lock out every copy from before it.
+
 Test: `tests/end_to_end/test_outdated_replicas.py::test_directory_of_a_removed_replica_changes_nothing`.

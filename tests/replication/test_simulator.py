@@ -553,6 +553,21 @@ def test_successor_serves_no_forecast_from_before_a_downtime():
     assert site.find_leader() is others[0] and others[0].ready.read_lease is None
 
 
+def test_successor_serves_no_step_that_is_older_than_a_renewal():
+    site, run_until, (trainer, *others) = start_site()
+    for each in others:
+        each.full_end, each.worker_stall_end = 7, 60
+    run_until(6)
+    node, now = trainer.core.node, trainer.read_clock(site.time)
+    publication = Publication(site.checker.highest_step, b"99 0", now)
+    node.publish_forecast(node.leader.epoch, publication, now)
+    run_until(6.5)
+    trainer.stop_server()
+    run_until(10)
+    assert site.find_leader().core.node.leader.is_ready
+    assert site.find_leader().ready.read_lease.publication[:2] == publication[:2]
+
+
 def test_leader_whose_engine_cannot_start_hands_over():
     site, run_until, (trainer, *others) = start_site()
     trainer.core.node.health.start_failure_time = trainer.read_clock(site.time)

@@ -95,6 +95,8 @@ class Node:
         self._vote_time = -math.inf  # of the next vote request
         self._backoff_s = timing.mean_vote_period_s
         self._step_time = -math.inf  # at which the log's newest step was made
+        self._publication: Publication | None = None  # the last one with a valid lease
+        self._renewal_time = -math.inf  # at which it last changed within a step
         self._lease_loss_time = self._deferral_end = -math.inf  # see `Timing.lease_loss_window_s`
         self._deferred_vote: tuple[str, VoteRequest] | None = None
 
@@ -245,6 +247,7 @@ class Node:
 
     def advance_state(self, now: float) -> None:
         self._check_leadership(now)
+        self._observe_publication(now)
         if not (self.leader or self.log.vote.is_removed):
             self._advance_election(now)
         if not ((leader := self.leader) and self._succession):
@@ -272,6 +275,13 @@ class Node:
     def is_promised(self, now: float) -> bool:
         """Return whether this replica has recently heard from a leader or a candidate."""
         return self._promised_to is not None and now < self._promise_expiry
+
+    def _observe_publication(self, now: float) -> None:
+        if (lease := self.get_read_lease()) and now < lease.expiry:
+            previous, self._publication = self._publication, lease.publication
+            step, forecast, _ = lease.publication
+            if previous and previous.step == step and previous.forecast is not forecast:
+                self._renewal_time = now
 
     def _observe_voter(self, name: str) -> None:
         """A sole voter has written every addition, so an unknown voter proves its disk old."""
@@ -475,6 +485,8 @@ class Node:
         served = self._previous_lease.publication if self._previous_lease else None
         if step and served and served.step == step.number:  # its origin may be a later one
             step = replace(step, forecast=served.forecast)
+        elif self._renewal_time > self._step_time:  # the step has waited long for its commit
+            step = None
         configuration, change = log.find_configuration(log.last_index), None
         if not configuration.items:
             change = Change("initial", configuration.version, dict(self._initial_values))
