@@ -37,3 +37,14 @@ def test_single_part_changes_a_stored_reading_only_with_overwrite(site):
     assert list_flows(site) == ["20"]
     import_parts(site, [30], 5, "--overwrite")
     assert list_flows(site) == ["15"]
+
+
+@pytest.mark.parametrize("first_files", [[{0: 2}], [{0: 2}, {30: 2}]])
+def test_later_file_replaces_the_parts_of_earlier_ones(site, first_files):
+    paths = []
+    for index, flows in enumerate([*first_files, {0: 10, 30: 10}, {60: 10}]):
+        rows = "".join(f"{START + second},a,{flow}\n" for second, flow in flows.items())
+        paths.append(site.parent / f"{index}.csv")
+        paths[-1].write_text(f"time,id,flow\n{rows}")
+    invoke_command("import", site, *paths, "--source-interval", 30)
+    assert list_flows(site) == ["20"]

@@ -17,6 +17,7 @@ from splitcast.errors import InputError
 from splitcast.ingest import aggregation, validation
 from splitcast.ingest.csv_format import read_csv
 from splitcast.ingest.detector_index import DetectorIndex
+from splitcast.ingest.gaps import encode_keys
 from splitcast.ingest.json_format import read_json
 from splitcast.ingest.periods import Periods, check_labeled_period, infer_interval, infer_periods
 from splitcast.ingest.recent_rows import RecentRows
@@ -109,17 +110,23 @@ class ReadingsParser:
         samples["row"] = np.arange(len(samples))
         detector_count = len(self._context.detectors.detector_ids)
         merged = aggregation.Duplicates(last_result.target, detector_count).merge_samples(samples)
-        self._add_blocks(last_result, merged, False)
+        # The inputs are stored in order, so a sum belongs to the input of its last part.
+        owners = np.repeat(np.arange(len(incomplete)), [len(item) for _, item in incomplete])
+        keys = encode_keys(merged["detector"], merged["timestamp"] // last_result.interval_s)
+        groups, last_owners = np.unique(keys, return_inverse=True)[1], np.zeros(len(keys), np.intp)
+        np.maximum.at(last_owners, groups, owners[merged["row"]])
+        last_owners = last_owners[groups]
+        for index in np.unique(last_owners):
+            self._add_blocks(incomplete[index][0], merged[last_owners == index], False)
         is_rejected = np.zeros(len(samples), np.bool_)
         for _, remaining in self._incomplete:
             is_rejected[remaining["row"]] = True
         is_pending = self.has_store and self._context.description.source_interval
-        for _, remaining in self._incomplete if is_pending else ():
-            self._add_blocks(last_result, remaining, True)
         self._incomplete, position = [], 0
         for result, samples in incomplete:
             mask, position = is_rejected[position:][: len(samples)], position + len(samples)
-            if is_pending:
+            if is_pending and mask.any():
+                self._add_blocks(result, samples[mask], True)
                 result.unsummed_part_count += int(np.count_nonzero(mask))
                 continue
             result.accepted_count -= int(np.count_nonzero(mask))
