@@ -143,6 +143,15 @@ def test_recreated_store_gets_the_screening_snapshot_of_the_backup(
         assert store.get_rewrite_version() or not options or expected == b"own"
 
 
+@pytest.mark.parametrize("options", [[], ["--dry-run"]])
+def test_import_refuses_an_empty_state_directory(site, tmp_path, options):
+    shutil.rmtree(site / "state")
+    (site / "state").mkdir()
+    with pytest.raises(InputError, match="mounted"):
+        invoke_command("import", site, tmp_path / "history.csv", *options)
+    assert not list(site.glob("state/**/*.mdb"))
+
+
 def test_deletion_asks_on_a_terminal_and_removes_only_its_range(site):
     lines = export_readings(site).splitlines()
     span = ("--start", "2024-03-14T09:10+01:00", "--end", "2024-03-14T09:00")

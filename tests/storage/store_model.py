@@ -97,6 +97,13 @@ class Model:
         return last.change_id if len(values) > 1 or not only_overwrites else None
 
     def merge_model(self, other):
+        parts = {(item.cell, item.offset_s): item.value for item in other.list_active_writes()}
+        part_cells = {item.cell for item in self.writes if item.offset_s is not None}
+        last_order = max((item.order for item in other.writes), default=0)
+        for item in [item for item in self.writes if item.order > last_order]:
+            total = parts.get((item.cell, 0), np.nan) + parts.get((item.cell, 30), np.nan)
+            if not (item.is_barrier or item.cell in part_cells) and abs(total - item.value) > 0:
+                self.writes ^= {item, item._replace(is_barrier=True)}
         self.writes |= other.writes
         self.request_orders = other.request_orders | self.request_orders
         for change_id, reversal in other.reversals.items():

@@ -19,6 +19,7 @@ from splitcast.engine.model_settings import parse_model_settings
 from splitcast.errors import CorruptStoreError, InputError, StorageError
 from splitcast.model.parameters import load_pretrained_weights
 from splitcast.region.api_access import NamedToken
+from splitcast.region.files import replace_file
 from splitcast.region.readings import ReadingParts
 from splitcast.region.site_configuration import (
     load_site_configuration,
@@ -78,6 +79,7 @@ def test_restore_after_losing_the_whole_directory(site, backup_path):
     shutil.rmtree(site)
     result = restore_backup(backup_path, site, restore_access=True)
     assert (result.previous_state, result.index.interval_count) == (None, 2)
+    (site / ".generation.toml").unlink()
     assert read_files(site, "*") == expected_files
     assert read_flows(site / "state") == {0: 5, 1: 5}
     with closing(CheckpointStore(site / "state")) as checkpoints:
@@ -523,15 +525,20 @@ def test_newer_backup_supplies_the_undo_history_that_a_salvage_lacked(site, back
     assert read_flows(site / "state") == {0: 5, 1: 5}
 
 
-def test_outdated_parts_of_the_backup_do_not_replace_a_salvaged_sum(site, tmp_path):
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_outdated_parts_of_the_backup_replace_no_later_value(site, tmp_path, is_lost):
     def post_part(offset_s, flow):
         part = ReadingParts(30, create_flows({(START + offset_s, "a"): flow}))
         run_plan(site, lambda _: [plan_post(create_block([]), [part])])
 
     post_part(120, 900), post_part(150, 1)
     backup_path = create_backup(site, tmp_path)[0]
-    post_part(120, 2)
-    corrupt_record(site, b"l")
+    if is_lost:
+        shutil.rmtree(site / "state/readings")
+        write_flow(site, [2], 3)
+    else:
+        post_part(120, 2)
+        corrupt_record(site, b"l")
     restore_backup(backup_path, site)
     post_part(150, 1)
     assert read_flows(site / "state")[2] == 3
@@ -592,3 +599,15 @@ def test_overwrite_replaces_a_finalized_import_that_equals_a_corrected_post(site
     run_plan(site, lambda planner: planner.plan_finalization(planner.store.list_changes()[-1], 0))
     restore_backup(backup_path, site, overwrite=True)
     assert read_flows(site / "state")[1] == 7
+
+
+def test_generation_starts_before_the_settings_are_restored(backup_path, tmp_path, monkeypatch):
+    def replace_and_interrupt(path, *arguments):
+        replace_file(path, *arguments)
+        if path.name == "site.toml":
+            raise KeyboardInterrupt
+
+    monkeypatch.setattr("splitcast.storage.backup.replace_file", replace_and_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        restore_backup(backup_path, tmp_path / "new")
+    assert (tmp_path / "new/.generation.toml").exists()

@@ -65,7 +65,7 @@ class DamagedSite:
         with self.open_store() as store:
             store.verify_content()
             differences = get_cells(*store.read_blocks()).items() ^ self.expected.items()
-        assert had_consent or not differences
+        assert had_consent or not differences or result.readings.losses.commit_count
         return result.readings.losses, {minute for (minute, _), _ in differences}
 
 

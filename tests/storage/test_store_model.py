@@ -8,7 +8,24 @@ from tests.storage.store_model import Scenario
 from tests.support.readings import create_sites
 
 SEED_COUNT = int(os.environ.get("STORE_MODEL_SEEDS", "12"))
-REGRESSION_SEEDS = (29, 56, 63, 195, 330, 437, 670, 844, 1192, 1270, 1501, 2091, 2567, 3208, 5570)
+REGRESSION_SEEDS = (
+    29,
+    56,
+    63,
+    195,
+    330,
+    437,
+    670,
+    844,
+    1192,
+    1270,
+    1501,
+    2091,
+    2567,
+    3208,
+    5570,
+    5971,
+)
 
 
 @pytest.fixture(scope="module")

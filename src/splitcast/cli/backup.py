@@ -16,7 +16,6 @@ from splitcast.cli.options import (
 )
 from splitcast.cli.signals import interrupt_on_termination
 from splitcast.ingest.timestamps import format_timestamp
-from splitcast.region.replica_settings import start_generation
 from splitcast.region.site_configuration import SETTINGS_FILE, load_site_configuration
 from splitcast.site.priority import yield_to_site
 from splitcast.site.replica.editing import update_replica_stores
@@ -99,8 +98,6 @@ def restore_site(
             _print_losses(error.losses)
             require_consent("restore the site without those writes", "--accept-loss", False)
             result = restore_backup(backup, directory, overwrite, restore_access, accept_loss=True)
-        if SETTINGS_FILE in result.restored_files:
-            start_generation(directory)
     click.echo(f"{'Verified' if dry_run else 'Restored'} {_describe_backup(result.index)}")
     _print_readings(result.readings, is_overwritten=overwrite and not dry_run)
     if dry_run and result.readings.losses and result.readings.losses.needs_consent:

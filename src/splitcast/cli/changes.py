@@ -79,8 +79,7 @@ def open_editor(
     interval_s = configuration.manifest.parameters.interval_s
     if not is_read_only:  # before the store is opened, since a snapshot may replace it
         update_replica_stores(configuration.directory)
-    else:
-        require_stores(configuration.state_directory)
+    require_stores(configuration.state_directory)
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
         if not is_read_only:
             configuration.record_parameters()

@@ -23,7 +23,7 @@ from splitcast.errors import CorruptStoreError, InputError, StorageError
 from splitcast.model.parameters import SHIPPED_WEIGHTS, resolve_weights_source
 from splitcast.region.files import PRIVATE_MODE, replace_file, sync_directory
 from splitcast.region.manifest_file import MANIFEST_FILE
-from splitcast.region.replica_settings import REPLICATION_IDENTITY_FILE
+from splitcast.region.replica_settings import REPLICATION_IDENTITY_FILE, start_generation
 from splitcast.region.site_configuration import (
     IDENTITY_FILE,
     NEXT_IDENTITY_FILE,
@@ -217,6 +217,8 @@ def restore_backup(
         ):
             _sync_paths([staging / SCREENING_MEMBER], owner)
             (staging / SCREENING_MEMBER).rename(site_directory / SCREENING_MEMBER)
+        if SETTINGS_FILE in result.restored_files:  # before that file, which ends the restore
+            start_generation(site_directory)
         for name in sorted(result.restored_files, key=lambda name: name == SETTINGS_FILE):
             mode = result.index.members[name].mode & 0o666
             replace_file(site_directory / name, (staging / name).read_bytes(), mode)

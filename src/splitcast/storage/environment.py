@@ -245,9 +245,12 @@ def has_store(directory: Path) -> bool:
 
 
 def require_stores(state_directory: Path) -> None:
-    """For a command that only reads, and would take the stores that it creates for the site's."""
+    """A command would take the stores that it creates for the site's, and a mount hides them."""
     if not any(has_store(state_directory / name) for name in ("checkpoints", "readings")):
-        raise InputError(f"{state_directory} has no stores; is its disk mounted?")
+        raise InputError(
+            f"{state_directory} has no stores; is its disk mounted? If they are lost, run "
+            "`splitcast site restore` without --readings-only, or start the site first"
+        )
 
 
 def replace_data_file(directory: Path, data_path: Path) -> None:

@@ -13,6 +13,8 @@ from splitcast.storage.layers import (
     Layer,
     align_parts,
     compute_readings,
+    create_barriers,
+    find_valid_parts,
     merge_contents,
 )
 from splitcast.storage.migration import MAX_LEGACY_STAMP, find_legacy_stamp
@@ -116,6 +118,30 @@ def remove_concurrent_cells(
         return {key: aligned.get_stamps(key) == NO_STAMP for key in block.values}
 
     return select_layers(saved_layers, compute_masks), kept_count
+
+
+def create_missing_barriers(
+    layers: list[Layer], saved_layers: list[Layer], saved_stamp: int, interval_s: int
+) -> list[Layer]:
+    """Return the barriers that later whole values lack because only the backup had the parts."""
+    if not any(layer.period_s > 0 for layer in saved_layers):
+        return []
+    barriers, own_parts = (
+        [],
+        [replace(item, is_undone=False) for item in layers if item.period_s > 0],
+    )
+    for layer in (item for item in layers if item.period_s == WHOLE_INTERVALS):
+        block = decode_chunk(layer.content)
+        has_part = find_valid_parts(own_parts, block, interval_s)
+        block = block.select_cells(
+            {
+                key: np.isfinite(values) & ~has_part & (block.stamps[key] > saved_stamp | POST_BIT)
+                for key, values in block.values.items()
+            }
+        )
+        for item in create_barriers(saved_layers, block, block.compute_newest_stamps(), interval_s):
+            barriers.append(replace(item, change_id=layer.change_id, is_undone=layer.is_undone))
+    return barriers
 
 
 def select_restored_cells(

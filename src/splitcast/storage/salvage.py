@@ -56,10 +56,12 @@ class Losses(NamedTuple):
 
     @property
     def needs_consent(self) -> bool:
-        """Unreadable history alone changes no reading, and a newer backup can still supply it."""
-        return bool(
-            self.reading_spans or self.record_count or self.commit_count or not self.is_complete
-        )
+        """Whether the new store omits corrupt data that readings or keys depend on.
+
+        Unreadable history alone changes no reading, and a newer backup can still supply it. Commits
+        that an intact file lacks are not omitted either, and the site reports them.
+        """
+        return bool(self.reading_spans or self.record_count or not self.is_complete)
 
 
 class LossError(InputError):

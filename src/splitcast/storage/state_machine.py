@@ -29,6 +29,7 @@ from splitcast.storage.operations import (
 )
 from splitcast.storage.records import EXPIRY_PREFIX, LAYERS_PREFIX, Records
 from splitcast.storage.restore_selection import (
+    create_missing_barriers,
     remove_concurrent_cells,
     remove_salvaged_cells,
     select_restored_cells,
@@ -228,6 +229,9 @@ class StateMachine:
                 adopted, write.layers, operation.fork, records.interval_s
             )
             layers = remove_salvaged_cells(write.layers, adopted, records.interval_s)
+            layers = layers + create_missing_barriers(
+                layers, adopted, operation.stamp, records.interval_s
+            )
             sides = sorted((layers, combine_layers(adopted)), key=find_legacy_stamp, reverse=True)
             result += write.replace_layers(chain(*sides))
         return result
