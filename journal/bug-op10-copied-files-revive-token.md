@@ -6,8 +6,9 @@ Found by the independent tester `lifecycle`, a model. The current write token an
 
 Cause: The shell's `*` omits `.shared-files.json`, so the old files differed from their recorded origins like hand edits.
 
-Fix: If a file's origin has a change that the starting log lacks, its differences are not shared. It is kept as
-`NAME.rejected` and written again. Cost: that also holds for a real edit that is made together with deleting `state/`.
-Old files that are put back without their `state/` are the same as a hand edit, and still apply.
+Fix: At a start, a file is an old copy if its modification time precedes its origin's, or if it has exactly the values
+of an unverified log that is older than its origin. It is kept as `NAME.rejected` and written again, as is any absent file.
+A first rule, which rejected every edit beside an older log, caused RE1. Old files that get new times and come
+without their `state/` are the same as a hand edit, and still apply.
 
 Test: `tests/site/test_configuration_files.py::test_files_that_return_with_an_old_log_are_no_edits`.

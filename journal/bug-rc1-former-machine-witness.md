@@ -17,7 +17,7 @@ voter's writes only once it is verified, and once enough others have heard of it
 of them. They keep it in their witnesses, so a full disk does not matter, and return it with their votes. Waiting for
 their disks instead would have stopped a site in which one voter reboots beside a full disk (RC3).
 
-Cost: if one of three voters fails while another is still catching up after a reboot or with a new disk, nothing is
+Cost: if one of three voters fails within a round trip of another's return from a reboot or with a new disk, nothing is
 committed until it returns or `replica recover` runs. Before, the site continued.
 
 Test: `tests/replication/test_simulator.py::test_voter_on_its_former_machine_is_not_verified`,

@@ -231,6 +231,7 @@ def test_replica_without_the_weights_file_serves_and_hands_over(tmp_path, monkey
         model = {"weights": "own.npz"}
         edit_settings(Path(owner.directory), lambda settings: replace(settings, model=model))
         wait_until(lambda: read_settings(Path(other.directory)).model == model)
+        wait_for_problem(owner, "replica_stalled", other)
         stop_replicas(site, owner, other)  # so that it likely has the longer log
         site.start_replicas(other)
         start_owner()

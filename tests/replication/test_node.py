@@ -3,7 +3,7 @@ import pytest
 from splitcast.replication.follower import Follower
 from splitcast.replication.leases import Publication, ReadLease
 from splitcast.replication.log import Log, StoreMark, VoteRecord, build_first_base
-from splitcast.replication.messages import Group, Member, Removal, Standing, VoteRequest
+from splitcast.replication.messages import Entry, Group, Member, Removal, Standing, VoteRequest
 from splitcast.replication.node import Node
 from splitcast.replication.timing import Timing
 
@@ -50,3 +50,13 @@ def test_removed_replica_keeps_no_lease_that_it_could_not_return():
     node.follower.leases.lease = ReadLease(Publication(7, b"", 6), 6)
     node.receive_message("r2", Removal(1), 5)
     assert node.get_read_lease() is None
+
+
+@pytest.mark.parametrize("commit_index", [1, 2])
+def test_pending_voter_refuses_the_sole_voter_only_for_committed_entries(commit_index):
+    members = {key: Member(host="", port=0, has_vote=key == "r1") for key in ("r1", "r2")}
+    base = build_first_base(Group(members))
+    log = Log(VoteRecord(1), base, [Entry(1)], commit_index, StoreMark(1))
+    node = Node("r2", log, Timing(), 1, 0.0, {})
+    node.receive_message("r1", VoteRequest(2, False, 5, (1, 1)), 5)
+    assert (log.vote.voted_for == "r1") == (commit_index == 1)

@@ -52,7 +52,7 @@ BROKEN_BUILDS = {
         0,
     ),
     "no_fencing": (Node, "receive_message", "message.epoch == self.log.vote.epoch", "True", 6),
-    "no_drift_margin": (Leader, "_renew_lease", "* self._timing.drift_factor", "* 1.02", 467),
+    "no_drift_margin": (Leader, "_renew_lease", "* self._timing.drift_factor", "* 1.02", 2456),
     "minority_acknowledgment": (Leader, "_get_durable_index", "get_majority_value(", "max(", 11),
     "acknowledgment_before_write": (
         Follower,
@@ -281,6 +281,9 @@ def test_moved_voter_commits_nothing_that_its_former_disk_could_outvote(stop_del
     run_until(4 + stop_delay_s)
     lagging.stop_server()
     run_until(9)
+    if leader := trainer.core.node.leader:
+        is_stalled = site.checker.highest_step < 12
+        assert leader.awaits_absent_voter(trainer.read_clock(site.time)) == is_stalled
     trainer.stop_server()
     restart_replica(site, moved, former_disk)
     site.start_replica(lagging)
@@ -532,7 +535,9 @@ def test_distant_followers_do_not_split_the_votes(monkeypatch, stop_time):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="RP40: it takes five round trips")
 def test_distant_replicas_serve_again_within_a_second(monkeypatch):
-    assert run_distant_failover(monkeypatch, 5.1)[1] < 1
+    for index in range(10):  # each phase of a step
+        with monkeypatch.context() as context:
+            assert run_distant_failover(context, 5 + index / 20)[1] < 1
 
 
 def test_successor_serves_no_forecast_from_before_a_downtime():
@@ -570,9 +575,23 @@ def test_successor_serves_no_step_that_is_older_than_a_renewal():
 
 def test_leader_whose_engine_cannot_start_hands_over():
     site, run_until, (trainer, *others) = start_site()
-    trainer.core.node.health.start_failure_time = trainer.read_clock(site.time)
+    trainer.core.node.health.lacks_weights = True
     run_until(7)
     assert site.find_leader() in others
+    assert trainer.core.node.health.get_recent_fault(trainer.read_clock(7)) == "worker_stalled"
+
+
+@pytest.mark.parametrize("is_trainer_stopped", [False, True])
+def test_voter_may_fail_while_another_catches_up(is_trainer_stopped):
+    site, run_until, (trainer, rebooted, other) = start_site()
+    rebooted.stall_end = 0 if is_trainer_stopped else 7
+    restart_replica(site, rebooted, rebooted.disk.limit_standing(Standing.ADMITTED))
+    while site.time < 6 and not rebooted.core.node.has_caught_up:
+        site.run_next_event()
+    (trainer if is_trainer_stopped else other).stop_server()
+    step = site.checker.highest_step
+    run_until(12)
+    assert site.checker.highest_step > step + 5
 
 
 def test_follower_that_was_upgraded_at_another_entry_takes_a_snapshot():

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import os
 import re
 from contextlib import closing, suppress
 from pathlib import Path
@@ -20,6 +21,7 @@ from splitcast.region.site_configuration import (
     write_settings,
 )
 from splitcast.replication.configuration import Change, Configuration, apply_change
+from splitcast.site.configuration_loader import ConfigurationLoader
 from splitcast.site.replica import configuration_files
 from splitcast.site.replica.configuration_files import ConfigurationFiles
 from splitcast.site.replica.migration import migrate_files
@@ -306,6 +308,40 @@ def test_files_that_return_with_an_old_log_are_no_edits(site, is_log_outdated):
         assert ("new-token-" * 4 in read_settings(directory).write_tokens) == is_log_outdated
         assert len(read_annotations(directory)) == is_log_outdated
     assert len(site.list_rejected_files()) == is_log_outdated
+
+
+@pytest.mark.parametrize("has_empty_log", [False, True])
+def test_revocation_applies_at_a_replica_whose_log_lags(site, has_empty_log):
+    edited, other = site.directories
+    logged = Configuration() if has_empty_log else site.configuration
+    edit_settings(other, write_tokens=("new-token-" * 4,))
+    site.update_files()
+    edit_settings(edited, read_tokens=("own-token-" * 4,))
+    site.restart_replicas()
+    site.replicas[0].reject_outdated_files(logged)
+    site.update_files()
+    assert read_settings(other).read_tokens == ("own-token-" * 4,)
+
+
+def test_file_that_is_older_than_its_origin_is_no_edit(site):
+    copied, other = site.directories
+    content = (copied / "site.toml").read_bytes()
+    edit_settings(other, write_tokens=("new-token-" * 4,))
+    site.update_files()
+    (copied / "site.toml").write_bytes(content)
+    os.utime(copied / "site.toml", (1000, 1000))
+    site.restart_replicas()
+    site.replicas[0].reject_outdated_files(site.configuration)
+    site.update_files()
+    assert read_settings(other).write_tokens == ("new-token-" * 4,)
+
+
+def test_replica_without_the_weights_applies_the_other_settings(site):
+    running = load_site_configuration(site.directories[0])
+    edit_settings(running.directory, model={"weights": "own.npz"}, peer_budget_bytes_per_s=20_000)
+    configuration, errors, _ = ConfigurationLoader(None).load_changes(running)
+    assert configuration.settings.peer_budget_bytes_per_s == 20_000
+    assert "own.npz" in errors[0]
 
 
 def test_card_and_key_of_another_site_are_not_shared(site, tmp_path):

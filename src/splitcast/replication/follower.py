@@ -47,7 +47,7 @@ class Follower:
     def receive_append(self, message: Append) -> None:
         log = self._log
         self._append_sent_at = max(self._append_sent_at, message.sent_at)
-        log.merge_admissions(message.admissions)
+        log.merge_admissions(message.admissions, self.leader)
         self.leases.observe_generation(message.lease_generation)
         self.match_entry(message.base_entry)
         self.read_index = max(self.read_index, message.read_index)

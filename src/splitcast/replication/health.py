@@ -13,7 +13,6 @@ FAULT_RETENTION_S = 10.0  # an intermittent fault counts as present for this lon
 # A follower cannot test its uplink. This also limits the handovers if all links are slow.
 SLOW_LINK_RETENTION_S = 600.0
 ISOLATION_TIMEOUT_S = 30.0  # longer than a restart of all neighbors
-START_FAILURE_RETENTION_S = 60.0  # in which each other voter can try
 SLOW_COMMIT_S = SLOW_WRITE_S + 0.25  # and the longest round trip
 MAX_MEASURED_BACKLOG_BYTES = 1 << 16  # a step behind a large command is slow on any link
 COMMIT_SAMPLE_COUNT, MIN_SLOW_SAMPLE_COUNT = 8, 3
@@ -60,7 +59,7 @@ class Health:
         self.slow_link_time = -math.inf  # at which it was last a leader with a slow link
         self.isolation_time = math.inf  # since which this trainer has reached no neighbor
         self.isolated_handover_time = -math.inf  # at which it last handed over for that
-        self.start_failure_time = -math.inf  # at which its engine last refused the settings
+        self.lacks_weights = False  # that the committed settings name
         self.corruption_time = -math.inf  # at which a store was last known to be corrupt
 
     def observe_worker(self, time: float) -> None:
@@ -93,7 +92,7 @@ class Health:
             return "store_corrupt"
         if now >= self.get_stall_time() or now - self.apply_time > STARVATION_TIMEOUT_S:
             return "worker_stalled"
-        if now - self.start_failure_time < self._timeout_s:
+        if self.lacks_weights:
             return "worker_stalled"
         return None
 
@@ -104,8 +103,6 @@ class Health:
         if now - self.corruption_time < FAULT_RETENTION_S:
             return "store_corrupt"
         if now - self._stall_end_time < FAULT_RETENTION_S:
-            return "worker_stalled"
-        if now - self.start_failure_time < START_FAILURE_RETENTION_S:
             return "worker_stalled"
         is_slow = now - self._slow_write_time < FAULT_RETENTION_S
         if is_slow or now - self.write_time > SLOW_WRITE_S:

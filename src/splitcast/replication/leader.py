@@ -156,6 +156,13 @@ class Leader:
             if progress.is_admitted and now - progress.received_at < self._timing.lease_s
         }
 
+    def awaits_absent_voter(self, now: float) -> bool:
+        """Return whether a majority has caught up, but cannot commit without an absent voter."""
+        voters = self._log.group.list_voters()
+        present = {self._name, *self.list_responsive_followers(now)}.intersection(voters)
+        count = sum(self._is_counted(name, voters) for name in present)
+        return 2 * count <= len(voters) < 2 * len(present) and len(present) < len(voters)
+
     def _find_writing_replicas(self, now: float) -> set[str]:
         """Return those that have written a recent entry. The first call appends that entry."""
         if now > self._write_test[1] + WRITE_TEST_VALIDITY_S:
@@ -291,7 +298,9 @@ class Leader:
 
     def _observe_admissions(self, now: float) -> None:
         for name, member in (self._log.committed_group.members | self._log.group.members).items():
-            admission = self._get_admission(name) if member.is_voter else None
+            request = self.followers[name].acknowledgment if name in self.followers else None
+            state = self._log.vote if name == self._name else request
+            admission = state.admission if state and member.is_voter else None
             if admission and (name, admission) not in self._admission_times:
                 self._admission_times[name, admission] = now
                 self._log.merge_admissions({name: admission})
@@ -309,6 +318,8 @@ class Leader:
             return True
         time = self._admission_times.get((name, admission), math.inf)
         informed = {key for key, progress in self.followers.items() if progress.promised_at > time}
+        reports = self._log.reported_admissions.items()
+        informed |= {key for key, admissions in reports if admissions.get(name) == admission}
         return 2 * len(set(voters) - informed - {self._name} | {name}) <= max(len(voters), 2)
 
     def _may_receive_entries(self, name: str) -> bool:

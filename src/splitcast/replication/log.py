@@ -84,6 +84,8 @@ class Log:
         # The newest admissions that this replica has heard of, even if its disk has failed. The
         # driver stores them in the witness before it sends any message.
         self.admissions: dict[str, Position] = {}
+        self.reported_admissions: dict[str, dict[str, Position]] = {}  # by their senders
+        self._is_admission_started = False  # by this process
         self._entries = entries
         self.commit_index = self.durable_commit_index = commit_index
         self.configuration = self.find_configuration(commit_index)
@@ -123,22 +125,34 @@ class Log:
     def get_admission(self, name: str) -> Position:
         return max(self.admissions.get(name, (0, 0)), self.group.admissions.get(name, (0, 0)))
 
-    def merge_admissions(self, admissions: dict[str, Position]) -> None:
+    def merge_admissions(self, admissions: dict[str, Position], sender: str = "") -> None:
         for name, admission in admissions.items():
             if admission > self.admissions.get(name, (0, 0)):
                 self.admissions = self.admissions | {name: admission}
+        if sender:
+            self.reported_admissions[sender] = admissions
 
     def limit_standing(self, name: str, standing: Standing, admission: Position) -> Standing:
         """A voter is not verified if it has been admitted with another disk since."""
         is_replaced = admission < self.get_admission(name)
         return min(standing, Standing.ADMITTED) if is_replaced else standing
 
+    def start_admission(self, name: str, index: int) -> None:
+        """An unverified replica supersedes its former disks, so others hear of that early."""
+        vote, known = self.vote, self.get_admission(name)
+        standing = self.limit_standing(name, vote.standing, vote.admission)
+        is_started = self._is_admission_started and vote.admission >= known
+        if standing is not Standing.VERIFIED and not is_started:
+            last_epoch, last_index = max(known, vote.admission)
+            admission = max((vote.epoch, index), (last_epoch, last_index + 1))
+            self.vote = replace(vote, standing=standing, admission=admission)
+            self._is_admission_started = True
+
     def record_admission(self, name: str) -> None:
         """This replica, `name`, has every committed entry."""
-        vote = self.vote
-        if self.limit_standing(name, vote.standing, vote.admission) is not Standing.VERIFIED:
-            admission = vote.epoch, self.last_index
-            self.vote = replace(vote, standing=Standing.VERIFIED, admission=admission)
+        self.start_admission(name, self.last_index)
+        if self.vote.standing is not Standing.VERIFIED:
+            self.vote = replace(self.vote, standing=Standing.VERIFIED)
 
     def get_entry(self, index: int) -> Entry:
         assert index > self.base.index

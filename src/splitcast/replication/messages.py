@@ -37,7 +37,7 @@ class Group(Struct, frozen=True):
     members: dict[str, Member] = {}
     is_founding: bool = False  # a voter has yet to be admitted, so the log holds no data
     removed_names: tuple[str, ...] = ()  # never used again
-    # Where each voter last became verified. A former machine has a witness, but an earlier one.
+    # Where each voter last began to catch up. A former machine has a witness, but an earlier one.
     admissions: dict[str, Position] = {}
 
     def list_voters(self) -> list[str]:

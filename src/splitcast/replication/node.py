@@ -304,7 +304,8 @@ class Node:
         timing, expiry = self.timing, self.leader.lease_expiry if self.leader else math.inf
         if now >= expiry and len(self.log.group.list_voters()) > 1:
             self._resign()
-            if now - expiry < timing.heartbeat_period_s:  # otherwise this process was paused
+            was_paused = now - expiry >= timing.heartbeat_period_s
+            if not was_paused and len(self.log.group.list_voters()) > 2:  # or the other has failed
                 if now - self._lease_loss_time < timing.lease_loss_window_s:
                     self._deferral_end = now + timing.max_deferral_s
                 self._lease_loss_time = now
@@ -337,6 +338,7 @@ class Node:
                 self.health.slow_link_time, self._deferral_end = now, -math.inf
         self._make_promise(sender, now)
         self.follower.receive_append(message)
+        self.log.start_admission(self.name, message.last_index)
         if any(entry.step for entry in message.entries):
             self._step_time = now - message.step_age_s
         # New entries are acknowledged when their write ends.
@@ -361,6 +363,9 @@ class Node:
         position = self.log.get_last_position()
         if self._is_disk_stalled(now):  # it cannot campaign, and has acknowledged no later entry
             position = self.log.get_position(self.log.durable_index) or position
+        if self.name in self.log.group.members and self.log.group.list_voters() == [sender]:
+            # This replica cannot campaign, and may have entries that the sole voter never wrote.
+            position = self.log.get_position(self.log.commit_index) or position
         is_granted = (
             not (self.leader or is_bound or (is_candidate and request.is_prevote))
             and request.last_entry >= position
@@ -396,7 +401,7 @@ class Node:
 
     def _receive_vote(self, sender: str, vote: Vote, now: float) -> None:
         self._record_newer_log(sender, vote.durable_entry, now)
-        self.log.merge_admissions(vote.admissions)
+        self.log.merge_admissions(vote.admissions, sender)
         if (campaign := self._campaign) and campaign.is_answered_by(vote):
             campaign.record_vote(sender, vote)
             if not (vote.is_granted or campaign.is_prevote) and vote.epoch == campaign.epoch:

@@ -6,10 +6,14 @@ from collections.abc import Callable, Hashable, Iterator
 from contextlib import contextmanager
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
+from splitcast.engine.model_settings import parse_model_settings
 from splitcast.errors import SplitcastError
 from splitcast.ingest.source import read_saved_descriptions
 from splitcast.region.detector_details import read_detector_details
 from splitcast.region.site_configuration import (
+    REPLICA_FILE,
     SiteConfiguration,
     get_configuration_version,
     load_site_configuration,
@@ -44,6 +48,8 @@ class ConfigurationLoader:
             # Access changes apply even if another file is invalid.
             configuration = apply_access_settings(running, read_settings(running.directory))
             edited = load_site_configuration(running.directory)
+            if (running.directory / REPLICA_FILE).exists():
+                edited = _keep_usable_model(running, edited, errors)
             validate_change(running, edited)
             configuration = dataclasses.replace(edited, documents=running.documents)
             configuration.require_valid_parameters()
@@ -62,6 +68,18 @@ def load_documents(configuration: SiteConfiguration, errors: list[str]) -> SiteC
         with _collect_error(errors):
             documents[read_file] = read_file(configuration.directory)
     return dataclasses.replace(configuration, documents=documents)
+
+
+def _keep_usable_model(
+    running: SiteConfiguration, edited: SiteConfiguration, errors: list[str]
+) -> SiteConfiguration:
+    """A replica's other settings are committed, and apply even if it lacks the weights file."""
+    with _collect_error(errors):
+        if edited.settings.model != running.settings.model:
+            parse_model_settings(edited.settings.model, edited.directory)
+        return edited
+    settings = replace(edited.settings, model=running.settings.model)
+    return dataclasses.replace(edited, settings=settings)
 
 
 @contextmanager

@@ -60,6 +60,7 @@ class Origin(Struct, frozen=True):
     values: Values = {}
     history: dict[int, int] | None = None  # of that configuration; None before the first
     successor: "Origin | None" = None  # recorded before the file is written, which may then fail
+    modified_at: int = 0  # of the file, in Unix seconds
 
     def select_base(self, values: Values) -> "Origin":
         """Return the origin of a file that has `values`, so that no own write counts as an edit."""
@@ -146,22 +147,31 @@ class ConfigurationFiles:
         names = [name for name in origins if (self._directory / name).exists()]
         return {key: value for name in names for key, value in origins[name].values.items()}
 
-    def reject_outdated_files(self, logged: Configuration) -> None:
-        """Undo the edits of files whose origins are newer than `logged`, that of the starting log.
+    def reject_outdated_files(self, logged: Configuration | None) -> None:
+        """At a start, undo the return of old files that came without the hidden record of origins.
 
-        They may be an old copy, put back with its log but without the hidden record of origins.
+        Such a file is older than its origin, or has the earlier values of `logged`: the
+        configuration of a log that may be an old copy too.
         """
-        for name, origin in list(self._origins.items()):
-            if all(map(logged.includes_change, (origin.history or {}).items())):
-                continue
-            try:
+        logged_files = documents.group_by_file(logged.get_values()) if logged else {}
+        outdated_names, absent_names = set(), set()
+        for name, origin in self._origins.items():
+            with suppress(InputError, OSError):  # such a file is never shared
                 values = documents.read_values(self._directory, name)
-            except (InputError, OSError):  # such a file is never shared
-                continue
-            if values != origin.select_base(values).values:
-                if content := self._read_content(name):
-                    keep_rejected_file(self._directory, name, content, ["it may be an old copy"])
-                self.write_file(name, replace(origin, successor=None))
+                if values == origin.select_base(values).values:
+                    continue
+                history = (origin.history or {}).items()
+                is_log_older = logged and not all(map(logged.includes_change, history))
+                if is_log_older and logged_files and values == logged_files.get(name, {}):
+                    outdated_names.add(name)
+                elif not (self._directory / name).exists():
+                    absent_names.add(name)
+                elif (self._directory / name).stat().st_mtime < origin.modified_at:
+                    outdated_names.add(name)
+        for name in (outdated_names | absent_names) if outdated_names else ():
+            if content := self._read_content(name):
+                keep_rejected_file(self._directory, name, content, ["it is an old copy"])
+            self.write_file(name, replace(self._origins[name], successor=None))
 
     def update_files(self, configuration: Configuration) -> None:
         committed = documents.group_by_file(configuration.items)
@@ -265,6 +275,8 @@ class ConfigurationFiles:
         return list((self._directory / STATE_DIRECTORY).glob("*/*.mdb"))
 
     def _record_origin(self, name: str, origin: Origin) -> None:
+        with suppress(FileNotFoundError):
+            origin = replace(origin, modified_at=int((self._directory / name).stat().st_mtime))
         if origin != self._origins.get(name, Origin()):
             write_origins(self._directory, self._origins | {name: origin})
             self._origins[name] = origin

@@ -8,7 +8,10 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
-from splitcast.errors import ReplicaUnavailableError, SplitcastError
+from msgspec import json
+
+from splitcast.engine.model_settings import parse_model_settings
+from splitcast.errors import InputError, ReplicaUnavailableError, SplitcastError
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.replication.configuration import Change, Configuration, Edits, compute_edits
 from splitcast.site.replica import documents
@@ -95,6 +98,8 @@ class ConfigurationService:
                     self._written, self.error, timeout_s = access.configuration, None, SCAN_PERIOD_S
             except (SplitcastError, OSError) as error:
                 self.error, has_failed = str(error), not isinstance(error, ReplicaUnavailableError)
+            self.service.node.health.lacks_weights = self._lacks_weights(access.configuration)
+            timeout_s = RETRY_DELAY_S if self.service.node.health.lacks_weights else timeout_s
             with suppress(RuntimeError):  # the loop was closed meanwhile
                 self.service.loop.call_soon_threadsafe(self._finish_update, has_failed)
             paths = self._directory.glob(f"*{REJECTED_SUFFIX}")
@@ -102,6 +107,14 @@ class ConfigurationService:
             self.diverged_names = sorted(path.name for path in self._diverged_directory.glob("*"))
             for event in waiters:
                 self.service.loop.call_soon_threadsafe(event.set)
+
+    def _lacks_weights(self, configuration: Configuration) -> bool:
+        model = configuration.get_values().get(f"{documents.SETTING_PREFIX}model", b"{}")
+        try:
+            parse_model_settings(json.decode(model), self._directory)
+        except InputError:
+            return True
+        return False
 
     def _finish_update(self, has_failed: bool) -> None:
         is_current = self.has_current_files

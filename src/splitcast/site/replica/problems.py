@@ -129,6 +129,9 @@ def list_member_problems(
         elif member.role == "follower" and (member.lag_entries or 0) > MAX_LAG_ENTRY_COUNT:
             message = f"replica {key} is {member.lag_entries} entries behind the trainer"
             yield Problem("replica_catching_up", "warning", message, "check its network", key)
+    leader = service.node.leader
+    if status.role == "trainer" and leader and leader.awaits_absent_voter(read_monotonic()):
+        yield _describe_missing_quorum(service)
     if own and own.fault == "slow_disk":  # which explains its role
         return
     if status.role == "catching_up":
