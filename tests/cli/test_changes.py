@@ -18,8 +18,11 @@ from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.readings import ReadingParts
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site.history_loader import create_history_loader
+from splitcast.site.loss_monitor import LossMonitor
 from splitcast.site.replica.editing import ReadingWriter
 from splitcast.storage.changes import plan_post
+from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.readings import ReadingStore
 from tests.support.cluster import COMMAND, run_command, start_command, wait_until
 from tests.support.readings import START, create_block, create_flows, create_sites, get_cells
@@ -150,6 +153,21 @@ def test_import_refuses_an_empty_state_directory(site, tmp_path, options):
     with pytest.raises(InputError, match="mounted"):
         invoke_command("import", site, tmp_path / "history.csv", *options)
     assert not list(site.glob("state/**/*.mdb"))
+
+
+def test_import_does_not_hide_a_rollback(site, tmp_path):
+    with (
+        closing(ReadingStore(site / "state", 60)) as store,
+        closing(open_version_marker(site)) as marker,
+    ):
+        marker.path.parent.mkdir(exist_ok=True)
+        marker.write_id(store.get_version() + 1)
+    invoke_command("import", site, tmp_path / "history.csv", *WRONG_ZONE, "--overwrite")
+    with (
+        closing(CheckpointStore(site / "state")) as checkpoints,
+        closing(ReadingStore(site / "state", 60)) as store,
+    ):
+        assert LossMonitor(checkpoints, store, None).loss
 
 
 def test_deletion_asks_on_a_terminal_and_removes_only_its_range(site):

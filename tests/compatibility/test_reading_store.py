@@ -14,6 +14,7 @@ from splitcast.storage import posts
 from splitcast.storage.backup import create_backup, restore_backup
 from splitcast.storage.changes import ChangePlanner, plan_post, run_operations
 from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.writer_process import WriterProcess
@@ -163,6 +164,19 @@ def test_restore_keeps_a_post_of_format_2_that_the_backup_never_had(site, overwr
         assert get_cells(*store.read_blocks(end=START + 120)) == {(0, "a"): 11, (1, "a"): 1}
 
 
+def test_undo_of_an_import_of_format_2_uncovers_the_value_of_the_backup(site):
+    with open_store(site) as store:
+        store.write_block(create_block([100], "b", flow=3), imported=False)
+    backup_path = create_backup(site, site.parent)[0]
+    copy_stage(site, "1")
+    restore_backup(backup_path, site)
+    with open_store(site) as store:
+        assert get_cells(*store.read_blocks())[100, "b"] == 99
+        operations = ChangePlanner(store, 1).plan_reversal(store.list_changes()[-1], True)
+        run_operations(store.apply_operation, operations)
+        assert get_cells(*store.read_blocks()).get((100, "b")) == 3
+
+
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_backup_that_has_corrected_a_value_of_format_2_replaces_it(site, is_deleted):
     copy_stage(site, "4" if is_deleted else "2")
@@ -186,8 +200,12 @@ def test_command_does_not_convert_the_store_of_a_running_earlier_release(site):
         lock_site_directory(site),
         closing(WriterProcess(store)) as writer,
     ):
-        with pytest.raises(InputError, match="earlier release"):
-            writer.apply_operation(operation)
+        for _ in range(2):
+            with pytest.raises(InputError, match="earlier release"):
+                writer.apply_operation(operation)
+            with closing(open_version_marker(site)) as marker:  # as after an earlier upgrade
+                marker.path.parent.mkdir(exist_ok=True)
+                marker.write_id(1)
         with closing(CheckpointStore(site / "state")) as checkpoints:
             LossMonitor(checkpoints, store, None)  # as at the start of this release
         assert writer.apply_operation(operation).added == 1

@@ -7,6 +7,7 @@ from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.storage import records
 from splitcast.storage.changes import UNDO_PERIOD_DAYS, ChangePlanner, plan_post, run_operations
 from splitcast.storage.operations import (
+    MergeRecords,
     OperationResult,
     StoreReadings,
     decode_operation,
@@ -338,6 +339,27 @@ def test_retried_row_keeps_a_sum_that_was_completed_since(store):
         block = create_block(minutes, flow=9)
         store.apply_operation(StoreReadings(time=START, block=block, request_id="k"))
     assert read_cells(store) == {(0, "a"): 4, (1, "a"): 9}
+
+
+@pytest.mark.parametrize(("overwrite", "expected"), [(False, 12), (True, 95)])
+def test_import_replaces_a_posted_pending_part_only_with_consent(store, overwrite, expected):
+    def create_post(offset_s, flow):
+        part = ReadingParts(30, create_flows({(START + offset_s, "a"): flow}))
+        return StoreReadings(time=START, block=create_block([]), parts=(part,))
+
+    store.apply_operation(create_post(0, 7))
+    operations = ChangePlanner(store, 1).plan_import(create_post(0, 90).parts, "", overwrite)
+    assert run_operations(store.apply_operation, operations).kept == (not overwrite)
+    store.apply_operation(create_post(30, 5))
+    assert read_cells(store) == {(0, "a"): expected}
+
+
+def test_restored_screening_requests_a_reload_even_after_a_rewrite(store):
+    post_block(store, create_block([0], flow=1))
+    revert_change(store, post_block(store, create_block([0], flow=2)).change_id)
+    version = store.get_rewrite_version()
+    store.apply_operation(MergeRecords(time=START, stamp=0, screening=b"saved"))
+    assert store.get_rewrite_version() > version
 
 
 def test_undo_keeps_what_later_posts_of_a_growing_file_have_added(store):

@@ -61,8 +61,8 @@ class ReadingEditor:
         click.echo(f"Stored: {self.describe_change(result)}", err=True)
         if result.kept:
             raise InputError(
-                f"{result.kept:,} readings were not stored, because other values were written for "
-                "them meanwhile; to replace those, repeat the import with --overwrite"
+                f"{result.kept:,} readings were not stored, because other values or parts have "
+                "been written for them; to replace those, repeat the import with --overwrite"
             )
 
     def describe_change(self, result: OperationResult, reverse_command: str = "undo") -> str:

@@ -90,10 +90,11 @@ class RequestRecord(OperationResult, frozen=True):
     """The sum of the results for one request id. Only a post has a stamp."""
 
     change_ids: tuple[str, ...] = ()  # that hold its values
+    joined_ids: tuple[str, ...] = ()  # of the changes whose values it has repeated
 
     def add_result(self, result: OperationResult) -> "RequestRecord":
         fields: dict[str, Any] = asdict(self + result) | {"stamp": self.stamp}
-        return RequestRecord(**fields, change_ids=self.change_ids)
+        return RequestRecord(**fields, change_ids=self.change_ids, joined_ids=self.joined_ids)
 
     def get_result(self) -> OperationResult:
         return OperationResult() + self
@@ -198,7 +199,6 @@ class RestoreValues(_Operation, frozen=True, kw_only=True):
     change_id: str
     description: str
     layers: dict[int, bytes]  # as in MergeRecords
-    fork: LegacyFork | None = None
 
 
 Operation = (

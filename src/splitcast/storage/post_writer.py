@@ -17,7 +17,7 @@ from splitcast.errors import ReplicaUnavailableError, StorageError
 from splitcast.region.readings import ReadingParts
 from splitcast.storage.changes import OperationWriter
 from splitcast.storage.operations import OperationResult
-from splitcast.storage.posts import plan_request
+from splitcast.storage.posts import plan_request, plan_revision
 from splitcast.storage.stamps import POST_BIT, STAMP_STEP
 
 MAX_RECORDED_POST_COUNT = 16_384
@@ -67,9 +67,10 @@ class PostWriter:
             if result.stamp:
                 with self._condition:
                     self._record_stamp(post, result.stamp)
-        for operation in others:  # they get the same stamp, and the sum of all results
-            result = self._writer(operation)
-        return result
+        # The others get the same stamp, and the sum of all results.
+        results = [result, *map(self._writer, others)]
+        results += map(self._writer, plan_revision([first, *others], results))
+        return results[-1]
 
     @contextmanager
     def _exclude_overlapping_posts(self, post: Post) -> Iterator[int]:

@@ -11,7 +11,7 @@ from splitcast.region.readings import ReadingBlock, ReadingParts, select_detecto
 from splitcast.storage.changes import plan_post
 from splitcast.storage.chunks import EMPTY_BLOCK, find_readings, merge_blocks, select_rows
 from splitcast.storage.layers import WHOLE_INTERVALS
-from splitcast.storage.operations import StoreReadings
+from splitcast.storage.operations import OperationResult, StoreReadings
 from splitcast.storage.readings import MAX_READINGS_PER_TRANSACTION
 
 MAX_OPERATION_ROW_COUNT = 2880
@@ -60,6 +60,21 @@ def plan_request(contents: list[ReadingParts], request_id: str = "") -> list[Sto
             legacy_position=position if was_split and position < len(legacy) else 0,
         )
         for position, item in enumerate(contents)
+    ]
+
+
+def plan_revision(
+    operations: list[StoreReadings], results: list[OperationResult]
+) -> list[StoreReadings]:
+    """Return the operations to apply again, because they took the request for a mere repetition."""
+
+    def classify_result(result: OperationResult) -> int:
+        return 2 if result.overwritten else bool(result.added)
+
+    return [
+        operation
+        for operation, result in zip(operations, results, strict=True)
+        if result.change_id and classify_result(result) < classify_result(results[-1])
     ]
 
 

@@ -162,7 +162,6 @@ class Restoration:
         create_operation = partial(
             RestoreValues,
             change_id=create_change_id(),
-            fork=self._fork,
             description=limit_text(f"restore {backup_path.name}"),
         )
         operations = (

@@ -26,6 +26,7 @@ from splitcast.storage.stamps import (
     Mask,
     StampedBlock,
     Stamps,
+    compute_next_stamp,
     decode_chunk,
     encode_chunk,
 )
@@ -69,25 +70,23 @@ def remove_salvaged_cells(
     return result
 
 
-def remove_concurrent_cells(
-    saved_layers: list[Layer],
+def shift_concurrent_cells(
     layers: list[Layer],
-    fork: LegacyFork | None,
+    saved_layers: list[Layer],
+    fork: LegacyFork,
+    saved_stamp: int,
     interval_s: int,
-    only_posts: bool = False,
-) -> tuple[list[Layer], int]:
-    """Remove and count a backup's readings that conflict with values of format 2 it never had.
+) -> list[Layer]:
+    """Move the values of format 2 that a backup never had above its conflicting ones.
 
     Those have no time, so their stamps cannot show that they are later. A backup that has replaced
     a value still has it, or a change of that reading, until the undo period ends.
     """
-    if not (fork and find_legacy_stamp(layers)):
-        return saved_layers, 0
+    if not find_legacy_stamp(layers):
+        return layers
     stored = decode_chunk(compute_readings(layers, interval_s))
     masks = {
-        key: (stamps != NO_STAMP)
-        & (stamps < MAX_LEGACY_STAMP)
-        & ((stamps & POST_BIT != 0) | (not only_posts))
+        key: (stamps != NO_STAMP) & (stamps <= min(saved_stamp, MAX_LEGACY_STAMP))
         for key, stamps in stored.stamps.items()
     }
     has_conflict = np.zeros_like(find_readings(stored))
@@ -110,14 +109,16 @@ def remove_concurrent_cells(
             mask &= ~(is_saved & (was_replaced | is_equal))
             has_conflict |= is_saved
     kept = stored.select_cells({key: mask & has_conflict for key, mask in masks.items()})
-    if not (kept_count := int(find_readings(kept).sum())):
-        return saved_layers, 0
-
-    def compute_masks(block: StampedBlock, _: int) -> Masks:
+    offset, shifted = compute_next_stamp(saved_stamp, 0), []
+    for layer in layers:
+        block = decode_chunk(layer.content)
         aligned = kept.align_cells(block, interval_s)
-        return {key: aligned.get_stamps(key) == NO_STAMP for key in block.values}
-
-    return select_layers(saved_layers, compute_masks), kept_count
+        for key, stamps in block.stamps.items():
+            is_legacy = (stamps != NO_STAMP) & (stamps < MAX_LEGACY_STAMP)
+            stamps[is_legacy & (aligned.get_stamps(key) != NO_STAMP)] += offset
+        content = encode_chunk(block, layer.content.imported)
+        shifted.append(replace(layer, content=content or layer.content))
+    return shifted
 
 
 def create_missing_barriers(

@@ -18,6 +18,7 @@ from splitcast.storage.layers import (
 from splitcast.storage.operations import RequestRecord
 from splitcast.storage.stamps import (
     NO_STAMP,
+    POST_BIT,
     Mask,
     StampedBlock,
     decode_chunk,
@@ -33,21 +34,25 @@ def remove_repeated_cells(
     """Remove what an earlier attempt of `request` wrote, or a later write has replaced for good.
 
     A request of format 2 has no stamp, and so only adds the readings that the chunk never held.
+    Once a request has added or overwritten, the cells that it took for repetitions are kept too.
     """
+    known_ids = "", *request.change_ids, *request.joined_ids
+    revised_ids = request.joined_ids if request.added or request.overwritten else ()
 
     def compute_masks(block: StampedBlock, period_s: int) -> Masks:
         masks = {quantity: stamps != NO_STAMP for quantity, stamps in block.stamps.items()}
         for layer in layers:
             is_same_period = layer.period_s == period_s
             if (
-                is_same_period and layer.change_id in ("", *request.change_ids)
+                is_same_period and layer.change_id in known_ids
                 if request.stamp
                 else is_same_period or layer.period_s == WHOLE_INTERVALS
             ):
                 stored = decode_chunk(layer.content)
                 stored = stored.align_cells(block, 1 if is_same_period else interval_s)
+                is_revised = layer.change_id in revised_ids and not layer.is_undone
                 for quantity, mask in masks.items():
-                    mask &= stored.get_stamps(quantity) < request.stamp
+                    mask &= stored.get_stamps(quantity) < request.stamp + is_revised
         return masks
 
     return select_layers(new_layers, compute_masks)
@@ -72,6 +77,26 @@ def remove_overwriting_cells(
         return dict.fromkeys(block.values, is_kept)
 
     return select_layers(new_layers, compute_masks), conflict_count
+
+
+def remove_overwriting_parts(
+    new_layers: list[Layer], layers: Sequence[Layer], interval_s: int
+) -> tuple[list[Layer], int]:
+    """Remove the parts for which a post has stored another pending one, and count them."""
+    counts, readings = [], decode_chunk(compute_readings(layers, interval_s))
+
+    def compute_masks(block: StampedBlock, period_s: int) -> Masks:
+        stored = merge_contents(layers if period_s else (), period_s).align_cells(block)
+        barriers = merge_contents(layers, BARRIERS).align_cells(block, interval_s)
+        is_different = np.zeros_like(find_readings(block))
+        for key, stamps in stored.stamps.items():
+            is_posted = (stamps & POST_BIT != 0) & (stamps >= barriers.get_stamps(key))
+            is_different |= is_posted & (np.abs(stored.values[key] - block.get_values(key)) > 0)
+        is_different &= ~find_readings(readings.align_cells(block, interval_s))
+        counts.append(int(is_different.sum()))
+        return dict.fromkeys(block.values, ~is_different)
+
+    return select_layers(new_layers, compute_masks), sum(counts)
 
 
 def split_repeated_cells(
@@ -103,7 +128,7 @@ def split_repeated_cells(
                 & (values == own.get_values(key))
                 & (own.get_stamps(key) == current.get_stamps(key))
                 & (own.get_stamps(key) >= barriers.get_stamps(key))
-                & (own.get_stamps(key) < block.stamps[key])
+                & (own.get_stamps(key) <= block.stamps[key])
                 for key, values in block.values.items()
             }
             if content := encode_chunk(block.select_cells(masks), imported):

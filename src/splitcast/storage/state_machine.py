@@ -30,15 +30,23 @@ from splitcast.storage.operations import (
 from splitcast.storage.records import EXPIRY_PREFIX, LAYERS_PREFIX, Records
 from splitcast.storage.restore_selection import (
     create_missing_barriers,
-    remove_concurrent_cells,
     remove_salvaged_cells,
     select_restored_cells,
+    shift_concurrent_cells,
 )
 from splitcast.storage.selection import (
     remove_overwriting_cells,
+    remove_overwriting_parts,
     remove_repeated_cells,
 )
-from splitcast.storage.stamps import POST_BIT, STAMP_STEP, StampShift, compute_next_stamp, set_stamp
+from splitcast.storage.stamps import (
+    POST_BIT,
+    STAMP_STEP,
+    StampShift,
+    compute_next_stamp,
+    find_newest_stamp,
+    set_stamp,
+)
 
 # Overwriting posts form one change while they are this close, in arrival and in reading time.
 MAX_POST_GAP_INTERVALS = 15
@@ -115,17 +123,19 @@ class StateMachine:
             return result
         self.posted_chunks = list(filter(None, map(ChunkWrite.select_written_readings, writes)))
         change = self._select_post_change(operation, request, writes, result) if writes else None
-        change_ids = [change.change_id] if change else []
+        if change and change.change_id not in request.change_ids:
+            request = replace(request, change_ids=(*request.change_ids, change.change_id))
         if change and not change.is_listed:
             change.is_complete = operation.is_last
         if not (change and change.is_listed):
             adds_readings = bool(request.added or result.added)
             for change_id in self._join_repeated_changes(writes, adds_readings, operation.time):
-                change_ids.append(change_id)
+                request = replace(
+                    request, joined_ids=tuple(sorted({*request.joined_ids, change_id}))
+                )
                 result = result if request.overwritten else replace(result, change_id=change_id)
         result = self._commit_writes(writes, change, result, operation.time)
         if operation.request_id:
-            request = replace(request, change_ids=tuple(sorted({*request.change_ids, *change_ids})))
             records.write_request(operation.request_id, request := request.add_result(result))
             result = request.get_result()
         return result if earlier or operation.stamp is None else replace(result, stamp=stamp)
@@ -140,6 +150,11 @@ class StateMachine:
                     new_layers, others, self._records.interval_s
                 )
                 kept_count += 0 if operation.parts else conflict_count  # their sums are counted
+                if operation.parts and others:
+                    new_layers, conflict_count = remove_overwriting_parts(
+                        new_layers, others, self._records.interval_s
+                    )
+                    kept_count += conflict_count
             if new_layers:
                 write.set_new_layers(new_layers, stamp)
                 writes.append(write)
@@ -207,6 +222,7 @@ class StateMachine:
             self._metadata.history_id = operation.history_id
             records.add_sessions(operation.sessions)
         if operation.screening is not None:
+            self._metadata.version += 1
             self._metadata.rewrite_version = self._metadata.version
         for final in operation.final_changes:
             if not (
@@ -225,10 +241,14 @@ class StateMachine:
             adopted = [
                 each for item in saved_layers if (each := records.adopt_layer(item, write.layers))
             ]
-            adopted, _ = remove_concurrent_cells(
-                adopted, write.layers, operation.fork, records.interval_s
-            )
-            layers = remove_salvaged_cells(write.layers, adopted, records.interval_s)
+            layers = write.layers
+            if operation.fork and layers:
+                layers = shift_concurrent_cells(
+                    layers, adopted, operation.fork, operation.stamp, records.interval_s
+                )
+                stamps = (find_newest_stamp(layer.content) for layer in layers)
+                self._metadata.stamp = max(self._metadata.stamp, *stamps)
+            layers = remove_salvaged_cells(layers, adopted, records.interval_s)
             layers = layers + create_missing_barriers(
                 layers, adopted, operation.stamp, records.interval_s
             )
@@ -269,17 +289,11 @@ class StateMachine:
         stamp, writes, result = self._metadata.stamp, [], OperationResult()
         for index, data in operation.layers.items():
             write = ChunkWrite(self._records, index, operation.aliases)
-            saved_layers, concurrent_count = remove_concurrent_cells(
-                rename_layers(msgpack.decode(data, type=list[Layer]), operation.aliases),
-                write.layers,
-                operation.fork,
-                self._records.interval_s,
-                only_posts=True,
-            )
+            saved_layers = rename_layers(msgpack.decode(data, type=list[Layer]), operation.aliases)
             content, kept_count = select_restored_cells(
                 saved_layers, write.layers, write.previous, self._records.interval_s
             )
-            result += OperationResult(kept=kept_count + concurrent_count)
+            result += OperationResult(kept=kept_count)
             if content:
                 write.set_new_layers([Layer("", set_stamp(content, stamp))], stamp)
                 writes.append(write)

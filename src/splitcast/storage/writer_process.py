@@ -8,7 +8,7 @@ import os
 import pickle
 import subprocess
 import sys
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from splitcast.errors import InputError, SplitcastError, StorageError
@@ -28,6 +28,7 @@ class WriterProcess:
         if self._process is None:
             state_directory = self._store.environment.directory.parent
             if not is_site_running(state_directory.parent):
+                self._keep_loss_evidence(state_directory.parent)
                 return self._store.apply_operation(operation)
             self._require_current_release(state_directory.parent)
             arguments = str(state_directory), str(self._store.interval_s)
@@ -51,11 +52,21 @@ class WriterProcess:
         self._store.environment.check_data_path()
         return result
 
+    def _keep_loss_evidence(self, directory: Path) -> None:
+        """A store behind the site's marker stays so. An operation adds at most 1 version."""
+        with closing(open_version_marker(directory)) as marker:
+            if (version := marker.read_id()) > self._store.get_version():
+                status = marker.path.stat()
+                marker.write_id(version + 1)
+                os.utime(marker.path, (status.st_atime, status.st_mtime))  # the time of the loss
+
     def _require_current_release(self, directory: Path) -> None:
-        """A write converts the store. Only a site that can read the result creates the marker."""
+        """A write converts the store. Only a site that can read the result updates the marker."""
         with self._store.open_records() as records:
             is_converted = records.metadata.format_version == FORMAT_VERSION
-        if not (is_converted or open_version_marker(directory).path.exists()):
+        marker = open_version_marker(directory)
+        is_marked = marker.path.exists() and marker.read_id() == self._store.get_version()
+        if not (is_converted or is_marked):
             raise InputError(
                 f"nothing was changed, because the site in {directory} runs an earlier release or "
                 "is still starting; repeat the command once it runs this release"

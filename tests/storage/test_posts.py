@@ -1,0 +1,37 @@
+import random
+import time
+from contextlib import closing
+
+import pytest
+
+from splitcast.storage import posts
+from splitcast.storage.changes import ChangePlanner, run_operations
+from splitcast.storage.post_writer import PostWriter
+from splitcast.storage.readings import ReadingStore
+from tests.support.readings import START, create_flows, get_cells
+
+
+def run_feed(directory, seed, monkeypatch):
+    """Post a file that grows, changes or stays the same. Return the readings after each step."""
+    generator, flows, states = random.Random(seed), {(START, "a"): 0}, []
+    with closing(ReadingStore(directory, 60)) as store:
+        writer = PostWriter(store.apply_operation, 60)
+        for hour in range(14):
+            monkeypatch.setattr(time, "time", lambda hour=hour: START + 3600 * hour)
+            if (changes := store.list_changes()) and generator.random() < 0.3:
+                change = generator.choice(changes)
+                operations = ChangePlanner(store, 1).plan_reversal(change, not change.is_undone)
+                run_operations(store.apply_operation, operations)
+            else:
+                for index in generator.sample(range(-5, 5), generator.choice([0, 1, 4])):
+                    flows[START + 600 * index, "a"] = generator.randrange(3)
+                writer.store_post(list(posts.split_contents([create_flows(flows)], 60)), "", hour)
+            states.append(get_cells(*store.read_blocks()))
+    return states
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_undo_does_not_depend_on_how_posts_are_split(tmp_path, monkeypatch, seed):
+    expected = run_feed(tmp_path / "whole", seed, monkeypatch)
+    monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 1 + seed % 3)
+    assert run_feed(tmp_path / "split", seed, monkeypatch) == expected
