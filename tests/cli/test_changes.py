@@ -170,6 +170,24 @@ def test_import_does_not_hide_a_rollback(site, tmp_path):
         assert LossMonitor(checkpoints, store, None).loss
 
 
+def test_repeated_restore_supplies_the_screening_snapshot(site, tmp_path, monkeypatch):
+    (site / "state/screening.msgpack").write_bytes(b"saved")
+    invoke_command("backup", site, tmp_path / "backup.zip")
+    shutil.rmtree(site / "state/readings")
+    apply_operation = ReadingWriter.apply_operation
+
+    def apply_and_fail(writer, operation):
+        if (result := apply_operation(writer, operation)).added:
+            raise InputError("interrupted")
+        return result
+
+    with monkeypatch.context() as patch, pytest.raises(InputError, match="interrupted"):
+        patch.setattr(ReadingWriter, "apply_operation", apply_and_fail)
+        invoke_command("restore", site, tmp_path / "backup.zip", "--readings-only")
+    invoke_command("restore", site, tmp_path / "backup.zip", "--readings-only")
+    assert (site / "state/screening-restored.msgpack").read_bytes() == b"saved"
+
+
 def test_deletion_asks_on_a_terminal_and_removes_only_its_range(site):
     lines = export_readings(site).splitlines()
     span = ("--start", "2024-03-14T09:10+01:00", "--end", "2024-03-14T09:00")

@@ -1,7 +1,6 @@
 """`site backup` and `site restore`."""
 
 import shlex
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -24,15 +23,11 @@ from splitcast.storage.backup import (
     create_backup,
     open_backup,
     preview_restore,
-    read_screening_file,
     restore_backup,
 )
-from splitcast.storage.operations import MergeRecords
 from splitcast.storage.restoration import RestoredReadings
 from splitcast.storage.salvage import LossError, Losses
 from splitcast.storage.store_restore import ReadingsResult, StoreRestore
-
-MAX_SHARED_SCREENING_BYTES = 15 << 20  # fits into one command of the replicas' log
 
 
 @click.command()
@@ -140,11 +135,6 @@ def _restore_readings_only(directory: Path, backup: Path, dry_run: bool, overwri
                 "change stored values", "--overwrite", not (overwrite or preview.replaced_count)
             )
         readings = restore.restore_open_store(editor.store, editor.writer, overwrite)
-        if readings.needs_screening and (content := read_screening_file(store)):
-            if len(content) > MAX_SHARED_SCREENING_BYTES:
-                editor.store.write_restored_screening(content)
-                content = b""
-            editor.writer(MergeRecords(time=time.time(), stamp=0, screening=content))
     click.echo(f"Restored the readings of {_describe_backup(index)}")
     _print_readings(readings, is_overwritten=True)
 

@@ -42,12 +42,12 @@ from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.environment import require_stores
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
-from splitcast.storage.store_restore import ReadingsResult, StoreRestore
+from splitcast.storage.store_restore import SCREENING_NAME, ReadingsResult, StoreRestore
 
 FORMAT_VERSION = 2  # version 1 has neither a weights file nor a screening file
 INDEX_NAME = "backup.json"
 STORE_NAMES = ("checkpoints", "readings")
-SCREENING_MEMBER = f"{STATE_DIRECTORY}/screening.msgpack"
+SCREENING_MEMBER = f"{STATE_DIRECTORY}/{SCREENING_NAME}"
 WEIGHTS_FILE = "weights-{}.npz"  # the file of `[model] weights`, named by its digest
 MEMBER_PATTERN = re.compile(
     r"\w[\w.-]*\.(toml|pem)|weights-[0-9a-f]{16}\.npz|state/(checkpoints|readings)/data\.mdb|"
@@ -213,7 +213,7 @@ def restore_backup(
         checkpoints.directory.rename(destination)
         open_version_marker(site_directory).path.unlink(missing_ok=True)
         if (staging / SCREENING_MEMBER).exists() and (
-            result.readings.needs_screening or not (site_directory / SCREENING_MEMBER).exists()
+            not (site_directory / SCREENING_MEMBER).exists()
         ):
             _sync_paths([staging / SCREENING_MEMBER], owner)
             (staging / SCREENING_MEMBER).rename(site_directory / SCREENING_MEMBER)
@@ -230,12 +230,6 @@ def restore_backup(
         for path in (state_directory, site_directory, site_directory.resolve().parent):
             sync_directory(path)
     return result
-
-
-def read_screening_file(backup: ReadingStore) -> bytes | None:
-    """`backup` is from `open_backup`."""
-    path = backup.environment.directory.parents[1] / SCREENING_MEMBER
-    return path.read_bytes() if path.exists() else None
 
 
 def _open_readings(configuration: SiteConfiguration) -> ReadingStore:

@@ -71,6 +71,7 @@ class Metadata(Struct):
     history_id: int = 0  # the stamp of the first operation; 0 if an earlier format had it
     sessions: list[Session] = []  # the newest MAX_SESSION_COUNT; a replica adds none
     pending_shift: StampShift | None = None  # see ShiftStamps
+    is_restoring: bool = False  # another history, until MergeRecords.screening ends that
     expiry_end: int = 0  # see ExpireReadings
     legacy_index: int = 0  # the last applied_index in format 2
     legacy_version: int = 0  # stands for the version of a chunk that was emptied in format 2

@@ -79,8 +79,8 @@ class Restoration:
             self._changes = {item.change_id: item for item in records.list_changes()}
             self._final_changes = {item.change_id: item for item in records.list_final_changes()}
 
-    def has_other_history(self) -> bool:
-        return _read_metadata(self._store).history_id != self._metadata.history_id
+    def is_unfinished(self) -> bool:
+        return _read_metadata(self._store).is_restoring
 
     def merge_backup(self, lost_spans: Sequence[tuple[int, int]] = ()) -> OperationResult:
         """Add the writes that the store lacks. They replace values only if those are older.

@@ -219,9 +219,11 @@ class StateMachine:
         records, result = self._records, OperationResult()
         if operation.stamp:
             self._metadata.stamp = max(self._metadata.stamp, compute_next_stamp(operation.stamp, 0))
+            self._metadata.is_restoring |= self._metadata.history_id != operation.history_id
             self._metadata.history_id = operation.history_id
             records.add_sessions(operation.sessions)
         if operation.screening is not None:
+            self._metadata.is_restoring = False
             self._metadata.version += 1
             self._metadata.rewrite_version = self._metadata.version
         for final in operation.final_changes:

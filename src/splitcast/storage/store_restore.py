@@ -25,6 +25,9 @@ from splitcast.storage.readings import ReadingStore
 from splitcast.storage.restoration import Restoration, RestoredReadings
 from splitcast.storage.salvage import LossError, Losses, salvage_store
 
+SCREENING_NAME = "screening.msgpack"
+MAX_SHARED_SCREENING_BYTES = 15 << 20  # fits into one command of the replicas' log
+
 
 @dataclass
 class ReadingsResult:
@@ -34,7 +37,6 @@ class ReadingsResult:
     losses: Losses | None = None
     source_version: int = 0  # the higher of the versions of the store and the backup
     backup_version: int = 0
-    needs_screening: bool = False  # the site has screened its window without the backup's readings
     version: int = 0  # of the restored store
 
     @property
@@ -76,16 +78,26 @@ class StoreRestore:
             self._backup_time,
             store.compute_expiry_end(configuration.settings.retention_days),
         )
-        has_other_history = restoration.has_other_history()
+        was_interrupted = restoration.is_unfinished()
         result.merged = restoration.merge_backup(losses.reading_spans if losses else ())
-        if has_other_history and result.merged.added and not losses:
-            own, saved = (
-                each.get_latest_timestamp(int(time.time())) or 0 for each in (store, self._backup)
-            )
-            window_s = configuration.manifest.parameters.history_days * 86_400
-            result.needs_screening = own - saved < window_s
         result.reverted = restoration.revert_to_backup(self._backup_path) if overwrite else None
+        if restoration.is_unfinished():
+            lacked_readings = (was_interrupted or result.merged.added) and not losses
+            content = self._read_screening(store) if lacked_readings else b""
+            if len(content) > MAX_SHARED_SCREENING_BYTES:
+                store.write_restored_screening(content)
+                content = b""
+            writer(MergeRecords(time=time.time(), stamp=0, screening=content))
         return result
+
+    def _read_screening(self, store: ReadingStore) -> bytes:
+        """Return the backup's screening snapshot, if its readings reach into the site's window."""
+        path = self._backup.environment.directory.with_name(SCREENING_NAME)
+        own, saved = (
+            each.get_latest_timestamp(int(time.time())) or 0 for each in (store, self._backup)
+        )
+        window_s = self._configuration.manifest.parameters.history_days * 86_400
+        return path.read_bytes() if own - saved < window_s and path.exists() else b""
 
     def preview_open_store(
         self, store: ReadingStore, losses: Losses | None = None
