@@ -9,4 +9,7 @@ neighbor is the removed site, its files and every byte that it receives are the 
 differently. That would take a central service or expiring manifests, which the brief excludes or which would end healthy edges.
 `site block` ends the edge at once.
 
+A site with other neighbors does learn that some removal has happened. Suspending every edge to a neighbor with an older manifest was rejected
+on paper: any removal in the region would cut healthy edges between sites that have not joined yet, and one buggy neighbor could cut all others (P8).
+
 `test_removed_site_is_no_recipient` is expected to fail.

@@ -10,6 +10,9 @@ Recorded in earlier journal entries, and shown by the independent tester `known`
 | Five wrong starts isolated the site | The jumps added up beyond the accepted range | The sum is capped inside that range | `test_repeated_starts_with_a_wrong_wall_clock_do_not_isolate_a_site` |
 | An unanswered start, 30 days ahead, moves all step numbers | The wall clock is the only source | Open. Any neighbor's frame now prevents it, not only a serving one's. | `test_unanswered_start_with_a_wrong_wall_clock_does_not_move_the_step`, expected to fail |
 
-The last case cannot be told from a disk image that is 30 days old, where P5 demands the jump and P8 forbids waiting. Once the step
-is served, neighbors must follow it or lose the edge for 30 days. Comparing boot ids was rejected on paper: wall clocks go wrong at
-reboots, and a machine snapshot restores the id.
+The last case has no fix. An isolated site reads a checkpoint of time t and a clock of t + 30 days. In one run the clock is wrong. In another it is
+right, and the disk is an image of time t, after which the site has served 30 days of steps. All inputs are equal, and in the second run P5
+demands the jump and P8 forbids waiting. Once the step is served, neighbors must follow it or lose the edge for 30 days. Comparing boot ids
+was rejected on paper: wall clocks go wrong at reboots, and a machine snapshot restores the id.
+
+0.5.0 capped this jump at 91 days, which caused SV2. Any other jump is limited to a year ([SV39](bug-sv39-jump-of-years-accepted.md)).

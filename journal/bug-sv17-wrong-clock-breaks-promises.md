@@ -7,6 +7,14 @@ Recorded in [step-rollback.md](step-rollback.md) and [peer-protocol.md](peer-pro
 The stale input is fixed by the echo of [SV4](bug-sv4-slow-link-hides-staleness.md), which needs no wall clock:
 `test_restart_with_a_wrong_wall_clock_behind_a_slow_link_uses_no_stale_input`.
 
-The rollback has no fix. If the disk lost the step, no reachable neighbor recorded it and the clock is wrong, nothing that the site can read
-depends on that step; step-rollback.md has the argument. `test_lost_site_without_neighbors_and_with_a_wrong_clock_resumes_above_its_step`
-is expected to fail.
+Two rollbacks were avoidable, because the clock is provably wrong, as after a reset to 1970.
+
+| Case | Now | Test |
+|---|---|---|
+| A lost or restored site without neighbors started from any clock | It waits while the clock is before its saved step or the region's creation | `test_site_without_neighbors_waits_while_its_wall_clock_is_provably_behind` |
+| A start took the earliest of its own and its neighbors' clocks | One before the region's creation is ignored | `test_wall_clock_before_the_creation_does_not_hold_back_an_old_disk` |
+
+The rest has no fix. Take an isolated site that saves step s at time t. In one run it restarts at t + 10 s. In another it serves for a day,
+and then restarts from an image of time t with a clock that shows t + 10 s. Its disk, clocks and frames are the same in both. P8 requires
+it to serve in the first, and any step that it picks is too low for a long enough second run.
+`test_lost_site_without_neighbors_and_with_a_wrong_clock_resumes_above_its_step` is expected to fail.

@@ -7,10 +7,11 @@ Recorded in [transport-state-machine.md](transport-state-machine.md), and shown 
 **Cause.** A new incarnation always replaced the open connection, and was recognized as a copy only when the original returned.
 
 **Fix.** While the open connection has delivered a frame within 1.5 frame periods and is not reset, a new incarnation must dial again. If the
-original is then still sending, the newcomer is the duplicate. A higher epoch is accepted at once. An original that is silent for longer,
-as in a pause, is still replaced until it returns, since it cannot be told from a dead one.
+original is then still sending, the newcomer is the duplicate. A higher epoch is accepted at once. The same holds while the original's kernel
+acknowledges frames, so a paused or late process keeps its edges until their timeout of 5 s.
 
-The script passed in 1 of 3 runs. In the other two the machine was overloaded (`training_shed`): the copy used no neighbor, but the
-original lacked one for 0.7 and 1.5 s. Whether the load alone caused that is not established.
+**Still open.** After that timeout, or if the original's whole host is silent, the copy holds the edges until the original returns. A neighbor then
+receives the same packets as when a dead site is restored on a new machine, which it must accept.
 
-**Test.** `test_second_process_takes_no_edge_from_one_that_is_sending`. `test_copy_takes_no_edge_from_a_paused_site` is expected to fail.
+**Tests.** `test_second_process_takes_no_edge_from_one_that_is_sending` and `test_copy_takes_no_edge_from_a_paused_process`.
+`test_copy_takes_no_edge_from_a_site_whose_host_is_silent` is expected to fail.

@@ -10,7 +10,10 @@ Found by the independent tester `serving-changes`, a model: -10,365 steps in a r
 new site still jumps, since only that bounds the leads that 0.5.0 left in a region.
 
 **Still open.** Going back lowers the step after such a jump, or after 14 days. Within the 14 days, an unnoticed rollback of a disk to before a jump lowers
-it if no neighbor answers, as in 0.5.0. No rule avoids both, because the earlier release cannot learn of a jump.
+it if no neighbor answers, as in 0.5.0.
+
+No rule avoids both. 0.5.0 may have served 1.001 times the region's age (SV31) without a trace on an older disk, so P5 makes 0.6.0 resume there.
+After going back, 0.5.0 reads only its backup, its clock and neighbors of its own release. All three are the same whether or not 0.6.0 has jumped.
 `test_steps_stay_those_of_the_earlier_release_after_two_weeks` is expected to fail.
 
 **Test.** `test_upgraded_site_keeps_the_steps_of_its_earlier_release_for_two_weeks`.
