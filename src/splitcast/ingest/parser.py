@@ -17,6 +17,7 @@ from splitcast.errors import InputError
 from splitcast.ingest import aggregation, validation
 from splitcast.ingest.csv_format import read_csv
 from splitcast.ingest.detector_index import DetectorIndex
+from splitcast.ingest.gaps import encode_keys
 from splitcast.ingest.json_format import read_json
 from splitcast.ingest.periods import Periods, check_labeled_period, infer_interval, infer_periods
 from splitcast.ingest.recent_rows import RecentRows
@@ -37,8 +38,8 @@ SITE_TABLE_PATTERN = re.compile(
     b"MeasurementSiteTablePublication|measurementSiteRecord|messageContainer"
 )
 INCOMPLETE_MESSAGE = (
-    "the {period} s reading at {time} lacks the rest of its interval; a feed that sends that in "
-    f"another request must set {format_option('source_interval')}"
+    "the {period} s reading at {time} lacks the rest of its interval; if that is in "
+    f"another input, set {format_option('source_interval')}"
 )
 WORKBOOK_SIGNATURES = (b"PK\x03\x04", b"\xd0\xcf\x11\xe0")
 
@@ -53,6 +54,7 @@ class ReadingsParser:
     def __init__(self, context: ReadContext) -> None:
         self._context = context
         self.recent_rows: RecentRows | None = None  # of the earlier requests to a running site
+        self.has_store = False  # which keeps the parts of incomplete intervals
         self._site_table: SiteTable = {}
         self._spool = Spool()
         self._incomplete: list[tuple[ParsedReadings, Samples]] = []
@@ -96,7 +98,10 @@ class ReadingsParser:
         return self._convert_samples(sample_set)
 
     def sum_remaining_parts(self) -> None:
-        """Sum the finer readings that span several inputs, and reject the incomplete rest."""
+        """Sum the finer readings that span several inputs, and reject the incomplete rest.
+
+        With `has_store` and source_interval, that rest is left for the store to sum.
+        """
         incomplete, self._incomplete = self._incomplete, []
         if not incomplete:
             return
@@ -105,13 +110,25 @@ class ReadingsParser:
         samples["row"] = np.arange(len(samples))
         detector_count = len(self._context.detectors.detector_ids)
         merged = aggregation.Duplicates(last_result.target, detector_count).merge_samples(samples)
-        self._add_blocks(last_result, merged, False)
+        # The inputs are stored in order, so a sum belongs to the input of its last part.
+        owners = np.repeat(np.arange(len(incomplete)), [len(item) for _, item in incomplete])
+        keys = encode_keys(merged["detector"], merged["timestamp"] // last_result.interval_s)
+        groups, last_owners = np.unique(keys, return_inverse=True)[1], np.zeros(len(keys), np.intp)
+        np.maximum.at(last_owners, groups, owners[merged["row"]])
+        last_owners = last_owners[groups]
+        for index in np.unique(last_owners):
+            self._add_blocks(incomplete[index][0], merged[last_owners == index], False)
         is_rejected = np.zeros(len(samples), np.bool_)
         for _, remaining in self._incomplete:
             is_rejected[remaining["row"]] = True
+        is_pending = self.has_store and self._context.description.source_interval
         self._incomplete, position = [], 0
         for result, samples in incomplete:
             mask, position = is_rejected[position:][: len(samples)], position + len(samples)
+            if is_pending and mask.any():
+                self._add_blocks(result, samples[mask], True)
+                result.unsummed_part_count += int(np.count_nonzero(mask))
+                continue
             result.accepted_count -= int(np.count_nonzero(mask))
             result.findings.add_rejections(samples, mask, "incomplete", INCOMPLETE_MESSAGE)
 
