@@ -8,8 +8,8 @@ UTC. The unit cell `veh, min` multiplied flows by 15. A column `zone` with `EST`
 **Cause.** Any zone in a label applied. A bare time unit was dropped from a list only beside another quantity's unit.
 `NULL` counted as the name of a district.
 
-**Fix.** A zone after `not` or `converted from` needs `--time-zone`. A bare time unit is always dropped, and a marker of
+**Fix.** A zone after `not` or `converted from` needs `--time-zone`. `veh, min` needs `--flow-unit` (IW7), and a marker of
 a missing value is no district.
 
 **Tests.** `tests/ingest/test_titles.py::test_ambiguous_zone_of_a_label_or_column_needs_the_option` and
-`tests/ingest/test_statement_scope.py::test_additional_column_changes_no_flow`.
+`tests/ingest/test_statement_scope.py::test_time_unit_after_a_comma`.

@@ -14,7 +14,7 @@ with an ambiguous remark is read if that is a road type, and otherwise refused.
 A line of a quoted cell is a hidden row only if it has a time. Later headers are compared by the columns that are
 read; one that renames the value column, which 0.5.0 also read as flows, rejects its rows.
 
-The status of a receiver, modem or power supply, such as `GPSStatus`, rejects a row only with a word such as `error`.
+The status of a receiver, modem or power supply, such as `GPSStatus`, is valid with a word such as `locked` (IW3).
 
 **Failed attempt.** Exempting every status after an acronym also ignored `VDSStatus=error` (IY3).
 

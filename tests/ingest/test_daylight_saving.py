@@ -7,7 +7,13 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from splitcast.ingest.request import parse_readings_request
-from tests.support.readings import START, create_configuration, create_parameters, get_cells
+from tests.support.readings import (
+    START,
+    create_configuration,
+    create_parameters,
+    get_cells,
+    parse_body,
+)
 
 ZONE = ZoneInfo("Europe/Berlin")
 CHANGE_TIME = int(datetime.fromisoformat("2024-10-27T01:00Z").timestamp())
@@ -63,3 +69,13 @@ def test_corrections_after_live_rows_are_no_second_pass():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="CN2: it equals a live post")
 def test_post_that_is_one_hour_late_is_not_stored_in_the_second_pass():
     post_minutes(20, range(-55, -45))
+
+
+def test_file_of_only_the_repeated_hour_may_lack_rows():
+    minutes = [-60, -45, -30, 0, 15, 30, 45]
+    assert post_minutes(600, minutes) == set(minutes)
+    rows = ["02:30,a,1", "02:00,a,2", "02:30,a,3", "02:30,b,1", "02:00,b,2"]
+    body = "\n".join(["time,id,flow", *(f"2024-10-27 {row}" for row in rows)])
+    parsed = parse_body(body, parameters=create_parameters(interval_s=1800, time_zone=ZONE.key))
+    key = (CHANGE_TIME - START) / 60 - 30, "a"
+    assert get_cells(parsed.merge_blocks()).get(key) in (None, 1)

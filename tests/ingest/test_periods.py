@@ -286,3 +286,12 @@ def test_run_of_extra_rows_changes_no_whole_interval():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="IN14: they equal coarser totals")
 def test_evenly_spaced_corrections_need_no_option():
     assert parse_seconds(range(0, 720, 120)).accepted_count == 6
+
+
+@pytest.mark.parametrize("interval_count", [15, 60])
+def test_finer_rows_during_the_busy_hours_are_summed(interval_count):
+    end = 9000 + 900 * interval_count
+    flows = dict.fromkeys([*range(0, 9000, 900), *range(end, end + 9000, 900)], 30)
+    flows |= {item: 300 if 14400 <= item < end - 5400 else 10 for item in range(9000, end, 300)}
+    parsed = parse_seconds(sorted(flows), 900, flows=flows)
+    assert (sum(list_flows(parsed).values()), parsed.rejection_counts) == (sum(flows.values()), {})

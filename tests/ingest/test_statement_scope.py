@@ -103,7 +103,6 @@ def test_rows_with_a_padded_hour_do_not_count_as_labels():
     [
         ("units", ['"veh, km/h, min"']),
         ("units", ['"veh, kph, sec"']),
-        ("units", ['"veh, min"']),
         ("zone", ["WEST", "NORTH WEST", "EAST"]),
         ("zone", ["EST", "OUEST", "NORD"]),
         ("timezoneOffset", ["-60"]),
@@ -113,3 +112,14 @@ def test_additional_column_changes_no_flow(label, cells):
     rows = [f"@ 09:{15 * index:02},a,90,50,{cell}" for index, cell in enumerate(cells)]
     flows = read_flows(" / ".join([f"time,id,flow,speed,{label}", *rows]))
     assert flows == {(15 * index, "a"): 90 for index in range(len(cells))}
+
+
+def test_unknown_equipment_state_rejects_its_row():
+    text = "time,id,flow,modem_status / @ 09:00,a,90,online / @ 09:15,a,0,FAIL"
+    assert read_flows(text) == EXPECTED
+
+
+def test_time_unit_after_a_comma():
+    text = 'time,id,flow,unit / @ 09:00,a,360,"veh, hour"'
+    assert read_flows(text) == EXPECTED
+    assert "--flow-unit" in describe_refusal(text.replace("hour", "min"))

@@ -36,6 +36,14 @@ def read_row(title, **options):
         ("Exported 2026-06-16 10:00 CEST (UTC+2)", UNCHANGED),
         ("Period,@,Exported,2026-06-16 10:00 UTC", UNCHANGED),
         ("Report generated on Tue, 2 Jul 2024 10:00:00 GMT", UNCHANGED),
+        ("Unit: vehículos/min", (0, 5400, 50)),
+        ("ADT: 12500", UNCHANGED),
+        ("BRT corridor counts", UNCHANGED),
+        ("Mst. 4711", UNCHANGED),
+        ("Site TZ12", UNCHANGED),
+        ("Imperial Highway", UNCHANGED),
+        ("# generated_at: 2026-06-16T10:00:00Z", UNCHANGED),
+        ("Speed limit - 30 mph", UNCHANGED),
         ("High Street-30 mph zone", UNCHANGED),
         ("MAIN ST WEST, 08:00-10:00", UNCHANGED),
     ],
@@ -58,6 +66,13 @@ def test_title_in_an_exact_form(title, expected):
         ("Survey, London time", "time_zone"),
         ("Time zone: GMT/BST", "time_zone"),
         ("Time zone: Eastern", "time_zone"),
+        ("Times (Pacific Time)", "time_zone"),
+        ("Time (-0500)", "time_zone"),
+        ("Time range (+0000): 08:00 - 10:00", "time_zone"),
+        ("Time [ET]", "time_zone"),
+        ("Einheit: Kfz/60 Minuten", "flow_unit"),
+        ("Unidad: veh/hora", "flow_unit"),
+        ("Unit: FZG/H", "flow_unit"),
         ("Main Street, EST", "time_zone"),
         ("All times in WIB", "time_zone"),
         ("Remark " * 60 + ", times in UTC", "time_zone"),
@@ -119,7 +134,16 @@ def test_rows_with_their_own_zone_settle_a_mention(table):
     assert get_cells(parsed.merge_blocks()) == {(0, "a"): 90}
 
 
-@pytest.mark.parametrize("title", ["Unit: km/h", "Traffic speeds (km/h)", "Average speeds"])
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Unit: km/h",
+        "Traffic speeds (km/h)",
+        "Average speeds",
+        "Average Speed Report",
+        "Count site 12 / Speeds in km/h",
+    ],
+)
 def test_wide_table_of_speeds_is_not_stored_as_flows(title):
     assert "--quantity" in describe_refusal(f"{title} / time,a / @ 08:00,88")
 
@@ -143,7 +167,14 @@ def test_offset_without_a_leading_zero(zone, clock, offset):
 @pytest.mark.parametrize("index", [0, 30, 60])
 @pytest.mark.parametrize("padding", ["", ",,"])
 @pytest.mark.parametrize(
-    ("note", "option"), [("Notes,All times in UTC", "time_zone"), ("Flows in veh/h", "flow_unit")]
+    ("note", "option"),
+    [
+        ("Notes,All times in UTC", "time_zone"),
+        ("Remark,(Times shown are UTC)", "time_zone"),
+        ("Time zone: BST", "time_zone"),
+        ("Alle Werte in Kfz/h", "flow_unit"),
+        ("Flows in veh/h", "flow_unit"),
+    ],
 )
 def test_statement_below_the_header_needs_its_option(note, option, padding, index):
     rows = [f"@ {quarter // 4}:{quarter % 4 * 15:02},a,90" for quarter in range(60)]
@@ -180,3 +211,13 @@ def test_ambiguous_zone_of_a_label_or_column_needs_the_option(text):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="IN22: any single date applies")
 def test_unrelated_date_is_not_that_of_a_daily_table():
     assert "--date-column" in describe_refusal("Calibrated 2024-01-20 / id,09:00,09:15 / a,1,2")
+
+
+def test_header_of_a_summary_is_no_statement():
+    assert parse_table(f"{TABLE} / Speed (mph),Count / 0-10,4", BERLIN).accepted_count == 1
+
+
+@pytest.mark.parametrize(("title", "row_count"), [("Unit: veh/h", 1), ("Main Street", 2)])
+def test_later_table_of_counts_inherits_no_rate(title, row_count):
+    text = f"{title} / {TABLE} / Unit: vehicles / {TABLE.replace(':00', ':15')}"
+    assert parse_table(text, BERLIN).accepted_count == row_count

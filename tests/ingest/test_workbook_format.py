@@ -166,3 +166,10 @@ def test_small_percentage_with_a_high_flow_is_no_fraction(read_sheets):
 def test_percent_format_of_another_column_needs_no_option(read_sheets):
     rows = [[*HEADER, "Occupancy (%)", "Trucks"], [*ROW[:2], 60, 0.6, (0.1, "percent")]]
     assert read_sheets(rows).values["occupancy"].item() == pytest.approx(0.006)
+
+
+def test_percent_option_does_not_rescale_a_formatted_cell(tmp_path):
+    content = create_workbook({"Counts": create_occupancy_rows((0.12, "percent"))})
+    (path := tmp_path / "counts.xlsx").write_bytes(content)
+    [parsed] = parse_paths([path], QUARTER_HOURS, occupancy_unit="percent")
+    assert parsed.merge_blocks().values["occupancy"].item() == pytest.approx(0.12)

@@ -268,7 +268,7 @@ def _find_title_unit(facts: InputFacts, header: Header, quantity: Quantity) -> l
         others = titles.find_heading_quantities(header.title) | {
             item.quantity for item in all_units if item.is_statement or item.quantity in named
         }
-        if others and quantity not in named:
+        if others and (quantity not in named or any(item.is_statement for item in all_units)):
             raise InputError(
                 f"{header.source}: the title states {min(others)}, not {quantity}; set "
                 f"{format_option('quantity', min(others))}, or else "

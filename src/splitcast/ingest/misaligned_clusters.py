@@ -13,7 +13,8 @@ from numpy.typing import NDArray
 NEIGHBOR_INTERVAL_COUNT = 6  # on each side of a cluster
 MAX_EXTRA_ROW_COUNT = 2  # per cluster, that are bad rows unless the flows show otherwise
 LONG_CLUSTER_ROW_COUNT = 8  # misaligned rows that are parts unless the flows show otherwise
-LASTING_INTERVAL_COUNT = 8  # at either end of a series, these are parts whatever their flows
+# These are parts whatever their flows. Between whole intervals, it takes twice as many.
+LASTING_INTERVAL_COUNT = 8
 MIN_LOG_RATIO = 4.0  # of the likelihoods of the two interpretations
 
 Keys = NDArray[np.int64]  # ascending; each encodes a detector and the number of an interval
@@ -47,8 +48,12 @@ def classify_clusters(intervals: Intervals) -> tuple[Keys, Keys]:
     after = ends, keys.searchsorted(keys[ends - 1] + NEIGHBOR_INTERVAL_COUNT, "right")
     has_before, has_after = (_sum_ranges(is_neighbor, *side) > 0 for side in (before, after))
     neighbor_flows = np.where(is_neighbor, intervals.flows, np.nan)
+    # Traffic changes during a long cluster, so only its edges are compared with the neighbors.
+    head_ends = np.minimum(firsts + NEIGHBOR_INTERVAL_COUNT * has_before, ends)
+    tail_firsts = np.maximum(ends - NEIGHBOR_INTERVAL_COUNT * has_after, head_ends)
     log_ratios = _compute_log_ratios(
-        _sum_moments(intervals.flows, firsts, ends),
+        _sum_moments(intervals.flows, firsts, head_ends)
+        + _sum_moments(intervals.flows, tail_firsts, ends),
         _sum_moments(neighbor_flows, *before) + _sum_moments(neighbor_flows, *after),
         part_counts,
     )
@@ -61,7 +66,7 @@ def classify_clusters(intervals: Intervals) -> tuple[Keys, Keys]:
         is_enclosed & ~is_long & (is_level | is_few),
         (is_enclosed & is_level) | is_few | ~is_dense,
     )
-    is_lasting = ~is_enclosed & (interval_counts >= LASTING_INTERVAL_COUNT)
+    is_lasting = interval_counts >= LASTING_INTERVAL_COUNT * (1 + is_enclosed)
     has_parts = is_summed & (is_reduced | (is_long & ~is_level) | is_lasting)
     is_ambiguous = (has_before | has_after) & ~is_extra & ~has_parts
     clusters = firsts.searchsorted(np.arange(len(keys)), "right") - 1

@@ -15,8 +15,10 @@ FALSE_TEXTS = frozenset(["0", "false", "f", "no", "n"])
 VALID_TEXTS = frozenset(["ok", "good", "valid", "normal"])
 INVALID_PATTERN = re.compile("bad|invalid|error|faulty?|failed|imputed|missing|offline|suspect")
 SHARE_COLUMN = f"{columns.OBSERVED_COLUMN}|{columns.COVERAGE_COLUMN}"
-# An unknown state of such equipment, as in GPSStatus=locked, says nothing about a count.
 EQUIPMENT_PATTERN = re.compile("(gps|gnss|gsm|gprs|lte|vpn|ups|modem)_status")
+HEALTHY_EQUIPMENT_TEXTS = frozenset(
+    ["locked", "fix", "synced", "connected", "online", "up", "mains"]
+)
 SHARE_PATTERN = re.compile(r"\d+([.,]\d+)?")
 
 
@@ -103,7 +105,8 @@ def _classify_word(name: str, text: str) -> Quality:
         return Quality.VALID
     if INVALID_PATTERN.fullmatch(text):
         return Quality.INVALID
-    return Quality.VALID if EQUIPMENT_PATTERN.fullmatch(name) else Quality.UNKNOWN
+    is_healthy = text in HEALTHY_EQUIPMENT_TEXTS and EQUIPMENT_PATTERN.fullmatch(name)
+    return Quality.VALID if is_healthy else Quality.UNKNOWN
 
 
 def _classify_unlisted(column: QualityColumn, text: str, invalid_texts: set[str]) -> Quality:

@@ -128,7 +128,10 @@ class SampleSet:
         if repeated_times is not None and (is_repeated := is_valid & (repeated_times > 0)).any():
             self._repeated_hours.append((samples[is_repeated], repeated_times[is_repeated]))
             # A short input may have too few other rows to show its order.
-            self._direction += int(np.sign(np.diff(samples["timestamp"][is_valid])).sum())
+            signs, mask = np.sign(np.diff(samples["timestamp"][is_valid])), is_repeated[is_valid]
+            is_same_detector = np.diff(samples["detector"][is_valid]) == 0
+            weights = is_same_detector if is_same_detector.any() else 1
+            self._direction += int((signs * weights)[mask[1:] != mask[:-1]].sum())
             is_valid &= ~is_repeated
         if starts := self.time_parser.skipped_hour_starts:
             is_at_change = is_valid & np.isin(samples["timestamp"], list(starts))

@@ -3,7 +3,6 @@
 import re
 from collections import deque
 from collections.abc import Sequence
-from datetime import tzinfo
 from functools import cached_property
 from itertools import zip_longest
 from zoneinfo import ZoneInfo
@@ -25,6 +24,10 @@ from splitcast.ingest.titles import (
 from splitcast.region.table import Table, clean_labels, normalize_column_name
 
 TIME_CELL_PATTERN = re.compile(r"^\d|\d,?\s{1,3}\d\d?:\d\d|, \d{4}$")
+TIME_SUBJECT_PATTERN = re.compile(
+    r"\b(times|timestamps|time ?zone|zeiten|zeitzone)\b", re.IGNORECASE
+)
+COUNT_UNIT_PATTERN = re.compile(r"(?im)\bunits?\W{1,4}(vehicles|veh|counts?)\W{0,200}$")
 MAX_TITLE_LINE_COUNT = 200
 MAX_REQUEST_LABEL_COUNT = 30_000  # cells of later titles and changed headers; each is slow to parse
 TITLE_CHARACTERS_PER_LABEL = 50  # a long title counts as several cells
@@ -69,16 +72,16 @@ class Sections:
             line = self._title_lines.pop()
             zones, units = self._parse_note("" if self.error else line)
             if not description.time_zone:
-                layout.time.zone_mentions.update(dict.fromkeys(map(str, zones), line))
+                layout.time.zone_mentions.update(dict.fromkeys(zones, line))
             for quantity, unit, *_ in units:
                 if not getattr(description, f"{quantity}_unit"):
                     layout.facts.unit_mentions.setdefault(quantity, {})[unit.unit] = line
 
-    @staticmethod
-    def _parse_note(line: str) -> tuple[list[tzinfo], list[TitleUnit]]:
+    def _parse_note(self, line: str) -> tuple[list[str], list[TitleUnit]]:
         line = line[: MAX_STATEMENT_LINE_LENGTH + 1]
-        units = [item for item in find_title_units(line) if item.is_statement]
-        return find_title_zones(line, "").stated, units
+        units = [item for item in find_title_units(line, allows_labels=False) if item.is_statement]
+        stated, mentions = find_title_zones(line, self._context.default_time_zone)
+        return list(mentions) if stated or TIME_SUBJECT_PATTERN.search(line) else [], units
 
     @staticmethod
     def _clean_labels(row: list[str]) -> tuple[str, ...]:
@@ -123,7 +126,11 @@ class Sections:
     def _first_statements(self) -> set[object]:
         """What the first title has, and what the first table is read with."""
         layout, context = self._layout, self._context
-        units = {"speed": context.stored_units.get("speed", "km/h"), **layout.facts.units}
+        units = {
+            "flow": "veh/interval",
+            "speed": context.stored_units.get("speed", "km/h"),
+            **layout.facts.units,
+        }
         zone = layout.zone or context.description.time_zone or context.default_time_zone
         return {*self._parse_title(self._table.title), *units.items(), str(zone)}
 
@@ -143,7 +150,8 @@ class Sections:
             if is_seasonal_name(text, zone):  # the dates of the rows decide
                 layout.time.zone_mentions[text] = mentions.pop(text)
         dates = find_title_dates(title) if layout.time.stated_date else ()
-        return {*units, *dates, *(map(str, stated) if description.time_zone else mentions)}
+        counts = [("flow", "veh/interval")] if COUNT_UNIT_PATTERN.search(title) else []
+        return {*units, *counts, *dates, *(map(str, stated) if description.time_zone else mentions)}
 
     def start_section(self, header: Sequence[str], line_number: int) -> None:
         self._header_line_number = line_number

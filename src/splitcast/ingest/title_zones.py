@@ -17,7 +17,7 @@ NAME = (
     rf"|(?!(?-i:Wes?t|Est))(?:{time_zones.ABBREVIATION}))"
 )
 ZONE = rf"{NAME}(?: \({NAME}\)|\)? \(?coordinated universal time)?"
-KEYWORD = r"time[ _-]?zone|zeitzone|tz|(?:utc|gmt|time)[ _]offset"
+KEYWORD = r"time[ _-]?zone|zeitzone|tz(?!\d)|(?:utc|gmt|time)[ _]offset"
 CLOCK = r"\d\d?:\d\d(?::\d\d(?:\.\d{1,9})?)?(?: ?[ap]m| uhr)?"
 WEEKDAY = r"(?:mon|tue|wed|thu|fri|sat|sun)[a-z]{0,6}[ ,]"
 INSTANT = rf"(?>(?:{WEEKDAY})?(?:{titles.DATE})(?:(?:[ ,T]| at | um ){CLOCK})?|{CLOCK})"
@@ -38,11 +38,12 @@ STATEMENT_PATTERN = re.compile(
     re.IGNORECASE,
 )
 EXPORT_TIME_PATTERN = re.compile(
-    rf"(?:{SENTENCE_START}|(?<=\())(?:report |file |last )?"
-    r"(?:(?:exported|printed|generated|created|downloaded|updated|erstellt)"
+    rf"(?:{SENTENCE_START}|(?<=\())(?:report |file |last |date )?"
+    r"(?:(?:exported|printed|generated|created|downloaded|updated|modified|extracted|retrieved"
+    r"|erstellt|stand)"
     r"(?: by(?: \w{1,30}){1,2})?"
-    r"|(?:export|print|download|creation|run) (?:time|date)|time of (?:export|download))"
-    rf"(?: on| at| am)?(?: \({NAME}\){SEPARATOR}{INSTANT}"
+    r"|(?:export|print|download|creation|run|report) (?:time|date)|time of (?:export|download))"
+    rf"(?:[ _](?:on|at|am))?(?: \({NAME}\){SEPARATOR}{INSTANT}"
     rf"|{SEPARATOR}{INSTANT}(?:[ ,]?{ZONE}| \({NAME}\)| local time))(?:{CELL_END}|(?=\)))",
     re.IGNORECASE,
 )
@@ -51,9 +52,10 @@ MENTION_PATTERN = re.compile(
     rf"|(?:utc|gmt)(?:[ ,]?{OFFSET}| plus| minus)?|zulu|u\.t\.c|greenwich mean"
     r"|(?:[a-z]{1,20} )?(?:european(?: summer)?|standard|summer|winter|daylight) ?time"
     r"|dst|daylight[ -]saving|(?:sommer|winter|normal|welt)zeit"
-    # In lower case, these abbreviations are ordinary words, and WEST mostly is in upper case too.
-    rf"|(?!wes?t|(?-i:[AEIaei]st))(?:{time_zones.ABBREVIATION})"
-    r"|(?:(?<=\d:\d\d )|(?<=\bin )|(?<=\())(?-i:WES?T|Z|[ECMPU]T(?!\W?\w)))(?![a-z])"
+    # Some abbreviations are also words, or begin a name such as "BRT corridor".
+    rf"|(?!WES?T|ADT|^(?:BRT|MDT) (?!time)[a-z])(?-i:{time_zones.ABBREVIATION})"
+    r"|(?:(?<=\d:\d\d )|(?<=\bin )|(?<=\())(?:(?-i:WES?T|Z|[ECMPU]T(?!\W?\w))"
+    rf"|(?!wes?t|(?-i:Est)|adt\))(?:{time_zones.ABBREVIATION})))(?![a-z])"
     rf"|(?<=:\d\d)Z\b|(?:\+|(?<![\dm] )(?<!\w)-|(?<=T\d\d:\d\d:\d\d)-)\d\d:[034][05](?!:)"
     rf"|{SENTENCE_START}(?:all times|time(?:stamp)?s(?= are| in)){PREDICATE}(?: in)?"
     rf" (?!utc|gmt|{time_zones.ABBREVIATION})(?-i:[A-Z])[a-z]{{1,20}}(?: time)?{CELL_END}",
@@ -64,6 +66,11 @@ LOCATION = r"((?:[a-z]{1,20} )?[a-z]{1,20})"
 LOCATION_PATTERN = re.compile(
     rf"\b(?={LOCATION}(?: local)? time\b(?!:| (?:series|interval|period|range)))"
     rf"|\btimes? \({LOCATION}\)",
+    re.IGNORECASE,
+)
+# After a word for time, these have any spelling of a column's label.
+REMARK_PATTERN = re.compile(
+    r"(?:time|zeit|date)[^,(\[\d]{0,30}?([(\[][^,()\[\]]{1,40}[)\]]|(?<= )[-+][01]\d[034][05]\b)",
     re.IGNORECASE,
 )
 VALUE_PATTERN = re.compile(rf"\b(?:{KEYWORD}){SEPARATOR}([^,]{{1,40}})(?=,|$)", re.IGNORECASE)
@@ -121,6 +128,10 @@ def _iterate_mentions(text: str, local_zone_name: str) -> Iterator[str]:
         ):
             yield keys[-1] if keys else match[1]
             text = text.replace(match[0], "", 1)
+    for remark in REMARK_PATTERN.findall(text):
+        if not MENTION_PATTERN.search(remark) and time_zones.mentions_time_zone(remark):
+            name = remark.strip("()[]")
+            yield [name, *time_zones.list_location_keys(name.lower().removesuffix(" time"))][-1]
     words = time_zones.WORD_BOUNDARY_PATTERN.sub(" ", text)
     for match in MENTION_PATTERN.finditer(words):
         # A keyword outside a statement stands for a zone that is not understood.

@@ -2,7 +2,8 @@
 
 A unit applies to the rows only in a few exact forms, and is ignored only as that of a named figure.
 Any other occurrence is a mention, which refuses the input if it would change a reading. So a word
-that these patterns lack causes an error, and no wrong value (journal/title-statements.md).
+that a form lacks causes an error. Only a unit in an unknown spelling is missed
+(journal/title-statements.md).
 """
 
 import re
@@ -18,7 +19,7 @@ from splitcast.region.table import DELIMITERS
 
 # These patterns match the lines of split_title_lines, in which each delimiter is a comma.
 MAX_STATEMENT_LINE_LENGTH = 300  # a longer line has only mentions
-CELL_START = r"(?:^|(?<=,)|(?<=\. )|(?<=^note: ))"
+CELL_START = r"(?:^|(?<=,)|(?<=\. )|(?<=^note: )|(?<=^notes: ))"
 SENTENCE_START = rf"(?:{CELL_START}|(?<= - ))"
 CELL_END = r"(?=\.?$|,|\. | - )"
 SEPARATOR = r"(?: ?[:=][ ,]?|[ ,])"
@@ -38,16 +39,19 @@ PER = r" ?(?:/|per ) ?"
 UNITS: dict[Quantity, str] = {
     "speed": rf"mph|km?ph|kmh|m/s(?:ec)?|(?:km|mi|miles|kilomet[ers]+){PER}(?:h|hr|hour)",
     "occupancy": r"occ[a-z]{0,8}\W{0,3}(?:in )?(?:%|percent|fraction)",
-    "flow": rf"vph|(?:v[eé]h[a-z]{{0,6}}|kfz|fz|pcu|cars|counts?){PER}\d{{0,4}} ?"
-    r"(?:h|hr|hour|std|min[utes]*|s|sec[onds]*|d|day|lane|interval|period)(?:/\w+| per lane)?",
+    "flow": rf"vph|(?:v[eé]h\w{{0,8}}|kfz|fz|pcu|cars|counts?){PER}\d{{0,4}} ?"
+    r"(?:h|hr|hour|std|min\w{0,5}|s|sec[onds]*|d|day|lane|interval|period)(?:/\w+| per lane)?",
 }
 # Spellings that are never applied.
 UNIT_HINTS: dict[Quantity, str] = {
-    "speed": r"m\.p\.h|knots|f(?:ee)?t ?/ ?s(?:ec)?|km/std|imperial|units?\W{1,2}english"
+    "speed": r"m\.p\.h|knots(?! \w)|f(?:ee)?t ?/ ?s(?:ec)?|km/std"
+    r"|imperial(?: units)?(?! \w)|units?\W{1,2}english"
     r"|(?:miles?|feet|met[ers]{2,3})(?: per | an? |/)(?:hour|sec[ond]*)",
     "occupancy": r"(?:occ|belegung)[^%\d]{0,30}?(?:%|‰|per ?cent[ages]*|pct|fractions?)",
     "flow": r"vp[hmd](?:pl)?|veh\W{0,2}hr?"
     r"|[a-z]{1,12}\.? ?/ ?(?:(?-i:h)|hr|hour|std|stunde|uur|heure)"
+    r"|(?-i:[A-Z]{2,4}/H)(?! (?:st|av))|(?:v[eé]h|kfz|fz|fahrzeug)\w{0,8} ?(?:/|per |pro |por ) ?"
+    r"(?:\d{1,4} ?\w*|hrs|h?oras?|hours|heures|min\w*|se[ckg](?:[ou]nd\w*)?|stunden|tag)"
     r"|(?:per|pro|je|par|vehicles an|to (?:an|one)) (?:hour|hr|stunde|uur|heure|minute)"
     r"|hourly (?:traffic )?(?:flow|rate|volume|count|equivalent)s?|(?:are|as) hourly",
 }
@@ -57,18 +61,18 @@ MENTION_PATTERN = re.compile(
 )
 SUBJECTS: dict[Quantity, str] = {
     "flow": r"flow rates?|flows?|volumes?|counts?|intensity",
-    "speed": r"speeds?",
+    "speed": r"speeds?(?! limit)|geschwindigkeit",
     "occupancy": r"occupancy|occupancies",
 }
 SUBJECT = rf"(?:traffic |vehicle )?(?:{'|'.join(SUBJECTS.values())})"
 UNIT = rf"[(\[]?(?:{'|'.join(UNITS.values())})[)\]]?"
 STATEMENT_PATTERN = re.compile(
     # "Flows in veh/h"
-    rf"(?:{SENTENCE_START}(?P<sentence>(?:all )?{SUBJECT}(?<=s){PREDICATE} in )"
+    rf"(?:{SENTENCE_START}(?P<sentence>(?:all )?{SUBJECT}(?<=s)(?:{PREDICATE} in| are) )"
     # "Speed unit: mph"
     rf"|{CELL_START}(?:(?P<key>{SUBJECT} units?{SEPARATOR})"
     # "Unit: mph", "Values in mph", "Speed (mph)" and "mph", which must begin their line
-    rf"|(?P<generic>(?:units?|einheit){SEPARATOR}|(?:all )?(?:values|data|werte){PREDICATE} in )"
+    rf"|(?P<generic>(?:units?|einheit){SEPARATOR}|(?:alle? )?(?:values|data|werte){PREDICATE} in )"
     rf"|{SUBJECT}(?: in |{SEPARATOR})?|))(?P<unit>{UNIT}){CELL_END}",
     re.IGNORECASE,
 )
@@ -81,7 +85,7 @@ FIGURE_PATTERN = re.compile(
     r"|average|avg|median|percentile|85th %ile|v85|total|design|saturation)"
     r"(?: (?:hour|daily|traffic|flow|volume|speed|rate)){0,3}"
     # "Capacity (veh/h),1800", "Capacity: 1800 veh/h" and "30 mph zone"
-    rf"(?: ?{ANY_UNIT}{SEPARATOR}{NUMBER}(?=,|\.?$)|{SEPARATOR}{NUMBER}[ ,]?{ANY_UNIT})"
+    rf"(?: ?{ANY_UNIT}{SEPARATOR}{NUMBER}(?=,|\.?$)|(?: -)?{SEPARATOR}{NUMBER}[ ,]?{ANY_UNIT})"
     rf"|(?<!\d)\d{{1,3}} ?{ANY_UNIT} (?:zone|(?:speed )?limit)\b",
     re.IGNORECASE,
 )
@@ -106,17 +110,21 @@ def split_title_lines(title: str) -> list[str]:
     lines = []
     for line in title.replace('"', "").replace("\u2013", "-").replace("\u2212", "-").splitlines():
         cells = (" ".join(cell.split()) for cell in re.split(f"[{DELIMITERS}]", line))
-        lines.append(",".join(filter(None, cells)).lstrip("#* \ufeff"))
+        line = ",".join(filter(None, cells)).lstrip("#* \ufeff")
+        lines.append(line[1:-1] if re.fullmatch(r"\([^()]*\)", line) else line)
     return list(filter(None, lines))
 
 
-def find_title_units(title: str) -> list[TitleUnit]:
-    """Return each unit of the title that is not that of a figure."""
+def find_title_units(title: str, allows_labels: bool = True) -> list[TitleUnit]:
+    """Return each unit of the title that is not that of a figure.
+
+    Without `allows_labels`, "Speed (mph)" is no statement, since it may head a summary.
+    """
     units = []
     lines = [(line, FIGURE_PATTERN.sub("figure", line)) for line in split_title_lines(title)]
     for (line, text), (_, next_text) in pairwise([*lines, ("", "")]):
         text = CONJUNCTION_PATTERN.sub(r"\1,", WORD_GAP_PATTERN.sub(" ", text))
-        spans = _find_statement_spans(text, next_text[:MAX_STATEMENT_LINE_LENGTH])
+        spans = _find_statement_spans(text, next_text[:MAX_STATEMENT_LINE_LENGTH], allows_labels)
         for match in MENTION_PATTERN.finditer(text):
             quantity = next(name for name in UNITS if match[name])
             is_statement = any(start <= match.start() < end for start, end in spans)
@@ -126,7 +134,7 @@ def find_title_units(title: str) -> list[TitleUnit]:
     return units
 
 
-def _find_statement_spans(line: str, next_line: str) -> list[tuple[int, int]]:
+def _find_statement_spans(line: str, next_line: str, allows_labels: bool) -> list[tuple[int, int]]:
     """Return the spans of the units in a statement's form that no adjacent number may have."""
     spans: list[tuple[int, int]] = []
     first_start = 0  # of a statement that only other statements precede
@@ -135,7 +143,7 @@ def _find_statement_spans(line: str, next_line: str) -> list[tuple[int, int]]:
             EXTENT_PATTERN.sub("", text)
             for text in (line[first_start : match.start()], line[match.end() :], next_line)
         )
-        is_first = not before.strip(", ")
+        is_first = not before.strip(", ") and bool(allows_labels or match["generic"])
         if match["sentence"]:
             after = re.sub(r"\b20[1-4]\d\b", "", after)
         if match["key"] or (is_first and (match["sentence"] or match["generic"])):
@@ -163,7 +171,10 @@ def find_title_quantities(title: str) -> set[Quantity]:
 def find_heading_quantities(title: str) -> set[Quantity]:
     """Return the quantities of lines such as "Average speeds" and "Occupancy by detector"."""
     text = "\n".join(split_title_lines(title.lower()))
-    heading = r"(?m)^((average|mean|traffic|vehicle) ){{0,2}}({})( data)?($| - | by | for )"
+    heading = (
+        r"(?m)^((average|mean|traffic|vehicle) |(measure|quantity)\W+){{0,2}}({})"
+        r"( data| report)?($| - | by | for )"
+    )
     return {name for name, pattern in SUBJECTS.items() if re.search(heading.format(pattern), text)}
 
 

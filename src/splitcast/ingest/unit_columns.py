@@ -3,6 +3,7 @@
 import re
 
 from splitcast.errors import InputError
+from splitcast.history.time_grid import HOUR_S
 from splitcast.ingest.cells import quote_text
 from splitcast.ingest.evidence import Evidence
 from splitcast.ingest.labels import StatedUnit, get_unit_seconds, is_unit, parse_unit
@@ -12,6 +13,7 @@ from splitcast.ingest.source import format_option
 from splitcast.region.manifest import Quantity
 
 MAX_UNIT_LENGTH = 100
+AMBIGUOUS_UNIT = "veh/unknown"  # replaces "veh, min", which may be a rate or two units
 MAX_UNIT_COUNT = 100  # distinct texts of a batch that are parsed
 
 
@@ -77,10 +79,13 @@ def _select_unit(text: str, quantity: Quantity) -> str:
     if len(parts) == 1:
         return parts[0]
     selected = [part for part in parts if _find_subject(part, QUANTITIES) in (quantity, None)]
-    # Each part is a whole unit, so "min" is that of a duration.
-    return " ".join(
-        part for part in selected if part.lower() == "hourly" or not get_unit_seconds(part.lower())
-    )
+    durations = [
+        part for part in selected if part.lower() != "hourly" and get_unit_seconds(part.lower())
+    ]
+    if selected != parts:  # each part is a whole unit, so "min" is that of a duration
+        return " ".join(part for part in selected if part not in durations)
+    is_ambiguous = any(get_unit_seconds(part.lower()) != HOUR_S for part in durations)
+    return AMBIGUOUS_UNIT if is_ambiguous and quantity == "flow" else " ".join(selected)
 
 
 def _find_subject(text: str, quantities: tuple[Quantity, ...]) -> Quantity | None:

@@ -82,8 +82,8 @@ def _apply_percent_formats(
     """A cell that shows 12% holds the fraction 0.12, whatever its label says."""
     context, facts = sample_set.context, sample_set.facts
     low_count, count = sample_set.occupancy_counts
-    unit = facts.units.get("occupancy")
-    if context.description.occupancy_unit or unit == "fraction" or not low_count:
+    unit = context.description.occupancy_unit or facts.units.get("occupancy")
+    if unit == "fraction" or not low_count:
         return
     # Titles and footers may have percentages too.
     windows = (samples["row"] for samples in sample_set.iterate_windows() if len(samples))
@@ -94,6 +94,8 @@ def _apply_percent_formats(
     if formats == {True} and facts.has_hidden_formats and 2 * low_count > count:
         facts.units["occupancy"] = "fraction"
         facts.unit_mentions.pop("occupancy", None)
+        return
+    if context.description.occupancy_unit:
         return
     may_be_fractions = (
         facts.has_hidden_formats

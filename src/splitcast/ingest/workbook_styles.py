@@ -12,7 +12,7 @@ from xml.etree.ElementTree import Element, ParseError
 from defusedxml.ElementTree import fromstring, iterparse
 
 BUILTIN_PERCENT_FORMAT_IDS = frozenset(["9", "10"])
-LITERAL_PATTERN = re.compile(r'"[^"]*"|[\\_*].')  # in these, a percent sign scales nothing
+LITERAL_PATTERN = re.compile(r'"[^"]*"|[\\_*].|\[[^]]*]')  # a percent sign in these is text
 
 Cells = Iterator[tuple[range, str, bool]]  # the columns, the number and whether it is a percentage
 
