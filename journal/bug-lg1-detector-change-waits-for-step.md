@@ -7,6 +7,7 @@ Found by the independent tester `scale`, a model: at a period of 60 s, a closure
 **Cause.** The replaced engine served from its old history until the next step, while annotations reached only the new one. A new trainer
 resumed the saved step only if the weights needed no conversion.
 
-**Fix.** A new engine serves the saved step at once, with the saved weights converted to its settings.
+**Fix.** A new engine serves the saved step at once, with the saved weights converted to its settings. Its history first takes the annotations
+that were added while it loaded.
 
 **Test.** `test_saved_step_is_served_at_once_with_changed_detectors`.

@@ -9,5 +9,7 @@ a site sends zeros from Saturday to Monday.
 
 **Fix.** The two edits are repaired, the region has 8 days of history, and the check of values fails if every embedding is zero.
 
-**Test.** `python -m verification.broken_builds`, on a Saturday, caught all 24. Two of them needed a second run, because the working tree was
-being edited during the first.
+Later fixes of the store made two of the runs end in errors. One edit again used a name that was gone. In the other, `site export`
+refused the store that had lost commits, which now counts as the loss of its readings.
+
+**Tests.** `python -m verification.broken_builds`, and `test_edits_use_no_undefined_name`.

@@ -6,6 +6,7 @@ Found by the independent tester `membership`, a model.
 
 A restored site waits for a serving neighbor, and an edge between two wire versions carries no clock. The site that waits runs the
 earlier release, which this one cannot change. The upgraded neighbor could end the wait only by speaking the earlier format, and no
-code is kept for earlier programs. docs/operations.md now names `site force-recovery` for this case, which is no fix.
+code is kept for earlier programs. So it is that rule which excludes a fix; heartbeats in wire format 3 were not built.
+docs/operations.md now names `site force-recovery` for this case, which is no fix.
 
 `test_restored_site_serves_beside_an_only_neighbor_of_another_release` is expected to fail.

@@ -3,6 +3,7 @@ import logging
 import shutil
 import threading
 from contextlib import ExitStack, closing
+from datetime import UTC, datetime, timedelta
 from unittest.mock import MagicMock
 
 import pytest
@@ -193,6 +194,26 @@ def test_steps_continue_while_the_history_of_a_new_manifest_loads(
     worker._has_new_configuration = True
     Worker._follow_configuration(worker)
     assert runtime.engine.history.parameters == parameters
+
+
+def test_first_forecast_of_a_new_history_has_a_closure_that_was_declared_during_its_load(tmp_path):
+    previous = create_configurations(tmp_path)[0]
+    parameters = replace(previous.manifest.parameters, holidays=("2024-01-01",))
+    changed = dataclasses.replace(
+        previous, manifest=replace(previous.manifest, parameters=parameters)
+    )
+    with ExitStack() as stack:
+        runtime = open_runtime(stack, previous)
+        run_until([runtime], runtime.get_forecast)
+        runtime.prepare_history(changed).result()
+        detector_id = runtime.get_forecast().detector_ids[0]
+        start, end = (datetime.now(UTC) + timedelta(hours=count) for count in (-1, 3))
+        (previous.directory / "annotations.toml").write_text(
+            f'[[annotations]]\nid = "x"\nkind = "closure"\ndetectors = ["{detector_id}"]\n'
+            f"start = {start:%FT%TZ}\nend = {end:%FT%TZ}\n"
+        )
+        runtime.reconfigure(changed)
+        assert list(runtime.get_forecast().detector_flags["closed"]) == [detector_id]
 
 
 def test_site_that_restarts_on_a_full_disk_serves(tmp_path, monkeypatch):

@@ -113,11 +113,15 @@ def create_history_loader(configuration: SiteConfiguration, store: ReadingStore)
             manifest.parameters, detector_ids, manifest.links, configuration.detector_aliases
         )
         ScreeningFile(configuration.state_directory, store).restore_history(history)
-        with suppress(InputError):  # ScreeningMonitor reports it
-            history.set_annotations(read_annotations(configuration.directory))
+        load_annotations(history, configuration)
         return history
 
     return HistoryLoader(store, create_history)
+
+
+def load_annotations(history: History, configuration: SiteConfiguration) -> None:
+    with suppress(InputError):  # ScreeningMonitor reports it
+        history.set_annotations(read_annotations(configuration.directory))
 
 
 def get_loadable_end() -> int:

@@ -23,7 +23,7 @@ from splitcast.protocol.clock import compute_phase
 from splitcast.region.manifest import Manifest
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.site.fencing import create_incarnation
-from splitcast.site.history_loader import HistoryLoader, create_history_loader
+from splitcast.site.history_loader import HistoryLoader, create_history_loader, load_annotations
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.reserve import release_space, reserve_space
 from splitcast.transport.network import PeerNetwork, open_listener
@@ -151,6 +151,7 @@ class SiteRuntime:
             self._next_loader = None
             loader = future.result()
             loader.load_changes()
+            load_annotations(loader.history, configuration)
         loader.history.set_links(manifest.links)
         engine = previous.create_successor(manifest, loader.history, options, read_instant())
         if self.network:
