@@ -147,12 +147,14 @@ def test_recreated_store_gets_the_screening_snapshot_of_the_backup(
 
 
 @pytest.mark.parametrize("options", [[], ["--dry-run"]])
-def test_import_refuses_an_empty_state_directory(site, tmp_path, options):
+def test_import_refuses_an_empty_state_directory(site, tmp_path, monkeypatch, options):
     shutil.rmtree(site / "state")
     (site / "state").mkdir()
     with pytest.raises(InputError, match="mounted"):
         invoke_command("import", site, tmp_path / "history.csv", *options)
     assert not list(site.glob("state/**/*.mdb"))
+    monkeypatch.setattr("pathlib.Path.is_mount", lambda _: True)
+    invoke_command("import", site, tmp_path / "history.csv", *options)
 
 
 def test_import_does_not_hide_a_rollback(site, tmp_path):

@@ -166,3 +166,16 @@ def test_writer_process_reports_a_failure_at_opening_without_a_traceback(tmp_pat
         with pytest.raises(CorruptStoreError, match="0 of 9 confirmed commits"):
             writer.apply_operation(plan_post(create_block([0], flow=1)))
     assert capfd.readouterr().err == ""
+
+
+@pytest.mark.parametrize("is_read_only", [False, True])
+def test_store_closes_after_an_interrupted_transaction(tmp_path, is_read_only):
+    script = f"""
+import os, pathlib
+from splitcast.storage.readings import ReadingStore
+store = ReadingStore(pathlib.Path({str(tmp_path)!r}), 60)
+(manager := store.open_records({is_read_only})).__enter__()
+store.close()
+os._exit(0)
+"""
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=60)

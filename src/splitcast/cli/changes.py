@@ -79,7 +79,8 @@ def open_editor(
     interval_s = configuration.manifest.parameters.interval_s
     if not is_read_only:  # before the store is opened, since a snapshot may replace it
         update_replica_stores(configuration.directory)
-    require_stores(configuration.state_directory)
+    if is_read_only or not configuration.state_directory.resolve().is_mount():
+        require_stores(configuration.state_directory)
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
         if not is_read_only:
             configuration.record_parameters()
@@ -118,7 +119,7 @@ def list_changes(directory: Path, as_json: bool, allow_outdated: bool) -> None:
     if as_json:
         entries = msgspec.to_builtins(changes)
         for entry in entries:
-            del entry["is_listed"], entry["reversal_stamp"], entry["stamp"]
+            del entry["is_listed"], entry["is_complete"], entry["reversal_stamp"], entry["stamp"]
             for name in ("created_at", "updated_at", "start", "end"):
                 entry[name] = format_timestamp(entry[name])
         click.echo(msgspec.json.encode({"changes": entries}))

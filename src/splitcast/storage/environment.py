@@ -62,10 +62,11 @@ class Environment:
         self._map_size = map_size
         self._exclusive_reads = exclusive_reads
         self._syncs_marker = syncs_marker
-        # Two locks, so that a commit on a stalled disk does not block readers.
-        self._read_lock = threading.Lock()
-        self._write_lock = threading.Lock()
-        self._copy_lock = threading.Lock()  # keeps the map and the handle during a long read
+        # Two locks, so that a commit on a stalled disk does not block readers. They are reentrant,
+        # because a KeyboardInterrupt can leave one held by the thread that then calls `close`.
+        self._read_lock = threading.RLock()
+        self._write_lock = threading.RLock()
+        self._copy_lock = threading.RLock()  # keeps the map and the handle during a long read
         self._needs_reopen = False
         self._marker = CommitMarker(directory)
         with _translate_errors(directory):

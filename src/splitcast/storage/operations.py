@@ -172,7 +172,7 @@ class ShiftStamps(_Operation, frozen=True, kw_only=True):
     An interrupted sequence keeps its own range, and the next one completes it.
     """
 
-    first_stamp: int
+    first_stamp: int  # 0 only completes an interrupted sequence
     saved_stamp: int
     start: int
     end: int

@@ -259,6 +259,8 @@ class StateMachine:
         return result
 
     def _shift_stamps(self, operation: ShiftStamps) -> OperationResult:
+        if not (self._metadata.pending_shift or operation.first_stamp):
+            return OperationResult()
         shift = self._metadata.pending_shift or self._begin_shift(operation)
         for index in self._records.list_chunk_indexes(operation.start, operation.end):
             write = ChunkWrite(self._records, index, operation.aliases)
