@@ -48,3 +48,12 @@ def test_later_file_replaces_the_parts_of_earlier_ones(site, first_files):
         paths[-1].write_text(f"time,id,flow\n{rows}")
     invoke_command("import", site, *paths, "--source-interval", 30)
     assert list_flows(site) == ["20"]
+
+
+def test_correction_restores_no_superseded_part(site):
+    paths = [site.parent / f"{index}.csv" for index in range(3)]
+    for path, flows in zip(paths, [{0: 1}, {0: 10, 30: 10}, {30: 12}], strict=True):
+        rows = "".join(f"{START + second},a,{flow}\n" for second, flow in flows.items())
+        path.write_text(f"time,id,flow\n{rows}")
+    invoke_command("import", site, *paths, "--source-interval", 30)
+    assert list_flows(site) == ["22"]

@@ -178,6 +178,23 @@ class ReadingsParser:
         result.duplicate_count = duplicates.count
         return result
 
+    def _remove_superseded_parts(self, result: ParsedReadings, complete: Samples) -> None:
+        """Forget the parts of earlier inputs in the intervals of the sorted `complete` ones."""
+        times = complete["timestamp"]
+        for index, (other, parts) in enumerate(self._incomplete if len(times) else ()):
+            if (
+                other is result
+                or not len(parts)
+                or parts["timestamp"][-1] < times[0]
+                or parts["timestamp"][0] > times[-1]
+            ):
+                continue
+            old, new = (
+                encode_keys(item["detector"], item["timestamp"] // result.interval_s)
+                for item in (parts, complete)
+            )
+            self._incomplete[index] = other, parts[~np.isin(old, new)]
+
     def _add_blocks(self, result: ParsedReadings, samples: Samples, returns_parts: bool) -> None:
         interval_s, periods = result.interval_s, samples["period_s"]
         detector_ids = self._context.detectors.detector_ids
@@ -198,6 +215,7 @@ class ReadingsParser:
                     is_incomplete = np.ones(len(parts), np.bool_)
                     if result.target in block.values:
                         is_incomplete = np.isnan(block.values[result.target][rows, cells[1]])
+                    self._remove_superseded_parts(result, parts[~is_incomplete])
                     if is_incomplete.any():
                         self._incomplete.append((result, parts[is_incomplete]))
                         for values in block.values.values():
