@@ -1,11 +1,11 @@
 """A replica that is not current neither answers nor acts as if it were."""
 
-import itertools
 import resource
 import shutil
 import signal
 import time
 from contextlib import closing
+from datetime import datetime
 from functools import partial
 from importlib.resources import files
 from pathlib import Path
@@ -138,22 +138,20 @@ def test_query_at_a_follower_has_what_it_has_only_just_applied(site):
     assert all(answer in (flow, None) for flow, answer in answers.items())
 
 
-def test_trainer_loads_a_followers_post_without_the_maintenance_delay(tmp_path):
+def test_trainer_loads_a_followers_post_without_the_maintenance_delay(tmp_path, monkeypatch):
+    patch = "from splitcast.site import maintenance\nmaintenance.MIN_PERIOD_S = 3600\n"
+    (tmp_path / "sitecustomize.py").write_text(patch)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
     with run_site(tmp_path, 2, age_s=14_400) as site:
         _, (follower,) = wait_for_roles(site.replicas)
-        numbers = itertools.count()
 
-        def measure_delay():
-            number, latest = next(numbers), get_json(follower, "/v1/forecast").get("latest_reading")
-            time.sleep(0.6 + number % 5 / 10)  # after the last pass, and at each phase of a step
-            confirm_reading(follower, 20, TIMESTAMP + 86_400 - 3600 + 60 * number)
-            start = time.monotonic()
-            while get_json(follower, "/v1/forecast").get("latest_reading", latest) == latest:
-                assert time.monotonic() < start + 60
-                time.sleep(0.01)
-            return time.monotonic() - start
+        def get_latest_reading():
+            text = get_json(follower, "/v1/forecast").get("latest_reading")
+            return text and datetime.fromisoformat(text).timestamp()
 
-        wait_until(lambda: measure_delay() < 0.4)
+        for timestamp in range(TIMESTAMP + 82_800, TIMESTAMP + 82_980, 60):
+            confirm_reading(follower, 20, timestamp)
+            wait_until(lambda timestamp=timestamp: get_latest_reading() == timestamp)
 
 
 def test_lost_store_needs_consent_and_is_reported_by_later_trainers(site, tmp_path):
@@ -214,27 +212,17 @@ def test_serving_replica_does_not_silently_replace_the_only_voter(tmp_path):
         run_command(*recover, "--accept-loss")
 
 
-def test_replica_without_the_weights_file_serves_and_hands_over(tmp_path, monkeypatch):
+def test_replica_without_the_weights_file_serves_and_hands_over(tmp_path):
     with run_site(tmp_path, 2) as site:
-        wait_for_roles(site.replicas)
-        owner, other = site.replicas
-        shutil.copy(files("splitcast.model") / "weights/joint.npz", tmp_path / "own.npz")
-
-        def start_owner():
-            with monkeypatch.context() as machine:  # the path is relative to it
-                machine.chdir(tmp_path)
-                site.start_replicas(owner)
-
-        stop_replicas(site, owner)
-        start_owner()
-        wait_for_roles(site.replicas)
-        model = {"weights": "own.npz"}
-        edit_settings(Path(owner.directory), lambda settings: replace(settings, model=model))
-        wait_until(lambda: read_settings(Path(other.directory)).model == model)
+        other, (owner,) = wait_for_roles(site.replicas)
+        directory, model = Path(owner.directory), {"weights": "own.npz"}
+        shutil.copy(files("splitcast.model") / "weights/joint.npz", directory / "own.npz")
+        edit_settings(directory, lambda settings: replace(settings, model=model))
+        wait_until(lambda: get_role(owner) == "trainer")
         wait_for_problem(owner, "replica_stalled", other)
-        stop_replicas(site, owner, other)  # so that it likely has the longer log
+        stop_replicas(site, other)
+        assert read_settings(Path(other.directory)).model == model
         site.start_replicas(other)
-        start_owner()
         assert wait_for_roles(site.replicas)[0] is owner
         confirm_reading(other, 41)
         assert "configuration_rejected" in list_problem_codes(other)

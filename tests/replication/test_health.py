@@ -1,4 +1,4 @@
-from splitcast.replication.health import Health
+from splitcast.replication.health import CommitDelays, Health
 from splitcast.replication.timing import Timing
 
 
@@ -18,3 +18,12 @@ def test_replica_is_a_poor_successor_for_a_while_after_a_stall():
         health.observe_worker(now)
         assert health.get_present_fault(now) is None
         assert health.get_recent_fault(now) == ("worker_stalled" if 4 <= now < 14 else None)
+
+
+def test_step_behind_a_large_command_gets_time_for_its_size():
+    slow, fast = CommitDelays(Timing()), CommitDelays(Timing())
+    for index in range(3):
+        for delays, backlog_bytes in ((slow, 200_000), (fast, 4_000_000)):
+            delays.observe_step(index, backlog_bytes, 10 * index)
+            delays.observe_commit(index, 10 * index + 4)
+    assert (slow.is_link_slow(30), fast.is_link_slow(30)) == (True, False)

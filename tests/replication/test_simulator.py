@@ -415,15 +415,18 @@ def test_lost_proposal_does_not_follow_a_later_one(monkeypatch):
 
 
 @pytest.mark.parametrize("seed", range(5))
-def test_slow_connection_carries_each_command_once(monkeypatch, seed):
-    # A handover refuses proposals, which must then be sent again.
-    monkeypatch.setattr(CommitDelays, "is_link_slow", lambda *_: False)
+@pytest.mark.parametrize("has_handovers", [False, True])
+def test_slow_connection_carries_each_command_once(monkeypatch, seed, has_handovers):
+    if not has_handovers:
+        monkeypatch.setattr(CommitDelays, "is_link_slow", lambda *_: False)
     sequence = itertools.count()
     counts, send_message = Counter(), driver.Driver._send_message
 
     def send_slowly(self, sender, recipient, message):
         entries = [message] if isinstance(message, Proposal) else getattr(message, "entries", [])
-        counts.update((sender, recipient, each.command) for each in entries if each.command)
+        if not (has_handovers and isinstance(message, Proposal)):  # a handover refuses them
+            link = sender, recipient, message.epoch * has_handovers
+            counts.update((link, each.command) for each in entries if each.command)
         is_slow = self.time > 4 and (entries or getattr(message, "is_probe", False))
         send_time = min(self.time + 3, 12 + self.time / 100) if is_slow else self.time
         send_time += 1e-9 * next(sequence)  # a connection keeps the order of its messages

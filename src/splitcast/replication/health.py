@@ -14,7 +14,8 @@ FAULT_RETENTION_S = 10.0  # an intermittent fault counts as present for this lon
 SLOW_LINK_RETENTION_S = 600.0
 ISOLATION_TIMEOUT_S = 30.0  # longer than a restart of all neighbors
 SLOW_COMMIT_S = SLOW_WRITE_S + 0.25  # and the longest round trip
-MAX_MEASURED_BACKLOG_BYTES = 1 << 16  # a step behind a large command is slow on any link
+MIN_BACKLOG_BYTES = 1 << 16  # a step behind a larger command is slow on any link
+MIN_BYTES_PER_S = 125_000  # at which the rest of that command must reach a majority
 COMMIT_SAMPLE_COUNT, MIN_SLOW_SAMPLE_COUNT = 8, 3
 
 
@@ -23,11 +24,14 @@ class CommitDelays:
 
     def __init__(self, timing: Timing) -> None:
         self._timeout_s = 2 * timing.progress_timeout_s
-        self._pending_step: tuple[int, float] | None = None  # its index, and when it was appended
+        self._pending_step: tuple[int, float] | None = None  # its index, and when its delay starts
         self._slow_flags: deque[bool] = deque(maxlen=COMMIT_SAMPLE_COUNT)
 
     def observe_step(self, index: int, backlog_bytes: int, now: float) -> None:
-        self._pending_step = (index, now) if backlog_bytes <= MAX_MEASURED_BACKLOG_BYTES else None
+        self._pending_step = (
+            index,
+            now + max(backlog_bytes - MIN_BACKLOG_BYTES, 0) / MIN_BYTES_PER_S,
+        )
 
     def observe_commit(self, commit_index: int, now: float) -> None:
         if self._pending_step and commit_index >= self._pending_step[0]:

@@ -272,7 +272,8 @@ class ConfigurationFiles:
         return set() if all(path.exists() for path in required) else absent_names
 
     def _list_store_paths(self) -> list[Path]:
-        return list((self._directory / STATE_DIRECTORY).glob("*/*.mdb"))
+        paths = (self._directory / STATE_DIRECTORY).glob("*/*.mdb")
+        return [path for path in paths if not path.parent.suffix]  # the others are set aside
 
     def _record_origin(self, name: str, origin: Origin) -> None:
         with suppress(FileNotFoundError):
