@@ -1,10 +1,11 @@
-# SF7: the manual claims too much about repeated values
+# SF7: an undo leaves a value that a later overwriting post has repeated
 
-State: fixed
+State: open, no fix possible
 
 Found by the independent tester `store-second`, a model.
 
-- **Symptom:** an undo left a value that a later post had repeated while it revised another one.
-- **Cause:** a post that overwrites is a later write as a whole, as in 0.5.0. The sentence that came with SE4's fix lacked that condition.
-- **Fix:** the sentence has it again. The other behavior would be SF1: the undo would delete what a corrected file has sent.
-- **Test:** `test_undo_does_not_depend_on_how_posts_are_split` in tests/storage/test_posts.py covers the behavior.
+- **Symptom:** a later post repeated a wrong value and revised another one. The undo of the first post changed nothing, as in 0.5.0.
+- **Cause:** a post that overwrites is a later write as a whole.
+- **Proof:** post X overwrites the readings a and b, and post Y repeats a and changes b. If a is wrong, the undo of X must revert it. If Y is the
+  corrected file, the undo must keep it (SF1). The requests are identical, and later writes stay.
+- **Test:** `test_undo_removes_a_value_that_a_revising_post_has_repeated` in tests/storage/test_state_machine.py, which is expected to fail.

@@ -153,6 +153,9 @@ def test_import_refuses_an_empty_state_directory(site, tmp_path, monkeypatch, op
     with pytest.raises(InputError, match="mounted"):
         invoke_command("import", site, tmp_path / "history.csv", *options)
     assert not list(site.glob("state/**/*.mdb"))
+    shutil.rmtree(site / "state")
+    invoke_command("import", site, tmp_path / "history.csv", *options)
+    shutil.rmtree(site / "state/readings")
     monkeypatch.setattr("pathlib.Path.is_mount", lambda _: True)
     invoke_command("import", site, tmp_path / "history.csv", *options)
 

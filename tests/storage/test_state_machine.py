@@ -362,6 +362,15 @@ def test_restored_screening_requests_a_reload_even_after_a_rewrite(store):
     assert store.get_rewrite_version() > version
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SF7: that post is a later write")
+def test_undo_removes_a_value_that_a_revising_post_has_repeated(store):
+    for hour, flows in enumerate([[[1], [1]], [[9], [1]], [[9], [2]]]):
+        block = create_block([0, 1], flow=flows)
+        store.apply_operation(StoreReadings(time=START + 3600 * hour, block=block))
+    revert_change(store, store.list_changes()[0].change_id)
+    assert read_cells(store) == {(0, "a"): 1, (1, "a"): 2}
+
+
 def test_undo_keeps_what_later_posts_of_a_growing_file_have_added(store):
     post_block(store, create_block([0], flow=1))
     (change_id,) = {

@@ -79,7 +79,8 @@ def open_editor(
     interval_s = configuration.manifest.parameters.interval_s
     if not is_read_only:  # before the store is opened, since a snapshot may replace it
         update_replica_stores(configuration.directory)
-    if is_read_only or not configuration.state_directory.resolve().is_mount():
+    path = configuration.state_directory.resolve()
+    if is_read_only or (path.is_dir() and not path.is_mount()):  # it may be a mount point
         require_stores(configuration.state_directory)
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
         if not is_read_only:
