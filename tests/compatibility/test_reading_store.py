@@ -1,5 +1,6 @@
 """Writes that began with release 0.5.0. create_store_fixture.py describes the store."""
 
+import os
 import shutil
 import tarfile
 from contextlib import closing
@@ -9,13 +10,11 @@ import pytest
 
 from splitcast.errors import InputError
 from splitcast.region.readings import ReadingParts
-from splitcast.site.loss_monitor import LossMonitor
 from splitcast.storage import posts
 from splitcast.storage.backup import create_backup, restore_backup
 from splitcast.storage.changes import ChangePlanner, plan_post, run_operations
-from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.commit_marker import open_version_marker
-from splitcast.storage.lock import lock_site_directory
+from splitcast.storage.lock import announce_release, lock_site_directory
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.writer_process import WriterProcess
 from tests.support.readings import START, create_block, create_flows, create_sites, get_cells
@@ -205,10 +204,10 @@ def test_command_does_not_convert_the_store_of_a_running_earlier_release(site):
                 writer.apply_operation(operation)
             with closing(open_version_marker(site)) as marker:  # as after an earlier upgrade
                 marker.path.parent.mkdir(exist_ok=True)
-                marker.write_id(1)
-        with closing(CheckpointStore(site / "state")) as checkpoints:
-            LossMonitor(checkpoints, store, None)  # as at the start of this release
+                marker.write_id(store.get_version())
+        descriptor = announce_release(site / "state")
         assert writer.apply_operation(operation).added == 1
+        os.close(descriptor)
 
 
 def test_backup_without_undo_history_corrects_an_older_copy(site):

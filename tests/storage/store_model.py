@@ -98,8 +98,11 @@ class Model:
 
     def merge_model(self, other):
         parts = {(item.cell, item.offset_s): item.value for item in other.list_active_writes()}
-        part_cells = {item.cell for item in self.writes if item.offset_s is not None}
         last_order = max((item.order for item in other.writes), default=0)
+        own_parts = {item for item in self.writes if item.offset_s is not None}
+        barriers = {item._replace(value=None) for item in self.writes if item.is_barrier}
+        part_cells = set(Model(own_parts | barriers, self.reversals).get_values())
+        part_cells |= {item.cell for item in own_parts if item.order <= last_order}
         for item in [item for item in self.writes if item.order > last_order]:
             total = parts.get((item.cell, 0), np.nan) + parts.get((item.cell, 30), np.nan)
             if not (item.is_barrier or item.cell in part_cells) and abs(total - item.value) > 0:

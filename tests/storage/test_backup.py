@@ -525,17 +525,19 @@ def test_newer_backup_supplies_the_undo_history_that_a_salvage_lacked(site, back
     assert read_flows(site / "state") == {0: 5, 1: 5}
 
 
-@pytest.mark.parametrize("is_lost", [False, True])
-def test_outdated_parts_of_the_backup_replace_no_later_value(site, tmp_path, is_lost):
+@pytest.mark.parametrize("fault", ["corruption", "loss", "loss and a part"])
+def test_outdated_parts_of_the_backup_replace_no_later_value(site, tmp_path, fault):
     def post_part(offset_s, flow):
         part = ReadingParts(30, create_flows({(START + offset_s, "a"): flow}))
         run_plan(site, lambda _: [plan_post(create_block([]), [part])])
 
     post_part(120, 900), post_part(150, 1)
     backup_path = create_backup(site, tmp_path)[0]
-    if is_lost:
+    if "loss" in fault:
         shutil.rmtree(site / "state/readings")
         write_flow(site, [2], 3)
+        if "part" in fault:
+            post_part(150, 1)
     else:
         post_part(120, 2)
         corrupt_record(site, b"l")

@@ -4,6 +4,7 @@ from contextlib import closing
 
 import pytest
 
+from splitcast.region.readings import ReadingParts
 from splitcast.storage import posts
 from splitcast.storage.changes import ChangePlanner, run_operations
 from splitcast.storage.post_writer import PostWriter
@@ -35,3 +36,13 @@ def test_undo_does_not_depend_on_how_posts_are_split(tmp_path, monkeypatch, seed
     expected = run_feed(tmp_path / "whole", seed, monkeypatch)
     monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 1 + seed % 3)
     assert run_feed(tmp_path / "split", seed, monkeypatch) == expected
+
+
+def test_corrected_large_post_counts_each_pending_interval_once(tmp_path, monkeypatch):
+    monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 2)
+    with closing(ReadingStore(tmp_path, 60)) as store:
+        writer = PostWriter(store.apply_operation, 60)
+        for flow in (1, 9, 2):
+            flows = {(START + 30, "a"): 1, (START + 60, "a"): 1, (START + 90, "a"): flow}
+            contents = posts.split_contents([ReadingParts(30, create_flows(flows))], 60)
+            assert writer.store_post(list(contents), "", 0).pending_intervals == 1

@@ -342,11 +342,15 @@ def test_retried_row_keeps_a_sum_that_was_completed_since(store):
 
 
 @pytest.mark.parametrize(("overwrite", "expected"), [(False, 12), (True, 95)])
-def test_import_replaces_a_posted_pending_part_only_with_consent(store, overwrite, expected):
+@pytest.mark.parametrize("minutes", [[], [0]])
+def test_import_replaces_a_posted_pending_part_only_with_consent(
+    store, minutes, overwrite, expected
+):
     def create_post(offset_s, flow):
         part = ReadingParts(30, create_flows({(START + offset_s, "a"): flow}))
         return StoreReadings(time=START, block=create_block([]), parts=(part,))
 
+    post_block(store, create_block(minutes, flow=50))
     store.apply_operation(create_post(0, 7))
     operations = ChangePlanner(store, 1).plan_import(create_post(0, 90).parts, "", overwrite)
     assert run_operations(store.apply_operation, operations).kept == (not overwrite)

@@ -24,6 +24,7 @@ from splitcast.site.screening_monitor import ScreeningMonitor
 from splitcast.site.server_interface import ServerInterface
 from splitcast.site.tuning import SwitchInterval
 from splitcast.storage.commit_marker import open_version_marker
+from splitcast.storage.lock import announce_release
 from splitcast.storage.operations import Operation, OperationResult, StoreReadings
 from splitcast.storage.post_writer import PostWriter
 from splitcast.storage.readings import ReadingStore
@@ -54,6 +55,7 @@ class WorkerBackend:
         screening_file = ScreeningFile(configuration.state_directory, readings)
         self.screening = ScreeningMonitor(configuration.directory, screening_file, self.get_history)
         self._loading_thread = futures.ThreadPoolExecutor(1, "loading")
+        announce_release(configuration.state_directory)
         self._version_marker = open_version_marker(configuration.directory)
         self._post_writer = PostWriter(self.apply_operation, readings.interval_s)
 

@@ -118,6 +118,7 @@ class StoreReadings(_Operation, frozen=True, kw_only=True):
     imported: bool = False  # exempt from retention
     is_split: bool = False  # the request has several operations
     is_last: bool = False  # of those
+    is_revision: bool = False  # its pending intervals have been counted
     legacy_position: int = 0  # release 0.5.0 recorded this operation as REQUEST_ID-POSITION
     # Unless it is None, the first result of a request has its stamp. 0 selects the next one.
     stamp: int | None = None

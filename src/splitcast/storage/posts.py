@@ -72,7 +72,7 @@ def plan_revision(
         return 2 if result.overwritten else bool(result.added)
 
     return [
-        operation
+        replace(operation, is_revision=True)
         for operation, result in zip(operations, results, strict=True)
         if result.change_id and classify_result(result) < classify_result(results[-1])
     ]

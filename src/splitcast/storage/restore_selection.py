@@ -13,8 +13,8 @@ from splitcast.storage.layers import (
     Layer,
     align_parts,
     compute_readings,
+    compute_sums,
     create_barriers,
-    find_valid_parts,
     merge_contents,
 )
 from splitcast.storage.migration import MAX_LEGACY_STAMP, find_legacy_stamp
@@ -127,18 +127,18 @@ def create_missing_barriers(
     """Return the barriers that later whole values lack because only the backup had the parts."""
     if not any(layer.period_s > 0 for layer in saved_layers):
         return []
-    barriers, own_parts = (
-        [],
-        [replace(item, is_undone=False) for item in layers if item.period_s > 0],
-    )
+    barriers, own_sums = [], compute_sums(layers, interval_s).values()
     for layer in (item for item in layers if item.period_s == WHOLE_INTERVALS):
         block = decode_chunk(layer.content)
-        has_part = find_valid_parts(own_parts, block, interval_s)
+        is_selected = block.compute_newest_stamps() > saved_stamp | POST_BIT
+        for sums in own_sums:
+            is_selected &= ~find_readings(sums.align_cells(block))
+        for own in (item for item in layers if item.period_s > 0):
+            for parts in align_parts(own, block, interval_s):
+                stamps = parts.compute_newest_stamps()
+                is_selected &= (stamps == NO_STAMP) | (stamps > saved_stamp | POST_BIT)
         block = block.select_cells(
-            {
-                key: np.isfinite(values) & ~has_part & (block.stamps[key] > saved_stamp | POST_BIT)
-                for key, values in block.values.items()
-            }
+            {key: np.isfinite(values) & is_selected for key, values in block.values.items()}
         )
         for item in create_barriers(saved_layers, block, block.compute_newest_stamps(), interval_s):
             barriers.append(replace(item, change_id=layer.change_id, is_undone=layer.is_undone))

@@ -13,6 +13,7 @@ from splitcast.storage.layers import (
     Layer,
     combine_layers,
     compute_readings,
+    compute_sums,
     merge_contents,
 )
 from splitcast.storage.operations import RequestRecord
@@ -83,7 +84,7 @@ def remove_overwriting_parts(
     new_layers: list[Layer], layers: Sequence[Layer], interval_s: int
 ) -> tuple[list[Layer], int]:
     """Remove the parts for which a post has stored another pending one, and count them."""
-    counts, readings = [], decode_chunk(compute_readings(layers, interval_s))
+    counts, sums = [], compute_sums(layers, interval_s)
 
     def compute_masks(block: StampedBlock, period_s: int) -> Masks:
         stored = merge_contents(layers if period_s else (), period_s).align_cells(block)
@@ -92,7 +93,8 @@ def remove_overwriting_parts(
         for key, stamps in stored.stamps.items():
             is_posted = (stamps & POST_BIT != 0) & (stamps >= barriers.get_stamps(key))
             is_different |= is_posted & (np.abs(stored.values[key] - block.get_values(key)) > 0)
-        is_different &= ~find_readings(readings.align_cells(block, interval_s))
+        if period_s in sums:
+            is_different &= ~find_readings(sums[period_s].align_cells(block, interval_s))
         counts.append(int(is_different.sum()))
         return dict.fromkeys(block.values, ~is_different)
 

@@ -117,7 +117,9 @@ class StateMachine:
             if new_layers:
                 write.set_new_layers(new_layers, stamp)
                 writes.append(write)
-        pending_count = sum(write.count_pending_intervals() for write in writes)
+        pending_count = sum(
+            write.count_pending_intervals() for write in writes if not operation.is_revision
+        )
         result = _count_writes(writes) + OperationResult(pending_intervals=pending_count)
         if records.is_read_only:
             return result

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from splitcast.errors import InputError, SplitcastError, StorageError
 from splitcast.storage.commit_marker import open_version_marker
-from splitcast.storage.lock import is_site_running
+from splitcast.storage.lock import is_release_announced, is_site_running
 from splitcast.storage.operations import Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.records import FORMAT_VERSION
@@ -61,12 +61,10 @@ class WriterProcess:
                 os.utime(marker.path, (status.st_atime, status.st_mtime))  # the time of the loss
 
     def _require_current_release(self, directory: Path) -> None:
-        """A write converts the store. Only a site that can read the result updates the marker."""
+        """A write converts the store, which an earlier release then cannot read."""
         with self._store.open_records() as records:
             is_converted = records.metadata.format_version == FORMAT_VERSION
-        marker = open_version_marker(directory)
-        is_marked = marker.path.exists() and marker.read_id() == self._store.get_version()
-        if not (is_converted or is_marked):
+        if not (is_converted or is_release_announced(self._store.environment.directory.parent)):
             raise InputError(
                 f"nothing was changed, because the site in {directory} runs an earlier release or "
                 "is still starting; repeat the command once it runs this release"
