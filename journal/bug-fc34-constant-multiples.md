@@ -10,6 +10,6 @@ The masked rush hours were then never learned.
 
 **Fix.** Multiples are no proof if each earlier day of the window had them, and no detector was mostly masked. Looking
 back only 3 days lost masks of real wrong units that had once been missed. With the whole window, 452 random lasting
-faults were masked exactly as before. A window under 7 days keeps the former rule for that reason.
+faults were masked exactly as before. A window under 7 days keeps the former rule for that reason. FZ3 allows exceptions.
 
 **Test.** tests/history/test_shift_evidence.py: `test_multiples_that_a_feed_always_had_prove_no_wrong_unit`.

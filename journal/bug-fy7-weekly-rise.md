@@ -8,7 +8,7 @@ Found by the independent tester `serving-followup`, a model. It served 102 for 3
 
 **Fix.** More vehicles leave the noise of a count's square root unchanged, while a faulty factor multiplies it. A weekly
 rise is learned if its noise is near the usual one. We added Poisson traffic to 3.6 times the flow, for 3 hours in 3
-weeks, at 8 detectors. The masked share of the third week fell from 90% to 4% on LUZERN, and from 100% to 84% on PEMS08.
+weeks, at 8 detectors. The masked share of the third week fell from 90% to 19% on LUZERN, and from 100% to 89% on PEMS08.
 Counts that were multiplied by 3.6 stayed masked exactly as before, at 4 to 20 detectors.
 
 **Failed attempts.** Learning every weekly rise up to 6-fold accepted a weekly fault (408 for 97), as the tester

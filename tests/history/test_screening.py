@@ -437,3 +437,10 @@ def test_shift_includes_a_majority_that_showed_it_before_a_declared_closure():
     assert road.get_flags()["undecided"] == road.ids
     expected = 0.31 * road.generate_flows(road.now, 900).mean()
     assert road.adjust_constant(500).values[3:, 0].mean() == pytest.approx(expected, rel=0.15)
+
+
+def test_shift_omits_a_majority_whose_declared_closure_began_early():
+    road = Road(300)
+    road.annotate("closure", slice(3, None), NOON + 300, NOON + 3 * HOUR_S + 300)
+    road.feed(3 * HOUR_S, factor=0.31)
+    assert road.get_flags()["undecided"] == road.ids[:3]

@@ -292,7 +292,7 @@ def test_moderate_weekly_rise_is_learned(detector_count):
     assert feed.compute_flags() == {}
 
 
-@pytest.mark.parametrize(("factor", "constant"), [(4, 0), (4.3, 0), (0, 260)])
+@pytest.mark.parametrize(("factor", "constant"), [(4, 0), (4.3, 0), (0, 260), (1, 160)])
 def test_weekly_fault_stays_masked(factor, constant):
     feed, is_raised = create_weekly_feed(16)
     feed.flow[is_raised] = np.rint(feed.flow[is_raised] * factor + constant)
@@ -305,3 +305,12 @@ def test_multiples_that_a_feed_always_had_prove_no_wrong_unit(factor, flag):
     feed.flow[-12:] = feed.generator.poisson(factor * 350, feed.flow[-12:].shape)
     feed.flow *= 3
     assert feed.compute_flags() == {flag: feed.ids}
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+def test_multiples_prove_no_wrong_unit_after_estimates_or_a_confirmation(is_confirmed):
+    feed, change = Feed(MONDAY, NOON + HOUR_S), MONDAY + 7 * DAY_S
+    feed.flow[-12:] = feed.generator.poisson(700, feed.flow[-12:].shape)
+    feed.flow[~feed.select_rows(MONDAY if is_confirmed else change, change)] *= 3
+    feed.flow[feed.select_rows(change - 12 * HOUR_S, change)] += 1
+    assert feed.compute_flags(feed.ids * is_confirmed, change) == {"undecided": feed.ids}

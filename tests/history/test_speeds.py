@@ -104,7 +104,7 @@ def test_adjacent_stuck_speeds_are_no_queue(target, occupancy, duration_s):
 def test_steady_speed_of_a_queue_at_one_detector_is_followed(occupancy, first_speed):
     site = Region().site
     block = site.generate_readings(3000, columns=[3], occupancy=occupancy)
-    block.values["speed"][:, 3] = [first_speed] + 9 * [50]
+    block.values["speed"][:, 3] = 2 * [first_speed] + 8 * [50]
     site.history.add_readings(block)
     assert site.history.get_detector_flags(NOON + 3000) == {}
 
@@ -123,3 +123,11 @@ def test_flow_is_confirmed_from_its_own_start_beside_an_older_speed_fault():
     _, transform = plan_annotation(AnnotationRequest(kind="confirmed_level"), site.history)
     site.history.set_annotations(decode_annotations(transform(b"")))
     assert site.history.get_detector_flags(site.now) == {}
+
+
+def test_speed_that_sticks_within_an_interval_is_no_queue():
+    site = Region().site
+    block = site.generate_readings(3000, occupancy=np.nan)
+    block.values["speed"][:, 3] = [46] + 9 * [10]
+    site.history.add_readings(block)
+    assert site.history.get_detector_flags(NOON + 3000) == {"stuck": ["a3"]}

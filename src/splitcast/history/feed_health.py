@@ -1,5 +1,6 @@
 """What screening concludes at an origin: each detector's flags, and the ongoing disruptions."""
 
+import math
 from collections.abc import Sequence
 from functools import cached_property, partial
 from typing import NamedTuple
@@ -19,6 +20,7 @@ from splitcast.region.manifest import Quantity
 STALE_AFTER_S = 900
 WARM_UP_DAYS = 1.5
 MIN_CONSTANT_ROWS = 16
+MIN_SHIFT_DURATION_S = 1800  # for which a majority that is now silent must have shown a shift
 UNDECIDED_ZEROS_S = (
     6 * HOUR_S
 )  # after which an undeclared stop of one detector counts as its failure
@@ -165,9 +167,10 @@ class FeedHealth:
             shift = shifts.get(quantity)
             is_shifted = shift.mark_columns(width) if shift else np.zeros(width, np.bool_)
             if shift:
-                is_silent = np.ones(width, np.bool_)  # at the shift's start, and now
-                for stop in (shift.first_row + 1, self._stop_row):
-                    span = range(stop - len(next_rows), stop)
+                is_silent = np.ones(width, np.bool_)  # once the shift had lasted, and now
+                joined_row = shift.first_row + math.ceil(MIN_SHIFT_DURATION_S / grid.interval_s)
+                for start in (joined_row, self._stop_row - len(next_rows)):
+                    span = range(start, start + len(next_rows))
                     is_silent &= readings.find_silent_columns(quantity, span)
                 if 2 * is_silent.sum() >= width:
                     is_shifted &= ~is_silent  # the others do not speak for them

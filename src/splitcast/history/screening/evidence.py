@@ -5,7 +5,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from splitcast.history.arrays import Floats, average_present, compute_quantiles
+from splitcast.history.arrays import Floats, Integers, average_present, compute_quantiles
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import Cause
 from splitcast.history.time_grid import DAY_S, HOUR_S
@@ -43,22 +43,26 @@ def find_rescaling(flows: Ring, row: int, offset: float, interval_s: int) -> boo
 
 
 def has_learned_multiples(
-    flows: Ring, causes: Ring, row: int, offset: float, interval_s: int
+    flows: Ring, causes: Ring, first_rows: Integers, row: int, offset: float, interval_s: int
 ) -> bool:
-    """Return whether each day before that of row had such multiples too, mostly unmasked."""
+    """Return whether the first and most days before row had such multiples, mostly unmasked.
+
+    Readings before first_rows [D] do not count.
+    """
     day_rows = DAY_S // interval_s
     days = row // day_rows - np.arange(1, flows.capacity // day_rows + 1)
     rows = days[:, None] * day_rows + np.arange(0, day_rows, max(HOUR_S // interval_s, 1))
-    counts, is_wrong = flows.read_rows(rows), causes.read_rows(rows) == Cause.WRONG_SCALE
+    counts = np.where(rows[..., None] >= first_rows, flows.read_rows(rows), np.float32(np.nan))
+    is_wrong = (causes.read_rows(rows) == Cause.WRONG_SCALE) & (counts >= 0)
     has_count = (counts > 0).sum(axis=2) > 0  # [day, hour]
     is_masked = 2 * is_wrong.sum(axis=(0, 1)) > (counts >= 0).sum(axis=(0, 1))
     if len(days) <= MIN_WINDOW_DAYS or has_count.sum() < MIN_LEARNED_HOURS or is_masked.any():
         return False
-    return any(
-        all(has_whole_values(day / factor) for day in counts[has_count.any(axis=1)])
-        for factor in _list_unit_factors(offset, interval_s)
-        if factor > 1
-    )
+    for factor in (x for x in _list_unit_factors(offset, interval_s) if x > 1):
+        has_multiples = [has_whole_values(day / factor) for day in counts[has_count.any(axis=1)]]
+        if has_multiples[-1] and 2 * sum(has_multiples) >= len(has_multiples):
+            return True
+    return False
 
 
 def refutes_rescaling(counts: Floats, offset: float, interval_s: int) -> bool:

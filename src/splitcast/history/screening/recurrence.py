@@ -14,7 +14,6 @@ MIN_USUAL_HOURS = 3  # between two occurrences
 LOW_RATIO, HIGH_RATIO = 0.08, 1.5  # to the typical value
 MIN_NOISE_SAMPLES = 16  # whole hours of detectors on one day
 MAX_NOISE_EXPONENT = 0.17  # of the rise's factor
-MIN_NOISE_RATIO = 0.5  # to the usual noise; a lower one is that of constant values
 
 
 def find_recurring_levels(
@@ -64,7 +63,8 @@ def _find_added_traffic(
 ) -> Booleans:
     """Return [day]: the noise of its rejected rises is that of more vehicles.
 
-    More vehicles leave the noise of square roots unchanged. A factor multiplies it by its own root.
+    More vehicles leave the noise of square roots unchanged. A factor multiplies it by its own root,
+    and an offset divides it by that root.
     """
     usual = np.sqrt(average_present(np.where(means >= 0, np.square(noise), np.nan)))
     is_sample = (rejected > HIGH_RATIO * typical) & (typical > 0) & (usual > 0) & (noise >= 0)
@@ -73,5 +73,5 @@ def _find_added_traffic(
         mask = is_sample[day]
         ratio = np.sqrt(np.square(noise[day, mask] / usual[mask]).mean())
         factor = np.median(rejected[day, mask] / typical[mask])
-        is_traffic[day] = MIN_NOISE_RATIO < ratio < factor**MAX_NOISE_EXPONENT
+        is_traffic[day] = factor**-MAX_NOISE_EXPONENT < ratio < factor**MAX_NOISE_EXPONENT
     return is_traffic

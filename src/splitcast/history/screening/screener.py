@@ -416,10 +416,12 @@ class Screener:
         start, is_declared = rows.start, [False] * len(rows)
         if is_event is not None:
             is_declared = (is_event.mean(axis=1) >= MIN_DECLARED_SHARE).tolist()
-        is_confirmed = any(
-            period.kind == "confirmed_level" and period.first_row <= start
-            for period in self.periods
-        )
+        is_confirmed, confirmed_rows = False, np.zeros(self._width, np.int64)
+        for period in self.periods:
+            if period.kind == "confirmed_level" and period.first_row <= start:
+                is_confirmed, columns = True, list(period.columns)
+                confirmed_rows[columns] = np.maximum(confirmed_rows[columns], period.first_row)
+        self._target_shifts.confirmed_rows = confirmed_rows
         reference, speed_level = state.reference, state.speed_level
         assert self._rules is not None
         hours = np.arange(start, rows.stop) % self._rows_per_day * HOURS // self._rows_per_day

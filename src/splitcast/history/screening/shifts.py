@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, compute_quantiles, fill_forward
+from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles, fill_forward
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.evidence import (
     find_rescaling,
@@ -163,6 +163,7 @@ class ShiftFinder:
     ):
         """causes are those of the target."""
         self._causes = causes
+        self.confirmed_rows: Integers = np.zeros(1, np.int64)  # [D] of the newest confirmed_level
         self._quantity, self._readings, self._interval_s = quantity, readings, interval_s
         tolerances = TOLERANCES[quantity]
         self._is_count = tolerances.is_count
@@ -488,7 +489,9 @@ class ShiftFinder:
         return (
             self._is_count
             and find_rescaling(flows, row, offset, self._interval_s)
-            and not has_learned_multiples(flows, self._causes, row, offset, self._interval_s)
+            and not has_learned_multiples(
+                flows, self._causes, self.confirmed_rows, row, offset, self._interval_s
+            )
         )
 
     def _had_whole_counts(self, sample: _Sample) -> bool:

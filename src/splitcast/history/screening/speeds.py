@@ -80,13 +80,17 @@ def find_speed_faults(
 def _find_gradual_runs(
     speeds: Ring, rows: range, column: int, free_speed: float, interval_s: int
 ) -> Booleans:
-    """Return [row]: within MAX_QUEUE_S, the speed has reached its value from another slow one."""
+    """Return [row]: within MAX_QUEUE_S, the speed has reached its value via 2 other slow ones.
+
+    A single one may be the mean of the interval in which the sensor failed.
+    """
     age_limit = MAX_QUEUE_S // interval_s
     values = speeds.read_rows(range(rows.start - age_limit, rows.stop), column)[:, 0]
     windows = sliding_window_view(values, age_limit + 1)[:, ::-1]  # newest first
     is_other = np.abs(windows - windows[:, :1]) > 0
-    previous = windows[np.arange(len(rows)), is_other.argmax(axis=1)]
-    return np.asarray(is_other.any(axis=1) & (previous < (1 - MAX_CONSTANT_DEVIATION) * free_speed))
+    is_previous = is_other & (is_other.cumsum(axis=1) <= 2)
+    is_slow = windows < (1 - MAX_CONSTANT_DEVIATION) * free_speed
+    return np.asarray((is_previous & is_slow).sum(axis=1) == 2)
 
 
 def _estimate_speeds(
