@@ -6,5 +6,5 @@ Found by the independent tester `store-third`, a model.
 
 - **Symptom:** the reply had 4 for 2. A regression of SF1's fix.
 - **Cause:** the operations that are applied again added their count again.
-- **Fix:** they are marked, and add none.
+- **Fix:** since SG5's fix, no operation is applied again.
 - **Test:** `test_corrected_large_post_counts_each_pending_interval_once` in tests/storage/test_posts.py.

@@ -150,6 +150,9 @@ def test_recreated_store_gets_the_screening_snapshot_of_the_backup(
 def test_import_refuses_an_empty_state_directory(site, tmp_path, monkeypatch, options):
     shutil.rmtree(site / "state")
     (site / "state").mkdir()
+    invoke_command("import", site, tmp_path / "history.csv", *options)  # the site has never run
+    shutil.rmtree(site / "state/readings")
+    (site / "marker").mkdir()
     with pytest.raises(InputError, match="mounted"):
         invoke_command("import", site, tmp_path / "history.csv", *options)
     assert not list(site.glob("state/**/*.mdb"))

@@ -84,7 +84,7 @@ class Model:
         own = [item for item in writes if item.offset_s == offset_s or item.is_barrier]
         if not own or (last := own[-1]).change_id not in post_ids:
             return None
-        if (last.offset_s, last.value) != (offset_s, value) or last.order > order:
+        if (last.offset_s, last.value) != (offset_s, value) or last.order >= order:
             return None
         values = set()
         chunk_writes = [
@@ -345,9 +345,30 @@ class Scenario:
         if request_id and self._random.random() < 0.3:  # it is interrupted
             del operations[self._random.randint(1, len(operations)) :]
         results = [self._apply_post(operation, values) for operation in operations]
-        for operation in posts.plan_revision(operations, results):
-            self._apply_post(operation, values)
+        if operations[-1].is_last:
+            results += map(self._join_repetition, list(posts.plan_revision(operations, results)))
         return results[-1].change_id
+
+    def _join_repetition(self, operation):
+        model, changes = self._model, self._read_changes().values()
+        open_ids = {item.change_id for item in changes if not (item.is_listed or item.is_complete)}
+        post_ids = {item.change_id for item in changes if item.is_listed and item.kind == "post"}
+        result = self._run_plan(lambda _: [operation])
+        order = model.request_orders[operation.post_id]
+        own = {
+            write
+            for write in model.writes
+            if write.order == order and write.change_id in open_ids
+            if operation.start // 1920 <= CHUNKS[write.cell[0]] <= (operation.end - 1) // 1920
+        }
+        others = Model(model.writes - own, model.reversals)
+        for write in own:
+            key = write.cell, write.offset_s
+            if change_id := others.find_repeated_change(
+                key, write.value, order, post_ids, result.added
+            ):
+                model.writes ^= {write, write._replace(change_id=change_id)}
+        return result
 
     def _apply_post(self, operation, values):
         times = (operation.parts[0] if operation.parts else operation).block.timestamps
@@ -356,9 +377,6 @@ class Scenario:
             for (cell, offset_s), value in values.items()
             if START + 60 * cell[0] + (offset_s or 0) in times
         }
-        with self._open_store() as store, store.open_records() as records:
-            request = records.read_request(operation.request_id)
-        revised_ids = request.joined_ids if request and request.added + request.overwritten else ()
         self.history.append(["StoreReadings", values, operation.request_id])
         model, order, request_id = self._model, len(self.history), operation.request_id
         if request_id:
@@ -366,13 +384,11 @@ class Scenario:
         post_ids = {item.change_id for item in self._list_changes() if item.kind == "post"}
         previous = self._read_changes()
         result = self._run_plan(lambda _: [operation])
-        revised_ids = {key for key in post_ids & set(revised_ids) if not model.is_undone(key)}
         own_ids = {write.change_id for write in model.writes if write.order == order}
         written = {  # or replaced by a write that can only be undone with this one
             (write.cell, write.offset_s)
             for write in model.writes
             if write.order >= order and write.change_id in {None, *own_ids, *model.final_ids}
-            if write.order > order or write.change_id not in revised_ids
         }
         values = {key: value for key, value in values.items() if key not in written}
         trial = copy.deepcopy(model)

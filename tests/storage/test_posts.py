@@ -1,3 +1,4 @@
+import itertools
 import random
 import time
 from contextlib import closing
@@ -9,7 +10,7 @@ from splitcast.storage import posts
 from splitcast.storage.changes import ChangePlanner, run_operations
 from splitcast.storage.post_writer import PostWriter
 from splitcast.storage.readings import ReadingStore
-from tests.support.readings import START, create_flows, get_cells
+from tests.support.readings import START, create_block, create_flows, get_cells
 
 
 def run_feed(directory, seed, monkeypatch):
@@ -46,3 +47,34 @@ def test_corrected_large_post_counts_each_pending_interval_once(tmp_path, monkey
             flows = {(START + 30, "a"): 1, (START + 60, "a"): 1, (START + 90, "a"): flow}
             contents = posts.split_contents([ReadingParts(30, create_flows(flows))], 60)
             assert writer.store_post(list(contents), "", 0).pending_intervals == 1
+
+
+@pytest.mark.parametrize("position", [1, 2, 3])
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_undo_keeps_a_corrected_post_that_was_disturbed(tmp_path, monkeypatch, position, is_killed):
+    """After `position` operations, the undo runs, or the post is lost and sent again."""
+    monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 1)
+    with closing(ReadingStore(tmp_path, 60)) as store:
+        store.write_block(create_block([2], flow=1), imported=False)
+        wrong, right = (
+            list(posts.split_contents([create_block(range(3), flow=[[1], [1], [flow]])], 60))
+            for flow in (9, 1)
+        )
+        writer, counter = PostWriter(store.apply_operation, 60), itertools.count(1)
+        writer.store_post(wrong, "", 0)
+        undo = ChangePlanner(store, 1).plan_reversal(store.list_changes()[0], True)
+
+        def apply_and_disturb(operation):
+            result = store.apply_operation(operation)
+            if next(counter) == position:
+                if is_killed:
+                    raise KeyboardInterrupt
+                run_operations(store.apply_operation, undo)
+            return result
+
+        try:
+            PostWriter(apply_and_disturb, 60).store_post(right, "", 0)
+        except KeyboardInterrupt:
+            writer.store_post(right, "", 0)
+        run_operations(store.apply_operation, undo)
+        assert get_cells(*store.read_blocks()) == get_cells(create_block(range(3), flow=1))

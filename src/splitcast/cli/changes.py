@@ -19,6 +19,7 @@ from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.region.site_configuration import SiteConfiguration, load_site_configuration
 from splitcast.site.replica.editing import ReadingWriter, update_replica_stores
 from splitcast.storage.changes import ChangePlanner, OperationWriter, add_aliases, run_operations
+from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.environment import require_stores
 from splitcast.storage.operations import Change, Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
@@ -80,7 +81,8 @@ def open_editor(
     if not is_read_only:  # before the store is opened, since a snapshot may replace it
         update_replica_stores(configuration.directory)
     path = configuration.state_directory.resolve()
-    if is_read_only or (path.is_dir() and not path.is_mount()):  # it may be a mount point
+    has_run = open_version_marker(configuration.directory).path.parent.exists()
+    if is_read_only or (has_run and path.is_dir() and not path.is_mount()):  # maybe unmounted
         require_stores(configuration.state_directory)
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
         if not is_read_only:

@@ -59,6 +59,12 @@ class ChunkWrite:
                     self.new_layers += create_barriers(self.layers, block, stamp, interval_s)
         self.merged = compute_readings([*self.layers, *self.new_layers], interval_s)
 
+    def reopen_layers(self, change_id: str) -> None:
+        """Make the layers of `change_id` the new ones again."""
+        own = (layer for layer in self.layers if layer.change_id == change_id)
+        self.new_layers = [replace(layer, change_id="") for layer in own]
+        self.layers = [layer for layer in self.layers if layer.change_id != change_id]
+
     def assign_repeated_cells(self, change_ids: list[str], only_overwrites: bool) -> list[str]:
         """Apply `split_repeated_cells` to the new layers. Return the changes that get cells."""
         if change_ids:

@@ -74,6 +74,7 @@ class OperationResult(Struct, frozen=True, omit_defaults=True):
     change_id: str | None = None
     kept: int = 0  # have another value, which the operation was not allowed to replace
     stamp: int = 0  # see StoreReadings.stamp
+    may_repeat: bool = False  # a split post needs JoinRepetition, unless it overwrites
 
     def __add__(self, other: "OperationResult") -> "OperationResult":
         return OperationResult(
@@ -83,6 +84,7 @@ class OperationResult(Struct, frozen=True, omit_defaults=True):
             self.pending_intervals + other.pending_intervals,
             other.change_id or self.change_id,
             self.kept + other.kept,
+            may_repeat=self.may_repeat or other.may_repeat,
         )
 
 
@@ -118,10 +120,21 @@ class StoreReadings(_Operation, frozen=True, kw_only=True):
     imported: bool = False  # exempt from retention
     is_split: bool = False  # the request has several operations
     is_last: bool = False  # of those
-    is_revision: bool = False  # its pending intervals have been counted
     legacy_position: int = 0  # release 0.5.0 recorded this operation as REQUEST_ID-POSITION
     # Unless it is None, the first result of a request has its stamp. 0 selects the next one.
     stamp: int | None = None
+
+
+class JoinRepetition(_Operation, frozen=True, kw_only=True):
+    """Move what a split post has only repeated to the changes that wrote it, in a span's chunks.
+
+    Until then it is a later write, since any of its operations might overwrite.
+    """
+
+    post_id: str  # its request_id
+    start: int
+    end: int
+    is_last: bool
 
 
 class ImportReadings(_Operation, frozen=True, kw_only=True):
@@ -204,6 +217,7 @@ class RestoreValues(_Operation, frozen=True, kw_only=True):
 
 Operation = (
     StoreReadings
+    | JoinRepetition
     | ImportReadings
     | DeleteReadings
     | RevertChange

@@ -69,7 +69,7 @@ class PostWriter:
                     self._record_stamp(post, result.stamp)
         # The others get the same stamp, and the sum of all results.
         results = [result, *map(self._writer, others)]
-        results += map(self._writer, plan_revision([first, *others], results))
+        results += map(self._writer, list(plan_revision([first, *others], results)))
         return results[-1]
 
     @contextmanager

@@ -11,7 +11,7 @@ from splitcast.region.readings import ReadingBlock, ReadingParts, select_detecto
 from splitcast.storage.changes import plan_post
 from splitcast.storage.chunks import EMPTY_BLOCK, find_readings, merge_blocks, select_rows
 from splitcast.storage.layers import WHOLE_INTERVALS
-from splitcast.storage.operations import OperationResult, StoreReadings
+from splitcast.storage.operations import JoinRepetition, OperationResult, StoreReadings
 from splitcast.storage.readings import MAX_READINGS_PER_TRANSACTION
 
 MAX_OPERATION_ROW_COUNT = 2880
@@ -65,17 +65,18 @@ def plan_request(contents: list[ReadingParts], request_id: str = "") -> list[Sto
 
 def plan_revision(
     operations: list[StoreReadings], results: list[OperationResult]
-) -> list[StoreReadings]:
-    """Return the operations to apply again, because they took the request for a mere repetition."""
-
-    def classify_result(result: OperationResult) -> int:
-        return 2 if result.overwritten else bool(result.added)
-
-    return [
-        replace(operation, is_revision=True)
-        for operation, result in zip(operations, results, strict=True)
-        if result.change_id and classify_result(result) < classify_result(results[-1])
-    ]
+) -> Iterator[JoinRepetition]:
+    """Complete a request whose `operations` have returned `results`."""
+    for operation, result in zip(operations, results, strict=True):
+        if result.may_repeat and operation.is_split and not results[-1].overwritten:
+            times = (operation.parts[0].block if operation.parts else operation.block).timestamps
+            yield JoinRepetition(
+                time=operation.time,
+                post_id=operation.request_id,
+                start=times.item(0),
+                end=times.item(-1) + 1,
+                is_last=operation.is_last,
+            )
 
 
 def _plan_operation(contents: list[ReadingParts]) -> StoreReadings:

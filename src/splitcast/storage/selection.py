@@ -35,10 +35,8 @@ def remove_repeated_cells(
     """Remove what an earlier attempt of `request` wrote, or a later write has replaced for good.
 
     A request of format 2 has no stamp, and so only adds the readings that the chunk never held.
-    Once a request has added or overwritten, the cells that it took for repetitions are kept too.
     """
     known_ids = "", *request.change_ids, *request.joined_ids
-    revised_ids = request.joined_ids if request.added or request.overwritten else ()
 
     def compute_masks(block: StampedBlock, period_s: int) -> Masks:
         masks = {quantity: stamps != NO_STAMP for quantity, stamps in block.stamps.items()}
@@ -51,9 +49,8 @@ def remove_repeated_cells(
             ):
                 stored = decode_chunk(layer.content)
                 stored = stored.align_cells(block, 1 if is_same_period else interval_s)
-                is_revised = layer.change_id in revised_ids and not layer.is_undone
                 for quantity, mask in masks.items():
-                    mask &= stored.get_stamps(quantity) < request.stamp + is_revised
+                    mask &= stored.get_stamps(quantity) < request.stamp
         return masks
 
     return select_layers(new_layers, compute_masks)
@@ -130,7 +127,7 @@ def split_repeated_cells(
                 & (values == own.get_values(key))
                 & (own.get_stamps(key) == current.get_stamps(key))
                 & (own.get_stamps(key) >= barriers.get_stamps(key))
-                & (own.get_stamps(key) <= block.stamps[key])
+                & (own.get_stamps(key) < block.stamps[key])
                 for key, values in block.values.items()
             }
             if content := encode_chunk(block.select_cells(masks), imported):

@@ -18,6 +18,7 @@ from splitcast.storage.operations import (
     FinalChange,
     FinalizeChange,
     ImportReadings,
+    JoinRepetition,
     MergeRecords,
     Operation,
     OperationResult,
@@ -68,6 +69,8 @@ class StateMachine:
         request = self._records.read_request(operation.request_id) if operation.request_id else None
         if isinstance(operation, StoreReadings):
             return self._store_readings(operation, request)
+        if isinstance(operation, JoinRepetition):
+            return self._join_repetition(operation)
         if request:
             return request.get_result()
         match operation:
@@ -117,9 +120,7 @@ class StateMachine:
             if new_layers:
                 write.set_new_layers(new_layers, stamp)
                 writes.append(write)
-        pending_count = sum(
-            write.count_pending_intervals() for write in writes if not operation.is_revision
-        )
+        pending_count = sum(write.count_pending_intervals() for write in writes)
         result = _count_writes(writes) + OperationResult(pending_intervals=pending_count)
         if records.is_read_only:
             return result
@@ -127,15 +128,14 @@ class StateMachine:
         change = self._select_post_change(operation, request, writes, result) if writes else None
         if change and change.change_id not in request.change_ids:
             request = replace(request, change_ids=(*request.change_ids, change.change_id))
-        if change and not change.is_listed:
-            change.is_complete = operation.is_last
-        if not (change and change.is_listed):
+        if operation.is_split and change and not change.is_listed:
+            may_repeat = request.may_repeat or any(map(self._read_post_changes, writes))
+            result = replace(result, may_repeat=may_repeat)
+            change.is_complete = operation.is_last and not may_repeat
+        elif not (change and change.is_listed):
             adds_readings = bool(request.added or result.added)
-            for change_id in self._join_repeated_changes(writes, adds_readings, operation.time):
-                request = replace(
-                    request, joined_ids=tuple(sorted({*request.joined_ids, change_id}))
-                )
-                result = result if request.overwritten else replace(result, change_id=change_id)
+            request = self._join_repeated_changes(writes, request, adds_readings, operation.time)
+            result = replace(result, change_id=request.change_id)
         result = self._commit_writes(writes, change, result, operation.time)
         if operation.request_id:
             records.write_request(operation.request_id, request := request.add_result(result))
@@ -372,28 +372,54 @@ class StateMachine:
             is_listed=is_listed,
         )
 
-    def _join_repeated_changes(
-        self, writes: list[ChunkWrite], adds_readings: bool, now: float
-    ) -> list[str]:
-        """Keep repeated values in their post changes, or no undo would remove them.
+    def _join_repetition(self, operation: JoinRepetition) -> OperationResult:
+        records = self._records
+        request = records.read_request(operation.post_id) or RequestRecord()
+        for change in map(records.read_change, request.change_ids):
+            if not change or change.is_listed or change.is_complete:
+                continue
+            indexes = records.list_indexes(LAYERS_PREFIX, operation.start, operation.end)
+            writes = [ChunkWrite(records, index, operation.aliases) for index in indexes]
+            for write in writes:
+                write.reopen_layers(change.change_id)
+            request = self._join_repeated_changes(
+                writes, request, bool(request.added), operation.time
+            )
+            for write in writes:
+                if any(layer.change_id for layer in write.new_layers):
+                    write.commit_layers(change.change_id)
+            records.write_change(replace(change, is_complete=operation.is_last))
+            records.write_request(operation.post_id, request)
+        return request.get_result()
 
-        Return the ids of those changes, oldest first.
-        """
+    def _join_repeated_changes(
+        self, writes: list[ChunkWrite], request: RequestRecord, adds_readings: bool, now: float
+    ) -> RequestRecord:
+        """Keep repeated values in their post changes, or no undo would remove them."""
         joined = {}
         for write in writes:
-            changes = {
-                change.change_id: change
-                for layer in write.layers
-                if layer.change_id and not layer.is_undone
-                if (change := self._records.read_change(layer.change_id))
-                if change.kind == "post" and change.is_listed
-            }
+            changes = self._read_post_changes(write)
             for change_id in write.assign_repeated_cells(list(changes), adds_readings):
                 joined[change_id] = changes[change_id]
-        for change in joined.values():
+        for change in sorted(joined.values(), key=lambda item: item.created_at):
             change.mark_updated(now)
             self._records.write_change(change)
-        return sorted(joined, key=lambda change_id: joined[change_id].created_at)
+            request = replace(
+                request,
+                change_id=request.change_id if request.overwritten else change.change_id,
+                joined_ids=tuple(sorted({*request.joined_ids, change.change_id})),
+            )
+        return request
+
+    def _read_post_changes(self, write: ChunkWrite) -> dict[str, Change]:
+        """Return those of a chunk that are listed and not undone."""
+        return {
+            change.change_id: change
+            for layer in write.layers
+            if layer.change_id and not layer.is_undone
+            if (change := self._records.read_change(layer.change_id))
+            if change.kind == "post" and change.is_listed
+        }
 
     def _create_change_id(self, now: float) -> str:
         """Diverged copies repeat each other's stamps while those are ahead of `now`."""
