@@ -1,20 +1,24 @@
 # SV23: the check of P8 failed, and dead neighbors starved a live edge
 
-State: fixed
+State: partly fixed
 
 Recorded in docs/verification.md and [transport-state-machine.md](transport-state-machine.md), by models.
 
-**The check.** Each of the last run's 11 failures included a restart of the site itself. The check took its closing poll from after the site's
-own next fault, and counted a site as healthy 5 s after its restart even if it had not served yet. Both rules are replaced; a slow
-start still misses its own target. The independent tester `serving-changes`, a model, read the change and agreed. It noted that
-a late site is excused for the whole later fault.
+**The check.** In 8 of the last run's 11 failures, it took its closing poll from after the site's own next fault. It now uses no such
+poll, and counts a gap of over 1.5 s before that fault as time without updates.
 
-The fault harness then ran all 30 scenarios with 20 sites on one shared machine: 0 of 538 cases were under 95% of their updates, and
-no request of a healthy site failed. The run on several machines was not repeated.
+**Slow starts, still open.** The other 3, and all 48 failed requests, were sites that needed over 5 s to restart, six on one core. A first change
+excused such a site without bound. That weakened the check, and is undone. Six sites on one saturated core still need 9.0 and 12.8 s,
+of which all but 2 s pass before the engine starts. That is a limit of speed ([SV30](bug-sv30-slow-restarts-and-outages.md)), so the run on
+several machines, which was not repeated, would probably fail there again.
+
+With the limit of 5 s, the fault harness ran all 30 scenarios with 20 sites on one shared machine: 0 of 538 cases were under 95% of their updates,
+no request of a healthy site failed, and every site served within 1.3 s.
 
 **The starved edge.** At 5 KB/s, a frame to each dead edge in turn held the send window. Once one silent edge has an unacknowledged
 frame and the window is short, silent edges are now probed only every 4 s. In the simulator, with six start times, the longest gap on the
 live edge fell from 8 to 17 steps to 4 or 5.
 
-**Tests.** `test_dead_edges_free_the_window_before_they_time_out`, `test_start_that_was_overdue_before_a_fault_misses_only_its_target` and
-`test_own_fault_after_the_window_does_not_count_against_a_healthy_site`.
+**Tests.** `test_dead_edges_free_the_window_before_they_time_out`, `test_site_counts_as_healthy_5_s_after_its_restart_even_if_it_has_not_served`,
+`test_own_fault_after_the_window_does_not_count_against_a_healthy_site` and `test_own_later_fault_does_not_hide_a_stall_without_polls`.
+`test_a_site_with_a_small_share_of_a_core_serves_within_5_s` is expected to fail.

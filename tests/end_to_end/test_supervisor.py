@@ -3,11 +3,13 @@ import json
 import os
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import psutil
 import pytest
 
+from splitcast.cluster.inventory import build_inventory
 from splitcast.cluster.site_process import (
     MAX_LOG_BYTES,
     SiteProcess,
@@ -232,3 +234,16 @@ def test_stalled_output_of_the_supervisor_delays_no_restart(tmp_path):
     with open(writer), start_command("cluster", "up", tmp_path, stderr=writer), open(reader):
         (killed := wait_until(lambda: find_site_processes().get(path))).kill()
         wait_until(lambda: (site := find_site_processes().get(path)) and site.pid != killed.pid)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SV23: a start is bound by the CPU")
+def test_a_site_with_a_small_share_of_a_core_serves_within_5_s(tmp_path):
+    site = build_inventory(create_two_site_region(tmp_path))[0]
+    with start_command("site", "run", site.directory) as process:
+        deadline = time.monotonic() + 5
+        while time.monotonic() < deadline:  # 5% of a core, without slowing other tests
+            process.send_signal(signal.SIGSTOP)
+            time.sleep(0.95)
+            process.send_signal(signal.SIGCONT)
+            time.sleep(0.05)
+        wait_until(lambda: get_json(site, "/v1/forecast"), timeout_s=0)
