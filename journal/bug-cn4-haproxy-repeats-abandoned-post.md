@@ -12,7 +12,7 @@ waited for a lease. A post's order of arrival is that of its first byte, so a sh
 **Failed attempts.** In the backend alone, the option has no effect on a request that arrives in one segment. `http-server-close` made the
 script pass only because its post no longer reached the paused replica.
 
-**Cost.** A client that half-closes its connection gets 503 after such a wait.
+**Cost.** A client that half-closes its connection gets 503 after such a wait, and through HAProxy [no answer](bug-sy3-half-close-through-haproxy.md).
 
 **Tests.** `test_a_post_is_not_repeated_after_its_client_has_left`, `test_post_that_its_client_abandoned_during_a_pause_is_not_stored` and
 `test_a_long_post_arrives_before_one_that_begins_during_its_body`.

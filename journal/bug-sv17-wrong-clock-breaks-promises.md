@@ -7,7 +7,7 @@ Recorded in [step-rollback.md](step-rollback.md) and [peer-protocol.md](peer-pro
 The stale input is fixed by the echo of [SV4](bug-sv4-slow-link-hides-staleness.md), which needs no wall clock:
 `test_restart_with_a_wrong_wall_clock_behind_a_slow_link_uses_no_stale_input`.
 
-Two rollbacks were avoidable, because the clock is provably wrong, as after a reset to 1970.
+Two rollbacks were avoidable, because a clock provably is or was wrong, as after a reset to 1970.
 
 | Case | Now | Test |
 |---|---|---|

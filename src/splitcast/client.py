@@ -11,6 +11,7 @@ import math
 import random
 import secrets
 import ssl
+import threading
 import time
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
@@ -198,7 +199,7 @@ class Client:
         self._headers = {"Authorization": f"Bearer {token}"}
         self._timeout_s = timeout_s
         self._latencies = _Latencies()
-        self._unconfirmed_keys: dict[tuple[str, str, bytes], str] = {}  # only of the last post
+        self._thread_state = threading.local()  # `keys` has that of a thread's last, failed post
 
     def __enter__(self) -> Self:
         return self
@@ -240,18 +241,18 @@ class Client:
         """Store rows, or a file's content, once. Check the reply's `rejected_count`.
 
         All attempts have the same Idempotency-Key, so a late one cannot overwrite a correction.
-        After an UnavailableError, the next post keeps that key if its arguments are the same.
+        After an UnavailableError, the thread's next post keeps it if its arguments are the same.
         """
         if not isinstance(readings, bytes):
             readings = msgspec.json.encode({"readings": list(readings)})
         path = f"/v1/readings?{urlencode(query, doseq=True)}"
-        keys, self._unconfirmed_keys = self._unconfirmed_keys, {}
+        keys = vars(self._thread_state).pop("keys", {})
         key = keys.get((path, content_type, readings)) or secrets.token_hex(16)
         headers = {"Content-Type": content_type, "Idempotency-Key": key}
         try:
             content = self._send_request(path, self._headers | headers, readings)
         except UnavailableError:
-            self._unconfirmed_keys = {(path, content_type, readings): key}
+            self._thread_state.keys = {(path, content_type, readings): key}
             raise
         return msgspec.json.decode(content, type=IngestReply)
 

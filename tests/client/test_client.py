@@ -9,6 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from unittest.mock import Mock
 
 import pytest
 
@@ -184,6 +185,16 @@ def test_only_a_direct_repetition_of_a_failed_post_keeps_its_key(monkeypatch):
             with pytest.raises((UnavailableError, ApiError)):
                 client.post_readings(body)
     assert [keys.index(key) for key in keys] == [0, 0, 2, 3, 3, 5]
+
+
+def test_a_post_of_another_thread_does_not_discard_the_key_of_a_failed_one(monkeypatch):
+    with Client("http://127.0.0.1", "token") as client, ExitStack() as stack:
+        monkeypatch.setattr(client, "_send_request", send := Mock(side_effect=UnavailableError()))
+        first, second = (stack.enter_context(ThreadPoolExecutor(1)) for _ in range(2))
+        for thread, body in [(first, b"a"), (second, b"b")] * 2:
+            assert thread.submit(client.post_readings, body).exception()
+    keys = [call.args[1]["Idempotency-Key"] for call in send.call_args_list]
+    assert [keys.index(key) for key in keys] == [0, 1, 0, 1]
 
 
 @pytest.mark.parametrize("is_progressing", [False, True])

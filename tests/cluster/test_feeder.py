@@ -104,11 +104,13 @@ def test_failed_sites_delay_no_other_and_catch_up(start_site, feeder):
 
 def test_future_rows_are_sent_again_and_9999_is_no_error_code(start_site, feeder, monkeypatch):
     site_times, flows = iter([END - 7200]), {}
+    keys = []
     parameters = replace(feeder.parameters, interval_s=600)
 
     def request_json(site, path, body, **options):
         stream, now = io.BytesIO(json.dumps(body).encode()), next(site_times, END)
         parsed = parse_readings_request(stream, "", {}, create_configuration(parameters), now)
+        keys.append(options.get("idempotency_key"))
         flows.update(get_cells(parsed.merge_blocks()))
         return parsed.get_reply()
 
@@ -119,6 +121,7 @@ def test_future_rows_are_sent_again_and_9999_is_no_error_code(start_site, feeder
         feeder.start_site(start_site()[1], create_file_source(block, ("a",)), START)
     )
     assert list(flows.values()) == [5, 9999]
+    assert keys[0] and keys == keys[:1] * 2
 
 
 def test_acknowledgments_omit_exactly_the_rejected_rows(start_site, feeder, caplog):

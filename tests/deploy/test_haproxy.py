@@ -1,5 +1,7 @@
 """deploy/haproxy.cfg in front of an HTTPS server with configurable delays."""
 
+import select
+import socket
 import ssl
 import subprocess
 import threading
@@ -93,6 +95,27 @@ def test_a_post_is_not_repeated_after_its_client_has_left(server, monkeypatch):
         server.response_delay_s = 1
         assert status_code.result() == 200
         assert server.paths == ["/v1/readings?abandoned", "/v1/readings", "/v1/readings"]
+
+
+ABORTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="SY3: it looks like a close")
+
+
+@pytest.mark.parametrize(
+    "path", ["/v1/forecast", "/v1/forecast/stream", pytest.param("/v1/status", marks=ABORTED)]
+)
+def test_a_client_that_half_closes_gets_its_answer(server, monkeypatch, path):
+    def answer_unless_closed(handler, answer=DelayingHandler.do_GET):
+        timeout_s = 5 if handler.path == "/v1/status" else 0.1
+        if not select.select([handler.connection], [], [], timeout_s)[0]:
+            answer(handler)
+
+    monkeypatch.setattr(DelayingHandler, "do_GET", answer_unless_closed)
+    with run_haproxy([server.address] * 3, server.ca_file) as address:
+        wait_until(lambda: get_status_code(address, "/readyz") == 200)
+        with socket.create_connection(address.split(":"), 60) as client:
+            client.sendall(f"GET {path} HTTP/1.1\r\nHost: a\r\n\r\n".encode())
+            client.shutdown(socket.SHUT_WR)
+            assert b" 200 " in client.recv(4096)
 
 
 def test_an_export_and_a_large_chunked_post_may_exceed_the_usual_timeout(server):

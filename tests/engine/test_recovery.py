@@ -1,3 +1,6 @@
+import json
+
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -255,6 +258,7 @@ def test_site_without_neighbors_waits_while_its_wall_clock_is_provably_behind(dr
     restarted = start_driver(SavedState(provenance, checkpoint), -error_s, site_count=1)
     restarted.run_steps(20)
     assert restarted.get_forecast() is None
+    assert "force-recovery" in restarted.engine.recovery.describe_wait()
     assert "correct the clock" in restarted.engine.recovery.describe_wait()
     restarted.now = Instant(restarted.now.monotonic, driver.now.wall + 10)
     assert restarted.start_serving().step > driver.step
@@ -397,3 +401,18 @@ def test_saved_step_is_served_at_once_with_changed_detectors(driver):
     assert driver.begin_step() is None
     driver.engine.publish_step()
     assert (driver.get_forecast().step, driver.get_forecast().detector_ids) == expected
+
+
+def test_saved_step_is_not_served_with_other_pretrained_weights(driver):
+    saved = driver.engine.checkpoint
+    description = json.loads(saved.model_state["description"].data)
+    description["pretrained_digest"] = type(description["pretrained_digest"])(1)
+    array = np.frombuffer(json.dumps(description).encode(), np.uint8)
+    saved = replace(saved, model_state=saved.model_state | pack_arrays({"description": array}))
+    restarted = EngineDriver(SavedState(Provenance.SAVED, saved))
+    for neighbor_id in (FIRST, SECOND):
+        restarted.deliver_frame(neighbor_id)
+    assert restarted.begin_step() is None
+    restarted.engine.publish_step()
+    assert restarted.get_forecast() is None
+    assert restarted.start_serving().step > saved.step

@@ -31,12 +31,18 @@ ERROR_TYPES = {
 
 
 def request_json(
-    site: ClusterSite, path: str, body: object = None, timeout_s: float = REQUEST_TIMEOUT_S
+    site: ClusterSite,
+    path: str,
+    body: object = None,
+    timeout_s: float = REQUEST_TIMEOUT_S,
+    idempotency_key: str = "",
 ) -> Any:
     """Call `send_request` with the address and credentials of `site`, and decode the reply."""
     token = site.read_token if body is None else site.write_token
     context = site.create_tls_context()
-    return orjson.loads(send_request(site.url, path, token, context, timeout_s, body))
+    return orjson.loads(
+        send_request(site.url, path, token, context, timeout_s, body, idempotency_key)
+    )
 
 
 def send_request(
@@ -46,6 +52,7 @@ def send_request(
     context: ssl.SSLContext | None,
     timeout_s: float,
     body: object = None,
+    idempotency_key: str = "",
 ) -> bytes:
     """GET `path`, or POST `body` to it. Raise OSError unless the site answers 200."""
     address = urlsplit(url).netloc
@@ -55,6 +62,8 @@ def send_request(
         else http.client.HTTPConnection(address, timeout=timeout_s)
     )
     headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+    if idempotency_key:
+        headers["Idempotency-Key"] = idempotency_key
     try:
         with closing(connection):
             if body is None:

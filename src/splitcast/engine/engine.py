@@ -358,6 +358,8 @@ class Engine:
 
     def _prepare_saved_step(self, now: Instant) -> None:
         """Its weights are the saved ones, as `load_state` converts them to the present settings."""
+        if self.model.has_discarded_state:
+            return  # no step has saved the new weights (P5)
         step = self.checkpoint.step
         messages, forecaster = self._admit_live_messages(step, now), self.model.create_forecaster()
         self._confirmed = self.publisher.prepare_publication(step, forecaster, messages, now)

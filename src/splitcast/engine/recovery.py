@@ -2,7 +2,7 @@
 
 listening   until every neighbor has answered or LISTEN_DURATION_S has passed; with lost or
             restored state, also until a serving neighbor has answered. It sends heartbeats.
-            A site without neighbors waits instead while its wall clock is provably behind.
+            A site without neighbors waits instead while its wall clock is before its last step.
 caught up   `is_complete`: the clock is set, and steps run from `remembered_step` on.
 serving     `has_saved_step`: frames say so, and may end a neighbor's wait.
 """
@@ -152,7 +152,8 @@ class Recovery:
         if self._awaits_wall_clock:
             return (
                 f"recovering: state was {self._provenance}, and the wall clock is before its last "
-                "step or the region's creation; correct the clock"
+                "step or the region's creation; correct the clock, or if it is right, stop the "
+                "site and run `splitcast site force-recovery`"
             )
         return "recovering: listening for neighbor clocks"
 

@@ -134,11 +134,11 @@ class QuantityModel:
             "counters": np.array(counters),
         }
 
-    def load_state(self, state: dict[str, Floats]) -> None:
-        """Training starts again if `state` is empty, or started from other pretrained weights."""
+    def load_state(self, state: dict[str, Floats]) -> bool:
+        """Return False and start again if `state` is empty, or has other pretrained weights."""
         if not state or state["counters"][0] in REPLACED_STATE_VERSIONS:
             self._reset_training()
-            return
+            return False
         version, update_count, *budget_state = state["counters"].tolist()
         if version != STATE_VERSION:
             raise StorageError(f"saved model has version {version:.0f}; expected {STATE_VERSION}")
@@ -146,7 +146,7 @@ class QuantityModel:
         saved = msgspec.json.decode(state["description"].tobytes(), type=Description)
         if saved.pretrained_digest != trainable.description.pretrained_digest:
             self._reset_training()
-            return
+            return False
         weights, average = (
             trainable.convert_vector(saved, state[name]) for name in ("weights", "serving_weights")
         )
@@ -159,6 +159,7 @@ class QuantityModel:
         )
         self.blend.state[:] = state["blend"]
         self._reset_serving_state()
+        return True
 
     def _reset_training(self) -> None:
         initial = self._trainable.initial

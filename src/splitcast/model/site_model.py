@@ -29,6 +29,8 @@ class SiteModel:
     thread.
     """
 
+    has_discarded_state = False  # the last `load_state` could not use the saved weights
+
     def __init__(self, manifest: Manifest, site_id: str, config: ModelConfig) -> None:
         # A batch that is used several times counts once, in the rate, the average and correlations.
         self._cycle_count = get_cycle_count(manifest.parameters)
@@ -111,6 +113,6 @@ class SiteModel:
     def load_state(self, state: dict[str, Floats]) -> None:
         """Copy state. If it started from other pretrained weights, training starts again."""
         target, *others = self._models.values()
-        target.load_state(state)
+        self.has_discarded_state = not target.load_state(state)
         for model in others:
             model.load_state(select_member(state, model.quantity))
