@@ -1,12 +1,16 @@
+import http.client
 import json
 import shutil
 import signal
 import time
+from contextlib import closing, suppress
+from urllib.parse import urlsplit
 
 import psutil
 import pytest
 
 from splitcast.ingest.timestamps import format_timestamp
+from splitcast.storage.lock import is_site_running
 from tests.support.cluster import (
     create_region,
     run_cluster,
@@ -103,6 +107,39 @@ def test_site_confirms_no_post_after_its_reading_store_is_deleted(tmp_path):
         assert cluster.post_readings("north", readings).status == 507
         psutil.Process(pid).children()[0].kill()  # its successor must not create an empty store
         wait_until(lambda: cluster.sites["north"].pid != pid)
+
+
+def test_site_confirms_no_post_after_its_whole_state_is_deleted(tmp_path):
+    site = create_sites(tmp_path) / "north"
+    readings, statuses = [{"timestamp": START, "detector_id": "a", "flow": 1}], []
+    with run_cluster(tmp_path / "region", "--no-restart") as cluster:
+        wait_until(lambda: cluster.post_readings("north", readings).status == 200)
+        shutil.rmtree((site / "state").rename(site / "deleted"))
+
+        def post_until_exit():
+            with suppress(OSError, http.client.HTTPException):
+                statuses.append(cluster.post_readings("north", readings).status)
+            return not is_site_running(site)
+
+        wait_until(post_until_exit)
+        assert 200 not in statuses
+
+
+def test_slow_upload_overwrites_no_correction_that_was_confirmed_meanwhile(tmp_path):
+    site = create_sites(tmp_path) / "north"
+    body = (HEADER + "".join(f"{START - 60 * row},a,10,,\n" for row in range(4000))).encode()
+    correction = [{"timestamp": START, "detector_id": "a", "flow": 25}]
+    with run_cluster(tmp_path / "region") as cluster:
+        wait_until(lambda: cluster.get_forecast("north"))
+        north = cluster.sites["north"]
+        headers = {"Authorization": f"Bearer {north.write_token}", "Content-Length": len(body)}
+        with closing(http.client.HTTPConnection(urlsplit(north.url).netloc, timeout=60)) as upload:
+            upload.request("POST", "/v1/readings", body[:1000], headers)
+            wait_until(lambda: cluster.get_status("north"))  # the server has then read that head
+            assert cluster.post_readings("north", correction).status == 200
+            upload.send(body[1000:])
+            assert json.load(upload.getresponse())["accepted"] == 4000
+        assert run_command("site", "export", site).stdout.endswith(",a,25,,\n")
 
 
 def test_corrupt_store_is_reported_with_a_remedy(tmp_path):
