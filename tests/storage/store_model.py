@@ -404,6 +404,7 @@ class Scenario:
             ):
                 change_id, post_ids = item.change_id, set()
         assert before.items() <= after.items() or (change_id and not post_ids), self.history
+        post_ids = set() if operation.is_split else post_ids  # see `_join_repetition`
         change_ids = {
             key: model.find_repeated_change(key, value, order, post_ids, result.added) or change_id
             for key, value in values.items()
