@@ -1,6 +1,6 @@
 # FC32: Three more served values are a single reading
 
-State: fixed
+State: partly fixed
 
 Found by a developer, a model, who fitted the readings linearly to all values that a read token gets, for each target,
 in normal traffic, a shift, an event, after an outage and at a new site. Shares of exactly recovered whole readings:
@@ -24,7 +24,7 @@ network gets them, so that those forecasts cannot reveal more.
 by 18%. That of flow changes by under 1%. A first attempt with one grid for all times cut the coverage of occupancy from 82%
 to 48%; it is now 89%.
 
-**Limit.** Forecasts still approximate readings, and so give away a value that hardly varies, such as a night's 0.
+**Limit.** Small counts remain open as FZ7. Forecasts still approximate readings, and so give away a value that hardly varies, such as a night's 0.
 Later forecasts depend on exact readings; solving for a whole history with a copy of the network was not tried. The status's
 `loss` now has 2 digits as a precaution: no reading was recovered from it.
 

@@ -7,7 +7,7 @@ Found by the independent tester `serving-followup`, a model. Both were served at
 **Cause.** The fix of FX6 takes any lower speed nearby for a queue.
 
 **Fix.** Flow per occupancy implies a speed, with a factor that is measured in the detector's free flow. Where that speed
-is clear, it decides. Otherwise a run that was reached from another slow speed is a queue too, for 4 hours, which is
+is clearly higher, there is no queue. Otherwise a run that was reached from another slow speed is a queue too, for 4 hours, which is
 also how long a sensor that freezes in a queue is then followed. Shares of the readings that are masked, in 20 days of
 PEMS04 and PEMS08:
 
@@ -16,7 +16,7 @@ PEMS04 and PEMS08:
 | Two adjacent sensors stuck at 10% of the free-flow speed for 3 hours | 0%, 0% | 90%, 95% |
 | One such sensor | 70%, 55% | 91%, 95% |
 | ... without occupancies | 71%, 55% | 67%, 54% |
-| Real queues at sensors with a floor of 25% (0.5.0 masks none) | 0.2%, 5% | 0%, 0% |
+| Real queues at sensors with a floor of 25% (0.5.0 masks none) | 0.2%, 5% | 0%, 0.2% |
 | ... without occupancies | 14%, 21% | 0%, 4% |
 
 **Failed attempts.** Requiring the nearby speed to vary masked a real steady queue, which the tester `forecast-final`, a

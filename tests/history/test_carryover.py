@@ -149,3 +149,17 @@ def test_shift_in_the_first_hour_of_the_window_is_no_replaced_history():
     site.post_rows(0, 14 * DAY_ROWS)
     site.post_rows(13 * DAY_ROWS, 13 * DAY_ROWS + 1)
     assert site.get_flags()["undecided"] == list(IDS)
+
+
+@pytest.mark.parametrize("is_rebuilt", [False, True])
+def test_accepted_rise_of_constant_multiples_outlasts_screening_the_window_again(is_rebuilt):
+    site, change = Site(20, 8), 9 * DAY_ROWS + 20
+    site.source[0, change:] = np.rint(2.3 * site.source[0, change:])
+    site.source[0] *= 4
+    site.post_rows(0, 17 * DAY_ROWS + 90)
+    start, end = (datetime.fromtimestamp(site.times[x], UTC) for x in (0, 1))
+    site.annotations = [Annotation(id="", kind="event", detectors=IDS[:1], start=start, end=end)]
+    site.history.set_annotations(site.annotations)
+    if is_rebuilt:
+        site.rebuild_history()
+    assert site.get_flags() == {}

@@ -60,3 +60,18 @@ def test_bound_of_a_closure_does_not_identify_the_only_earlier_reading():
         assert "a1" in served.detector_flags["closed"]
         bounds.add(served.estimates.upper[1, 0])
     assert 2 <= len(bounds) <= 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FZ7: small counts have fine steps")
+def test_forecasts_of_a_new_detector_do_not_identify_a_small_count():
+    region, forecasts = Region(interval_s=60), set()
+    site = region.site
+    block = site.generate_readings(60)
+    for reading in range(1, 13):
+        block.values["flow"][0, 0], answers = reading, []
+        site.history = History(site.history.parameters, site.ids)
+        site.history.add_readings(block)
+        for site.now in (NOON + 60, NOON + 120):
+            answers.append(region.predict(uses_neighbor=False).values.tobytes())
+        forecasts.add(tuple(answers))
+    assert len(forecasts) <= 6

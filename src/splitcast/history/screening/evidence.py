@@ -11,6 +11,7 @@ from splitcast.history.screening.causes import Cause
 from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.region.manifest import Quantity
 
+Factors = tuple[float, ...]
 COUNTING_PERIODS_S = (30, 60, 300, 900, 3600)  # that feeds state counts or rates for
 # Between a shift and the unit factor that explains it. Multiples of a larger factor are rarer.
 MAX_RISE_ERROR, MAX_DROP_ERROR = math.log(2), math.log(1.4)
@@ -25,12 +26,15 @@ STEADY_S, MAX_SPEED_ERROR = 7200, 0.07
 FLOW_EXPONENTS: dict[Quantity, int] = {"flow": 1, "occupancy": -1, "speed": -1}
 
 
-def find_rescaling(flows: Ring, row: int, offset: float, interval_s: int) -> bool:
+def find_rescaling(
+    flows: Ring, row: int, offset: float, interval_s: int, learned: Factors = ()
+) -> bool:
     """Return whether the counts of row are whole counts times a unit factor near the offset.
 
     If row has too few counts to prove it, the distinct counts of the preceding rows are added.
+    A factor in learned is normal for the feed, and proves nothing.
     """
-    for factor in _list_unit_factors(offset, interval_s):
+    for factor in {*_list_unit_factors(offset, interval_s)} - {*learned}:
         recent = flows.read_rows(range(row + 1 - MAX_PROOF_ROWS, row + 1))
         counts = recent[-1][recent[-1] > 0]
         for row_count in range(2, MAX_PROOF_ROWS + 2):
@@ -42,27 +46,35 @@ def find_rescaling(flows: Ring, row: int, offset: float, interval_s: int) -> boo
     return False
 
 
-def has_learned_multiples(
-    flows: Ring, causes: Ring, first_rows: Integers, row: int, offset: float, interval_s: int
-) -> bool:
-    """Return whether the first and most days before row had such multiples, mostly unmasked.
+def find_learned_factors(
+    flows: Ring, causes: Ring, first_rows: Integers, day: int, previous: Factors, interval_s: int
+) -> Factors:
+    """Return the unit factors of the first and most days before day, if those are mostly unmasked.
 
-    Readings before first_rows [D] do not count.
+    Readings before first_rows [D] do not count. With too few left, the result is previous.
     """
     day_rows = DAY_S // interval_s
-    days = row // day_rows - np.arange(1, flows.capacity // day_rows + 1)
-    rows = days[:, None] * day_rows + np.arange(0, day_rows, max(HOUR_S // interval_s, 1))
+    hour_rows = np.arange(0, day_rows, max(HOUR_S // interval_s, 1))
+    newest = flows.read_rows((day - 1) * day_rows + hour_rows)
+    factors = [period_s / interval_s for period_s in COUNTING_PERIODS_S if period_s > interval_s]
+    factors = [x for x in factors if x in previous or has_whole_values(newest / x)]
+    if not factors or flows.capacity // day_rows <= MIN_WINDOW_DAYS:
+        return ()
+    rows = np.arange(day - flows.capacity // day_rows, day)[:, None] * day_rows + hour_rows
     counts = np.where(rows[..., None] >= first_rows, flows.read_rows(rows), np.float32(np.nan))
     is_wrong = (causes.read_rows(rows) == Cause.WRONG_SCALE) & (counts >= 0)
     has_count = (counts > 0).sum(axis=2) > 0  # [day, hour]
-    is_masked = 2 * is_wrong.sum(axis=(0, 1)) > (counts >= 0).sum(axis=(0, 1))
-    if len(days) <= MIN_WINDOW_DAYS or has_count.sum() < MIN_LEARNED_HOURS or is_masked.any():
-        return False
-    for factor in (x for x in _list_unit_factors(offset, interval_s) if x > 1):
-        has_multiples = [has_whole_values(day / factor) for day in counts[has_count.any(axis=1)]]
-        if has_multiples[-1] and 2 * sum(has_multiples) >= len(has_multiples):
-            return True
-    return False
+    if has_count.sum() < MIN_LEARNED_HOURS:
+        return previous
+    if (2 * is_wrong.sum(axis=(0, 1)) > (counts >= 0).sum(axis=(0, 1))).any():
+        return ()
+    days = counts[has_count.any(axis=1)]
+    return tuple(
+        factor
+        for factor in factors
+        if has_whole_values(days[0] / factor)
+        and 2 * sum(has_whole_values(item / factor) for item in days) >= len(days)
+    )
 
 
 def refutes_rescaling(counts: Floats, offset: float, interval_s: int) -> bool:

@@ -22,6 +22,7 @@ from splitcast.history.screening.carryover import (
 )
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
 from splitcast.history.screening.closures import BLOCKED_OCCUPANCY, Traffic, find_closures
+from splitcast.history.screening.evidence import find_learned_factors
 from splitcast.history.screening.reference import (
     HOURS,
     REFERENCE_DAYS,
@@ -65,8 +66,8 @@ class Screener:
         # Of speeds beside another target. It has one column until there are any.
         self.speed_causes = Ring(self._targets.capacity, 1, np.uint8, Cause.NONE)
         self._target = target
-        self._target_shifts = ShiftFinder(target, readings, self.causes, grid.interval_s)
-        self._speed_shifts = ShiftFinder("speed", readings, self.causes, grid.interval_s)
+        self._target_shifts = ShiftFinder(target, readings, grid.interval_s)
+        self._speed_shifts = ShiftFinder("speed", readings, grid.interval_s)
         self.periods: frozenset[Period] = frozenset()
         self._empty_state = self.state = create_empty_state(width)
         self.first_state = self._empty_state  # at the start of the window's first day
@@ -255,8 +256,10 @@ class Screener:
         empty = np.full((len(Statistics._fields), HOURS, self._width), np.nan, np.float32)
         summaries = np.array([*(self._summaries[day] for day in days), empty])
         times = np.array([*days, today])[:, None] * DAY_S + np.arange(HOURS) * HOUR_S
+        first_rows = np.zeros(self._width, np.int64)
         for period in confirmations:
             if period.first_row <= row:
+                np.maximum.at(first_rows, list(period.columns), period.first_row)
                 day_indices, hours = np.nonzero(times < period.first_row * self._grid.interval_s)
                 summaries[day_indices[:, None], :, hours[:, None], list(period.columns)] = np.nan
         # Each earlier day's hours move to the hours of today that have the same local time.
@@ -289,7 +292,12 @@ class Screener:
                 level = level._replace(
                     level=level.level + change, recent_level=level.recent_level + change
                 )
-        return replace(state, reference=reference, level=level)
+        factors = () if is_reset.all() else state.learned_factors
+        if self._tolerances.is_count:
+            factors = find_learned_factors(
+                self._targets, self.causes, first_rows, today, factors, self._grid.interval_s
+            )
+        return replace(state, reference=reference, level=level, learned_factors=factors)
 
     def _screen_rows(self, start: int, stop: int, state: ScreeningState) -> ScreeningState:
         assert state.reference is not None
@@ -401,6 +409,7 @@ class Screener:
             closed_rows=closed_rows,
             usable_counts=state.usable_counts + is_usable.sum(axis=0, dtype=np.int32),
             usable_totals=state.usable_totals + (np.fmax(values, 0) * is_usable).sum(axis=0),
+            learned_factors=state.learned_factors,
         )
 
     def _find_shifts(
@@ -416,12 +425,11 @@ class Screener:
         start, is_declared = rows.start, [False] * len(rows)
         if is_event is not None:
             is_declared = (is_event.mean(axis=1) >= MIN_DECLARED_SHARE).tolist()
-        is_confirmed, confirmed_rows = False, np.zeros(self._width, np.int64)
-        for period in self.periods:
-            if period.kind == "confirmed_level" and period.first_row <= start:
-                is_confirmed, columns = True, list(period.columns)
-                confirmed_rows[columns] = np.maximum(confirmed_rows[columns], period.first_row)
-        self._target_shifts.confirmed_rows = confirmed_rows
+        is_confirmed = any(
+            period.kind == "confirmed_level" and period.first_row <= start
+            for period in self.periods
+        )
+        self._target_shifts.learned_factors = state.learned_factors
         reference, speed_level = state.reference, state.speed_level
         assert self._rules is not None
         hours = np.arange(start, rows.stop) % self._rows_per_day * HOURS // self._rows_per_day

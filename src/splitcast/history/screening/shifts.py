@@ -17,11 +17,11 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles, fill_forward
+from splitcast.history.arrays import Booleans, Floats, compute_quantiles, fill_forward
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.evidence import (
+    Factors,
     find_rescaling,
-    has_learned_multiples,
     has_whole_values,
     is_explained_by_others,
     is_speed_rescaled,
@@ -158,12 +158,8 @@ class _Sample(NamedTuple):
 class ShiftFinder:
     """Tracks the level of one quantity. Steps are logarithms, in pairs of down and up."""
 
-    def __init__(
-        self, quantity: Quantity, readings: Mapping[Quantity, Ring], causes: Ring, interval_s: int
-    ):
-        """causes are those of the target."""
-        self._causes = causes
-        self.confirmed_rows: Integers = np.zeros(1, np.int64)  # [D] of the newest confirmed_level
+    def __init__(self, quantity: Quantity, readings: Mapping[Quantity, Ring], interval_s: int):
+        self.learned_factors: Factors = ()  # those of the ScreeningState, for find_shifts
         self._quantity, self._readings, self._interval_s = quantity, readings, interval_s
         tolerances = TOLERANCES[quantity]
         self._is_count = tolerances.is_count
@@ -485,14 +481,8 @@ class ShiftFinder:
         return is_expired and not (shift.is_rescaled and self._is_rescaled(row, offset))
 
     def _is_rescaled(self, row: int, offset: float) -> bool:
-        flows = self._readings[self._quantity]
-        return (
-            self._is_count
-            and find_rescaling(flows, row, offset, self._interval_s)
-            and not has_learned_multiples(
-                flows, self._causes, self.confirmed_rows, row, offset, self._interval_s
-            )
-        )
+        flows, learned = self._readings[self._quantity], self.learned_factors
+        return self._is_count and find_rescaling(flows, row, offset, self._interval_s, learned)
 
     def _had_whole_counts(self, sample: _Sample) -> bool:
         """Return whether the counts before a step at sample, or before a gap, were integers."""

@@ -43,8 +43,8 @@ def find_speed_faults(
     """Return the causes of speeds beside another target. free_speeds is [1, D].
 
     A speed is stuck if it repeats far from the free-flow speed while the target varies, unless it
-    is in a queue. Its own flow and occupancy decide that. If they are missing or ambiguous, a
-    slow nearby detector or a gradual slowdown shows a queue.
+    is in a queue. A high occupancy shows that. So does a slow nearby detector or a gradual
+    slowdown, unless the flow per occupancy refutes it.
     """
     speeds, targets = readings["speed"], readings[target]
     run_rows = max(MIN_STUCK_ROWS, MIN_STUCK_S // interval_s)
@@ -68,9 +68,9 @@ def find_speed_faults(
             is_queue[:, column] |= _find_gradual_runs(speeds, rows, column, free_speed, interval_s)
             if "flow" in readings and "occupancy" in readings:
                 implied = _estimate_speeds(readings, rows, column, run_rows, free_speed, interval_s)
-                limits = MAX_IMPLIED_FACTOR * reported, (reported + free_speed) / 2
-                is_queue[implied < np.minimum(*limits), column] = True
-                is_queue[implied > np.maximum(*limits), column] = False
+                limits = np.maximum(MAX_IMPLIED_FACTOR * reported, (reported + free_speed) / 2)
+                # A low implied speed proves no queue, since free flow can look as slow at night.
+                is_queue[implied > limits, column] = False
         if target != "occupancy" and (occupancies := readings.get("occupancy")):
             is_queue |= occupancies.read_rows(rows) >= QUEUE_OCCUPANCY
         causes[is_stuck & ~(is_slow & is_queue) & (causes == Cause.NONE)] = Cause.STUCK

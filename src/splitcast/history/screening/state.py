@@ -26,6 +26,7 @@ class ScreeningState:
     closed_rows: Integers  # the first row of an ongoing closure, or NO_ROW
     usable_counts: Integers  # since the first row
     usable_totals: Floats
+    learned_factors: tuple[float, ...] = ()  # between units; the usual counts are their multiples
 
 
 def create_empty_state(width: int) -> ScreeningState:
