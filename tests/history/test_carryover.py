@@ -163,3 +163,12 @@ def test_accepted_rise_of_constant_multiples_outlasts_screening_the_window_again
     if is_rebuilt:
         site.rebuild_history()
     assert site.get_flags() == {}
+
+
+def test_constant_multiples_stay_learned_when_estimates_become_the_oldest_day():
+    site = Site(14, 8)
+    site.source[0, 13 * DAY_ROWS + 10 :] = np.rint(2.3 * site.source[0, 13 * DAY_ROWS + 10 :])
+    site.source[0] *= 4
+    site.source[0, 4 * DAY_ROWS : 6 * DAY_ROWS] += 1
+    site.post_rows(0, 13 * DAY_ROWS + 20)
+    assert site.get_flags() == {"undecided": list(IDS)}

@@ -444,3 +444,11 @@ def test_shift_omits_a_majority_whose_declared_closure_began_early():
     road.annotate("closure", slice(3, None), NOON + 300, NOON + 3 * HOUR_S + 300)
     road.feed(3 * HOUR_S, factor=0.31)
     assert road.get_flags()["undecided"] == road.ids[:3]
+
+
+def test_shift_includes_a_closed_majority_that_showed_it_after_a_gap():
+    road = Road(300)
+    road.annotate("closure", slice(3, None), NOON + 1200, NOON + 2 * HOUR_S)
+    road.annotate("closure", slice(3, None), NOON + 3 * HOUR_S, NOON + 5 * HOUR_S + 300)
+    road.feed(5 * HOUR_S, factor=0.31)
+    assert road.get_flags()["undecided"] == road.ids

@@ -314,3 +314,12 @@ def test_multiples_prove_no_wrong_unit_after_estimates_or_a_confirmation(is_conf
     feed.flow[~feed.select_rows(MONDAY if is_confirmed else change, change)] *= 3
     feed.flow[feed.select_rows(change - 12 * HOUR_S, change)] += 1
     assert feed.compute_flags(feed.ids * is_confirmed, change) == {"undecided": feed.ids}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FZ8: it looks like a changed unit")
+def test_multiples_prove_no_wrong_unit_after_estimates_on_the_first_day():
+    feed = Feed(MONDAY, NOON + HOUR_S)
+    feed.flow[-12:] = feed.generator.poisson(700, feed.flow[-12:].shape)
+    feed.flow *= 3
+    feed.flow[:72] += 1
+    assert feed.compute_flags() == {"undecided": feed.ids}

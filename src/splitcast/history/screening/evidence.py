@@ -72,7 +72,7 @@ def find_learned_factors(
     return tuple(
         factor
         for factor in factors
-        if has_whole_values(days[0] / factor)
+        if (factor in previous or has_whole_values(days[0] / factor))
         and 2 * sum(has_whole_values(item / factor) for item in days) >= len(days)
     )
 
