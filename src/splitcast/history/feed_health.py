@@ -171,7 +171,8 @@ class FeedHealth:
                 is_silent = readings.find_silent_columns(quantity, span)
                 if 2 * is_silent.sum() >= width:  # they may have shown the shift earlier
                     start = shift.first_row + math.ceil(MIN_SHIFT_DURATION_S / grid.interval_s)
-                    earlier = range(max(start, span.stop - readings.window_rows), span.stop)
+                    start = max(min(start, span.start), span.stop - readings.window_rows)
+                    earlier = range(start, span.stop)
                     is_silent &= readings.find_silent_columns(quantity, earlier)
                 if 2 * is_silent.sum() >= width:
                     is_shifted &= ~is_silent  # the others do not speak for them
