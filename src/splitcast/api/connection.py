@@ -172,7 +172,7 @@ class HttpConnection(asyncio.Protocol):
         self.is_authenticated |= request.grant is not None
 
     def _answer_request(self, request: Request) -> None:
-        if self._reject_abandoned_change(request, has_waited=False):
+        if self._reject_abandoned_change(request):
             return
         response = self._router.answer_request(request)
         if request.grant is not None:
@@ -190,15 +190,17 @@ class HttpConnection(asyncio.Protocol):
 
     def _repeat_request(self, request: Request, future: asyncio.Future[None]) -> None:
         if self._parser is not None:
-            if not self._reject_abandoned_change(request, has_waited=True):
-                self._parser.requests.insert(0, request)
+            request.has_waited = True
+            self._parser.requests.insert(0, request)
             self._resume_processing()
 
-    def _reject_abandoned_change(self, request: Request, has_waited: bool) -> bool:
+    def _reject_abandoned_change(self, request: Request) -> bool:
         """A client that has left may have sent a correction since, also to another replica."""
         if request.method not in (b"POST", b"DELETE") or self._transport.is_closing():
             return False
-        if is_rejected := is_abandoned(self._transport.get_extra_info("socket"), has_waited):
+        if is_rejected := is_abandoned(
+            self._transport.get_extra_info("socket"), request.has_waited
+        ):
             message = "the client closed the connection while the request waited; repeat it"
             error = HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message)
             self._write_response(encode_error_response(error), request)

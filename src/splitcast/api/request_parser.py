@@ -33,6 +33,7 @@ class Request:
         "arrival_time",
         "body",
         "grant",
+        "has_waited",
         "headers",
         "keep_alive",
         "method",
@@ -55,6 +56,7 @@ class Request:
         self.body: RequestBody | None = None  # None if the head announces no body
         self.raw_bytes = b""  # set if one feed_data call held exactly this request
         self.grant: Grant | None = None  # set once its token is verified
+        self.has_waited = False  # its client may have turned to another replica
         self.was_held = False  # it has waited for a reload of the tokens
 
     def get_memory_bytes(self) -> int:

@@ -27,6 +27,7 @@ from splitcast.api.responses import (
     encode_result,
 )
 from splitcast.api.site_endpoints import build_site_endpoints
+from splitcast.api.stall_detector import StallDetector
 from splitcast.api.static_files import build_not_found_error, read_static_response
 from splitcast.api.worker_endpoints import WORKER_ENDPOINTS
 
@@ -56,6 +57,7 @@ class Router:
         self._queues["ingest"].link_queue(self._queues["bulk"])
         self.streams = StreamHub(backend)
         self._forecasts = ForecastService(backend, partial(self._verify_token, "read"))
+        self.stalls = StallDetector()
         self.head_cache = HeadCache(backend, self._forecasts, counters)
         self.endpoints = self._forecasts.build_endpoints()
         self.endpoints += [*WORKER_ENDPOINTS, *build_site_endpoints(backend, counters)]
@@ -119,6 +121,7 @@ class Router:
 
     def admit_body(self, request: Request) -> None:
         """Raise HttpError unless the request's head permits it to send a body."""
+        request.has_waited = self.stalls.has_just_resumed()
         try:
             self._authorize_request(request)
         except HttpError:

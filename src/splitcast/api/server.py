@@ -25,6 +25,7 @@ class ApiServer:
         self._listener: Listener | None = None
 
     async def start(self) -> None:
+        self._router.stalls.run_tick()
         settings = self._backend.configuration.settings
         try:
             self._listener = Listener(

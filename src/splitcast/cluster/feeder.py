@@ -10,7 +10,6 @@ from typing import IO, Any
 
 import numpy as np
 import orjson
-import xxhash
 from numpy.typing import NDArray
 
 from splitcast.cluster.api_client import RequestRefusedError, TokenRefusedError, request_json
@@ -77,7 +76,7 @@ class Feeder:
     acknowledgment_log: IO[bytes] | None = None
     inventory: InventoryCache | None = None  # the source of changed tokens and addresses
     refusing_site_ids: list[str] = field(default_factory=list)  # their feeds have ended
-    run_id: bytes = field(default_factory=secrets.token_bytes)
+    run_id: str = field(default_factory=secrets.token_hex)
 
     @property
     def interval_s(self) -> int:
@@ -143,9 +142,8 @@ class Feeder:
         # A reply names only some rejected rows, so repeat until every one of them is known.
         while readings:
             body = {"readings": list(map(_escape_error_codes, readings))}
-            # A repetition has the same key, so it replaces no correction.
-            key = xxhash.xxh3_128_hexdigest(self.run_id + orjson.dumps(body))
-            reply = request_json(site, path, body, idempotency_key=key)
+            # A site knows a repetition by its key and body, and lets it replace no correction.
+            reply = request_json(site, path, body, idempotency_key=self.run_id)
             if "future" in reply["rejected_by_cause"]:
                 if delay_s == RETRY_DELAY_S:
                     logger.warning("site %s: its clock is behind; retrying", site.site_id)
