@@ -6,5 +6,5 @@ Found by the independent tester `store-third`, a model.
 
 - **Symptom:** the restore replaced a later correction of 3 by the old sum, 91.
 - **Cause:** any own part counted as proof that the store had seen the backup's.
-- **Fix:** only a part from before the backup, or a complete own sum, counts.
+- **Fix:** only a complete own sum counts.
 - **Test:** `test_outdated_parts_of_the_backup_replace_no_later_value` in tests/storage/test_backup.py.

@@ -56,6 +56,8 @@ class Model:
         for write in self.list_active_writes():
             if write.is_barrier:
                 parts.pop(write.cell, None)
+            if write.kind == "barrier":
+                continue
             if write.offset_s is None:
                 cells[write.cell] = write.value, write
             else:
@@ -97,23 +99,24 @@ class Model:
         return last.change_id if len(values) > 1 or not only_overwrites else None
 
     def merge_model(self, other):
-        parts = {(item.cell, item.offset_s): item.value for item in other.list_active_writes()}
-        last_order = max((item.order for item in other.writes), default=0)
-        own_parts = {item for item in self.writes if item.offset_s is not None}
-        barriers = {item._replace(value=None) for item in self.writes if item.is_barrier}
-        part_cells = set(Model(own_parts | barriers, self.reversals).get_values())
-        part_cells |= {item.cell for item in own_parts if item.order <= last_order}
-        for item in [item for item in self.writes if item.order > last_order]:
-            total = parts.get((item.cell, 0), np.nan) + parts.get((item.cell, 30), np.nan)
-            if not (item.is_barrier or item.cell in part_cells) and abs(total - item.value) > 0:
-                self.writes ^= {item, item._replace(is_barrier=True)}
-        self.writes |= other.writes
         self.request_orders = other.request_orders | self.request_orders
         for change_id, reversal in other.reversals.items():
             if change_id not in self.final_ids:
                 self.reversals[change_id] = max(reversal, self.reversals.get(change_id, reversal))
         for change_id in other.final_ids - self.final_ids:
             self.reversals[change_id] = other.reversals.get(change_id, (0, False))
+        parts = {(item.cell, item.offset_s): item.value for item in other.list_active_writes()}
+        last_order = max((item.order for item in other.writes), default=0)
+        own_parts = {item for item in self.writes if item.offset_s is not None}
+        barriers = {item._replace(value=None) for item in self.writes if item.is_barrier}
+        part_cells = set(Model(own_parts | barriers, self.reversals).get_values())
+        for item in [item for item in self.writes if item.order > last_order]:
+            total = parts.get((item.cell, 0), np.nan) + parts.get((item.cell, 30), np.nan)
+            is_whole = item.offset_s is None and item.value is not None
+            if is_whole and item.cell not in part_cells and abs(total - item.value) > 0:
+                barrier = item._replace(order=last_order + 0.1, kind="barrier", is_barrier=True)
+                self.writes.add(barrier._replace(value=None))
+        self.writes |= other.writes
 
 
 class Scenario:

@@ -613,3 +613,24 @@ def test_generation_starts_before_the_settings_are_restored(backup_path, tmp_pat
     with pytest.raises(KeyboardInterrupt):
         restore_backup(backup_path, tmp_path / "new")
     assert (tmp_path / "new/.generation.toml").exists()
+
+
+@pytest.mark.parametrize(("is_corrected", "expected"), [(False, 3), (True, 7)])
+def test_restored_barrier_covers_only_the_parts_of_the_backup(
+    site, tmp_path, is_corrected, expected
+):
+    def post_part(directory, offset_s, flow):
+        part = ReadingParts(30, create_flows({(START + offset_s, "a"): flow}))
+        run_plan(directory, lambda _: [plan_post(create_block([]), [part])])
+
+    post_part(site, 120, 90)
+    old_site = shutil.copytree(site, tmp_path / "old")
+    post_part(site, 150, 1)
+    backup_path = create_backup(site, tmp_path)[0]
+    if is_corrected:
+        shutil.rmtree(old_site / "state/readings")
+        post_part(old_site, 120, 2)
+    write_flow(old_site, [2], 3)
+    restore_backup(backup_path, old_site)
+    post_part(old_site, 150, 5)
+    assert read_flows(old_site / "state")[2] == expected

@@ -78,3 +78,15 @@ def test_undo_keeps_a_corrected_post_that_was_disturbed(tmp_path, monkeypatch, p
             writer.store_post(right, "", 0)
         run_operations(store.apply_operation, undo)
         assert get_cells(*store.read_blocks()) == get_cells(create_block(range(3), flow=1))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SH2: it stays a later write")
+def test_undo_removes_a_value_that_an_interrupted_post_has_repeated(tmp_path, monkeypatch):
+    monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 1)
+    with closing(ReadingStore(tmp_path, 60)) as store:
+        for flow in (1, 9):
+            store.write_block(block := create_block([0, 1], flow=flow), imported=False)
+        store.apply_operation(posts.plan_request(list(posts.split_contents([block], 60)))[0])
+        undo = ChangePlanner(store, 1).plan_reversal(store.list_changes()[0], True)
+        run_operations(store.apply_operation, undo)
+        assert get_cells(*store.read_blocks())[0, "a"] == 1

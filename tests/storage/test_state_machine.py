@@ -375,6 +375,29 @@ def test_undo_removes_a_value_that_a_revising_post_has_repeated(store):
     assert read_cells(store) == {(0, "a"): 1, (1, "a"): 2}
 
 
+@pytest.mark.parametrize("has_other_sum", [False, True])
+def test_import_mixes_no_parts_with_a_pending_one_that_it_contradicts(store, has_other_sum):
+    def create_parts(flows):
+        block = create_flows({(START + offset_s, "a"): flow for offset_s, flow in flows.items()})
+        block.values["occupancy"] = np.full_like(block.values["flow"], 0.5)
+        return (ReadingParts(30, block),)
+
+    def post_parts(flows):
+        store.apply_operation(
+            StoreReadings(time=START, block=create_block([]), parts=create_parts(flows))
+        )
+
+    if has_other_sum:
+        post_parts({0: 1, 30: 1})
+    post_block(store, create_block([0], flow=50, occupancy=0.5))
+    post_parts({0: 40})
+    operations = ChangePlanner(store, 1).plan_import(create_parts({0: 20, 30: 30}), "", False)
+    run_operations(store.apply_operation, operations)
+    assert read_cells(store) == {(0, "a"): 50}
+    post_parts({30: 5})
+    assert read_cells(store) == {(0, "a"): 45}
+
+
 def test_undo_keeps_what_later_posts_of_a_growing_file_have_added(store):
     post_block(store, create_block([0], flow=1))
     (change_id,) = {

@@ -19,7 +19,6 @@ from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.region.site_configuration import SiteConfiguration, load_site_configuration
 from splitcast.site.replica.editing import ReadingWriter, update_replica_stores
 from splitcast.storage.changes import ChangePlanner, OperationWriter, add_aliases, run_operations
-from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.environment import require_stores
 from splitcast.storage.operations import Change, Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
@@ -62,8 +61,8 @@ class ReadingEditor:
         click.echo(f"Stored: {self.describe_change(result)}", err=True)
         if result.kept:
             raise InputError(
-                f"{result.kept:,} readings were not stored, because other values or parts have "
-                "been written for them; to replace those, repeat the import with --overwrite"
+                f"{result.kept:,} readings were not stored in full, because other values or parts "
+                "were written for them; to replace those, repeat the import with --overwrite"
             )
 
     def describe_change(self, result: OperationResult, reverse_command: str = "undo") -> str:
@@ -81,8 +80,7 @@ def open_editor(
     if not is_read_only:  # before the store is opened, since a snapshot may replace it
         update_replica_stores(configuration.directory)
     path = configuration.state_directory.resolve()
-    has_run = open_version_marker(configuration.directory).path.parent.exists()
-    if is_read_only or (has_run and path.is_dir() and not path.is_mount()):  # maybe unmounted
+    if is_read_only or (path.is_dir() and not path.is_mount()):  # maybe unmounted
         require_stores(configuration.state_directory)
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
         if not is_read_only:

@@ -133,14 +133,10 @@ def create_missing_barriers(
         is_selected = block.compute_newest_stamps() > saved_stamp | POST_BIT
         for sums in own_sums:
             is_selected &= ~find_readings(sums.align_cells(block))
-        for own in (item for item in layers if item.period_s > 0):
-            for parts in align_parts(own, block, interval_s):
-                stamps = parts.compute_newest_stamps()
-                is_selected &= (stamps == NO_STAMP) | (stamps > saved_stamp | POST_BIT)
         block = block.select_cells(
             {key: np.isfinite(values) & is_selected for key, values in block.values.items()}
         )
-        for item in create_barriers(saved_layers, block, block.compute_newest_stamps(), interval_s):
+        for item in create_barriers(saved_layers, block, (saved_stamp | POST_BIT) + 1, interval_s):
             barriers.append(replace(item, change_id=layer.change_id, is_undone=layer.is_undone))
     return barriers
 

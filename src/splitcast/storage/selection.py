@@ -80,7 +80,7 @@ def remove_overwriting_cells(
 def remove_overwriting_parts(
     new_layers: list[Layer], layers: Sequence[Layer], interval_s: int
 ) -> tuple[list[Layer], int]:
-    """Remove the parts for which a post has stored another pending one, and count them."""
+    """Remove and count the readings whose parts contradict a posted pending part."""
     counts, sums = [], compute_sums(layers, interval_s)
 
     def compute_masks(block: StampedBlock, period_s: int) -> Masks:
@@ -89,11 +89,14 @@ def remove_overwriting_parts(
         is_different = np.zeros_like(find_readings(block))
         for key, stamps in stored.stamps.items():
             is_posted = (stamps & POST_BIT != 0) & (stamps >= barriers.get_stamps(key))
+            is_posted &= np.isnan(sums[period_s].align_cells(block, interval_s).get_values(key))
             is_different |= is_posted & (np.abs(stored.values[key] - block.get_values(key)) > 0)
-        if period_s in sums:
-            is_different &= ~find_readings(sums[period_s].align_cells(block, interval_s))
-        counts.append(int(is_different.sum()))
-        return dict.fromkeys(block.values, ~is_different)
+        _, starts, rows = np.unique(
+            block.timestamps // interval_s, return_index=True, return_inverse=True
+        )
+        has_conflict = np.logical_or.reduceat(is_different, starts)
+        counts.append(int(has_conflict.sum()))
+        return dict.fromkeys(block.values, ~has_conflict[rows])
 
     return select_layers(new_layers, compute_masks), sum(counts)
 

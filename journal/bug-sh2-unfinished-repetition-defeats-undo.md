@@ -1,0 +1,11 @@
+# SH2: an unfinished large repetition defeats an undo
+
+State: open, attempt failed
+
+Found by the independent tester `last-store`, a model.
+
+- **Symptom:** the wrong value stayed if a large post that repeated it was killed without a key, or overlapped another repetition. 0.5.0 kept it
+  after any repetition.
+- **Cause:** a split post is a later write until all of it is stored.
+- **Attempt:** joining the change at once lost confirmed readings (SF1, SG5), which is worse.
+- **Test:** `test_undo_removes_a_value_that_an_interrupted_post_has_repeated` in tests/storage/test_posts.py, which is expected to fail.
