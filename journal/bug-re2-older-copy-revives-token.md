@@ -1,6 +1,6 @@
 # RE2: OP10 remains for a copy from a time without other replicas
 
-State: fixed
+State: partly fixed
 
 Found by the independent tester `replica-second`, a model.
 A revoked token worked again at all replicas.

@@ -27,3 +27,10 @@ def test_step_behind_a_large_command_gets_time_for_its_size():
             delays.observe_step(index, backlog_bytes, 10 * index)
             delays.observe_commit(index, 10 * index + 4)
     assert (slow.is_link_slow(30), fast.is_link_slow(30)) == (True, False)
+
+
+def test_failed_start_of_the_engine_is_a_fault():
+    health = Health(Timing())
+    health.observe_worker(0)
+    health.start_failure_time = 0
+    assert health.get_present_fault(1) == "worker_stalled"

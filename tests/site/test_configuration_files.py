@@ -344,6 +344,58 @@ def test_replica_without_the_weights_applies_the_other_settings(site):
     assert "own.npz" in errors[0]
 
 
+def start_with_log(site, logged):
+    site.restart_replicas()
+    site.replicas[0].reject_outdated_files(logged)
+    site.update_files()
+
+
+@pytest.mark.parametrize(
+    "has_old_log",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="RF4: it looks like a hand edit"
+            ),
+        ),
+    ],
+)
+def test_old_copy_with_a_new_time_revives_no_token(site, has_old_log):
+    copied, other = site.directories
+    content, old_configuration = (copied / "site.toml").read_bytes(), site.configuration
+    edit_settings(other, write_tokens=("new-token-" * 4,))
+    site.update_files()
+    (copied / "site.toml").write_bytes(content)
+    edit_settings(copied, peer_budget_bytes_per_s=20_000)
+    start_with_log(site, old_configuration if has_old_log else None)
+    assert read_settings(other).write_tokens == ("new-token-" * 4,)
+
+
+def test_revocation_of_a_token_that_the_log_lacks_applies(site):
+    edited, other = site.directories
+    tokens, logged = read_settings(other).write_tokens, site.configuration
+    edit_settings(other, write_tokens=("new-token-" * 4, *tokens))
+    site.update_files()
+    edit_settings(edited, write_tokens=tokens)
+    os.utime(edited / "site.toml", (1000, 1000))
+    start_with_log(site, logged)
+    assert read_settings(other).write_tokens == tokens
+
+
+def test_old_copy_does_not_bring_a_deleted_file_back(site):
+    path = site.directories[0] / "annotations.toml"
+    path.write_text(ANNOTATION.format("closure"))
+    os.utime(path, (1000, 1000))
+    site.update_files()
+    copy = path.rename(path.with_suffix(".copy"))
+    site.update_files()
+    copy.rename(path)
+    start_with_log(site, None)
+    assert not read_annotations(site.directories[1])
+
+
 def test_card_and_key_of_another_site_are_not_shared(site, tmp_path):
     names = "card.toml", "identity.pem"
     contents = [(site.directories[1] / name).read_bytes() for name in names]

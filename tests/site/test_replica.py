@@ -285,6 +285,16 @@ def test_query_outlasts_a_slow_write_of_the_log(replicas, trainer, monkeypatch):
         assert waiting.result()
 
 
+def test_worker_reports_weights_that_it_cannot_load(replicas, trainer, monkeypatch):
+    follower = next(each for each in replicas if each is not trainer)
+    health = follower.replica._service.node.health
+    monkeypatch.setattr(health, "start_failure_time", -math.inf)
+    settings = SimpleNamespace(model={"weights": "absent.npz"})
+    configuration = SimpleNamespace(settings=settings, directory=Path())
+    assert not follower.training._can_start_engine(configuration)
+    wait_until(lambda: health.start_failure_time > 0)
+
+
 def test_oversized_command_is_refused(trainer):
     with pytest.raises(InputError, match="send fewer readings"):
         trainer.channel.call_method(Replica.commit_command, ChangeReadings("id", bytes(17 << 20)))

@@ -13,6 +13,7 @@ FAULT_RETENTION_S = 10.0  # an intermittent fault counts as present for this lon
 # A follower cannot test its uplink. This also limits the handovers if all links are slow.
 SLOW_LINK_RETENTION_S = 600.0
 ISOLATION_TIMEOUT_S = 30.0  # longer than a restart of all neighbors
+START_FAILURE_RETENTION_S = 60.0  # in which each other voter can try
 SLOW_COMMIT_S = SLOW_WRITE_S + 0.25  # and the longest round trip
 MIN_BACKLOG_BYTES = 1 << 16  # a step behind a larger command is slow on any link
 MIN_BYTES_PER_S = 125_000  # at which the rest of that command must reach a majority
@@ -63,6 +64,7 @@ class Health:
         self.slow_link_time = -math.inf  # at which it was last a leader with a slow link
         self.isolation_time = math.inf  # since which this trainer has reached no neighbor
         self.isolated_handover_time = -math.inf  # at which it last handed over for that
+        self.start_failure_time = -math.inf  # at which its worker last failed to load the weights
         self.lacks_weights = False  # that the committed settings name
         self.corruption_time = -math.inf  # at which a store was last known to be corrupt
 
@@ -96,7 +98,7 @@ class Health:
             return "store_corrupt"
         if now >= self.get_stall_time() or now - self.apply_time > STARVATION_TIMEOUT_S:
             return "worker_stalled"
-        if self.lacks_weights:
+        if self.lacks_weights or now - self.start_failure_time < self._timeout_s:
             return "worker_stalled"
         return None
 
@@ -107,6 +109,8 @@ class Health:
         if now - self.corruption_time < FAULT_RETENTION_S:
             return "store_corrupt"
         if now - self._stall_end_time < FAULT_RETENTION_S:
+            return "worker_stalled"
+        if now - self.start_failure_time < START_FAILURE_RETENTION_S:
             return "worker_stalled"
         is_slow = now - self._slow_write_time < FAULT_RETENTION_S
         if is_slow or now - self.write_time > SLOW_WRITE_S:

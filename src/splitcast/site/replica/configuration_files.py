@@ -35,6 +35,7 @@ from splitcast.region.site_configuration import (
     select_peers,
 )
 from splitcast.replication.configuration import (
+    GRANT_PREFIX,
     Configuration,
     Edits,
     Item,
@@ -150,23 +151,28 @@ class ConfigurationFiles:
     def reject_outdated_files(self, logged: Configuration | None) -> None:
         """At a start, undo the return of old files that came without the hidden record of origins.
 
-        Such a file is older than its origin, or has the earlier values of `logged`: the
-        configuration of a log that may be an old copy too.
+        Such a file is older than its origin, or has an earlier value of `logged`: the
+        configuration of a log that may be an old copy too. A revocation is no such evidence.
         """
-        logged_files = documents.group_by_file(logged.get_values()) if logged else {}
+        logged_values = logged.get_values() if logged else {}
         outdated_names, absent_names = set(), set()
         for name, origin in self._origins.items():
             with suppress(InputError, OSError):  # such a file is never shared
                 values = documents.read_values(self._directory, name)
-                if values == origin.select_base(values).values:
-                    continue
-                history = (origin.history or {}).items()
+                base = origin.select_base(values).values
+                edits = {
+                    key: value
+                    for key, value in compute_edits(base, values).items()
+                    if not (key.startswith(GRANT_PREFIX) and key in base)
+                }
+                history, path = (origin.history or {}).items(), self._directory / name
                 is_log_older = logged and not all(map(logged.includes_change, history))
-                if is_log_older and logged_files and values == logged_files.get(name, {}):
+                is_reverted = any(logged_values.get(key) == edits[key] for key in edits)
+                if is_log_older and logged_values and is_reverted:
                     outdated_names.add(name)
-                elif not (self._directory / name).exists():
+                elif edits and not path.exists():
                     absent_names.add(name)
-                elif (self._directory / name).stat().st_mtime < origin.modified_at:
+                elif edits and path.stat().st_mtime < origin.modified_at <= time.time():
                     outdated_names.add(name)
         for name in (outdated_names | absent_names) if outdated_names else ():
             if content := self._read_content(name):
@@ -276,9 +282,12 @@ class ConfigurationFiles:
         return [path for path in paths if not path.parent.suffix]  # the others are set aside
 
     def _record_origin(self, name: str, origin: Origin) -> None:
-        with suppress(FileNotFoundError):
-            origin = replace(origin, modified_at=int((self._directory / name).stat().st_mtime))
-        if origin != self._origins.get(name, Origin()):
+        previous = self._origins.get(name, Origin())
+        try:
+            modified_at = int((self._directory / name).stat().st_mtime)
+        except FileNotFoundError:  # a deletion is later than any copy of the file
+            modified_at = previous.modified_at + bool(previous.values)
+        if (origin := replace(origin, modified_at=modified_at)) != previous:
             write_origins(self._directory, self._origins | {name: origin})
             self._origins[name] = origin
 

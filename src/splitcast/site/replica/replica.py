@@ -283,6 +283,10 @@ class Replica:
         if (node := self._service.node).leader and node.leader.epoch == epoch:
             node.health.isolation_time = read_monotonic() if is_isolated else inf
 
+    def report_start_failure(self) -> None:
+        """This process may still hold weights whose file has been deleted."""
+        self._service.node.health.start_failure_time = read_monotonic()
+
     def report_corruption(self) -> None:
         self._service.core.applier.is_corrupt = True
 

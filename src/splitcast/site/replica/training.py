@@ -173,6 +173,7 @@ class Training(RoleListener):
             parse_model_settings(configuration.settings.model, configuration.directory)
         except InputError as error:
             logger.error("this replica cannot train", extra={"cause": str(error)})
+            self._channel.send_notification(Replica.report_start_failure)
             return False
         return True
 
