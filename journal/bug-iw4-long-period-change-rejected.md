@@ -7,6 +7,6 @@ State: fixed
 
 **Cause.** IX7's fix compared the mean of the whole cluster with the night intervals beside it.
 
-**Fix.** Only its edges are compared, and sixteen intervals are parts whatever their flows.
+**Fix.** Only its edges are compared. Also summing any sixteen intervals caused IV5, and was undone.
 
 **Test.** `tests/ingest/test_periods.py::test_finer_rows_during_the_busy_hours_are_summed`

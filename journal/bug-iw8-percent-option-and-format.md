@@ -6,6 +6,6 @@ State: fixed
 
 **Cause.** The option skipped the check of formats.
 
-**Fix.** It counts like a percent label. With unknown or mixed formats, it describes the numbers that the cells hold.
+**Fix.** It counts like a percent label. With unknown formats, it describes the numbers that the cells hold.
 
 **Test.** `tests/ingest/test_workbook_format.py::test_percent_option_does_not_rescale_a_formatted_cell`

@@ -32,7 +32,7 @@ value, of 200 each. One to six intervals have the extra rows or parts.
 level flows, or with rates or speeds only, is rejected. Such an input's samples are read twice more.
 
 **Remainder.** Eight or more evenly spaced extra rows are still summed if the flows are too low or variable to tell, or
-if they span eight intervals at an end of the series, or sixteen within it. Such an input equals a change of period. Undoing IN6 would store
+if they span eight intervals at an end of the series. Such an input equals a change of period. Undoing IN6 would store
 the first part of each interval after a real change as the whole, which is worse.
 
 **Tests.** `tests/ingest/test_periods.py` (`test_*extra_rows*`, `test_flows_decide_*`), with the expected failure

@@ -79,3 +79,13 @@ def test_file_of_only_the_repeated_hour_may_lack_rows():
     parsed = parse_body(body, parameters=create_parameters(interval_s=1800, time_zone=ZONE.key))
     key = (CHANGE_TIME - START) / 60 - 30, "a"
     assert get_cells(parsed.merge_blocks()).get(key) in (None, 1)
+
+
+@pytest.mark.parametrize("minutes", [[-60, -45, -45], [-60, -45] * 2])
+def test_repeated_rows_are_no_second_pass(minutes):
+    assert post_minutes(600, minutes) == set()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IV12: the rows show no order")
+def test_three_late_rows_across_the_change_are_accepted():
+    assert post_minutes(600, [-1, 0, 1]) == {-1, 0, 1}

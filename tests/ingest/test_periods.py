@@ -17,6 +17,7 @@ from tests.support.readings import (
     create_parameters,
     get_cells,
     parse_body,
+    parse_paths,
 )
 
 
@@ -295,3 +296,16 @@ def test_finer_rows_during_the_busy_hours_are_summed(interval_count):
     flows |= {item: 300 if 14400 <= item < end - 5400 else 10 for item in range(9000, end, 300)}
     parsed = parse_seconds(sorted(flows), 900, flows=flows)
     assert (sum(list_flows(parsed).values()), parsed.rejection_counts) == (sum(flows.values()), {})
+
+
+def test_level_flows_are_not_summed_between_whole_intervals():
+    parsed = parse_seconds(sorted([*range(0, 7200, 60), *range(1830, 3630, 60)]))
+    assert set(list_flows(parsed).values()) == {10}
+
+
+def test_whole_interval_supersedes_the_part_of_an_earlier_file(tmp_path):
+    paths = [tmp_path / f"{index}.csv" for index in range(3)]
+    for path, row in zip(paths, [(0, 1, 30), (0, 90, 60), (30, 45, 30)], strict=True):
+        path.write_text(f"time,id,flow,period_s\n{START + row[0]},a,{row[1]},{row[2]}\n")
+    results = parse_paths(paths)
+    assert get_cells(*(result.merge_blocks() for result in results)) == {(0, "a"): 90}

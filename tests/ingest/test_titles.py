@@ -44,6 +44,9 @@ def read_row(title, **options):
         ("Imperial Highway", UNCHANGED),
         ("# generated_at: 2026-06-16T10:00:00Z", UNCHANGED),
         ("Speed limit - 30 mph", UNCHANGED),
+        ("Fahrzeuge pro 15 Minuten", UNCHANGED),
+        ("Vehicles per 15-minute interval", UNCHANGED),
+        ("Verkehrsdaten Hauptstraße (West)", UNCHANGED),
         ("High Street-30 mph zone", UNCHANGED),
         ("MAIN ST WEST, 08:00-10:00", UNCHANGED),
     ],
@@ -70,7 +73,10 @@ def test_title_in_an_exact_form(title, expected):
         ("Time (-0500)", "time_zone"),
         ("Time range (+0000): 08:00 - 10:00", "time_zone"),
         ("Time [ET]", "time_zone"),
-        ("Einheit: Kfz/60 Minuten", "flow_unit"),
+        ("Times shown are ADT", "time_zone"),
+        ("time base: bst", "time_zone"),
+        ("Report date (UTC): @", "time_zone"),
+        ("Units: Imperial system", "speed_unit"),
         ("Unidad: veh/hora", "flow_unit"),
         ("Unit: FZG/H", "flow_unit"),
         ("Main Street, EST", "time_zone"),
@@ -119,6 +125,10 @@ def test_mention_beside_an_unknown_word_is_refused(mention):
 )
 def test_mention_that_changes_no_reading_needs_no_option(title):
     assert read_row(title) == UNCHANGED
+
+
+def test_stated_hour_is_not_stored_as_a_quarter_hour():
+    assert "--source-interval" in describe_refusal(f"Einheit: Kfz/60 Minuten / {TABLE}")
 
 
 def test_zone_mention_is_compared_at_each_date():
@@ -172,6 +182,7 @@ def test_offset_without_a_leading_zero(zone, clock, offset):
         ("Notes,All times in UTC", "time_zone"),
         ("Remark,(Times shown are UTC)", "time_zone"),
         ("Time zone: BST", "time_zone"),
+        ("Flow in veh/h", "flow_unit"),
         ("Alle Werte in Kfz/h", "flow_unit"),
         ("Flows in veh/h", "flow_unit"),
     ],
@@ -220,4 +231,18 @@ def test_header_of_a_summary_is_no_statement():
 @pytest.mark.parametrize(("title", "row_count"), [("Unit: veh/h", 1), ("Main Street", 2)])
 def test_later_table_of_counts_inherits_no_rate(title, row_count):
     text = f"{title} / {TABLE} / Unit: vehicles / {TABLE.replace(':00', ':15')}"
+    assert parse_table(text, BERLIN).accepted_count == row_count
+
+
+@pytest.mark.parametrize(
+    ("text", "row_count"),
+    [
+        ("Report type: Volume / Speed units: km/h / time,a / @ 09:00,90", 1),
+        (f"{TABLE} / Times are local (CET/CEST)", 1),
+        (f"{TABLE} / Times adjusted for daylight saving", 1),
+        ('time,id,flow,headway,units / @ 09:00,a,360,4,"veh/h, s"', 1),
+        ("time,a (veh/15min) / @ 09:00,9 / Unit: vehicles / time,a (veh/15min) / @ 09:15,9", 2),
+    ],
+)
+def test_consistent_remark_rejects_no_reading(text, row_count):
     assert parse_table(text, BERLIN).accepted_count == row_count

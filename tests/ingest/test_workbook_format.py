@@ -173,3 +173,10 @@ def test_percent_option_does_not_rescale_a_formatted_cell(tmp_path):
     (path := tmp_path / "counts.xlsx").write_bytes(content)
     [parsed] = parse_paths([path], QUARTER_HOURS, occupancy_unit="percent")
     assert parsed.merge_blocks().values["occupancy"].item() == pytest.approx(0.12)
+
+
+def test_percent_option_does_not_settle_mixed_formats(tmp_path):
+    content = create_workbook({"Counts": create_occupancy_rows((0.12, "percent"), 0.12)})
+    (path := tmp_path / "counts.xlsx").write_bytes(content)
+    with pytest.raises(InputError, match="one number format"):
+        parse_paths([path], QUARTER_HOURS, occupancy_unit="percent")

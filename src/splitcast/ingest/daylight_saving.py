@@ -66,15 +66,16 @@ def _find_restart(rows: RepeatedRows) -> int:
     shift_s = rows.delays_s[0, 0] - rows.delays_s[1, 0]
     max_gap_s = max(MAX_SERIES_GAP_S, rows.periods_s[restart])
     distances_s = rows.distances_s[[0, 1], [0, -1]]
-    is_continuous = times[restart] + shift_s - times[restart - 1] <= max_gap_s
+    gap_s = times[restart] + shift_s - times[restart - 1]
+    is_continuous = gap_s <= max_gap_s
     if is_live[restart - 1] and not (is_continuous and is_live[-1]):
         return 0  # live rows, and then corrections
     if is_continuous and (np.isinf(distances_s) | (distances_s <= max_gap_s)).all():
         return restart
     # Where rows are missing, each pass must have a third of the others. Fewer are corrections.
     is_balanced = len(times) <= 3 * restart <= 2 * len(times)
-    spans_hour = times[-1] >= times[0] or np.isfinite(distances_s).any()
-    return restart if is_balanced and spans_hour else 0
+    spans_hour = times[-1] - times[0] + max_gap_s >= shift_s and 2 * gap_s <= shift_s
+    return restart if is_balanced and (spans_hour or np.isfinite(distances_s).any()) else 0
 
 
 def _assign_by_arrival(rows: RepeatedRows) -> NDArray[np.int8]:

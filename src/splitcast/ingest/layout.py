@@ -268,7 +268,12 @@ def _find_title_unit(facts: InputFacts, header: Header, quantity: Quantity) -> l
         others = titles.find_heading_quantities(header.title) | {
             item.quantity for item in all_units if item.is_statement or item.quantity in named
         }
-        if others and (quantity not in named or any(item.is_statement for item in all_units)):
+        # "Speed units: km/h" may be a setting of a report on any quantity.
+        has_statement = any(
+            item.is_statement and f"{item.quantity} unit" not in item.line.lower()
+            for item in all_units
+        )
+        if others and (quantity not in named or has_statement):
             raise InputError(
                 f"{header.source}: the title states {min(others)}, not {quantity}; set "
                 f"{format_option('quantity', min(others))}, or else "

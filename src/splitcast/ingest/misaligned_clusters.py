@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 NEIGHBOR_INTERVAL_COUNT = 6  # on each side of a cluster
 MAX_EXTRA_ROW_COUNT = 2  # per cluster, that are bad rows unless the flows show otherwise
 LONG_CLUSTER_ROW_COUNT = 8  # misaligned rows that are parts unless the flows show otherwise
-# These are parts whatever their flows. Between whole intervals, it takes twice as many.
+# At either end of a series, these are parts whatever their flows.
 LASTING_INTERVAL_COUNT = 8
 MIN_LOG_RATIO = 4.0  # of the likelihoods of the two interpretations
 
@@ -66,7 +66,7 @@ def classify_clusters(intervals: Intervals) -> tuple[Keys, Keys]:
         is_enclosed & ~is_long & (is_level | is_few),
         (is_enclosed & is_level) | is_few | ~is_dense,
     )
-    is_lasting = interval_counts >= LASTING_INTERVAL_COUNT * (1 + is_enclosed)
+    is_lasting = ~is_enclosed & (interval_counts >= LASTING_INTERVAL_COUNT)
     has_parts = is_summed & (is_reduced | (is_long & ~is_level) | is_lasting)
     is_ambiguous = (has_before | has_after) & ~is_extra & ~has_parts
     clusters = firsts.searchsorted(np.arange(len(keys)), "right") - 1

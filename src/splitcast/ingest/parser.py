@@ -204,6 +204,8 @@ class ReadingsParser:
             for parts, block, cells in aggregation.build_blocks(
                 selected, detector_ids, interval_s, period_s
             ):
+                if period_s == interval_s and self._incomplete:
+                    self._remove_superseded_parts(result, parts[~np.isnan(parts[result.target])])
                 if period_s > interval_s:
                     block = aggregation.spread_block(block, period_s, interval_s)
                 if period_s < interval_s and returns_parts:

@@ -42,7 +42,7 @@ EXPORT_TIME_PATTERN = re.compile(
     r"(?:(?:exported|printed|generated|created|downloaded|updated|modified|extracted|retrieved"
     r"|erstellt|stand)"
     r"(?: by(?: \w{1,30}){1,2})?"
-    r"|(?:export|print|download|creation|run|report) (?:time|date)|time of (?:export|download))"
+    r"|(?:export|print|download|creation|run) (?:time|date)|time of (?:export|download))"
     rf"(?:[ _](?:on|at|am))?(?: \({NAME}\){SEPARATOR}{INSTANT}"
     rf"|{SEPARATOR}{INSTANT}(?:[ ,]?{ZONE}| \({NAME}\)| local time))(?:{CELL_END}|(?=\)))",
     re.IGNORECASE,
@@ -70,8 +70,14 @@ LOCATION_PATTERN = re.compile(
 )
 # After a word for time, these have any spelling of a column's label.
 REMARK_PATTERN = re.compile(
-    r"(?:time|zeit|date)[^,(\[\d]{0,30}?([(\[][^,()\[\]]{1,40}[)\]]|(?<= )[-+][01]\d[034][05]\b)",
+    r"(?:time|zeit|\bdate\b)[^,(\[\d]{0,30}?"
+    r"([(\[][^,()\[\]]{1,40}[)\]]|(?<= )[-+][01]\d[034][05]\b)",
     re.IGNORECASE,
+)
+WORD_PATTERN = re.compile(r"\b([Ww]es?t|[AEIaei]st)\b")  # which are zones only in upper case
+TIME_WORD_PATTERN = re.compile(r"time|zeit|clock", re.IGNORECASE)
+ANY_CASE_PATTERN = re.compile(
+    rf"(?<![a-z])(?!wes?t)(?:{time_zones.ABBREVIATION})(?![a-z]|\W\W?\d\d\d)", re.IGNORECASE
 )
 VALUE_PATTERN = re.compile(rf"\b(?:{KEYWORD}){SEPARATOR}([^,]{{1,40}})(?=,|$)", re.IGNORECASE)
 LOCAL_PATTERN = re.compile(
@@ -129,10 +135,16 @@ def _iterate_mentions(text: str, local_zone_name: str) -> Iterator[str]:
             yield keys[-1] if keys else match[1]
             text = text.replace(match[0], "", 1)
     for remark in REMARK_PATTERN.findall(text):
-        if not MENTION_PATTERN.search(remark) and time_zones.mentions_time_zone(remark):
+        if not MENTION_PATTERN.search(remark) and time_zones.mentions_time_zone(
+            WORD_PATTERN.sub("", remark)
+        ):
             name = remark.strip("()[]")
             yield [name, *time_zones.list_location_keys(name.lower().removesuffix(" time"))][-1]
-    words = time_zones.WORD_BOUNDARY_PATTERN.sub(" ", text)
+    yield from (pair[0] for pair in time_zones.PAIR_PATTERN.finditer(text))
+    words = time_zones.WORD_BOUNDARY_PATTERN.sub(" ", time_zones.PAIR_PATTERN.sub("", text))
+    if TIME_WORD_PATTERN.search(words):
+        rest = WORD_PATTERN.sub("", MENTION_PATTERN.sub("", words))
+        yield from ANY_CASE_PATTERN.findall(rest)
     for match in MENTION_PATTERN.finditer(words):
         # A keyword outside a statement stands for a zone that is not understood.
         yield re.sub(KEYWORD, "unknown", match[0], flags=re.IGNORECASE)

@@ -40,18 +40,20 @@ UNITS: dict[Quantity, str] = {
     "speed": rf"mph|km?ph|kmh|m/s(?:ec)?|(?:km|mi|miles|kilomet[ers]+){PER}(?:h|hr|hour)",
     "occupancy": r"occ[a-z]{0,8}\W{0,3}(?:in )?(?:%|percent|fraction)",
     "flow": rf"vph|(?:v[eé]h\w{{0,8}}|kfz|fz|pcu|cars|counts?){PER}\d{{0,4}} ?"
-    r"(?:h|hr|hour|std|min\w{0,5}|s|sec[onds]*|d|day|lane|interval|period)(?:/\w+| per lane)?",
+    r"(?:h|hr|hour|std|min(?:s|ut\w\w?)?|s|sec[onds]*|d|day|lane|interval|period)"
+    r"(?:/\w+| per lane)?",
 }
+NO_ROAD = r"(?! (?:highway|hwy|road|rd|street|st|avenue|ave|lane|way|drive|boulevard|county)\b)"
 # Spellings that are never applied.
 UNIT_HINTS: dict[Quantity, str] = {
-    "speed": r"m\.p\.h|knots(?! \w)|f(?:ee)?t ?/ ?s(?:ec)?|km/std"
-    r"|imperial(?: units)?(?! \w)|units?\W{1,2}english"
+    "speed": rf"m\.p\.h|knots{NO_ROAD}|f(?:ee)?t ?/ ?s(?:ec)?|km/std"
+    rf"|imperial{NO_ROAD}|units?\W\W?english"
     r"|(?:miles?|feet|met[ers]{2,3})(?: per | an? |/)(?:hour|sec[ond]*)",
     "occupancy": r"(?:occ|belegung)[^%\d]{0,30}?(?:%|‰|per ?cent[ages]*|pct|fractions?)",
     "flow": r"vp[hmd](?:pl)?|veh\W{0,2}hr?"
     r"|[a-z]{1,12}\.? ?/ ?(?:(?-i:h)|hr|hour|std|stunde|uur|heure)"
     r"|(?-i:[A-Z]{2,4}/H)(?! (?:st|av))|(?:v[eé]h|kfz|fz|fahrzeug)\w{0,8} ?(?:/|per |pro |por ) ?"
-    r"(?:\d{1,4} ?\w*|hrs|h?oras?|hours|heures|min\w*|se[ckg](?:[ou]nd\w*)?|stunden|tag)"
+    r"(?:\d{1,4}[- ]?\w*|hrs|h?oras?|hours|heures|min\w*|se[ckg](?:[ou]nd\w*)?|stunden|tag)"
     r"|(?:per|pro|je|par|vehicles an|to (?:an|one)) (?:hour|hr|stunde|uur|heure|minute)"
     r"|hourly (?:traffic )?(?:flow|rate|volume|count|equivalent)s?|(?:are|as) hourly",
 }
@@ -76,6 +78,7 @@ STATEMENT_PATTERN = re.compile(
     rf"|{SUBJECT}(?: in |{SEPARATOR})?|))(?P<unit>{UNIT}){CELL_END}",
     re.IGNORECASE,
 )
+MINUTES_PATTERN = re.compile(r"(?i)^(?:v[eé]h|kfz|fz|fahrzeug)\D*(\d+)[- ]?(?:min\w*|mn)$")
 CONJUNCTION_PATTERN = re.compile(rf"({UNIT}) and ", re.IGNORECASE)
 WORD_GAP_PATTERN = re.compile(r"_|-(?=per-)|(?<=-per)-|(?<=[A-Za-z][a-z]{2})(?=[A-Z])")
 ANY_UNIT = rf"[(\[]?(?:{'|'.join([*UNITS.values(), *UNIT_HINTS.values()])})(?![a-z])[)\]]?"
@@ -128,7 +131,7 @@ def find_title_units(title: str, allows_labels: bool = True) -> list[TitleUnit]:
         for match in MENTION_PATTERN.finditer(text):
             quantity = next(name for name in UNITS if match[name])
             is_statement = any(start <= match.start() < end for start, end in spans)
-            unit = parse_unit(match[0], quantity)
+            unit = parse_unit(MINUTES_PATTERN.sub(r"veh/\1 min", match[0]), quantity)
             unit = unit if unit.unit else StatedUnit(is_understood=False)
             units.append(TitleUnit(quantity, unit, is_statement, line))
     return units
@@ -143,7 +146,9 @@ def _find_statement_spans(line: str, next_line: str, allows_labels: bool) -> lis
             EXTENT_PATTERN.sub("", text)
             for text in (line[first_start : match.start()], line[match.end() :], next_line)
         )
-        is_first = not before.strip(", ") and bool(allows_labels or match["generic"])
+        is_first = not before.strip(", ") and bool(
+            allows_labels or match["generic"] or re.search("(?i) in |:", match[0])
+        )
         if match["sentence"]:
             after = re.sub(r"\b20[1-4]\d\b", "", after)
         if match["key"] or (is_first and (match["sentence"] or match["generic"])):

@@ -82,7 +82,8 @@ def _select_unit(text: str, quantity: Quantity) -> str:
     durations = [
         part for part in selected if part.lower() != "hourly" and get_unit_seconds(part.lower())
     ]
-    if selected != parts:  # each part is a whole unit, so "min" is that of a duration
+    # If each part is a whole unit, "min" is that of a duration.
+    if selected != parts or any("/" in part for part in selected):
         return " ".join(part for part in selected if part not in durations)
     is_ambiguous = any(get_unit_seconds(part.lower()) != HOUR_S for part in durations)
     return AMBIGUOUS_UNIT if is_ambiguous and quantity == "flow" else " ".join(selected)

@@ -95,7 +95,7 @@ def _apply_percent_formats(
         facts.units["occupancy"] = "fraction"
         facts.unit_mentions.pop("occupancy", None)
         return
-    if context.description.occupancy_unit:
+    if context.description.occupancy_unit and formats is None:
         return
     may_be_fractions = (
         facts.has_hidden_formats

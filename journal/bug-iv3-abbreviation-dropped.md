@@ -1,0 +1,12 @@
+# IV3: A title's zone abbreviation is dropped
+
+State: fixed
+
+**Found by** the independent tester `ingest-third`, a model. Examples are `Times shown are ADT`, `time base: bst` and
+`Report date (UTC): ...`.
+
+**Cause.** IW5's exceptions were too wide.
+
+**Fix.** An abbreviation in any case counts in a line with a word for time, and a report date is no export time.
+
+**Test.** `tests/ingest/test_titles.py::test_mention_needs_its_option`
