@@ -79,7 +79,7 @@ class Model:
             is_barrier = offset_s is None and abs(total - value) > 0
             self.writes.add(Write(order, kind, change_id, cell, offset_s, value, is_barrier))
 
-    def find_repeated_change(self, key, value, order, post_ids, only_overwrites):
+    def find_repeated_change(self, key, value, order, post_ids):
         """Return the one of `post_ids` whose current value a post repeats, or None."""
         cell, offset_s = key
         writes = [item for item in self.list_active_writes() if item.cell == cell]
@@ -96,7 +96,7 @@ class Model:
         for kept_ids in (set(), *groups, *accumulate(groups, set.union)):
             kept = {item for item in writes if item.change_id not in post_ids - kept_ids}
             values |= set(Model(kept).get_values().values())
-        return last.change_id if len(values) > 1 or not only_overwrites else None
+        return last.change_id if len(values) > 1 else None
 
     def merge_model(self, other):
         self.request_orders = other.request_orders | self.request_orders
@@ -105,7 +105,8 @@ class Model:
                 self.reversals[change_id] = max(reversal, self.reversals.get(change_id, reversal))
         for change_id in other.final_ids - self.final_ids:
             self.reversals[change_id] = other.reversals.get(change_id, (0, False))
-        parts = {(item.cell, item.offset_s): item.value for item in other.list_active_writes()}
+        adopted = Model(other.writes, self.reversals).list_active_writes()
+        parts = {(item.cell, item.offset_s): item.value for item in adopted}
         last_order = max((item.order for item in other.writes), default=0)
         own_parts = {item for item in self.writes if item.offset_s is not None}
         barriers = {item._replace(value=None) for item in self.writes if item.is_barrier}
@@ -367,9 +368,7 @@ class Scenario:
         others = Model(model.writes - own, model.reversals)
         for write in own:
             key = write.cell, write.offset_s
-            if change_id := others.find_repeated_change(
-                key, write.value, order, post_ids, result.added
-            ):
+            if change_id := others.find_repeated_change(key, write.value, order, post_ids):
                 model.writes ^= {write, write._replace(change_id=change_id)}
         return result
 
@@ -409,7 +408,7 @@ class Scenario:
         assert before.items() <= after.items() or (change_id and not post_ids), self.history
         post_ids = set() if operation.is_split else post_ids  # see `_join_repetition`
         change_ids = {
-            key: model.find_repeated_change(key, value, order, post_ids, result.added) or change_id
+            key: model.find_repeated_change(key, value, order, post_ids) or change_id
             for key, value in values.items()
         }
         self.history[-1] += [change_ids]

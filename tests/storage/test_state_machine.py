@@ -398,6 +398,15 @@ def test_import_mixes_no_parts_with_a_pending_one_that_it_contradicts(store, has
     assert read_cells(store) == {(0, "a"): 45}
 
 
+def test_undo_keeps_a_corrected_file_that_a_small_correction_has_overtaken(store):
+    posts = [([0], 1), ([0, 1], [[9], [1]]), ([0], 1), ([0, 1], 1)]
+    for hour, (minutes, flow) in enumerate(posts):
+        block = create_block(minutes, flow=flow)
+        store.apply_operation(StoreReadings(time=START + 3600 * hour, block=block))
+    revert_change(store, store.list_changes()[0].change_id)
+    assert read_cells(store) == {(0, "a"): 1, (1, "a"): 1}
+
+
 def test_undo_keeps_what_later_posts_of_a_growing_file_have_added(store):
     post_block(store, create_block([0], flow=1))
     (change_id,) = {

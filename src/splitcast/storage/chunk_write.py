@@ -65,11 +65,11 @@ class ChunkWrite:
         self.new_layers = [replace(layer, change_id="") for layer in own]
         self.layers = [layer for layer in self.layers if layer.change_id != change_id]
 
-    def assign_repeated_cells(self, change_ids: list[str], only_overwrites: bool) -> list[str]:
+    def assign_repeated_cells(self, change_ids: list[str]) -> list[str]:
         """Apply `split_repeated_cells` to the new layers. Return the changes that get cells."""
         if change_ids:
             self.new_layers = split_repeated_cells(
-                self.new_layers, self.layers, change_ids, only_overwrites, self._records.interval_s
+                self.new_layers, self.layers, change_ids, self._records.interval_s
             )
         return [layer.change_id for layer in self.new_layers if layer.change_id]
 

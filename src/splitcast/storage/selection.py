@@ -105,24 +105,21 @@ def split_repeated_cells(
     new_layers: Sequence[Layer],
     layers: Sequence[Layer],
     change_ids: Sequence[str],
-    only_overwrites: bool,
     interval_s: int,
 ) -> list[Layer]:
     """Move each new cell that repeats the current value of one of `change_ids` to that change.
 
-    With `only_overwrites`, it must also be in a reading where those changes replaced a value.
+    It must be in a reading where those changes replaced a value. Others are later writes.
     """
     others = [layer for layer in layers if layer.change_id not in change_ids]
     groups = {key: [layer for layer in layers if layer.change_id == key] for key in change_ids}
-    readings = (
-        list(_compute_variants(others, groups.values(), interval_s)) if only_overwrites else []
-    )
+    readings = list(_compute_variants(others, groups.values(), interval_s))
     new_barriers, result = [item for item in new_layers if item.period_s == BARRIERS], []
     for layer in (item for item in new_layers if item.period_s != BARRIERS):
         block, imported = decode_chunk(layer.content), layer.content.imported
         current = merge_contents(layers, layer.period_s).align_cells(block)
         barriers = merge_contents(layers, BARRIERS).align_cells(block, interval_s)
-        is_eligible = _find_conflicts(readings, block, interval_s) | (not only_overwrites)
+        is_eligible = _find_conflicts(readings, block, interval_s)
         for change_id, group in groups.items():
             own = merge_contents(group, layer.period_s).align_cells(block)
             masks = {

@@ -133,8 +133,7 @@ class StateMachine:
             result = replace(result, may_repeat=may_repeat)
             change.is_complete = operation.is_last and not may_repeat
         elif not (change and change.is_listed):
-            adds_readings = bool(request.added or result.added)
-            request = self._join_repeated_changes(writes, request, adds_readings, operation.time)
+            request = self._join_repeated_changes(writes, request, operation.time)
             result = replace(result, change_id=request.change_id)
         result = self._commit_writes(writes, change, result, operation.time)
         if operation.request_id:
@@ -382,9 +381,7 @@ class StateMachine:
             writes = [ChunkWrite(records, index, operation.aliases) for index in indexes]
             for write in writes:
                 write.reopen_layers(change.change_id)
-            request = self._join_repeated_changes(
-                writes, request, bool(request.added), operation.time
-            )
+            request = self._join_repeated_changes(writes, request, operation.time)
             for write in writes:
                 if any(layer.change_id for layer in write.new_layers):
                     write.commit_layers(change.change_id)
@@ -393,13 +390,13 @@ class StateMachine:
         return request.get_result()
 
     def _join_repeated_changes(
-        self, writes: list[ChunkWrite], request: RequestRecord, adds_readings: bool, now: float
+        self, writes: list[ChunkWrite], request: RequestRecord, now: float
     ) -> RequestRecord:
         """Keep repeated values in their post changes, or no undo would remove them."""
         joined = {}
         for write in writes:
             changes = self._read_post_changes(write)
-            for change_id in write.assign_repeated_cells(list(changes), adds_readings):
+            for change_id in write.assign_repeated_cells(list(changes)):
                 joined[change_id] = changes[change_id]
         for change in sorted(joined.values(), key=lambda item: item.created_at):
             change.mark_updated(now)
