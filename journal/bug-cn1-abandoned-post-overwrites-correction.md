@@ -8,8 +8,8 @@ Found by the independent tester `connectors`, a model, after a network outage of
 neutralize the first attempt.
 
 **Fix.** The client and `splitcast feed` reset a post's connection when they close it, and the client interrupts its attempts when it gives
-up. A direct repetition of a failed post keeps its key.
+up. Keeping the key for a repetition was tried and undone (SY2).
 
 **Limit.** Bytes that have left the machine cannot be recalled; [CN4](bug-cn4-haproxy-repeats-abandoned-post.md) has what the server does with them.
 
-**Tests.** `test_a_post_that_timed_out_is_reset_instead_of_being_left_to_the_kernel`, `test_only_a_direct_repetition_of_a_failed_post_keeps_its_key`.
+**Tests.** `test_a_post_that_timed_out_is_reset_instead_of_being_left_to_the_kernel`.

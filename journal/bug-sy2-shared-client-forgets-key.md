@@ -1,11 +1,12 @@
-# SY2: with a shared client, a repeated post lost its key and overwrote a correction
+# SY2: a repeated call of the Python client overwrites a correction
 
-State: fixed
+State: open, attempt failed
 
 Found by the independent tester `serving-second`, a model. A remainder of CN1.
 
-**Cause.** The client kept the key of one failed post, which any thread's post replaced.
+**Cause.** As in 0.5.0, each call has a new key. So repeating a failed call replaces what another client has posted since.
 
-**Fix.** It keeps one per thread. A repetition from another thread gets a new key, since it may be a deliberate return to an earlier value.
+**Failed attempts.** Keeping the last failed post's key per client lost it among threads. Keeping it per thread discarded a confirmed post (SZ1).
+A repetition and a deliberate return to the same values are the same call, so both are undone.
 
-**Test.** `test_a_post_of_another_thread_does_not_discard_the_key_of_a_failed_one`.
+**Test.** `test_a_post_of_another_thread_does_not_discard_the_key_of_a_failed_one` is expected to fail.

@@ -11,7 +11,6 @@ import math
 import random
 import secrets
 import ssl
-import threading
 import time
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
@@ -199,7 +198,6 @@ class Client:
         self._headers = {"Authorization": f"Bearer {token}"}
         self._timeout_s = timeout_s
         self._latencies = _Latencies()
-        self._thread_state = threading.local()  # `keys` has that of a thread's last, failed post
 
     def __enter__(self) -> Self:
         return self
@@ -241,19 +239,12 @@ class Client:
         """Store rows, or a file's content, once. Check the reply's `rejected_count`.
 
         All attempts have the same Idempotency-Key, so a late one cannot overwrite a correction.
-        After an UnavailableError, the thread's next post keeps it if its arguments are the same.
         """
         if not isinstance(readings, bytes):
             readings = msgspec.json.encode({"readings": list(readings)})
+        headers = {"Content-Type": content_type, "Idempotency-Key": secrets.token_hex(16)}
         path = f"/v1/readings?{urlencode(query, doseq=True)}"
-        keys = vars(self._thread_state).pop("keys", {})
-        key = keys.get((path, content_type, readings)) or secrets.token_hex(16)
-        headers = {"Content-Type": content_type, "Idempotency-Key": key}
-        try:
-            content = self._send_request(path, self._headers | headers, readings)
-        except UnavailableError:
-            self._thread_state.keys = {(path, content_type, readings): key}
-            raise
+        content = self._send_request(path, self._headers | headers, readings)
         return msgspec.json.decode(content, type=IngestReply)
 
     def _send_request(self, path: str, headers: dict[str, str], body: bytes | None = None) -> bytes:

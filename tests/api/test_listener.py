@@ -127,6 +127,7 @@ def test_post_that_its_client_abandoned_during_a_pause_is_not_stored(
 ):
     if not pause_s:
         monkeypatch.setattr("splitcast.api.handshake_queue.MIN_ABANDONED_AGE_MS", 60_000)
+        monkeypatch.setattr("splitcast.api.stall_detector.MIN_STALL_S", 60)
     client = api.connect()
     assert client.send_request(encode_request()).status == 200
     with api.pause_loop():
@@ -138,11 +139,14 @@ def test_post_that_its_client_abandoned_during_a_pause_is_not_stored(
     assert api.backend.store_call_count == (expected_status == 200)
 
 
-def test_abandoned_post_whose_end_arrives_after_a_pause_is_not_stored(api):
+@pytest.mark.parametrize("early_end", [0, -2])
+def test_abandoned_post_whose_end_arrives_after_a_pause_is_not_stored(api, early_end):
     client, post = api.connect(), encode_post()
     assert client.send_request(encode_request()).status == 200
+    client.socket.sendall(post[:early_end])
+    assert api.send_request(encode_request()).status == 200
     with api.pause_loop():
-        client.socket.sendall(post[:-1])
+        client.socket.sendall(post[early_end:-1])
         time.sleep(2.1)
         client.socket.sendall(post[-1:])
         client.socket.shutdown(socket.SHUT_WR)

@@ -111,7 +111,7 @@ def test_attempts_of_one_post_share_a_key_and_the_timeout_names_each_cause(start
     for call_count in (1, 2):
         started_at = time.monotonic()
         with pytest.raises(UnavailableError, match=r"HTTP 503.*closed connection.*timed out"):
-            client.post_readings([{"flow": call_count}])
+            client.post_readings([])
         assert time.monotonic() - started_at >= 1.0
         keys = {key for server in servers for _, key in server.requests}
         assert len(keys - {None}) == len(keys) == call_count
@@ -170,23 +170,7 @@ def test_a_post_that_timed_out_is_reset_instead_of_being_left_to_the_kernel(is_f
             assert poller.poll(10_000)
 
 
-def test_only_a_direct_repetition_of_a_failed_post_keeps_its_key(monkeypatch):
-    keys = []
-
-    def fail_request(path, headers, body):
-        keys.append(headers["Idempotency-Key"])
-        if len(keys) == 5:
-            raise ApiError(400, "an answer")
-        raise UnavailableError("no answer")
-
-    with Client("http://127.0.0.1", "token") as client:
-        monkeypatch.setattr(client, "_send_request", fail_request)
-        for body in (b"111", b"111", b"22", b"111", b"111", b"111"):
-            with pytest.raises((UnavailableError, ApiError)):
-                client.post_readings(body)
-    assert [keys.index(key) for key in keys] == [0, 0, 2, 3, 3, 5]
-
-
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SY2: each call is a new post")
 def test_a_post_of_another_thread_does_not_discard_the_key_of_a_failed_one(monkeypatch):
     with Client("http://127.0.0.1", "token") as client, ExitStack() as stack:
         monkeypatch.setattr(client, "_send_request", send := Mock(side_effect=UnavailableError()))

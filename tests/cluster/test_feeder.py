@@ -102,6 +102,22 @@ def test_failed_sites_delay_no_other_and_catch_up(start_site, feeder):
         assert list_acknowledged_flows(feeder, site.site_id) == list(range(100))
 
 
+def test_retry_is_a_repetition_although_more_readings_are_due(start_site, feeder, monkeypatch):
+    (backend, site), request_ids = start_site(), []
+
+    def fail_first_post(contents, request_id, arrival_time, store_post=backend.store_post):
+        request_ids.append(request_id)
+        if len(request_ids) == 1:
+            raise StorageError("disk full")
+        return store_post(contents, request_id, arrival_time)
+
+    monkeypatch.setattr(backend, "store_post", fail_first_post)
+    monkeypatch.setattr(FeedClock, "get_data_time", lambda _: END if request_ids else START + 60)
+    wait_until_finished(feeder.start_site(site, create_source(), START))
+    assert request_ids[0] == request_ids[1] != request_ids[2]
+    assert list_stored_flows(backend) == list(range(100))
+
+
 def test_future_rows_are_sent_again_and_9999_is_no_error_code(start_site, feeder, monkeypatch):
     site_times, flows = iter([END - 7200]), {}
     keys = []

@@ -198,6 +198,7 @@ class HttpConnection(asyncio.Protocol):
         """A client that has left may have sent a correction since, also to another replica."""
         if request.method not in (b"POST", b"DELETE") or self._transport.is_closing():
             return False
+        request.has_waited |= self._router.stalls.has_delayed_request(request.arrival_time)
         if is_rejected := is_abandoned(
             self._transport.get_extra_info("socket"), request.has_waited
         ):

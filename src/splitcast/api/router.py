@@ -121,7 +121,6 @@ class Router:
 
     def admit_body(self, request: Request) -> None:
         """Raise HttpError unless the request's head permits it to send a body."""
-        request.has_waited = self.stalls.has_just_resumed()
         try:
             self._authorize_request(request)
         except HttpError:

@@ -22,5 +22,7 @@ class StallDetector:
         self._due_time = now + TICK_PERIOD_S
         asyncio.get_running_loop().call_later(TICK_PERIOD_S, self.run_tick)
 
-    def has_just_resumed(self) -> bool:
-        return not self._resume_time <= read_monotonic() - MIN_STALL_S <= self._due_time
+    def has_delayed_request(self, arrival_time: float) -> bool:
+        """Return whether a pause ended just before `arrival_time`, or has occurred since."""
+        is_tick_late = read_monotonic() > self._due_time + MIN_STALL_S
+        return is_tick_late or self._resume_time > arrival_time - MIN_STALL_S

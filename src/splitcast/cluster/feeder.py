@@ -93,6 +93,7 @@ class Feeder:
     def _feed_site(self, site: ClusterSite, source: ReadingSource, sent_until: int | None) -> None:
         logged_error_types: set[type[OSError]] = set()
         token_refusal_count = replica_index = 0
+        end: int | None = None
         while not self.stop_requested.is_set() and (sent_until or 0) + self.interval_s <= self.end:
             replicas = site.list_replicas()
             replica = replicas[replica_index % len(replicas)]
@@ -103,12 +104,13 @@ class Feeder:
                 if sent_until is None:
                     sent_until = min(_fetch_latest_timestamp(replica) or due, due)
                 if due > sent_until:
-                    end = min(due, sent_until + MAX_INTERVALS_PER_REQUEST * self.interval_s)
+                    if end is None:  # a retry needs the same body to count as a repetition
+                        end = min(due, sent_until + MAX_INTERVALS_PER_REQUEST * self.interval_s)
                     readings = source(sent_until, end)
                     for index in range(0, len(readings), MAX_READINGS_PER_REQUEST):
                         batch = readings[index : index + MAX_READINGS_PER_REQUEST]
                         self._post_readings(replica, batch)
-                    sent_until = end
+                    sent_until, end = end, None
             except OSError as error:
                 token_refusal_count += isinstance(error, TokenRefusedError)
                 if not self._should_retry(error, token_refusal_count):
