@@ -7,5 +7,4 @@ Found by the independent tester `serving-second`, a model. It is a cost of SV17'
 **Cause.** The backup was taken under a clock that was ahead. The site reads the same backup and the same clock as if the backup's time were
 right and the present one behind. In both cases its clock does not tell how many steps followed the backup, so serving could break P5.
 
-The 503 now names `site force-recovery`. The wait is deliberate, and
-`test_site_without_neighbors_waits_while_its_wall_clock_is_provably_behind` requires it.
+The 503 now names `site force-recovery`. `test_lone_site_serves_from_a_backup_whose_clock_was_ahead` is expected to fail.

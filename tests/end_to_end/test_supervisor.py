@@ -236,7 +236,8 @@ def test_stalled_output_of_the_supervisor_delays_no_restart(tmp_path):
         wait_until(lambda: (site := find_site_processes().get(path)) and site.pid != killed.pid)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SV23: a start is bound by the CPU")
+# Not strict, since a fast enough machine passes.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="SV23: a start is bound by the CPU")
 def test_a_site_with_a_small_share_of_a_core_serves_within_5_s(tmp_path):
     site = build_inventory(create_two_site_region(tmp_path))[0]
     with start_command("site", "run", site.directory) as process:

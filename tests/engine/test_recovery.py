@@ -416,3 +416,9 @@ def test_saved_step_is_not_served_with_other_pretrained_weights(driver):
     restarted.engine.publish_step()
     assert restarted.get_forecast() is None
     assert restarted.start_serving().step > saved.step
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SY4: either clock may be wrong")
+def test_lone_site_serves_from_a_backup_whose_clock_was_ahead():
+    backup = start_driver(SavedState(), 7200, site_count=1).start_serving().engine.checkpoint
+    start_driver(SavedState(Provenance.RESTORED, backup), 60, site_count=1).start_serving()

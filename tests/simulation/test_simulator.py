@@ -141,3 +141,8 @@ def test_command_prints_faults_and_totals():
 
 def test_misaligned_frame_after_a_restart_is_not_a_record_of_the_lost_step():
     assert run_schedule(generate_schedule(201576, digest_model=True)).violation is None
+
+
+def test_restarted_site_that_was_ahead_of_its_neighbors_resumes_no_outdated_step():
+    schedule = replace(generate_schedule(6711), digest_model=True, region_age_days=1)
+    assert run_schedule(schedule).violation is None

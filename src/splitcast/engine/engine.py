@@ -352,6 +352,8 @@ class Engine:
         if (
             self._saved_state == SavedState(Provenance.SAVED, saved)
             and saved.step == self.clock.get_step(now.monotonic, self._phase)
+            # The region clock omits the downtime if it was ahead of all neighbors' records.
+            and now.wall - saved.wall_time < self.clock.step_period_s
             and self.recovery.lost_span is None
         ):
             self._prepare_saved_step(now)
