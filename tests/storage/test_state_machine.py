@@ -407,6 +407,22 @@ def test_undo_keeps_a_corrected_file_that_a_small_correction_has_overtaken(store
     assert read_cells(store) == {(0, "a"): 1, (1, "a"): 1}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ST50: the deletion has no barrier")
+def test_deletion_covers_a_part_that_the_retry_of_an_earlier_post_adds(store):
+    def post_part(offset_s, request_id):
+        parts = (ReadingParts(30, create_flows({(START + offset_s, "a"): 2})),)
+        store.apply_operation(
+            StoreReadings(time=START, block=create_block([]), parts=parts, request_id=request_id)
+        )
+
+    post_block(store, create_block([0], flow=1))
+    post_part(6000, "k")
+    deletion = ChangePlanner(store, 1).plan_deletion(START, START + 60, None)
+    run_operations(store.apply_operation, deletion)
+    post_part(0, "k"), post_part(30, "")
+    assert read_cells(store) == {}
+
+
 def test_undo_keeps_what_later_posts_of_a_growing_file_have_added(store):
     post_block(store, create_block([0], flow=1))
     (change_id,) = {
