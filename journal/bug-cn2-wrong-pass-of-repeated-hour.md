@@ -9,7 +9,7 @@ overwrote the second pass. The live rows 02:12 to 02:14 CET, followed by two cor
 
 **Fix.** Rows that follow rows from before the hour are not live in the second pass. That backfill is rejected, since a
 live source that keeps one row per local time sends the same bytes. A step back is the clock change only if the passes
-then adjoin or span the hour, or if the detector also has rows outside the hour, and not if live rows precede older ones.
+then adjoin, or if the detector also has rows outside the hour, and not if live rows precede older ones.
 
 **Failed attempt.** Deciding each ascending run on its own misplaced rows in 21 of 120 random posts that were sorted by
 local time (2 before, 3 now). Posts with corrections have a misplaced row in 4 of 120 (32 before).

@@ -6,6 +6,6 @@ State: fixed
 
 **Cause.** IW10's fix took any overlap for two passes.
 
-**Fix.** The rows must span the hour, and lack at most half of it at the change.
+**Fix.** That rule is undone.
 
 **Test.** `tests/ingest/test_daylight_saving.py::test_repeated_rows_are_no_second_pass`

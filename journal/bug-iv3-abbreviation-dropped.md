@@ -7,6 +7,6 @@ State: fixed
 
 **Cause.** IW5's exceptions were too wide.
 
-**Fix.** An abbreviation in any case counts in a line with a word for time, and a report date is no export time.
+**Fix.** They are undone.
 
 **Test.** `tests/ingest/test_titles.py::test_mention_needs_its_option`

@@ -6,6 +6,6 @@ State: fixed
 
 **Cause.** IW5's fix ignored `imperial` before any word.
 
-**Fix.** It is ignored only before a type of road.
+**Fix.** That exception is undone.
 
 **Test.** `tests/ingest/test_titles.py::test_mention_needs_its_option`

@@ -1,12 +1,16 @@
 # IW10: A file of only the repeated hour is rejected or swapped
 
-State: fixed
+State: open, attempt failed
 
 **Found by** the independent tester `ingest-second`, a model. This took missing rows beside the clock change.
 
 **Cause.** The fixes of CN2 and CN7 required rows outside the hour, and counted the clock's step back as descending
 order.
 
-**Fix.** Passes whose times overlap need no such rows. Only steps into or out of the hour show the order.
+**Fix.** Only steps into or out of the hour show the order, so the rows are no longer swapped.
 
-**Test.** `tests/ingest/test_daylight_saving.py::test_file_of_only_the_repeated_hour_may_lack_rows`
+**Failed attempt.** Accepting passes whose times overlap let a repeated row overwrite the second pass (IV1), and was
+undone. Such a detector's rows are rejected.
+
+**Tests.** `tests/ingest/test_daylight_saving.py` (`test_clock_change_shows_no_descending_order`, and the expected failure
+`test_file_of_only_the_repeated_hour_may_lack_rows`).

@@ -71,9 +71,13 @@ def test_post_that_is_one_hour_late_is_not_stored_in_the_second_pass():
     post_minutes(20, range(-55, -45))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IW10: they may be repeated rows")
 def test_file_of_only_the_repeated_hour_may_lack_rows():
     minutes = [-60, -45, -30, 0, 15, 30, 45]
     assert post_minutes(600, minutes) == set(minutes)
+
+
+def test_clock_change_shows_no_descending_order():
     rows = ["02:30,a,1", "02:00,a,2", "02:30,a,3", "02:30,b,1", "02:00,b,2"]
     body = "\n".join(["time,id,flow", *(f"2024-10-27 {row}" for row in rows)])
     parsed = parse_body(body, parameters=create_parameters(interval_s=1800, time_zone=ZONE.key))

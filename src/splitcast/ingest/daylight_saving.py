@@ -74,8 +74,7 @@ def _find_restart(rows: RepeatedRows) -> int:
         return restart
     # Where rows are missing, each pass must have a third of the others. Fewer are corrections.
     is_balanced = len(times) <= 3 * restart <= 2 * len(times)
-    spans_hour = times[-1] - times[0] + max_gap_s >= shift_s and 2 * gap_s <= shift_s
-    return restart if is_balanced and (spans_hour or np.isfinite(distances_s).any()) else 0
+    return restart if is_balanced and np.isfinite(distances_s).any() else 0
 
 
 def _assign_by_arrival(rows: RepeatedRows) -> NDArray[np.int8]:

@@ -52,10 +52,9 @@ MENTION_PATTERN = re.compile(
     rf"|(?:utc|gmt)(?:[ ,]?{OFFSET}| plus| minus)?|zulu|u\.t\.c|greenwich mean"
     r"|(?:[a-z]{1,20} )?(?:european(?: summer)?|standard|summer|winter|daylight) ?time"
     r"|dst|daylight[ -]saving|(?:sommer|winter|normal|welt)zeit"
-    # Some abbreviations are also words, or begin a name such as "BRT corridor".
-    rf"|(?!WES?T|ADT|^(?:BRT|MDT) (?!time)[a-z])(?-i:{time_zones.ABBREVIATION})"
-    r"|(?:(?<=\d:\d\d )|(?<=\bin )|(?<=\())(?:(?-i:WES?T|Z|[ECMPU]T(?!\W?\w))"
-    rf"|(?!wes?t|(?-i:Est)|adt\))(?:{time_zones.ABBREVIATION})))(?![a-z])"
+    # In lower case, these abbreviations are ordinary words, and WEST mostly is in upper case too.
+    rf"|(?!wes?t|(?-i:[AEIaei]st))(?:{time_zones.ABBREVIATION})"
+    r"|(?:(?<=\d:\d\d )|(?<=\bin )|(?<=\())(?-i:WES?T|Z|[ECMPU]T(?!\W?\w)))(?![a-z])"
     rf"|(?<=:\d\d)Z\b|(?:\+|(?<![\dm] )(?<!\w)-|(?<=T\d\d:\d\d:\d\d)-)\d\d:[034][05](?!:)"
     rf"|{SENTENCE_START}(?:all times|time(?:stamp)?s(?= are| in)){PREDICATE}(?: in)?"
     rf" (?!utc|gmt|{time_zones.ABBREVIATION})(?-i:[A-Z])[a-z]{{1,20}}(?: time)?{CELL_END}",
@@ -75,10 +74,6 @@ REMARK_PATTERN = re.compile(
     re.IGNORECASE,
 )
 WORD_PATTERN = re.compile(r"\b([Ww]es?t|[AEIaei]st)\b")  # which are zones only in upper case
-TIME_WORD_PATTERN = re.compile(r"time|zeit|clock", re.IGNORECASE)
-ANY_CASE_PATTERN = re.compile(
-    rf"(?<![a-z])(?!wes?t)(?:{time_zones.ABBREVIATION})(?![a-z]|\W\W?\d\d\d)", re.IGNORECASE
-)
 VALUE_PATTERN = re.compile(rf"\b(?:{KEYWORD}){SEPARATOR}([^,]{{1,40}})(?=,|$)", re.IGNORECASE)
 LOCAL_PATTERN = re.compile(
     rf"(?:(?:{KEYWORD})(?: is| used)?{SEPARATOR})?"
@@ -142,9 +137,6 @@ def _iterate_mentions(text: str, local_zone_name: str) -> Iterator[str]:
             yield [name, *time_zones.list_location_keys(name.lower().removesuffix(" time"))][-1]
     yield from (pair[0] for pair in time_zones.PAIR_PATTERN.finditer(text))
     words = time_zones.WORD_BOUNDARY_PATTERN.sub(" ", time_zones.PAIR_PATTERN.sub("", text))
-    if TIME_WORD_PATTERN.search(words):
-        rest = WORD_PATTERN.sub("", MENTION_PATTERN.sub("", words))
-        yield from ANY_CASE_PATTERN.findall(rest)
     for match in MENTION_PATTERN.finditer(words):
         # A keyword outside a statement stands for a zone that is not understood.
         yield re.sub(KEYWORD, "unknown", match[0], flags=re.IGNORECASE)

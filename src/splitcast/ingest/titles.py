@@ -43,11 +43,10 @@ UNITS: dict[Quantity, str] = {
     r"(?:h|hr|hour|std|min(?:s|ut\w\w?)?|s|sec[onds]*|d|day|lane|interval|period)"
     r"(?:/\w+| per lane)?",
 }
-NO_ROAD = r"(?! (?:highway|hwy|road|rd|street|st|avenue|ave|lane|way|drive|boulevard|county)\b)"
 # Spellings that are never applied.
 UNIT_HINTS: dict[Quantity, str] = {
-    "speed": rf"m\.p\.h|knots{NO_ROAD}|f(?:ee)?t ?/ ?s(?:ec)?|km/std"
-    rf"|imperial{NO_ROAD}|units?\W\W?english"
+    "speed": r"m\.p\.h|knots|f(?:ee)?t ?/ ?s(?:ec)?|km/std"
+    r"|imperial|units?\W\W?english"
     r"|(?:miles?|feet|met[ers]{2,3})(?: per | an? |/)(?:hour|sec[ond]*)",
     "occupancy": r"(?:occ|belegung)[^%\d]{0,30}?(?:%|‰|per ?cent[ages]*|pct|fractions?)",
     "flow": r"vp[hmd](?:pl)?|veh\W{0,2}hr?"
