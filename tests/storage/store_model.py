@@ -56,6 +56,8 @@ class Model:
         for write in self.list_active_writes():
             if write.is_barrier:
                 parts.pop(write.cell, None)
+            if write.kind == "barrier":
+                continue
             if write.offset_s is None:
                 cells[write.cell] = write.value, write
             else:
@@ -77,7 +79,7 @@ class Model:
             is_barrier = offset_s is None and abs(total - value) > 0
             self.writes.add(Write(order, kind, change_id, cell, offset_s, value, is_barrier))
 
-    def find_repeated_change(self, key, value, order, post_ids, only_overwrites):
+    def find_repeated_change(self, key, value, order, post_ids):
         """Return the one of `post_ids` whose current value a post repeats, or None."""
         cell, offset_s = key
         writes = [item for item in self.list_active_writes() if item.cell == cell]
@@ -94,26 +96,28 @@ class Model:
         for kept_ids in (set(), *groups, *accumulate(groups, set.union)):
             kept = {item for item in writes if item.change_id not in post_ids - kept_ids}
             values |= set(Model(kept).get_values().values())
-        return last.change_id if len(values) > 1 or not only_overwrites else None
+        return last.change_id if len(values) > 1 else None
 
     def merge_model(self, other):
-        parts = {(item.cell, item.offset_s): item.value for item in other.list_active_writes()}
-        last_order = max((item.order for item in other.writes), default=0)
-        own_parts = {item for item in self.writes if item.offset_s is not None}
-        barriers = {item._replace(value=None) for item in self.writes if item.is_barrier}
-        part_cells = set(Model(own_parts | barriers, self.reversals).get_values())
-        part_cells |= {item.cell for item in own_parts if item.order <= last_order}
-        for item in [item for item in self.writes if item.order > last_order]:
-            total = parts.get((item.cell, 0), np.nan) + parts.get((item.cell, 30), np.nan)
-            if not (item.is_barrier or item.cell in part_cells) and abs(total - item.value) > 0:
-                self.writes ^= {item, item._replace(is_barrier=True)}
-        self.writes |= other.writes
         self.request_orders = other.request_orders | self.request_orders
         for change_id, reversal in other.reversals.items():
             if change_id not in self.final_ids:
                 self.reversals[change_id] = max(reversal, self.reversals.get(change_id, reversal))
         for change_id in other.final_ids - self.final_ids:
             self.reversals[change_id] = other.reversals.get(change_id, (0, False))
+        adopted = Model(other.writes, self.reversals).list_active_writes()
+        parts = {(item.cell, item.offset_s): item.value for item in adopted}
+        last_order = max((item.order for item in other.writes), default=0)
+        own_parts = {item for item in self.writes if item.offset_s is not None}
+        barriers = {item._replace(value=None) for item in self.writes if item.is_barrier}
+        part_cells = set(Model(own_parts | barriers, self.reversals).get_values())
+        for item in [item for item in self.writes if item.order > last_order]:
+            total = parts.get((item.cell, 0), np.nan) + parts.get((item.cell, 30), np.nan)
+            is_whole = item.offset_s is None and item.value is not None
+            if is_whole and item.cell not in part_cells and abs(total - item.value) > 0:
+                barrier = item._replace(order=last_order + 0.1, kind="barrier", is_barrier=True)
+                self.writes.add(barrier._replace(value=None))
+        self.writes |= other.writes
 
 
 class Scenario:
@@ -364,9 +368,7 @@ class Scenario:
         others = Model(model.writes - own, model.reversals)
         for write in own:
             key = write.cell, write.offset_s
-            if change_id := others.find_repeated_change(
-                key, write.value, order, post_ids, result.added
-            ):
+            if change_id := others.find_repeated_change(key, write.value, order, post_ids):
                 model.writes ^= {write, write._replace(change_id=change_id)}
         return result
 
@@ -404,8 +406,9 @@ class Scenario:
             ):
                 change_id, post_ids = item.change_id, set()
         assert before.items() <= after.items() or (change_id and not post_ids), self.history
+        post_ids = set() if operation.is_split else post_ids  # see `_join_repetition`
         change_ids = {
-            key: model.find_repeated_change(key, value, order, post_ids, result.added) or change_id
+            key: model.find_repeated_change(key, value, order, post_ids) or change_id
             for key, value in values.items()
         }
         self.history[-1] += [change_ids]
