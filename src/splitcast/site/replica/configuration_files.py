@@ -45,7 +45,7 @@ from splitcast.replication.configuration import (
 )
 from splitcast.site.replica import documents
 
-ORIGINS_VERSION = 2
+ORIGINS_VERSION = 3
 REJECTED_SUFFIX = ".rejected"
 EDIT_DELAY_S = 0.2  # for which an edited file must not change, since editors write in several steps
 DELETION_DELAY_S = 1.0  # in which no other file may vanish, as under `rm -r`
