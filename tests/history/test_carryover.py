@@ -172,3 +172,17 @@ def test_constant_multiples_stay_learned_when_estimates_become_the_oldest_day():
     site.source[0, 4 * DAY_ROWS : 6 * DAY_ROWS] += 1
     site.post_rows(0, 13 * DAY_ROWS + 20)
     assert site.get_flags() == {"undecided": list(IDS)}
+
+
+def test_masked_multiples_are_not_learned_from_the_partial_oldest_day():
+    site = Site(21, 8)
+    hours = np.arange(len(site.times))[:, None] / 4 - (12 * 24 + 10)
+    shares = np.where(hours < 0, 1, np.minimum(0.3 + 0.15 * hours, 1))
+    site.source[0] = np.rint(site.source[0] * shares)
+    site.source[0, 9 * DAY_ROWS :] *= 4
+    site.post_rows(0, 20 * DAY_ROWS + 12)
+    site.rebuild_history()
+    start, end = (datetime.fromtimestamp(site.times[x], UTC) for x in (0, 1))
+    event = Annotation(id="", kind="event", detectors=IDS[:1], start=start, end=end)
+    site.history.set_annotations([event])
+    assert site.get_flags().get("implausible") == list(IDS)

@@ -167,13 +167,11 @@ class FeedHealth:
             shift = shifts.get(quantity)
             is_shifted = shift.mark_columns(width) if shift else np.zeros(width, np.bool_)
             if shift:
-                span = range(self._stop_row - len(next_rows), self._stop_row)
-                is_silent = readings.find_silent_columns(quantity, span)
-                if 2 * is_silent.sum() >= width:  # they may have shown the shift earlier
-                    start = shift.first_row + math.ceil(MIN_SHIFT_DURATION_S / grid.interval_s)
-                    start = max(min(start, span.start), span.stop - readings.window_rows)
-                    earlier = range(start, span.stop)
-                    is_silent &= readings.find_silent_columns(quantity, earlier)
+                is_silent = np.ones(width, np.bool_)  # once the shift had lasted, and now
+                joined_row = shift.first_row + math.ceil(MIN_SHIFT_DURATION_S / grid.interval_s)
+                for start in (joined_row, self._stop_row - len(next_rows)):
+                    span = range(start, start + len(next_rows))
+                    is_silent &= readings.find_silent_columns(quantity, span)
                 if 2 * is_silent.sum() >= width:
                     is_shifted &= ~is_silent  # the others do not speak for them
             if shift and not shift.is_wrong:

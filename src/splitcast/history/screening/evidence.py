@@ -61,6 +61,9 @@ def find_learned_factors(
     if not factors or flows.capacity // day_rows <= MIN_WINDOW_DAYS:
         return ()
     rows = np.arange(day - flows.capacity // day_rows, day)[:, None] * day_rows + hour_rows
+    # A snapshot restores no causes for the window's partial oldest day.
+    oldest_day = (flows.latest_row - flows.capacity) // day_rows + 1
+    first_rows = np.maximum(first_rows, oldest_day * day_rows)
     counts = np.where(rows[..., None] >= first_rows, flows.read_rows(rows), np.float32(np.nan))
     is_wrong = (causes.read_rows(rows) == Cause.WRONG_SCALE) & (counts >= 0)
     has_count = (counts > 0).sum(axis=2) > 0  # [day, hour]
