@@ -7,6 +7,7 @@ import pytest
 from numpy.testing import assert_array_equal
 
 from splitcast.history.history import History
+from splitcast.history.screening.snapshot import decode_snapshot
 from splitcast.region.annotations import Annotation
 from splitcast.region.readings import ReadingBlock
 from tests.history.support import DAY_S, MONDAY, create_parameters
@@ -172,3 +173,19 @@ def test_constant_multiples_stay_learned_when_estimates_become_the_oldest_day():
     site.source[0, 4 * DAY_ROWS : 6 * DAY_ROWS] += 1
     site.post_rows(0, 13 * DAY_ROWS + 20)
     assert site.get_flags() == {"undecided": list(IDS)}
+
+
+def test_masked_multiples_are_not_learned_from_the_partial_oldest_day():
+    site = Site(21, 8)
+    hours = np.arange(len(site.times))[:, None] / 4 - (12 * 24 + 10)
+    shares = np.where(hours < 0, 1, np.minimum(0.3 + 0.15 * hours, 1))
+    site.source[0] = np.rint(site.source[0] * shares)
+    site.source[0, 9 * DAY_ROWS :] *= 4
+    site.post_rows(0, 20 * DAY_ROWS + 12)
+    site.rebuild_history()
+    start, end = (datetime.fromtimestamp(site.times[x], UTC) for x in (0, 1))
+    event = Annotation(id="", kind="event", detectors=IDS[:1], start=start, end=end)
+    site.history.set_annotations([event])
+    assert site.get_flags().get("implausible") == list(IDS)
+    checkpoints = decode_snapshot(site.history.export_snapshot(), IDS).checkpoints
+    assert {state.learned_factors for state in checkpoints.values()} == {()}
