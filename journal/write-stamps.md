@@ -43,6 +43,14 @@ CPU time of one operation for 50 detectors and three quantities, from one run ea
   that came after such a backup above its stamps (ST41).
 - Format 2 left no trace of deletions and undone imports that it had finalized, so an older backup still brings those readings back.
 
+## Parts across a restore
+
+A barrier is decided when a whole value is written, from the parts that the store has then. The union of two stores therefore lacks some, and
+three rules for adding them afterwards each failed in another case (ST47, SG1, SH4, SJ1, SJ2). A right design derives them from the union: for each
+whole value, sum both sides' parts with earlier stamps, and put a barrier at its stamp if that sum is complete and differs. That needs the parts as
+they were at that stamp, which a layer discards when one is replaced. Its test must compare with a second store that lost nothing. The model
+test copies the present rule, so it cannot find these faults.
+
 ## Checks
 
 tests/storage/test_store_model.py compares the store with a list of writes after each of 60 random steps: posts, parts, repeated keys,

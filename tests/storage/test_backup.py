@@ -634,3 +634,34 @@ def test_restored_barrier_covers_only_the_parts_of_the_backup(
     restore_backup(backup_path, old_site)
     post_part(old_site, 150, 5)
     assert read_flows(old_site / "state")[2] == expected
+
+
+def create_parts(flows):
+    """`flows` is keyed by the offset in minute 2."""
+    cells = {(START + 120 + offset_s, "a"): flow for offset_s, flow in flows.items()}
+    return [ReadingParts(30, create_flows(cells))]
+
+
+def post_parts(site, flows):
+    run_plan(site, lambda _: [plan_post(create_block([]), create_parts(flows))])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SJ1, SJ2: barriers are not derived")
+@pytest.mark.parametrize(("first", "last", "expected"), [(90, {30: 1}, 3), (2, {0: 4}, 5)])
+def test_parts_across_a_restore_give_the_same_sum_as_without_the_loss(site, first, last, expected):
+    post_parts(site, {0: 90, 30: 1})
+    backup_path = create_backup(site, site.parent)[0]
+    shutil.rmtree(site / "state/readings")
+    post_parts(site, {0: first})
+    write_flow(site, [2], 3)
+    restore_backup(backup_path, site)
+    post_parts(site, last)
+    assert read_flows(site / "state")[2] == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SJ3: only their sums are compared")
+def test_import_keeps_posted_parts_of_an_equal_sum(site):
+    post_parts(site, {0: 40, 30: 10})
+    run_plan(site, lambda planner: planner.plan_import(create_parts({0: 20, 30: 30}), "", False))
+    post_parts(site, {30: 5})
+    assert read_flows(site / "state")[2] == 45
