@@ -1,11 +1,11 @@
 # IV8: `Speed units: km/h` refuses a wide table of volumes
 
-State: fixed
+State: open, attempt failed
 
 **Found by** the independent tester `ingest-third`, a model. The error advised `--quantity speed`.
 
 **Cause.** IW9's fix let any statement overrule a named flow.
 
-**Fix.** That form does not.
+**Failed attempt.** An exception for that form stored speeds as flows (IU1), and was undone. `--flow-unit` settles it.
 
-**Test.** `tests/ingest/test_titles.py::test_consistent_remark_rejects_no_reading`
+**Test.** The expected failure `tests/ingest/test_titles.py::test_remark_that_resembles_a_statement_needs_no_option`.

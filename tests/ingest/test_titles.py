@@ -238,12 +238,35 @@ def test_later_table_of_counts_inherits_no_rate(title, row_count):
 @pytest.mark.parametrize(
     ("text", "row_count"),
     [
-        ("Report type: Volume / Speed units: km/h / time,a / @ 09:00,90", 1),
         (f"{TABLE} / Times are local (CET/CEST)", 1),
-        (f"{TABLE} / Times adjusted for daylight saving", 1),
         ('time,id,flow,headway,units / @ 09:00,a,360,4,"veh/h, s"', 1),
         ("time,a (veh/15min) / @ 09:00,9 / Unit: vehicles / time,a (veh/15min) / @ 09:15,9", 2),
     ],
 )
 def test_consistent_remark_rejects_no_reading(text, row_count):
     assert parse_table(text, BERLIN).accepted_count == row_count
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="IV8, IV9, IU3: it may be a statement")
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Report type: Volume / Speed units: km/h / time,a / @ 09:00,90",
+        f"{TABLE} / Times adjusted for daylight saving",
+        f"{TABLE} / Export timestamp: 2026-06-16 10:00 UTC",
+        f"Report date: 2026-06-16 10:00 UTC / {TABLE}",
+    ],
+)
+def test_remark_that_resembles_a_statement_needs_no_option(text):
+    assert parse_table(text, BERLIN).accepted_count == 1
+
+
+@pytest.mark.parametrize(
+    ("text", "option"),
+    [
+        ("Count / Mean speed by lane / Speed units: km/h / time,a / @ 09:00,90", "--quantity"),
+        (f"{TABLE} / Times adjusted for DST: No", "--time-zone"),
+    ],
+)
+def test_statement_that_resembles_a_remark_needs_its_option(text, option):
+    assert option in describe_refusal(text, parameters=BERLIN)

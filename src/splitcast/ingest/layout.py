@@ -268,11 +268,7 @@ def _find_title_unit(facts: InputFacts, header: Header, quantity: Quantity) -> l
         others = titles.find_heading_quantities(header.title) | {
             item.quantity for item in all_units if item.is_statement or item.quantity in named
         }
-        # "Speed units: km/h" may be a setting of a report on any quantity.
-        has_statement = any(
-            item.is_statement and f"{item.quantity} unit" not in item.line.lower()
-            for item in all_units
-        )
+        has_statement = any(item.is_statement for item in all_units)
         if others and (quantity not in named or has_statement):
             raise InputError(
                 f"{header.source}: the title states {min(others)}, not {quantity}; set "

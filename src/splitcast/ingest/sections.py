@@ -13,7 +13,7 @@ from splitcast.ingest.header_row import is_other_header
 from splitcast.ingest.labels import SYMBOL_WORDS
 from splitcast.ingest.layout import Layout
 from splitcast.ingest.sample_set import ReadContext
-from splitcast.ingest.time_zones import DST, is_seasonal_name
+from splitcast.ingest.time_zones import is_seasonal_name
 from splitcast.ingest.title_zones import find_title_zones
 from splitcast.ingest.titles import (
     MAX_STATEMENT_LINE_LENGTH,
@@ -27,7 +27,6 @@ TIME_CELL_PATTERN = re.compile(r"^\d|\d,?\s{1,3}\d\d?:\d\d|, \d{4}$")
 TIME_SUBJECT_PATTERN = re.compile(
     r"\b(times|time ?stamps?|time ?zone|tz|(uhr)?zeit(en|zone|angaben))\b|^time:", re.IGNORECASE
 )
-LOCAL_NOTE_PATTERN = re.compile(rf"(?i)^(all )?times (are )?(adjusted for|include) {DST}")
 COUNT_UNIT_PATTERN = re.compile(r"(?im)\bunits?\W{1,4}(vehicles|veh|counts?)\W{0,200}$")
 MAX_TITLE_LINE_COUNT = 200
 MAX_REQUEST_LABEL_COUNT = 30_000  # cells of later titles and changed headers; each is slow to parse
@@ -81,9 +80,7 @@ class Sections:
     def _parse_note(self, line: str) -> tuple[list[str], list[TitleUnit]]:
         line = line[: MAX_STATEMENT_LINE_LENGTH + 1]
         units = [item for item in find_title_units(line, allows_labels=False) if item.is_statement]
-        stated, mentions = find_title_zones(
-            LOCAL_NOTE_PATTERN.sub("", line), self._context.default_time_zone
-        )
+        stated, mentions = find_title_zones(line, self._context.default_time_zone)
         return list(mentions) if stated or TIME_SUBJECT_PATTERN.search(line) else [], units
 
     @staticmethod
