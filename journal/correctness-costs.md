@@ -28,3 +28,6 @@ CPUs waited 68 to 203 s per run, against 12 s in the third.
 
 Memory, the start and the handover from a hung worker cost more. The rest overlaps. Nothing was tuned. The costs in availability,
 disk and accuracy are in the files of their bugs.
+
+The fixes after 2cf0886 were not benchmarked this way. They add 2 bytes to a frame, and hold a restarted site's posts for 0.6 s (RP6). In a
+new detector's first 3 hours, the error of speeds rises by 3 to 8%, and that of occupancies by 18% (FC32).

@@ -10,16 +10,29 @@ All testers are models. Each bug has its own `bug-*.md`, whose prefix tells wher
 | Four, `*-followup` | The fixes of those finds | SD, RD, IY, FY |
 | Three, `*-final`, and `last-reader` | The fixes of those | SE, IZ |
 | The load record and the test suite | | LD, CI |
+| `scale`, `connectors`, `lifecycle` | 2cf0886, which has all of the above | LG, CN, OP |
+| Five, `*-second` | The fixes since 2cf0886 | SF, RE, SY, IW, FZ |
+| Three, `*-third` | The fixes of those finds | SG, RF, IV |
+| Four, `last-*`, and `closing-store` | The fixes of those | SH, SJ, RG, SZ, IU, FW |
 
-Every pass found new bugs, and many were regressions of the fixes before it. Two areas did not converge:
+Every pass found new bugs, and many were regressions of the fixes before it. These areas have not converged:
 
-- **Titles above a table.** Four sets of patches to `ingest/titles.py` each misread other spellings. The next attempt should
-  not be another pattern: apply only a few exact forms, and refuse any other title that names a zone or a unit other than the default.
-- **Screening.** Its fixes trade against each other, and those of FY6 and FY7 were undone.
+- **Old copies of a replica's files.** Their age is guessed from modification times and logs. RG1's file has a design without a guess.
+- **Parts of intervals across an import or a restore** (SJ1 to SJ3, ST50). [write-stamps.md](write-stamps.md) has a design. The store's
+  model test copies the rule for them, so it cannot find these bugs.
+- **Titles above a table.** Exact forms reduced the inputs with a wrong value in a corpus of 420 from 29 to 1 (0.5.0: 106). But about a dozen
+  that were read are now refused, twelve valid checks became expected failures, and unknown spellings are still missed (IN23).
+- **Screening.** Its fixes trade against each other.
 
-SE1, SE3, SE4, LD1, LD2, TC6, IZ4, IZ6 and IZ7 have had no attempt.
+No tester has read the last reverts in `ingest/titles.py`. The fixes of FW1, FW2, SZ1, SZ2, SZ4 and SV40 were read by someone else,
+but not attacked. The tests of OP6, OP11, OP12, ST47 to ST49, SF8 and the SG and SH fixes were not seen to fail without their fix.
 
-The testers read every change of the source, but few of the new tests. Never tried: commands by a second Unix user, the systemd
-unit, link delay, steps under 0.25 s, a trainer that is cut off only from its neighbors, and one archived forecast in 233 that no
-client had seen. From reading only: a site directory that hangs delays the start of `cluster up`, and `utc_offset` = `+530` is refused.
-`replica recover` at an outdated serving-only replica succeeds without the sole voter's newest readings, and reports them lost (RD3).
+Leads that nobody has traced:
+
+- With 25% packet loss at the trainer, 46 of about 170 requests got 503 in 20 s.
+- One load record on a busy machine failed its check of S26 in 11 of 42,270 cases.
+- The store's model test failed once with seed 974, and fails with 3 of 2,600 other seeds where its author judges the model wrong.
+- A screening snapshot over 15 MiB is restored only at the replica where the command runs.
+- `backup` and `export` fail on a read-only disk. A restored site's card keeps the addresses of dead replicas.
+- Newest-first hourly rows may get the wrong pass of the repeated hour.
+- Never tried: a failed `site join` at a replica, and solving for a site's history with a copy of the network.

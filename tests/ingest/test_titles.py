@@ -159,6 +159,15 @@ def test_wide_table_of_speeds_is_not_stored_as_flows(title):
     assert "--quantity" in describe_refusal(f"{title} / time,a / @ 08:00,88")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="IN23: no list has the word")
+@pytest.mark.parametrize(
+    "table", [f"Heure TU / {TABLE}", f"Unit: Fzg/H / {TABLE}", "Avg Speed / time,a / @ 08:00,88"]
+)
+def test_title_in_an_unknown_spelling_is_refused(table):
+    with pytest.raises(InputError):
+        parse_table(table, BERLIN)
+
+
 @pytest.mark.parametrize("title", ["Ramp, EST", "Site 12 veh/h"])
 def test_mention_in_a_later_title_rejects_its_table(title):
     parsed = parse_table(f"{TABLE} / {title} / {TABLE.replace(':00', ':15')}", BERLIN)

@@ -384,6 +384,31 @@ def test_revocation_of_a_token_that_the_log_lacks_applies(site):
     assert read_settings(other).write_tokens == tokens
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RG1: it looks like a revocation")
+def test_old_copy_revokes_no_newer_token(site):
+    copied, other = site.directories
+    content, old_configuration = (copied / "site.toml").read_bytes(), site.configuration
+    edit_settings(other, write_tokens=("new-token-" * 4, *read_settings(other).write_tokens))
+    site.update_files()
+    (copied / "site.toml").write_bytes(content)
+    os.utime(copied / "site.toml", (1000, 1000))
+    start_with_log(site, old_configuration)
+    assert "new-token-" * 4 in read_settings(other).write_tokens
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RP44: the whole file is rejected")
+def test_revocation_in_an_old_copy_applies(site):
+    copied, other = site.directories
+    content, old_configuration = (copied / "site.toml").read_bytes(), site.configuration
+    [revoked_token] = read_settings(other).read_tokens
+    edit_settings(other, write_tokens=("new-token-" * 4,))
+    site.update_files()
+    (copied / "site.toml").write_bytes(content)
+    edit_settings(copied, read_tokens=("own-token-" * 4,))
+    start_with_log(site, old_configuration)
+    assert revoked_token not in read_settings(other).read_tokens
+
+
 def test_old_copy_does_not_bring_a_deleted_file_back(site):
     path = site.directories[0] / "annotations.toml"
     path.write_text(ANNOTATION.format("closure"))
