@@ -6,6 +6,6 @@ Found by the independent tester `forecast-final`, a model. 13 of 16 were served 
 
 **Cause.** The fix of FY2 omitted a silent or closed majority, even if its own readings had started the shift.
 
-**Fix.** It is omitted only if it was silent from 30 minutes into the shift on (FZ2).
+**Fix.** It is omitted only if it has not shown the shift for over 30 minutes (FZ2, FZ9).
 
 **Test.** tests/history/test_screening.py: `test_shift_includes_a_majority_that_showed_it_before_a_declared_closure`.

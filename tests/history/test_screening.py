@@ -446,13 +446,25 @@ def test_shift_omits_a_majority_whose_declared_closure_began_early():
     assert road.get_flags()["undecided"] == road.ids[:3]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FZ9: only one hour of it counts")
 def test_shift_includes_a_closed_majority_that_showed_it_after_a_gap():
     road = Road(300)
     road.annotate("closure", slice(3, None), NOON + 1200, NOON + 2 * HOUR_S)
     road.annotate("closure", slice(3, None), NOON + 3 * HOUR_S, NOON + 5 * HOUR_S + 300)
     road.feed(5 * HOUR_S, factor=0.31)
     assert road.get_flags()["undecided"] == road.ids
+
+
+@pytest.mark.parametrize("gap_start_s", [2 * HOUR_S + 900, 4 * HOUR_S])
+@pytest.mark.parametrize(("gap_s", "count"), [(HOUR_S, 0), (300, 2)])
+def test_shift_omits_a_majority_that_stayed_closed_between_declarations(gap_start_s, gap_s, count):
+    road = Road(300)
+    road.annotate("closure", slice(3, None), NOON, NOON + gap_start_s)
+    road.annotate("closure", slice(3, None), NOON + gap_start_s + gap_s, NOON + 7 * HOUR_S + 300)
+    flows = road.generate_flows(NOON, 7 * HOUR_S)
+    flows[18:], flows[:, 3:] = np.rint(0.31 * flows[18:]), count
+    road.add_flows(NOON, flows)
+    road.now += 7 * HOUR_S
+    assert road.get_flags()["undecided"] == road.ids[:3]
 
 
 def test_shift_omits_a_majority_with_one_zero_between_two_declared_closures():

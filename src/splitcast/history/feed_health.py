@@ -167,13 +167,7 @@ class FeedHealth:
             shift = shifts.get(quantity)
             is_shifted = shift.mark_columns(width) if shift else np.zeros(width, np.bool_)
             if shift:
-                is_silent = np.ones(width, np.bool_)  # once the shift had lasted, and now
-                joined_row = shift.first_row + math.ceil(MIN_SHIFT_DURATION_S / grid.interval_s)
-                for start in (joined_row, self._stop_row - len(next_rows)):
-                    span = range(start, start + len(next_rows))
-                    is_silent &= readings.find_silent_columns(quantity, span)
-                if 2 * is_silent.sum() >= width:
-                    is_shifted &= ~is_silent  # the others do not speak for them
+                is_shifted &= ~self._find_excluded_columns(quantity, shift, len(next_rows))
             if shift and not shift.is_wrong:
                 may_be_wrong = ~is_declared[:, None] & (shift.is_unit_sized > shift.is_explained)
                 first_rows = np.where(is_shifted, shift.first_row, event_rows)
@@ -191,6 +185,24 @@ class FeedHealth:
                 )
         if is_followed.any():
             self._is_unexplained = is_followed & ~flags["disrupted"]
+
+    def _find_excluded_columns(self, quantity: Quantity, shift: Shift, hour_rows: int) -> Booleans:
+        """Return [D]: the silent detectors that have not shown shift, if they are half of the site.
+
+        Showing it takes traffic in STALE_AFTER_S periods that add up to over MIN_SHIFT_DURATION_S.
+        """
+        read_values = partial(self._readings.read_outside_closures, quantity)
+        recent = read_values(range(self._stop_row - hour_rows, self._stop_row))
+        is_excluded = np.asarray(~(recent >= 0).any(axis=0))
+        if 2 * is_excluded.sum() >= len(is_excluded):
+            interval_s = self._readings.grid.interval_s
+            period_rows = math.ceil(STALE_AFTER_S / interval_s)
+            first_row = max(shift.first_row, self._stop_row - self._readings.window_rows)
+            has_traffic = read_values(range(min(first_row, self._stop_row - 1), self._stop_row)) > 0
+            period_starts = np.arange(0, len(has_traffic), period_rows)
+            period_counts = np.logical_or.reduceat(has_traffic, period_starts).sum(axis=0)
+            is_excluded &= (period_counts - 1) * period_rows * interval_s < MIN_SHIFT_DURATION_S
+        return np.asarray(is_excluded & (2 * is_excluded.sum() >= len(is_excluded)))
 
     @cached_property
     def report(self) -> ScreeningReport:

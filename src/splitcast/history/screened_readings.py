@@ -219,12 +219,11 @@ class ScreenedReadings:
         shifts = {quantity: self._list_shifts(level) for quantity, level in levels.items()}
         return {quantity: items[-1] for quantity, items in shifts.items() if items}
 
-    def find_silent_columns(self, quantity: Quantity, span: range) -> Booleans:
-        """Return [D]: the detectors without a reading in span outside a declared closure."""
-        rows = np.arange(span.start, span.stop)
-        is_planned = mark_periods(self.screener.periods, "closure", rows, self._width)
-        is_present = (self._readings[quantity].read_rows(span) >= 0) & ~is_planned
-        return np.asarray(~is_present.any(axis=0))
+    def read_outside_closures(self, quantity: Quantity, span: range) -> Floats:
+        """Return [row, D]: the unscreened readings, and NaN in a declared closure."""
+        rows, values = np.arange(span.start, span.stop), self._readings[quantity].read_rows(span)
+        values[mark_periods(self.screener.periods, "closure", rows, self._width)] = np.nan
+        return values
 
     def find_followed_columns(self) -> Booleans:
         """Return [D]: the detectors in a followed shift that get_shifts omits for a newer one."""
