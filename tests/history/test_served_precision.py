@@ -6,9 +6,10 @@ import numpy as np
 import pytest
 
 from splitcast.history.adjustments import Estimates, adjust_forecasts
+from splitcast.history.baselines import read_rounded_means
 from splitcast.history.history import History
 from splitcast.region.manifest import Link
-from tests.history.support import DAY_S, HOUR_S, NOON
+from tests.history.support import DAY_S, HOUR_S, NOON, add_flows, create_parameters
 from tests.history.test_disruptions import Region
 
 
@@ -62,7 +63,6 @@ def test_bound_of_a_closure_does_not_identify_the_only_earlier_reading():
     assert 2 <= len(bounds) <= 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FZ7: small counts have fine steps")
 def test_forecasts_of_a_new_detector_do_not_identify_a_small_count():
     region, forecasts = Region(interval_s=60), set()
     site = region.site
@@ -75,3 +75,41 @@ def test_forecasts_of_a_new_detector_do_not_identify_a_small_count():
             answers.append(region.predict(uses_neighbor=False).values.tobytes())
         forecasts.add(tuple(answers))
     assert len(forecasts) <= 6
+
+
+@pytest.mark.parametrize(
+    ("target", "readings"),
+    [
+        ("flow", range(1, 13)),
+        ("flow", range(100, 112)),
+        ("speed", range(90, 102)),
+        ("occupancy", np.arange(1, 13) / 100),
+    ],
+)
+@pytest.mark.parametrize(("interval_s", "row_count"), [(60, 1), (60, 7), (300, 1), (HOUR_S, 2)])
+def test_no_later_forecast_identifies_a_first_reading(target, readings, interval_s, row_count):
+    region, sequences = Region(target, interval_s), set()
+    site = region.site
+    block = site.generate_readings(interval_s * row_count)
+    ages_s = [*range(0, 5 * interval_s, interval_s), HOUR_S, 10 * HOUR_S, DAY_S - HOUR_S, DAY_S]
+    for reading in readings:
+        block.values[target][-1, 0], answers = reading, []
+        site.history = History(site.history.parameters, site.ids)
+        site.history.add_readings(block)
+        for age_s in ages_s:
+            site.now = NOON + interval_s * row_count + age_s
+            served = region.predict(uses_neighbor=False)
+            answers.append([served.values, served.lower, served.upper])
+        assert np.isfinite(answers).all()
+        sequences.add(np.array(answers).tobytes())
+    assert 2 <= len(sequences) <= 5
+
+
+@pytest.mark.parametrize("mean", [0.2, 1, 5, 100])
+def test_rounding_keeps_the_mean_of_small_counts(mean):
+    history = History(create_parameters(interval_s=60), "a")
+    add_flows(history, NOON, np.random.default_rng(0).poisson(mean, 5000))
+    end_times = NOON - 300 * np.arange(1000)
+    expected = np.nanmean(history.read_means(end_times))
+    rounded = read_rounded_means(history, end_times, "flow")
+    assert np.nanmean(rounded) == pytest.approx(expected, abs=0.04, rel=0.01)

@@ -5,6 +5,7 @@ import numpy as np
 from splitcast.history.arrays import (
     Floats,
     Integers,
+    average_present,
     compute_quantiles,
     replace_nan,
     round_geometrically,
@@ -31,9 +32,11 @@ UNSMOOTHED_STEP_FACTOR = 3  # the values of consecutive days then differ by a si
 # The step and the exponent of the scale on which a value that may be a single reading is rounded.
 # A step spans several whole readings: 6 of 100 vehicles, 3 km/h or mph, 4 of 10%.
 READING_GRIDS = {"flow": (0.3, 0.5), "speed": (3.0, 1.0), "occupancy": (0.06, 0.5)}
+MIN_WHOLE_STEP = 3  # vehicles or percent
 MIN_MATURE_DAYS, MATURE_RESOLUTION = 4, 1.02
 # At this multiple of the readings' resolution, a fine step spans several values of a smoothed day.
 MIN_RESOLUTION_RATIO = 25
+_GOLDEN_RATIO = (1 + 5**0.5) / 2
 
 
 def compute_typical(
@@ -158,13 +161,31 @@ def round_readings(
     offsets, from 0 to 1, move the grid by that share of a step. 0 and NaN stay.
     """
     step, exponent = READING_GRIDS[quantity]
+    resolution = 1.0  # of a whole reading
     if quantity == "occupancy":
-        step *= get_full_occupancy(history) ** exponent
+        resolution = get_full_occupancy(history) / 100
+        step *= (100 * resolution) ** exponent
     elif quantity == "speed" and history.parameters.get_speed_unit() == "m/s":
         step /= 3.6
+    # A step of the square root would isolate a small count or a small whole percent.
+    units = values / resolution
+    is_whole = (np.abs(units - np.rint(units)) < 0.005) & (quantity == "occupancy")
+    is_whole |= quantity == "flow"
+    multiples = np.floor(units / MIN_WHOLE_STEP + offsets) * (MIN_WHOLE_STEP * resolution)
+    values = np.where(is_whole, multiples * (values > 0), values)
+    is_small = is_whole & (2 * step * np.sqrt(values) < (MIN_WHOLE_STEP + 1) * resolution)
     indices = np.rint(values**exponent / step - offsets) + offsets
-    rounded: Floats = (np.abs(indices) * step) ** (1 / exponent) * (values > 0)
-    return rounded
+    return np.where(is_small, values, (np.abs(indices) * step) ** (1 / exponent) * (values > 0))
+
+
+def read_rounded_means(history: History, end_times: Integers, quantity: Quantity) -> Floats:
+    """Like History.read_means, but each reading is rounded once, to the same value in any bin."""
+    grid = history.grid
+    rows = np.add.outer(-np.arange(grid.rows_per_bin), end_times // grid.interval_s - 1)
+    # Each row has its own grid, so that the rounding errors of a steady level cancel out.
+    offsets = (rows[..., None] * _GOLDEN_RATIO % 1).astype(np.float32)
+    readings = history.read_usable_rows(rows, quantity)
+    return average_present(round_readings(history, readings, quantity, offsets))
 
 
 def get_full_occupancy(history: History) -> float:

@@ -144,6 +144,10 @@ class History:
         values[np.array(rows)[:, None] < first_rows] = np.nan
         return average_present(values)
 
+    def read_usable_rows(self, rows: Integers, quantity: Quantity) -> Floats:
+        """Return [*rows.shape, D]: the readings that read_means averages, and otherwise NaN."""
+        return self._readings.read_usable_rows(rows, quantity)
+
     def read_hour_means(self, end_times: Integers) -> Floats:
         """Return [*end_times.shape, D]: the mean of the target's bins in the hour before each time.
 
@@ -152,7 +156,11 @@ class History:
         return self._readings.hour_means.read_rows(end_times // self.grid.bin_s - 1)
 
     def sample_window(self, quantity: Quantity) -> Floats:
-        """Return [sample, D]: bin means at fixed times of the window, and the newest few.
+        """Return [sample, D]: the bin means at get_sample_times."""
+        return self.read_means(self.get_sample_times(), quantity)
+
+    def get_sample_times(self) -> Integers:
+        """Return the end times of bins at fixed times of the window, and of the newest few.
 
         The fixed times keep a statistic of them steady, and the newest start it at a new site.
         """
@@ -160,7 +168,7 @@ class History:
         window_s = self.parameters.history_days * DAY_S
         phases = np.arange(WINDOW_SAMPLE_COUNT) * window_s // WINDOW_SAMPLE_COUNT
         ages_s = np.append((newest - phases) % window_s, np.arange(4) * grid.bin_s)
-        return self.read_means(newest - ages_s // grid.interval_s * grid.interval_s, quantity)
+        return newest - ages_s // grid.interval_s * grid.interval_s
 
     def read_actuals(self, end_times: Integers, detector_id: str | None = None) -> Floats:
         """Like read_means, but with past closures and events, and optionally of one detector."""

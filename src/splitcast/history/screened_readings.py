@@ -1,6 +1,6 @@
 """The readings of the window, their causes, and the bin means of the usable ones."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import numpy as np
 
@@ -205,11 +205,20 @@ class ScreenedReadings:
         if self.target == "speed":
             values[find_empty_intervals(self._readings, rows, column)] = np.nan
         if rows.size:
-            distinct = np.unique(rows)
-            groups = np.split(distinct, np.flatnonzero(np.diff(distinct) > self._rows_per_day) + 1)
-            causes = [self.read_causes(x.item(0), x.item(-1) + 1, column)[x - x[0]] for x in groups]
-            values[np.concatenate(causes)[distinct.searchsorted(rows)] >= FIRST_SUSPECT] = np.nan
+            causes = self._gather_rows(rows, lambda x: self.read_causes(x.start, x.stop, column))
+            values[causes >= FIRST_SUSPECT] = np.nan
         return average_present(values)
+
+    def read_usable_rows(self, rows: Integers, quantity: Quantity) -> Floats:
+        """Return [*rows.shape, D]: like read_usable_values, for one or more scattered rows."""
+        return self._gather_rows(rows, lambda span: self.read_usable_values(span, [quantity])[:, 0])
+
+    def _gather_rows(self, rows: Integers, read_span: Callable[[range], Floats]) -> Floats:
+        """Return [*rows.shape, D], with one call of read_span for each group of nearby rows."""
+        distinct = np.unique(rows)
+        groups = np.split(distinct, np.flatnonzero(np.diff(distinct) > self._rows_per_day) + 1)
+        parts = [read_span(range(x.item(0), x.item(-1) + 1))[x - x[0]] for x in groups]
+        return np.concatenate(parts)[distinct.searchsorted(rows)]
 
     def get_shifts(self) -> dict[Quantity, Shift]:
         """Return the newest ongoing shift of the target, and of speed."""

@@ -4,8 +4,8 @@ from dataclasses import replace
 
 import numpy as np
 
-from splitcast.history.arrays import Floats, Integers, average_present
-from splitcast.history.baselines import round_readings
+from splitcast.history.arrays import Booleans, Floats, Integers, average_present
+from splitcast.history.baselines import read_rounded_means
 from splitcast.history.congestion import compute_free_flow_speeds
 from splitcast.history.history import History
 from splitcast.history.time_grid import HOUR_S
@@ -13,16 +13,13 @@ from splitcast.model.features import Inputs, build_inputs, mark_readings
 from splitcast.model.site_layout import SiteLayout
 from splitcast.model.window import (
     COVARIATE_LAGS,
-    PAST_COUNT,
     TRAINING_LAGS,
     Levels,
-    get_column_offsets,
     read_window,
 )
 from splitcast.region.manifest import Quantity
 
-MIN_EXACT_COLUMNS = 12  # of Window.today: 3 hours of readings, or 7 at hourly intervals
-_GOLDEN_RATIO = (1 + 5**0.5) / 2
+MIN_EXACT_COLUMNS = 12  # of a Window's days: 3 hours of readings, or 7 at hourly intervals
 _HOUR_SAMPLE_AGES_S = np.array([HOUR_S // 6, HOUR_S * 2 // 3])
 
 
@@ -68,23 +65,29 @@ class SampleReader:
         ages_s = _HOUR_SAMPLE_AGES_S // interval_s * interval_s
         return average_present(self.read_means(np.add.outer(-ages_s, end_times), quantity))
 
+    def read_rounded_means(self, end_times: Integers, quantity: Quantity) -> Floats:
+        return self._order_columns(read_rounded_means(self.history, end_times, quantity))
+
     def read_live_inputs(self, origin: int, quantity: Quantity) -> Inputs:
         """Round a new detector's first readings, which its forecast would otherwise reveal."""
         window = read_window(self, quantity, np.array([origin]), self._all_lags)
         levels, block_count = self.get_levels(quantity), self._layout.block_count
         counts = (window.today[0] >= 0).sum(axis=0)
-        is_new = (counts > 0) & (counts < MIN_EXACT_COLUMNS)
-        if is_new.any():
-            is_new[is_new] = ~(window.days[..., is_new] >= 0).any(axis=(0, 1, 2))
+        if (is_new := counts < MIN_EXACT_COLUMNS).any():
+            counts[is_new] += (window.days[..., is_new] >= 0).sum(axis=(0, 1, 2))
+            is_new = counts < MIN_EXACT_COLUMNS
         if not is_new.any():
             return build_inputs(window, levels, block_count)
-        # Each time has its own grid, so that the rounding errors of a steady level cancel out.
-        rows = (origin + get_column_offsets(self.grid)[:PAST_COUNT, None]) // self.grid.interval_s
-        row_offsets = (rows * _GOLDEN_RATIO % 1).astype(np.float32)
-        rounded = round_readings(self.history, window.today, quantity, row_offsets)
-        today = np.where(is_new, rounded, window.today)
-        means, highs = np.where(is_new, _summarize_samples(today[0]), levels)
-        inputs = build_inputs(replace(window, today=today), Levels(means, highs), block_count)
+        source = _RoundingSource(self, quantity, is_new)
+        samples = source.read_means(self.history.get_sample_times(), quantity)
+        rounded = window
+        if counts[is_new].any():
+            rounded = read_window(source, quantity, np.array([origin]), self._all_lags)
+            samples = np.vstack([samples, rounded.today[0]])
+        elif not (samples[:, is_new] >= 0).any():
+            return build_inputs(window, levels, block_count)
+        means, highs = np.where(is_new, _summarize_samples(samples), levels)
+        inputs = build_inputs(rounded, Levels(means, highs), block_count)
         return replace(inputs, has_reading=mark_readings(window))
 
     def read_training_inputs(
@@ -105,6 +108,34 @@ class SampleReader:
         if quantity == "flow":  # the levels have a floor, and a substitute for an unknown mean
             self._mean_counts = average_present(samples)
         return _summarize_samples(samples)
+
+
+class _RoundingSource:
+    """A `ReadingSource` that rounds the readings of quantity in the columns of is_rounded [D]."""
+
+    def __init__(self, reader: SampleReader, quantity: Quantity, is_rounded: Booleans) -> None:
+        self.grid = reader.grid
+        self._reader, self._quantity, self._is_rounded = reader, quantity, is_rounded
+
+    def has_quantity(self, quantity: Quantity) -> bool:
+        return self._reader.has_quantity(quantity)
+
+    def read_means(self, end_times: Integers, quantity: Quantity | None = None) -> Floats:
+        means = self._reader.read_means(end_times, quantity)
+        is_affected = ((means >= 0) & self._is_rounded).any(axis=-1)
+        if quantity == self._quantity and is_affected.any():
+            rounded = self._reader.read_rounded_means(end_times[is_affected], self._quantity)
+            means[is_affected] = np.where(self._is_rounded, rounded, means[is_affected])
+        return means
+
+    def read_hour_means(self, end_times: Integers, quantity: Quantity) -> Floats:
+        means, bin_s = self._reader.read_hour_means(end_times, quantity), self.grid.bin_s
+        is_replaced = (means >= 0) & self._is_rounded
+        is_affected = is_replaced.any(axis=-1)
+        bin_times = np.add.outer(-np.arange(0, HOUR_S, bin_s), end_times[is_affected])
+        rounded = average_present(self.read_means(bin_times, quantity))
+        means[is_replaced] = rounded[is_replaced[is_affected]]
+        return means
 
 
 def _summarize_samples(samples: Floats) -> Levels:
