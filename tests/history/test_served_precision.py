@@ -113,3 +113,18 @@ def test_rounding_keeps_the_mean_of_small_counts(mean):
     expected = np.nanmean(history.read_means(end_times))
     rounded = read_rounded_means(history, end_times, "flow")
     assert np.nanmean(rounded) == pytest.approx(expected, abs=0.04, rel=0.01)
+
+
+@pytest.mark.parametrize("interval_s", [60, 300])
+def test_followed_occupancy_does_not_identify_its_reading(interval_s):
+    site, readings = Region("occupancy", interval_s).site, np.arange(12, 24) / 100
+    site.declare("event", slice(None), NOON, NOON + DAY_S)
+    block, answers = site.generate_readings(interval_s), set()
+    model = Estimates(*np.ones((4, len(site.ids), 3), np.float32))
+    for reading in readings:
+        block.values["occupancy"][0, 0] = reading
+        site.history.add_readings(block)
+        served = adjust_forecasts(site.history, NOON + interval_s, model, False).estimates
+        assert served.lower[0, 0] < reading < served.upper[0, 0] < reading + 0.08
+        answers.add(np.array(served[:3]).tobytes())
+    assert len(answers) <= 5

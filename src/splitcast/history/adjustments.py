@@ -14,6 +14,7 @@ from splitcast.history.baselines import (
     MAX_SERVED_BIN_SHARE,
     compute_typical,
     get_full_occupancy,
+    get_reading_grid,
     round_readings,
     round_served_values,
 )
@@ -28,6 +29,7 @@ RECOVERY_WIDENING = 0.15  # of the interval, in the hour after a disruption
 MAX_OUTAGE_FACTOR = 1.15  # by which the neighbors may move a whole site in an outage without a flag
 MIN_CHANGE_COUNT = 10  # between consecutive bins, to measure a disruption's noise
 MIN_NOISE_SHARE = 0.15  # of the usual noise
+MIN_STEP_NOISE = 0.5  # times the step of a rounded level, so that its interval covers that step
 # The resolutions of bounds, as factors. Exact ones would reveal readings to a read token.
 NOISE_RESOLUTION, TYPICAL_RESOLUTION = 1.1, 1.06
 INTERVAL_SHARE, INTERVAL_DEVIATIONS = 0.8, 1.28  # of a normal distribution
@@ -157,7 +159,9 @@ def _follow_readings(
         if quantity == "speed":
             recent = round_readings(history, recent, quantity)
         else:
-            step = noise / 2**0.5
+            reading_shares = weights.max(axis=0) / total_weights / row_counts.astype(np.float32)
+            step = np.fmax(noise / 2**0.5, get_reading_grid(history, quantity)[0] * reading_shares)
+            noise = np.maximum(noise, MIN_STEP_NOISE * step)
             recent = np.square(np.rint(np.sqrt(recent) / step) * step)
         # An event's visitors add to the usual traffic. Any other change scales it.
         factors = np.where(disruption.is_declared | (usual == 0), 1, np.inf)

@@ -153,6 +153,16 @@ def round_served_values(
     return rounded
 
 
+def get_reading_grid(history: History, quantity: Quantity) -> tuple[float, float]:
+    """Return the entry of READING_GRIDS, in the unit of the history's readings."""
+    step, exponent = READING_GRIDS[quantity]
+    if quantity == "occupancy":
+        step *= get_full_occupancy(history) ** exponent
+    elif quantity == "speed" and history.parameters.get_speed_unit() == "m/s":
+        step /= 3.6
+    return step, exponent
+
+
 def round_readings(
     history: History, values: Floats, quantity: Quantity, offsets: Floats | float = 0.5
 ) -> Floats:
@@ -160,13 +170,8 @@ def round_readings(
 
     offsets, from 0 to 1, move the grid by that share of a step. 0 and NaN stay.
     """
-    step, exponent = READING_GRIDS[quantity]
-    resolution = 1.0  # of a whole reading
-    if quantity == "occupancy":
-        resolution = get_full_occupancy(history) / 100
-        step *= (100 * resolution) ** exponent
-    elif quantity == "speed" and history.parameters.get_speed_unit() == "m/s":
-        step /= 3.6
+    step, exponent = get_reading_grid(history, quantity)
+    resolution = get_full_occupancy(history) / 100 if quantity == "occupancy" else 1.0
     # A step of the square root would isolate a small count or a small whole percent.
     units = values / resolution
     is_whole = (np.abs(units - np.rint(units)) < 0.005) & (quantity == "occupancy")
