@@ -100,11 +100,14 @@ def test_adjacent_stuck_speeds_are_no_queue(target, occupancy, duration_s):
     assert site.history.get_detector_flags(NOON + duration_s) == {"stuck": ["a3", "a4"]}
 
 
-ABRUPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="FX6: it looks stuck")
+ABRUPT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="FX6: without occupancies it equals a stuck sensor"
+)
 
 
 @pytest.mark.parametrize(
-    ("occupancy", "first_speed"), [(2, 65), (np.nan, 65), pytest.param(2, 50, marks=ABRUPT)]
+    ("occupancy", "first_speed"),
+    [(2, 65), (np.nan, 65), (2, 50), pytest.param(np.nan, 50, marks=ABRUPT)],
 )
 def test_steady_speed_of_a_queue_at_one_detector_is_followed(occupancy, first_speed):
     site = Region().site
@@ -144,3 +147,13 @@ def test_moderately_high_occupancy_shows_no_queue_at_a_stuck_speed():
     block.values["speed"][:, 3] = 70
     site.history.add_readings(block)
     assert site.history.get_detector_flags(NOON + 3000) == {"stuck": ["a3"]}
+
+
+@pytest.mark.parametrize("first_occupancy", [1, 2])
+def test_speed_is_stuck_unless_the_occupancy_shows_a_queue_throughout(first_occupancy):
+    site = Region().site
+    block = site.generate_readings(2 * HOUR_S)
+    block.values["speed"][:, 3] = 50
+    block.values["occupancy"][:, 3] *= np.repeat([first_occupancy, 3 - first_occupancy], 12)
+    site.history.add_readings(block)
+    assert site.history.get_detector_flags(NOON + 2 * HOUR_S) == {"stuck": ["a3"]}

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles, sum_runs
+from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import Cause, Causes
 from splitcast.history.time_grid import DAY_S, HOUR_S
@@ -17,6 +18,7 @@ QUEUE_OCCUPANCY = 0.2  # as a fraction
 MIN_STUCK_ROWS, MIN_STUCK_S = 6, 1200
 MAX_QUEUE_S = 4 * HOUR_S  # at one speed, if nothing else shows the queue
 MAX_IMPLIED_FACTOR = 1.5  # by which flow per occupancy may overestimate a true speed
+MAX_STEP_ERROR = 1 / 3  # of the logarithm of a drop of speed, in that of flow per occupancy
 CALIBRATION_S, CALIBRATION_STEP_S = 21 * DAY_S, 900
 MIN_CALIBRATION_ROWS = 12
 
@@ -43,8 +45,8 @@ def find_speed_faults(
     """Return the causes of speeds beside another target. free_speeds is [1, D].
 
     A speed is stuck if it repeats far from the free-flow speed while the target varies, unless it
-    is in a queue. A high occupancy shows that. So does a slow nearby detector or a gradual
-    slowdown, unless the flow per occupancy refutes it.
+    is in a queue. A high occupancy shows that. So does a slow nearby detector, a gradual slowdown
+    or an equal drop of the flow per occupancy, unless the level of that ratio refutes it.
     """
     speeds, targets = readings["speed"], readings[target]
     run_rows = max(MIN_STUCK_ROWS, MIN_STUCK_S // interval_s)
@@ -67,6 +69,9 @@ def find_speed_faults(
             reported, free_speed = values[run_rows:, column], free_speeds.item(0, column)
             is_queue[:, column] |= _find_gradual_runs(speeds, rows, column, free_speed, interval_s)
             if "flow" in readings and "occupancy" in readings:
+                is_queue[:, column] |= _find_explained_runs(
+                    readings, rows, column, run_rows, interval_s
+                )
                 implied = _estimate_speeds(readings, rows, column, run_rows, free_speed, interval_s)
                 limits = np.maximum(MAX_IMPLIED_FACTOR * reported, (reported + free_speed) / 2)
                 # A low implied speed proves no queue, since free flow can look as slow at night.
@@ -93,6 +98,42 @@ def _find_gradual_runs(
     return np.asarray((is_previous & is_slow).sum(axis=1) == 2)
 
 
+def _find_explained_runs(
+    readings: Mapping[Quantity, Ring], rows: range, column: int, run_rows: int, interval_s: int
+) -> Booleans:
+    """Return [row]: within MAX_QUEUE_S, speed and flow per occupancy have dropped by one factor.
+
+    Both are compared with the run_rows rows before the run, so the time of day has no effect.
+    """
+    age_limit = MAX_QUEUE_S // interval_s
+    span = range(rows.start - age_limit - run_rows, rows.stop)
+    speeds = readings["speed"].read_rows(span, column)[:, 0].astype(np.float32)
+    ratios = _read_flow_ratios(readings, span, column)
+    is_start = np.append(True, speeds[1:] != speeds[:-1])
+    indices = np.arange(len(span))
+    starts = np.maximum.accumulate(indices * is_start)[-len(rows) :]
+    ages = indices[-len(rows) :] - starts
+    is_explained: Booleans = (ages >= run_rows) & (ages < age_limit)
+    for start in np.unique(starts[is_explained]).tolist():
+        before, after = slice(start - run_rows, start), slice(start, start + run_rows)
+        samples = np.stack([speeds[before], speeds[after], ratios[before], ratios[after]], axis=1)
+        (medians,) = compute_quantiles(samples, (0.5,))
+        step, implied_step = np.log(medians[1::2] / medians[::2])
+        is_explained[starts == start] &= (
+            step < np.log(CONGESTED_RATIO) and abs(implied_step - step) < MAX_STEP_ERROR * -step
+        )
+    return is_explained
+
+
+def _read_flow_ratios(
+    readings: Mapping[Quantity, Ring], rows: Integers | range, column: int
+) -> Floats:
+    """Return [row]: the flow per occupancy, or NaN unless both are above 0."""
+    flows = readings["flow"].read_rows(rows, column)[:, 0].astype(np.float32)
+    occupancies = readings["occupancy"].read_rows(rows, column)[:, 0]
+    return flows / np.where((flows > 0) & (occupancies > 0), occupancies, np.nan)
+
+
 def _estimate_speeds(
     readings: Mapping[Quantity, Ring],
     rows: range,
@@ -105,20 +146,14 @@ def _estimate_speeds(
 
     The factor, a vehicle's length per lane, is measured in free flow before the day of rows.
     """
-
-    def read_ratios(indices: Integers | range) -> Floats:
-        flows = readings["flow"].read_rows(indices, column)[:, 0].astype(np.float32)
-        occupancies = readings["occupancy"].read_rows(indices, column)[:, 0]
-        return flows / np.where((flows > 0) & (occupancies > 0), occupancies, np.nan)
-
     day_start = rows.start - rows.start % (DAY_S // interval_s)
     step = max(CALIBRATION_STEP_S // interval_s, 1)
     earlier = np.arange(day_start - CALIBRATION_S // interval_s, day_start, step)
     speeds = readings["speed"].read_rows(earlier, column)[:, 0]
-    factors = speeds / read_ratios(earlier)
+    factors = speeds / _read_flow_ratios(readings, earlier, column)
     factors = factors[(factors > 0) & (np.abs(speeds / free_speed - 1) < MAX_CONSTANT_DEVIATION)]
     if len(factors) < MIN_CALIBRATION_ROWS:
         return np.full(len(rows), np.nan)
-    ratios = read_ratios(range(rows.start + 1 - run_rows, rows.stop))
+    ratios = _read_flow_ratios(readings, range(rows.start + 1 - run_rows, rows.stop), column)
     (medians,) = compute_quantiles(sliding_window_view(ratios, run_rows).T, (0.5,))
     return medians * float(np.median(factors))
