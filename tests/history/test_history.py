@@ -92,3 +92,19 @@ def test_new_and_silent_detectors_are_flagged():
     flows[:-100, 0] = flows[-4:, 1] = np.nan
     add_flows(history, NOON, flows)
     assert history.get_detector_flags(NOON) == {"warming_up": ["a"], "stale": ["b"]}
+
+
+@pytest.mark.parametrize("ids", [("s/b",), ("b",), ("s/b", "s/a"), ("b", "unknown")])
+def test_block_of_other_columns_is_aligned_in_a_history_with_aliases(ids):
+    history = History(create_parameters(), ("s/a", "s/b"), aliases={"a": "s/a", "b": "s/b"})
+    flows = np.float32([[7, np.nan][: len(ids)]])
+    history.add_readings(ReadingBlock(np.array([NOON - 300]), ids, {"flow": flows}))
+    assert_allclose(history.read_means(np.array([NOON])), [[np.nan, 7]])
+
+
+@pytest.mark.parametrize("target", ["speed", "occupancy"])
+def test_large_flow_beside_another_target_is_kept_unless_it_is_an_error_code(target):
+    history = History(create_parameters(target=target), "abcde")
+    values = {"flow": np.float32([[500, 8000, 4095, 65535, 1e9]]), target: np.ones((1, 5), "f4")}
+    history.add_readings(ReadingBlock(np.array([NOON - 300]), history.detector_ids, values))
+    assert_allclose(history.read_means(np.array([NOON]), "flow"), [[500, 8000, *3 * [np.nan]]])

@@ -285,7 +285,7 @@ FEW_SAMPLES = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("detector_count", [16, pytest.param(4, marks=FEW_SAMPLES)])
+@pytest.mark.parametrize("detector_count", [16, 4, pytest.param(2, marks=FEW_SAMPLES)])
 def test_moderate_weekly_rise_is_learned(detector_count):
     feed, is_raised = create_weekly_feed(detector_count)
     feed.flow[is_raised] = feed.generator.poisson(260, feed.flow[is_raised].shape)
@@ -293,8 +293,9 @@ def test_moderate_weekly_rise_is_learned(detector_count):
 
 
 @pytest.mark.parametrize(("factor", "constant"), [(4, 0), (4.3, 0), (0, 260), (1, 160)])
-def test_weekly_fault_stays_masked(factor, constant):
-    feed, is_raised = create_weekly_feed(16)
+@pytest.mark.parametrize("detector_count", [16, 4])
+def test_weekly_fault_stays_masked(factor, constant, detector_count):
+    feed, is_raised = create_weekly_feed(detector_count)
     feed.flow[is_raised] = np.rint(feed.flow[is_raised] * factor + constant)
     assert feed.compute_masked_share(feed.end - HOUR_S) == 1
 
@@ -316,9 +317,14 @@ def test_multiples_prove_no_wrong_unit_after_estimates_or_a_confirmation(is_conf
     assert feed.compute_flags(feed.ids * is_confirmed, change) == {"undecided": feed.ids}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FZ8: it looks like a changed unit")
-def test_multiples_prove_no_wrong_unit_after_estimates_on_the_first_day():
-    feed = Feed(MONDAY, NOON + HOUR_S)
+FIRST_WEEK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="FZ8: in the first week it looks like a changed unit"
+)
+
+
+@pytest.mark.parametrize("start", [MONDAY, pytest.param(MONDAY + 7 * DAY_S, marks=FIRST_WEEK)])
+def test_multiples_prove_no_wrong_unit_after_estimates_on_the_first_day(start):
+    feed = Feed(start, NOON + HOUR_S)
     feed.flow[-12:] = feed.generator.poisson(700, feed.flow[-12:].shape)
     feed.flow *= 3
     feed.flow[:72] += 1

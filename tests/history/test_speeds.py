@@ -1,5 +1,7 @@
 """Speeds that no vehicle had: those of empty intervals, of failed sensors, and followed ones."""
 
+from itertools import product
+
 import numpy as np
 import pytest
 from numpy.testing import assert_allclose
@@ -88,10 +90,13 @@ NO_OCCUPANCY = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize(
-    ("target", "occupancy"),
-    [("flow", 1), ("occupancy", 1), pytest.param("flow", np.nan, marks=NO_OCCUPANCY)],
+    ("target", "occupancy", "duration_s"),
+    [
+        *product(["flow", "occupancy"], [1], [3000, 2 * DAY_S, 30 * DAY_S]),
+        *product(["flow"], [np.nan], [7 * HOUR_S, 2 * DAY_S, 30 * DAY_S]),
+        pytest.param("flow", np.nan, 3000, marks=NO_OCCUPANCY),
+    ],
 )
-@pytest.mark.parametrize("duration_s", [3000, 2 * DAY_S])
 def test_adjacent_stuck_speeds_are_no_queue(target, occupancy, duration_s):
     site = Region(target).site
     block = site.generate_readings(duration_s, occupancy=occupancy)
@@ -157,3 +162,12 @@ def test_speed_is_stuck_unless_the_occupancy_shows_a_queue_throughout(first_occu
     block.values["occupancy"][:, 3] *= np.repeat([first_occupancy, 3 - first_occupancy], 12)
     site.history.add_readings(block)
     assert site.history.get_detector_flags(NOON + 2 * HOUR_S) == {"stuck": ["a3"]}
+
+
+def test_steady_queue_after_an_outage_is_followed():
+    site = Region().site
+    site.now += 20 * HOUR_S
+    block = site.generate_readings(3000, occupancy=np.nan)
+    block.values["speed"][:, 2:5] = 10
+    site.history.add_readings(block)
+    assert site.history.get_detector_flags(site.now + 3000) == {}

@@ -277,7 +277,8 @@ class History:
             sources = [i for i, name in enumerate(block.detector_ids) if name in self._columns]
             columns = [self._columns[block.detector_ids[index]] for index in sources]
             for quantity, values in block.values.items():
-                aligned[quantity] = np.full((len(values), len(self._columns)), np.nan, np.float32)
+                shape = len(values), len(self.detector_ids)
+                aligned[quantity] = np.full(shape, np.nan, np.float32)
                 aligned[quantity][:, columns] = values[:, sources]
         has_reading = np.zeros(len(block.timestamps), np.bool_)
         for values in aligned.values():

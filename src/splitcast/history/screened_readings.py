@@ -14,6 +14,7 @@ from splitcast.history.arrays import (
 from splitcast.history.periods import Period, find_period_starts, mark_periods
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
+from splitcast.history.screening.rules import ERROR_CODES
 from splitcast.history.screening.screener import BLOCK_SIZE, Screener
 from splitcast.history.screening.shifts import LevelState, Shift
 from splitcast.history.screening.snapshot import Snapshot
@@ -22,6 +23,7 @@ from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
 from splitcast.region.manifest import Quantity, RegionParameters
 
 MAX_COVARIATE = 250.0  # above any speed or occupancy; 255 is a common error code
+MAX_COVARIATE_FLOW = 30_000.0  # above any hourly count, and within the range of float16
 IS_RUN_CAUSE = np.array([cause in (Cause.STUCK, Cause.DEAD, Cause.CLOSED) for cause in Cause])
 
 
@@ -68,8 +70,7 @@ class ScreenedReadings:
                 continue
             ring = self._readings[quantity]
             if quantity != self.target:
-                # A speed of 0 means that no vehicle passed, or that none was measured.
-                is_invalid = (update > MAX_COVARIATE) | ((update == 0) & (quantity == "speed"))
+                is_invalid = _find_invalid_covariates(update, quantity)
                 update = np.where(is_invalid, np.float32(np.nan), update)
             if first_row <= ring.latest_row or not is_present.all():
                 previous = ring.read_rows(span) if first_row <= ring.latest_row else np.nan
@@ -299,3 +300,11 @@ class ScreenedReadings:
         means = self.means[self.target].read_rows((bins + 1) * rows_per_bin - 1)
         hour_means = average_trailing_rows(means, self._hour_bins, self._hour_bins / 2)
         self.hour_means.write_rows(range(int(bins[margin]), int(bins[-1]) + 1), hour_means)
+
+
+def _find_invalid_covariates(values: Floats, quantity: Quantity) -> Booleans:
+    """Return where values of a quantity beside the target count as missing."""
+    if quantity == "flow":
+        return (values > MAX_COVARIATE_FLOW) | np.isin(values, ERROR_CODES)
+    # A speed of 0 means that no vehicle passed, or that none was measured.
+    return np.asarray((values > MAX_COVARIATE) | ((values == 0) & (quantity == "speed")))

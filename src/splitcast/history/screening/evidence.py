@@ -49,8 +49,9 @@ def find_rescaling(
 def find_learned_factors(
     flows: Ring, causes: Ring, first_rows: Integers, day: int, previous: Factors, interval_s: int
 ) -> Factors:
-    """Return the unit factors of the first and most days before day, if those are mostly unmasked.
+    """Return the unit factors of most days before day, if those are mostly unmasked.
 
+    A factor that neither the first day nor previous has needs MIN_MULTIPLE_SHARE of the days.
     Readings before first_rows [D] do not count. With too few left, the result is previous.
     """
     day_rows = DAY_S // interval_s
@@ -72,12 +73,13 @@ def find_learned_factors(
     if (2 * is_wrong.sum(axis=(0, 1)) > (counts >= 0).sum(axis=(0, 1))).any():
         return ()
     days = counts[has_count.any(axis=1)]
-    return tuple(
-        factor
-        for factor in factors
-        if (factor in previous or has_whole_values(days[0] / factor))
-        and 2 * sum(has_whole_values(item / factor) for item in days) >= len(days)
-    )
+    learned = []
+    for factor in factors:
+        has_multiples = [has_whole_values(item / factor) for item in days]
+        min_share = 0.5 if factor in previous or has_multiples[0] else MIN_MULTIPLE_SHARE
+        if sum(has_multiples) >= min_share * len(days):
+            learned.append(factor)
+    return tuple(learned)
 
 
 def refutes_rescaling(counts: Floats, offset: float, interval_s: int) -> bool:

@@ -34,7 +34,7 @@ def find_recurring_levels(
         return levels, is_empty
     seen = np.where(rejected >= 0, rejected, means)
     is_low, is_high = seen <= LOW_RATIO * typical, seen > HIGH_RATIO * np.fmax(typical, 0)
-    is_traffic = _find_added_traffic(means, rejected, noise, typical)[:, None, None]
+    is_traffic = _find_added_traffic(means, rejected, noise, typical, ages)[:, None, None]
     is_traffic = is_traffic | np.isnan(rejected)
     is_usual = (means > 0) & np.isnan(rejected)
     usual_counts = is_usual.reshape(-1, typical.shape[1]).cumsum(axis=0).reshape(seen.shape)
@@ -59,19 +59,24 @@ def find_recurring_levels(
 
 
 def _find_added_traffic(
-    means: Floats, rejected: Floats, noise: Floats, typical: Floats
+    means: Floats, rejected: Floats, noise: Floats, typical: Floats, ages: Integers
 ) -> Booleans:
     """Return [day]: the noise of its rejected rises is that of more vehicles.
 
     More vehicles leave the noise of square roots unchanged. A factor multiplies it by its own root,
-    and an offset divides it by that root.
+    and an offset divides it by that root. Only WEEK_AGES are tested, pooled if they are short.
     """
     usual = np.sqrt(average_present(np.where(means >= 0, np.square(noise), np.nan)))
     is_sample = (rejected > HIGH_RATIO * typical) & (typical > 0) & (usual > 0) & (noise >= 0)
     is_traffic = np.zeros(len(rejected), np.bool_)
-    for day in np.flatnonzero(is_sample.sum(axis=(1, 2)) >= MIN_NOISE_SAMPLES):
-        mask = is_sample[day]
-        ratio = np.sqrt(np.square(noise[day, mask] / usual[mask]).mean())
-        factor = np.median(rejected[day, mask] / typical[mask])
-        is_traffic[day] = factor**-MAX_NOISE_EXPONENT < ratio < factor**MAX_NOISE_EXPONENT
+    days = np.flatnonzero(np.isin(ages, WEEK_AGES))
+    counts = is_sample[days].sum(axis=(1, 2))
+    is_pooled = counts.max(initial=0) < MIN_NOISE_SAMPLES
+    for group in [days] if is_pooled else days[:, None]:
+        indices, hours, columns = np.nonzero(is_sample[group])
+        if len(indices) >= MIN_NOISE_SAMPLES:
+            samples = group[indices], hours, columns
+            ratio = np.sqrt(np.square(noise[samples] / usual[hours, columns]).mean())
+            factor = np.median(rejected[samples] / typical[hours, columns])
+            is_traffic[group] = factor**-MAX_NOISE_EXPONENT < ratio < factor**MAX_NOISE_EXPONENT
     return is_traffic

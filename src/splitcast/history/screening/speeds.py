@@ -17,6 +17,8 @@ MAX_CONSTANT_DEVIATION = 0.2  # from the free-flow speed; many sensors rest near
 QUEUE_OCCUPANCY = 0.2  # as a fraction
 MIN_STUCK_ROWS, MIN_STUCK_S = 6, 1200
 MAX_QUEUE_S = 4 * HOUR_S  # at one speed, if nothing else shows the queue
+MAX_SHARED_QUEUE_S = 6 * HOUR_S  # at one speed, if a nearby detector is slow too
+MAX_DENSE_QUEUE_S = 12 * HOUR_S  # at one speed, if it has QUEUE_OCCUPANCY
 MAX_IMPLIED_FACTOR = 1.5  # by which flow per occupancy may overestimate a true speed
 MAX_STEP_ERROR = 1 / 3  # of the logarithm of a drop of speed, in that of flow per occupancy
 CALIBRATION_S, CALIBRATION_STEP_S = 21 * DAY_S, 900
@@ -47,6 +49,7 @@ def find_speed_faults(
     A speed is stuck if it repeats far from the free-flow speed while the target varies, unless it
     is in a queue. A high occupancy shows that. So does a slow nearby detector, a gradual slowdown
     or an equal drop of the flow per occupancy, unless the level of that ratio refutes it.
+    Each kind of evidence expires, because the repeated speed would otherwise be learned.
     """
     speeds, targets = readings["speed"], readings[target]
     run_rows = max(MIN_STUCK_ROWS, MIN_STUCK_S // interval_s)
@@ -64,22 +67,35 @@ def find_speed_faults(
         is_varying = 2 * (changes[run_rows:] - changes[:-run_rows]) > run_rows
         is_stuck = (lengths[run_rows - 1 :] >= run_rows) & is_varying
         is_slow = values[run_rows:] < (1 - MAX_CONSTANT_DEVIATION) * free_speeds
-        is_queue = np.asarray(np.pad(is_slow, ((0, 0), (0, 1)))[:, nearby].any(axis=2))
+        has_slow_neighbor = np.pad(is_slow, ((0, 0), (0, 1)))[:, nearby].sum(axis=2) > 0
         for column in np.flatnonzero((is_stuck & is_slow).any(axis=0)).tolist():
             reported, free_speed = values[run_rows:, column], free_speeds.item(0, column)
-            is_queue[:, column] |= _find_gradual_runs(speeds, rows, column, free_speed, interval_s)
+            ages_s = _measure_run_ages(speeds, rows, column, interval_s)
+            is_queue = has_slow_neighbor[:, column] & (ages_s < MAX_SHARED_QUEUE_S)
+            is_queue |= _find_gradual_runs(speeds, rows, column, free_speed, interval_s)
             if "flow" in readings and "occupancy" in readings:
-                is_queue[:, column] |= _find_explained_runs(
-                    readings, rows, column, run_rows, interval_s
-                )
+                is_queue |= _find_explained_runs(readings, rows, column, run_rows, interval_s)
                 implied = _estimate_speeds(readings, rows, column, run_rows, free_speed, interval_s)
                 limits = np.maximum(MAX_IMPLIED_FACTOR * reported, (reported + free_speed) / 2)
                 # A low implied speed proves no queue, since free flow can look as slow at night.
-                is_queue[implied > limits, column] = False
-        if target != "occupancy" and (occupancies := readings.get("occupancy")):
-            is_queue |= occupancies.read_rows(rows) >= QUEUE_OCCUPANCY
-        causes[is_stuck & ~(is_slow & is_queue) & (causes == Cause.NONE)] = Cause.STUCK
+                is_queue[implied > limits] = False
+            if target != "occupancy" and (occupancies := readings.get("occupancy")):
+                is_dense = occupancies.read_rows(rows, column)[:, 0] >= QUEUE_OCCUPANCY
+                is_queue |= is_dense & (ages_s < MAX_DENSE_QUEUE_S)
+            is_stuck[is_slow[:, column] & is_queue, column] = False
+        causes[is_stuck & (causes == Cause.NONE)] = Cause.STUCK
     return causes
+
+
+def _measure_run_ages(speeds: Ring, rows: range, column: int, interval_s: int) -> Integers:
+    """Return [row]: the seconds since the first reading of its run, exact up to a day."""
+    values = speeds.read_rows(range(rows.start - DAY_S // interval_s, rows.stop), column)[:, 0]
+    present, indices = np.flatnonzero(values >= 0), np.arange(len(values))
+    starts = np.zeros_like(indices)
+    starts[present[1:]] = present[1:] * (np.diff(values[present]) != 0)
+    oldest = present.take(present.searchsorted(indices[: len(rows)]), mode="clip")  # within a day
+    run_starts = np.maximum(np.maximum.accumulate(starts)[-len(rows) :], oldest)
+    return np.asarray((indices[-len(rows) :] - run_starts) * interval_s)
 
 
 def _find_gradual_runs(
