@@ -1,14 +1,12 @@
 # OP10: `cp -a COPY/* DIR` at one follower revives revoked tokens at all
 
-State: partly fixed
+State: fixed
 
 Found by the independent tester `lifecycle`, a model. The current write token and a closure were gone too.
 
 Cause: The shell's `*` omits `.shared-files.json`, so the old files differed from their recorded origins like hand edits.
 
-Fix: At a start, a file is an old copy if its modification time precedes its origin's, or if an item has the value
-of an unverified log that is older than its origin. It is kept as `NAME.rejected` and written again, as is any absent file.
-A first rule, which rejected every edit beside an older log, caused RE1. Old files that get new times and come
-without an old log still apply (RF4). A revocation is no evidence (RF3).
+Fix: Each file now states its revision; see [file-revisions.md](file-revisions.md). Earlier rules, from modification times and logs, caused
+RE1, RF1 and RF3, and are deleted.
 
-Test: `tests/site/test_configuration_files.py::test_files_that_return_with_an_old_log_are_no_edits`.
+Test: `tests/site/test_file_revisions.py::test_old_copy_with_a_new_time_revives_no_token` and `test_old_copy_deletes_no_newer_file`.

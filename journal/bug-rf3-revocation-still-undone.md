@@ -7,7 +7,6 @@ This was a regression of OP10's fix.
 
 Cause: The edited file equaled a lagging log, or was older than a recorded time from a wrong clock.
 
-Fix: A revocation is no evidence of an old copy, and nor is a time in the future. A file with other evidence is still
-rejected whole, and reported, since an old copy also lacks the newer tokens.
+Fix: Each file now states its revision; see [file-revisions.md](file-revisions.md). A first fix, by which a revocation was no evidence, left RG1.
 
-Test: `tests/site/test_configuration_files.py::test_revocation_of_a_token_that_the_log_lacks_applies`.
+Test: `tests/site/test_file_revisions.py::test_revocation_that_restores_earlier_values_applies`.

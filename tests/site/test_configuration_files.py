@@ -1,80 +1,31 @@
-"""Two replicas' directories, and a `Configuration` in place of the log."""
+"""Hand edits of the shared files at two replicas."""
 
-import itertools
 import math
-import os
 import re
 from contextlib import closing, suppress
-from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import ANY
 
 import pytest
 from msgspec.structs import replace
 
-from splitcast.cluster.inventory import build_inventory
 from splitcast.region.annotations import read_annotations
 from splitcast.region.certificates import generate_peer_identity, read_certificate
 from splitcast.region.manifest_file import read_manifest
 from splitcast.region.site_configuration import (
     load_site_configuration,
     read_settings,
-    write_settings,
 )
-from splitcast.replication.configuration import Change, Configuration, apply_change
 from splitcast.site.configuration_loader import ConfigurationLoader
 from splitcast.site.replica import configuration_files
-from splitcast.site.replica.configuration_files import ConfigurationFiles
 from splitcast.site.replica.migration import migrate_files
 from splitcast.storage.replica_log import ReplicaLogStore
-from tests.support.cluster import create_two_site_region
-
-ANNOTATION = """[[annotations]]
-id = "{}"
-kind = "closure"
-detectors = ["a0"]
-start = "2027-01-08T07:00:00Z"
-end = "2027-01-08T08:00:00Z"
-"""
-
-
-class Site:
-    def __init__(self, directories):
-        self.directories = directories
-        self.configuration, self._indexes = Configuration(), itertools.count(1)
-        self.restart_replicas()
-        self.commit_plan(lambda _: self.replicas[0].read_initial_values())
-        self.update_files()
-
-    def restart_replicas(self):
-        self.replicas = [
-            ConfigurationFiles(path, read_settings(path), self.commit_plan)
-            for path in self.directories
-        ]
-
-    def commit_plan(self, plan):
-        if edits := plan(self.configuration):
-            change = Change("", self.configuration.version, edits)
-            self.configuration = apply_change(self.configuration, change, (1, next(self._indexes)))
-        return self.configuration
-
-    def update_files(self):
-        for replica in self.replicas * 2:
-            replica.update_files(self.configuration)
-
-    def list_rejected_files(self):
-        return [path for directory in self.directories for path in directory.glob("*.rejected")]
+from tests.support.shared_files import ANNOTATION, Site, create_directories, edit_settings
 
 
 @pytest.fixture
 def site(tmp_path, monkeypatch):
-    monkeypatch.setattr(configuration_files, "EDIT_DELAY_S", 0)
-    monkeypatch.setattr(configuration_files, "DELETION_DELAY_S", 0, raising=False)
-    region = create_two_site_region(tmp_path, "--site-replicas", "a", 2)
-    return Site([Path(replica.directory) for replica in build_inventory(region)[0].replicas])
-
-
-def edit_settings(directory, **changes):
-    write_settings(directory, replace(read_settings(directory), **changes))
+    return Site(create_directories(tmp_path, monkeypatch))
 
 
 def test_edits_of_different_keys_both_hold_and_addresses_stay_local(site):
@@ -86,6 +37,7 @@ def test_edits_of_different_keys_both_hold_and_addresses_stay_local(site):
     for directory, settings in zip(site.directories, before, strict=True):
         assert read_settings(directory) == replace(
             settings,
+            replica_revision=ANY,
             retention_days=50,
             read_tokens=tokens,
             blocked_neighbors=("b",),
@@ -162,7 +114,7 @@ def test_setting_with_which_no_replica_starts_is_rejected_but_its_revocation_hol
     edit_settings(site.directories[1], read_tokens=(), **changes)
     site.update_files()
     for directory, settings in zip(site.directories, before, strict=True):
-        assert read_settings(directory) == replace(settings, read_tokens=())
+        assert read_settings(directory) == replace(settings, replica_revision=ANY, read_tokens=())
     assert site.list_rejected_files() == [site.directories[1] / "site.toml.rejected"]
 
 
@@ -203,15 +155,15 @@ def test_crash_while_a_file_is_written_is_no_hand_edit(site, monkeypatch, is_fil
     approved = read_settings(site.directories[0]).approved_fingerprints
     edit_settings(site.directories[0], approved_fingerprints={})
     site.replicas[0].update_files(site.configuration)
-    write_values = configuration_files.write_values
+    swap_content = configuration_files.swap_content
 
     def write_and_crash(*arguments):
         if is_file_written:
-            write_values(*arguments)
+            swap_content(*arguments)
         raise SystemExit
 
     with monkeypatch.context() as crash, pytest.raises(SystemExit):
-        crash.setattr(configuration_files, "write_values", write_and_crash)
+        crash.setattr(configuration_files, "swap_content", write_and_crash)
         site.replicas[1].update_files(site.configuration)
     edit_settings(site.directories[0], approved_fingerprints=approved)
     site.restart_replicas()
@@ -227,7 +179,8 @@ def test_edit_from_before_the_first_start_does_not_revive_a_revoked_token(site):
     for read_tokens in (("n" * 16, *tokens), tokens):
         edit_settings(directory, read_tokens=read_tokens)
         site.update_files()
-    edit_settings(directory, read_tokens=("n" * 16, *tokens))  # as in the original directory
+    revision = first_origins["site.toml"].revision  # as in the original directory
+    edit_settings(directory, replica_revision=revision, read_tokens=("n" * 16, *tokens))
     configuration_files.write_origins(directory, first_origins)
     site.restart_replicas()
     site.update_files()
@@ -291,134 +244,12 @@ def test_removal_of_a_directory_is_not_shared(site, monkeypatch, later_names, is
     assert len(read_annotations(other)) == (0 if is_shared else 1)
 
 
-@pytest.mark.parametrize("is_log_outdated", [False, True])
-def test_files_that_return_with_an_old_log_are_no_edits(site, is_log_outdated):
-    copied, other = site.directories
-    content, old_configuration = (copied / "site.toml").read_bytes(), site.configuration
-    edit_settings(other, write_tokens=("new-token-" * 4,))
-    (other / "annotations.toml").write_text(ANNOTATION.format("closure"))
-    site.update_files()
-    (copied / "site.toml").write_bytes(content)
-    (copied / "annotations.toml").unlink()
-    site.restart_replicas()
-    logged = old_configuration if is_log_outdated else site.configuration
-    site.replicas[0].reject_outdated_files(logged)
-    site.update_files()
-    for directory in site.directories:
-        assert ("new-token-" * 4 in read_settings(directory).write_tokens) == is_log_outdated
-        assert len(read_annotations(directory)) == is_log_outdated
-    assert len(site.list_rejected_files()) == is_log_outdated
-
-
-@pytest.mark.parametrize("has_empty_log", [False, True])
-def test_revocation_applies_at_a_replica_whose_log_lags(site, has_empty_log):
-    edited, other = site.directories
-    logged = Configuration() if has_empty_log else site.configuration
-    edit_settings(other, write_tokens=("new-token-" * 4,))
-    site.update_files()
-    edit_settings(edited, read_tokens=("own-token-" * 4,))
-    site.restart_replicas()
-    site.replicas[0].reject_outdated_files(logged)
-    site.update_files()
-    assert read_settings(other).read_tokens == ("own-token-" * 4,)
-
-
-def test_file_that_is_older_than_its_origin_is_no_edit(site):
-    copied, other = site.directories
-    content = (copied / "site.toml").read_bytes()
-    edit_settings(other, write_tokens=("new-token-" * 4,))
-    site.update_files()
-    (copied / "site.toml").write_bytes(content)
-    os.utime(copied / "site.toml", (1000, 1000))
-    site.restart_replicas()
-    site.replicas[0].reject_outdated_files(site.configuration)
-    site.update_files()
-    assert read_settings(other).write_tokens == ("new-token-" * 4,)
-
-
 def test_replica_without_the_weights_applies_the_other_settings(site):
     running = load_site_configuration(site.directories[0])
     edit_settings(running.directory, model={"weights": "own.npz"}, peer_budget_bytes_per_s=20_000)
     configuration, errors, _ = ConfigurationLoader(None).load_changes(running)
     assert configuration.settings.peer_budget_bytes_per_s == 20_000
     assert "own.npz" in errors[0]
-
-
-def start_with_log(site, logged):
-    site.restart_replicas()
-    site.replicas[0].reject_outdated_files(logged)
-    site.update_files()
-
-
-@pytest.mark.parametrize(
-    "has_old_log",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="RF4: it looks like a hand edit"
-            ),
-        ),
-    ],
-)
-def test_old_copy_with_a_new_time_revives_no_token(site, has_old_log):
-    copied, other = site.directories
-    content, old_configuration = (copied / "site.toml").read_bytes(), site.configuration
-    edit_settings(other, write_tokens=("new-token-" * 4,))
-    site.update_files()
-    (copied / "site.toml").write_bytes(content)
-    edit_settings(copied, peer_budget_bytes_per_s=20_000)
-    start_with_log(site, old_configuration if has_old_log else None)
-    assert read_settings(other).write_tokens == ("new-token-" * 4,)
-
-
-def test_revocation_of_a_token_that_the_log_lacks_applies(site):
-    edited, other = site.directories
-    tokens, logged = read_settings(other).write_tokens, site.configuration
-    edit_settings(other, write_tokens=("new-token-" * 4, *tokens))
-    site.update_files()
-    edit_settings(edited, write_tokens=tokens)
-    os.utime(edited / "site.toml", (1000, 1000))
-    start_with_log(site, logged)
-    assert read_settings(other).write_tokens == tokens
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RG1: it looks like a revocation")
-def test_old_copy_revokes_no_newer_token(site):
-    copied, other = site.directories
-    content, old_configuration = (copied / "site.toml").read_bytes(), site.configuration
-    edit_settings(other, write_tokens=("new-token-" * 4, *read_settings(other).write_tokens))
-    site.update_files()
-    (copied / "site.toml").write_bytes(content)
-    os.utime(copied / "site.toml", (1000, 1000))
-    start_with_log(site, old_configuration)
-    assert "new-token-" * 4 in read_settings(other).write_tokens
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RP44: the whole file is rejected")
-def test_revocation_in_an_old_copy_applies(site):
-    copied, other = site.directories
-    content, old_configuration = (copied / "site.toml").read_bytes(), site.configuration
-    [revoked_token] = read_settings(other).read_tokens
-    edit_settings(other, write_tokens=("new-token-" * 4,))
-    site.update_files()
-    (copied / "site.toml").write_bytes(content)
-    edit_settings(copied, read_tokens=("own-token-" * 4,))
-    start_with_log(site, old_configuration)
-    assert revoked_token not in read_settings(other).read_tokens
-
-
-def test_old_copy_does_not_bring_a_deleted_file_back(site):
-    path = site.directories[0] / "annotations.toml"
-    path.write_text(ANNOTATION.format("closure"))
-    os.utime(path, (1000, 1000))
-    site.update_files()
-    copy = path.rename(path.with_suffix(".copy"))
-    site.update_files()
-    copy.rename(path)
-    start_with_log(site, None)
-    assert not read_annotations(site.directories[1])
 
 
 def test_card_and_key_of_another_site_are_not_shared(site, tmp_path):

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec import toml
 from msgspec.structs import replace
 
 from splitcast.errors import InputError
@@ -32,6 +33,7 @@ from splitcast.region.site_configuration import (
     write_settings,
 )
 from splitcast.region.site_files import lock_site_files
+from splitcast.site.replica.revisions import find_revision, replace_revision
 from splitcast.storage.checkpoints import initialize_checkpoints
 
 
@@ -86,7 +88,8 @@ def write_api_identity(directory: Path, hosts: Iterable[str]) -> None:
 def update_card(directory: Path, **changes: Any) -> None:
     card = replace(read_card(directory / CARD_FILE), **changes)
     validate_site(card.site_id, card.build_entry())
-    write_toml(directory / CARD_FILE, card)
+    revision = find_revision((directory / CARD_FILE).read_bytes())
+    replace_file(directory / CARD_FILE, replace_revision(CARD_FILE, toml.encode(card), revision))
 
 
 def start_certificate_rotation(directory: Path) -> str:

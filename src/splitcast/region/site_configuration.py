@@ -13,7 +13,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
 
-from msgspec import Meta, Struct
+from msgspec import UNSET, Meta, Struct, UnsetType
 from msgspec.structs import replace
 
 from splitcast.errors import InputError
@@ -62,6 +62,7 @@ HttpsMode = Literal["auto", "always", "never"]  # auto: HTTPS unless api_host is
 
 
 class SiteSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    replica_revision: str | UnsetType = UNSET  # see site/replica/revisions.py
     format_version: int = SETTINGS_VERSION
     site_id: str
     peer_host: str = "127.0.0.1"  # listen address; the manifest has the advertised one

@@ -1,8 +1,9 @@
 """Writes the committed configuration to a replica's files, and finds the hand edits in them.
 
-The files are a copy. For each, the replica records the state from which it was last written. A hand
-edit is the difference from that state, and is proposed key by key as a compare-and-set. A file with
-a change that is not applied is kept as NAME.rejected, which is a problem until it is deleted.
+The files are a copy. For each, the replica records the state from which it was last written, and
+writes that state's revision into the file. A hand edit is the difference from the state that the
+file names, and is proposed key by key as a compare-and-set. A file with a change that is not
+applied is kept as NAME.rejected, which is a problem until it is deleted.
 """
 
 import logging
@@ -44,9 +45,19 @@ from splitcast.replication.configuration import (
     rebase_edits,
 )
 from splitcast.site.replica import documents
+from splitcast.site.replica.revisions import (
+    CURRENT_REVISION,
+    REVISION_KEY,
+    build_revision,
+    find_revision,
+    parse_revision,
+    rebase_copy,
+    replace_revision,
+)
 
 ORIGINS_VERSION = 3
 REJECTED_SUFFIX = ".rejected"
+STAGED_FILE = ".shared-file.staged"
 EDIT_DELAY_S = 0.2  # for which an edited file must not change, since editors write in several steps
 DELETION_DELAY_S = 1.0  # in which no other file may vanish, as under `rm -r`
 
@@ -61,16 +72,19 @@ class Origin(Struct, frozen=True):
     values: Values = {}
     history: dict[int, int] | None = None  # of that configuration; None before the first
     successor: "Origin | None" = None  # recorded before the file is written, which may then fail
-    modified_at: int = 0  # of the file, in Unix seconds
+    revision: str | None = None  # as the file states it
 
-    def select_base(self, values: Values) -> "Origin":
-        """Return the origin of a file that has `values`, so that no own write counts as an edit."""
+    def select_base(self, values: Values, revision: str | None) -> "Origin":
+        """Return the origin of a file with this content, so that no own write counts as an edit."""
         if self.successor is None:
             return self
+        if self.revision != self.successor.revision:
+            is_written = revision == self.successor.revision
+            return self.successor if is_written else replace(self, successor=None)
         edits = compute_edits(self.values, self.successor.values)
         written = {key: value for key, value in edits.items() if values.get(key) == value}
         base = {key: value for key, value in (self.values | written).items() if value is not None}
-        return self.successor if written == edits else Origin(base, self.history)
+        return self.successor if written == edits else replace(self, values=base, successor=None)
 
 
 class _Origins(Struct, frozen=True):
@@ -95,17 +109,31 @@ def read_unedited_origins(directory: Path) -> dict[str, Origin]:
     origins = {}
     for name in documents.list_shared_files(directory):
         with suppress(InputError, OSError):
-            origins[name] = Origin(documents.read_values(directory, name))
+            revision = find_revision((directory / name).read_bytes())
+            origins[name] = Origin(documents.read_values(directory, name), revision=revision)
     return origins
 
 
 def write_values(directory: Path, name: str, values: Values, settings: SiteSettings) -> None:
-    if values:
-        mode = PUBLIC_MODE if name in (MANIFEST_FILE, CARD_FILE) else PRIVATE_MODE
-        replace_file(directory / name, documents.encode_file(name, values, settings), mode)
+    content = documents.encode_file(name, values, settings) if values else None
+    swap_content(directory / name, _read_content(directory / name), content)
+
+
+def swap_content(path: Path, expected: bytes | None, content: bytes | None) -> bool:
+    """Return False, and change nothing, unless `path` has `expected`. None is an absent file."""
+    staged_path = path.with_name(STAGED_FILE)
+    if content is not None:
+        mode = PUBLIC_MODE if path.name in (MANIFEST_FILE, CARD_FILE) else PRIVATE_MODE
+        replace_file(staged_path, content, mode)
+    if _read_content(path) != expected:  # after the sync, during which an editor may have saved
+        staged_path.unlink(missing_ok=True)
+        return False
+    if content is None:
+        path.unlink(missing_ok=True)
     else:
-        (directory / name).unlink(missing_ok=True)
-        sync_directory(directory)
+        staged_path.replace(path)
+    sync_directory(path.parent)
+    return True
 
 
 def keep_rejected_file(directory: Path, name: str, content: bytes, causes: list[str]) -> None:
@@ -116,6 +144,13 @@ def keep_rejected_file(directory: Path, name: str, content: bytes, causes: list[
         path = directory / f"{name}.{number}{REJECTED_SUFFIX}"
     replace_file(path, content, PRIVATE_MODE)
     logger.error("a change is not applied", extra={"path": str(path), "cause": ", ".join(causes)})
+
+
+def _read_content(path: Path) -> bytes | None:
+    try:
+        return path.read_bytes()
+    except FileNotFoundError:
+        return None
 
 
 def _list_paths(directory: Path) -> set[Path]:
@@ -138,8 +173,11 @@ class ConfigurationFiles:
         self._site_id = settings.site_id
         self._commit_plan = commit_plan
         self._origins = read_origins(directory) or read_unedited_origins(directory)
-        # The content and the committed items with which each file was last found to be in order.
-        self._checked: dict[str, tuple[bytes | None, dict[str, Item]]] = {}
+        # The content, committed items and revision with which each file was last in order.
+        self._checked: dict[str, tuple[bytes | None, dict[str, Item], str | None]] = {}
+        # By file, the revisions after which only its own hand edits have changed it. An editor
+        # that saves again still has one of them.
+        self._editor_revisions: dict[str, set[str]] = {}
         self._store_paths = self._list_store_paths()  # as of the last update
         self._lost_names: set[str] = set()  # of absent files that are written again
 
@@ -148,38 +186,20 @@ class ConfigurationFiles:
         names = [name for name in origins if (self._directory / name).exists()]
         return {key: value for name in names for key, value in origins[name].values.items()}
 
-    def reject_outdated_files(self, logged: Configuration | None) -> None:
-        """At a start, undo the return of old files that came without the hidden record of origins.
-
-        Such a file is older than its origin, or has an earlier value of `logged`: the
-        configuration of a log that may be an old copy too. A revocation is no such evidence.
-        """
-        logged_values = logged.get_values() if logged else {}
-        outdated_names, absent_names = set(), set()
-        for name, origin in self._origins.items():
-            with suppress(InputError, OSError):  # such a file is never shared
-                values = documents.read_values(self._directory, name)
-                base = origin.select_base(values).values
-                edits = {
-                    key: value
-                    for key, value in compute_edits(base, values).items()
-                    if not (key.startswith(GRANT_PREFIX) and key in base)
-                }
-                history, path = (origin.history or {}).items(), self._directory / name
-                is_log_older = logged and not all(map(logged.includes_change, history))
-                is_reverted = any(logged_values.get(key) == edits[key] for key in edits)
-                if is_log_older and logged_values and is_reverted:
-                    outdated_names.add(name)
-                elif edits and not path.exists():
-                    absent_names.add(name)
-                elif edits and path.stat().st_mtime < origin.modified_at <= time.time():
-                    outdated_names.add(name)
-        for name in (outdated_names | absent_names) if outdated_names else ():
-            if content := self._read_content(name):
-                keep_rejected_file(self._directory, name, content, ["it is an old copy"])
-            self.write_file(name, replace(self._origins[name], successor=None))
-
     def update_files(self, configuration: Configuration) -> None:
+        self._update_files(configuration)
+        self._store_paths = self._list_store_paths()
+        self._lost_names.clear()
+
+    def write_file(self, name: str, content: bytes) -> None:
+        """Write committed `content`. Its position is unknown, so it gets the lowest revision."""
+        values = documents.decode_file(name, content)
+        items = {key: Item(value, (0, 0)) for key, value in values.items()}
+        revision = build_revision(self._site_id, name, {name: items})
+        content = replace_revision(name, content, revision)
+        self._swap_file(name, self._read_content(name), content, Origin(values, revision=revision))
+
+    def _update_files(self, configuration: Configuration, skipped_name: str = "") -> Configuration:
         committed = documents.group_by_file(configuration.items)
         names = {
             *committed,
@@ -189,7 +209,7 @@ class ConfigurationFiles:
         }
         failure: OSError | None = None  # of a file that lacks a committed change
         # A new neighbor's approval precedes the manifest that lists it.
-        for name in sorted(names, key=lambda name: (name != SETTINGS_FILE, name)):
+        for name in sorted(names - {skipped_name}, key=lambda name: (name != SETTINGS_FILE, name)):
             try:
                 content = self._read_content(name)
             except OSError as error:
@@ -198,51 +218,58 @@ class ConfigurationFiles:
                 values = documents.group_by_file(configuration.get_values()).get(name, {})
                 failure = failure if values == self._origins.get(name, Origin()).values else error
                 continue
-            if self._checked.get(name) != (content, committed.get(name, {})):
+            revision = build_revision(self._site_id, name, committed)
+            if self._checked.get(name) != (content, committed.get(name, {}), revision):
                 configuration = self._update_file(name, configuration)
                 committed = documents.group_by_file(configuration.items)
-        self._store_paths = self._list_store_paths()
-        self._lost_names.clear()
-        if failure:
+        if failure and not skipped_name:
             raise failure
-
-    def write_file(self, name: str, origin: Origin) -> None:
-        self._record_origin(name, replace(self._origins.get(name, Origin()), successor=origin))
-        write_values(self._directory, name, origin.values, self._settings)
-        self._record_origin(name, origin)
+        return configuration
 
     def _update_file(self, name: str, configuration: Configuration) -> Configuration:
         """Return the configuration with the file's edits."""
         directory, origin = self._directory, self._origins.get(name, Origin())
         content, edited = self._read_content(name), None
+        revision = find_revision(content)
         if content is None and origin.values and name not in self._lost_names:
             self._lost_names |= self._find_lost_names()
         conflicts: list[str] = []
         self.errors.pop(name, None)
         try:
             edited = documents.read_values(directory, name)
-            origin = origin.select_base(edited)
+            origin = origin.select_base(edited, revision)
         except InputError as error:
             self.errors[name] = str(error)
         is_restored = content is None and name in (*documents.REQUIRED_FILES, *self._lost_names)
-        if edited not in (None, origin.values) and not is_restored:
+        is_changed = (edited, revision) != (origin.values, origin.revision)
+        if edited is not None and is_changed and not is_restored:
             time.sleep(EDIT_DELAY_S)
             if self._read_content(name) != content:
                 return self._update_file(name, configuration)
 
             def plan_edits(current: Configuration) -> Edits:
-                edits, keys = rebase_edits(origin.values, origin.history, edited or {}, current)
+                edits, causes = self._rebase_file(name, origin, revision, edited or {}, current)
                 invalid = {
                     key: cause for key in edits if (cause := self._find_error(key, edits[key]))
                 }
-                conflicts[:] = *map(documents.describe_key, keys), *invalid.values()
+                conflicts[:] = *causes, *invalid.values()
                 return {key: value for key, value in edits.items() if key not in invalid}
 
             configuration = self._commit_plan(plan_edits)
+        if (
+            name == SETTINGS_FILE
+            and edited is not None
+            and self._has_copied_settings(configuration)
+        ):
+            configuration = self._update_files(configuration, name)  # while site.toml shows that
         values = documents.group_by_file(configuration.get_values()).get(name, {})
-        items = documents.group_by_file(configuration.items).get(name, {})
+        committed = documents.group_by_file(configuration.items)
+        items, new_revision = (
+            committed.get(name, {}),
+            build_revision(self._site_id, name, committed),
+        )
         if edited is None and values == origin.values:  # the operator may still be correcting it
-            self._checked[name] = content, items
+            self._checked[name] = content, items, new_revision
             return configuration
         if self._read_content(name) != content:
             return self._update_file(name, configuration)
@@ -251,14 +278,67 @@ class ConfigurationFiles:
             self.errors.pop(name, None)
         if name == SETTINGS_FILE and edited:
             self._settings = read_settings(directory)
-        new_origin = Origin(values, configuration.history)
+        new_origin, new_content = Origin(values, configuration.history, None, new_revision), content
         if edited != values:
-            self._origins[name] = origin if edited is None else Origin(edited, origin.history)
-            self.write_file(name, new_origin)
-            content = documents.encode_file(name, values, self._settings) if values else None
+            self._editor_revisions.pop(name, None)
+            found = origin if edited is None else Origin(edited, origin.history, None, revision)
+            new_content = documents.encode_file(name, values, self._settings) if values else None
+        else:
+            found = replace(new_origin, revision=revision)
+            if revision and origin.history is not None:
+                self._editor_revisions.setdefault(name, set()).add(revision)
+        if edited == values and (directory / name).is_symlink():  # a write would replace the link
+            new_origin = found
+        elif new_content is not None and (edited != values or revision != new_revision):
+            new_content = replace_revision(name, new_content, new_revision)
+        if new_content != content:
+            self._origins[name] = found
+            if not self._swap_file(name, content, new_content, new_origin):
+                return self._update_file(name, configuration)
         self._record_origin(name, new_origin)
-        self._checked[name] = content, items
+        self._checked[name] = new_content, items, new_revision
         return configuration
+
+    def _rebase_file(
+        self, name: str, origin: Origin, text: str | None, edited: Values, current: Configuration
+    ) -> tuple[Edits, list[str]]:
+        """Return the edits of a file whose revision is `text`, and the causes of its conflicts."""
+        edits, keys = rebase_edits(origin.values, origin.history, edited, current)
+        values = documents.group_by_file(current.get_values()).get(name, {})
+        if (revision := parse_revision(self._site_id, name, text)) is None:
+            if text != CURRENT_REVISION and edited != values and self._has_copied_settings(current):
+                return {}, [f"{SETTINGS_FILE} lacks the current {REVISION_KEY}, as in an old copy"]
+        elif text != origin.revision:
+            deleted_keys = (edited.keys() - values.keys()) & current.items.keys()
+            has_revoked_grant = any(key.startswith(GRANT_PREFIX) for key in deleted_keys)
+            if has_revoked_grant or text not in self._editor_revisions.get(name, ()):
+                edits, keys = rebase_copy(revision, compute_edits(values, edited), current)
+        return edits, list(map(documents.describe_key, keys))
+
+    def _has_copied_settings(self, current: Configuration) -> bool:
+        """Return whether site.toml has neither the recorded revision nor that of `current`.
+
+        The files without a revision, and the absence of files, then count as parts of that copy.
+        """
+        try:
+            revision = find_revision((self._directory / SETTINGS_FILE).read_bytes())
+        except OSError:
+            return False
+        origin = self._origins.get(SETTINGS_FILE, Origin())
+        recorded = CURRENT_REVISION, origin.revision, (origin.successor or origin).revision
+        return revision not in recorded and revision != build_revision(
+            self._site_id, SETTINGS_FILE, documents.group_by_file(current.items)
+        )
+
+    def _swap_file(
+        self, name: str, expected: bytes | None, content: bytes | None, origin: Origin
+    ) -> bool:
+        """Return False if the file no longer has the content `expected`."""
+        previous = replace(self._origins.get(name, Origin()), successor=None)
+        self._record_origin(name, replace(previous, successor=origin))
+        is_written = swap_content(self._directory / name, expected, content)
+        self._record_origin(name, origin if is_written else previous)
+        return is_written
 
     def _find_lost_names(self) -> set[str]:
         """Return the absent files, if a store or a required file has vanished with them.
@@ -282,12 +362,7 @@ class ConfigurationFiles:
         return [path for path in paths if not path.parent.suffix]  # the others are set aside
 
     def _record_origin(self, name: str, origin: Origin) -> None:
-        previous = self._origins.get(name, Origin())
-        try:
-            modified_at = int((self._directory / name).stat().st_mtime)
-        except FileNotFoundError:  # a deletion is later than any copy of the file
-            modified_at = previous.modified_at + bool(previous.values)
-        if (origin := replace(origin, modified_at=modified_at)) != previous:
+        if origin != self._origins.get(name, Origin()):
             write_origins(self._directory, self._origins | {name: origin})
             self._origins[name] = origin
 
@@ -318,7 +393,4 @@ class ConfigurationFiles:
         return None
 
     def _read_content(self, name: str) -> bytes | None:
-        try:
-            return (self._directory / name).read_bytes()
-        except FileNotFoundError:
-            return None
+        return _read_content(self._directory / name)

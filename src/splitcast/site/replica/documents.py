@@ -38,6 +38,7 @@ from splitcast.region.site_configuration import (
     read_settings,
 )
 from splitcast.replication.configuration import BLOCK_PREFIX, GRANT_PREFIX, Values
+from splitcast.site.replica.revisions import REVISION_KEY, replace_revision
 from splitcast.transport.identity import TlsIdentity
 
 LOCAL_SETTINGS = ("peer_host", "peer_port", "api_host", "api_port", "https")
@@ -98,7 +99,7 @@ def decode_file(name: str, content: bytes) -> Values:
     """For any file but site.toml."""
     if name == ANNOTATIONS_FILE:
         return _split_annotations(decode_annotations(content))
-    return {FILE_PREFIX + name: content}
+    return {FILE_PREFIX + name: replace_revision(name, content, None)}
 
 
 def encode_file(name: str, values: Values, local_settings: SiteSettings) -> bytes:
@@ -112,6 +113,7 @@ def encode_file(name: str, values: Values, local_settings: SiteSettings) -> byte
 
 def split_settings(settings: SiteSettings) -> Values:
     fields: dict[str, Any] = msgspec.to_builtins(settings)
+    fields.pop(REVISION_KEY, None)
     items: dict[str, object] = {BLOCK_PREFIX + key: True for key in fields.pop("blocked_neighbors")}
     for name in TOKEN_SETTINGS:
         tokens = reversed(fields.pop(name))

@@ -30,7 +30,6 @@ from splitcast.site.replica.commands import (
 )
 from splitcast.site.replica.configuration_files import (
     ConfigurationFiles,
-    Origin,
     read_unedited_origins,
     write_origins,
 )
@@ -82,7 +81,7 @@ def edit_site(
             if card := edits.get(documents.FILE_PREFIX + CARD_FILE):  # the operator sends it on
                 with suppress(StorageError), lock_site_directory(directory):  # if it is stopped
                     files = ConfigurationFiles(directory, settings, lambda _: Configuration())
-                    files.write_file(CARD_FILE, Origin(documents.decode_file(CARD_FILE, card)))
+                    files.write_file(CARD_FILE, card)
             return result
     raise ReplicaUnavailableError("nothing was changed, because other changes kept coming first")
 
@@ -107,8 +106,8 @@ def wait_for_card(directory: Path) -> None:
     if not (read_replica_settings(directory) and is_site_running(directory)):
         return
 
-    def read_content(files: Path) -> bytes:
-        return (files / CARD_FILE).read_bytes()
+    def read_content(files: Path) -> Values:
+        return documents.decode_file(CARD_FILE, (files / CARD_FILE).read_bytes())
 
     deadline = time.monotonic() + CARD_TIMEOUT_S
     while edit_site(directory, read_content) != read_content(directory):

@@ -40,6 +40,8 @@ def migrate_files(directory: Path, log_store: ReplicaLogStore, log: Log) -> None
     with suppress(FileNotFoundError, MsgspecError):
         digests = json.decode((directory / ORIGINS_FILE).read_bytes(), type=dict[str, str])
     origins, settings = read_unedited_origins(directory), read_settings(directory)
+    # A file that has a revision shows its hand edits itself.
+    origins = {name: Origin(origin.values) for name, origin in origins.items()}
     files = _fold_files(log_store, log)
     for name in origins.keys() - files.keys() if digests else ():
         if name not in digests:  # only this replica has the file, and proposes it as a new one

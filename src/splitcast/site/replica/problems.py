@@ -206,5 +206,8 @@ def list_local_problems(
         yield Problem("replica_diverged", "critical", message, remedy, name)
     if names := configuration.rejected_names:
         message = f"changes that are not applied are kept at replica {name}: {', '.join(names)}"
-        remedy = "repeat the changes that should hold, and delete those files"
+        remedy = (
+            "repeat the changes that should hold in the current files, keeping their "
+            "replica_revision line, and delete those files"
+        )
         yield Problem("replica_change_rejected", "warning", message, remedy, name)

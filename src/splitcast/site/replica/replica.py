@@ -22,7 +22,7 @@ from splitcast.replication import leases
 from splitcast.replication.applier import InstallSnapshot
 from splitcast.replication.core import Ready, ReplicaCore, TrainerLease
 from splitcast.replication.log import StoreMark
-from splitcast.replication.messages import STORAGE_FAULTS, Group, Standing, Step
+from splitcast.replication.messages import STORAGE_FAULTS, Group, Step
 from splitcast.replication.status import ReplicationStatus
 from splitcast.site.channel import Channel
 from splitcast.site.publication import ForecastDecoder, Publication, decode_publication
@@ -91,9 +91,6 @@ class Replica:
         migrate_files(directory, log_writer.store, log)
         self.site_settings: SiteSettings | None = None  # as committed; None until the first lease
         self.configuration = ConfigurationService(configuration)
-        logged = log.find_configuration(log.last_index)
-        is_verified = log.vote.standing is Standing.VERIFIED
-        self.configuration.files.reject_outdated_files(None if is_verified else logged)
         values, incarnation = (
             self.configuration.files.read_initial_values(),
             secrets.randbits(63) + 1,

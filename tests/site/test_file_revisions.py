@@ -1,0 +1,186 @@
+"""The revision in a shared file tells a hand edit from an old copy."""
+
+import codecs
+import os
+
+import pytest
+from msgspec import UNSET
+
+from splitcast.region.annotations import read_annotations
+from splitcast.region.site_configuration import read_settings
+from splitcast.replication.configuration import MAX_DELETED_ITEM_COUNT
+from splitcast.site.replica import configuration_files
+from tests.support.shared_files import ANNOTATION, Site, create_directories, edit_settings
+
+NEW_TOKEN = "new-token-" * 4
+
+
+@pytest.fixture
+def site(tmp_path, monkeypatch):
+    return Site(create_directories(tmp_path, monkeypatch))
+
+
+def change_tokens(site, directory, *tokens):
+    """Return the first replica's site.toml from before the change."""
+    content = (site.directories[0] / "site.toml").read_bytes()
+    edit_settings(directory, write_tokens=tokens)
+    site.update_files()
+    return content
+
+
+def restart_site(site):
+    site.restart_replicas()
+    site.update_files()
+
+
+def read_write_tokens(site):
+    (tokens,) = {read_settings(directory).write_tokens for directory in site.directories}
+    return tokens
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_old_copy_with_a_new_time_revives_no_token(site, is_restarted):
+    copied = site.directories[0]
+    (copied / "site.toml").write_bytes(change_tokens(site, copied, NEW_TOKEN))
+    edit_settings(copied, retention_days=50)
+    if is_restarted:
+        site.restart_replicas()
+    site.update_files()
+    assert read_write_tokens(site) == (NEW_TOKEN,)
+    assert read_settings(site.directories[1]).retention_days == 50
+    assert site.list_rejected_files() == [copied / "site.toml.rejected"]
+
+
+@pytest.mark.parametrize("times", [None, (1000, 1000)])
+def test_copy_from_before_the_first_replica_changes_nothing(site, times):
+    copied, version = site.directories[0], site.configuration.version
+    edit_settings(copied, replica_revision=UNSET, write_tokens=("revoked-token-" * 2,))
+    (copied / "annotations.toml").write_text(ANNOTATION.format("deleted"))
+    os.utime(copied / "site.toml", times)
+    restart_site(site)
+    assert site.configuration.version == version
+    assert "revoked-token-" * 2 not in read_write_tokens(site)
+    assert not read_annotations(copied)
+    assert len(site.list_rejected_files()) == 2
+
+
+def test_old_copy_deletes_no_newer_file(site):
+    copied, other = site.directories
+    content = (copied / "site.toml").read_bytes()
+    (other / "annotations.toml").write_text(ANNOTATION.format("closure"))
+    site.update_files()
+    (copied / "site.toml").write_bytes(content)
+    (copied / "annotations.toml").unlink()
+    site.update_files()
+    assert all(map(read_annotations, site.directories))
+
+
+def test_old_copy_revokes_no_newer_token(site):
+    copied, other = site.directories
+    tokens = NEW_TOKEN, *read_write_tokens(site)
+    (copied / "site.toml").write_bytes(change_tokens(site, other, *tokens))
+    restart_site(site)
+    assert read_write_tokens(site) == tokens
+
+
+def test_revocation_in_an_old_copy_applies(site):
+    copied, other = site.directories
+    change_tokens(site, other, "revoked-token-" * 2, *read_write_tokens(site))
+    content = change_tokens(site, other, NEW_TOKEN, "revoked-token-" * 2)  # which changes its rank
+    (copied / "site.toml").write_bytes(content)
+    edit_settings(copied, write_tokens=())
+    restart_site(site)
+    assert read_write_tokens(site) == (NEW_TOKEN,)
+
+
+def test_revocation_that_restores_earlier_values_applies(site):
+    edited, other = site.directories
+    tokens = read_write_tokens(site)
+    change_tokens(site, other, NEW_TOKEN, *tokens)
+    edit_settings(edited, write_tokens=tokens)
+    os.utime(edited / "site.toml", (1000, 1000))
+    restart_site(site)
+    assert read_write_tokens(site) == tokens
+    assert not site.list_rejected_files()
+
+
+def test_old_copy_does_not_bring_a_deleted_file_back(site):
+    path = site.directories[0] / "annotations.toml"
+    path.write_text(ANNOTATION.format("closure"))
+    site.update_files()
+    copy = path.rename(path.with_suffix(".copy"))
+    site.update_files()
+    copy.rename(path)
+    restart_site(site)
+    assert not any(map(read_annotations, site.directories))
+
+
+def test_old_copy_revives_no_token_whose_deletion_was_dropped(site):
+    copied, other = site.directories
+    content = change_tokens(site, other, NEW_TOKEN)
+    keys = [f"annotation/{index}" for index in range(MAX_DELETED_ITEM_COUNT)]
+    site.commit_plan(lambda _: dict.fromkeys(keys))
+    (copied / "site.toml").write_bytes(content)
+    restart_site(site)
+    assert read_write_tokens(site) == (NEW_TOKEN,)
+
+
+def test_second_save_of_an_editor_applies(site):
+    edited, tokens = site.directories[0], read_write_tokens(site)
+    (edited / "site.toml").write_bytes(change_tokens(site, edited, NEW_TOKEN, *tokens))
+    site.update_files()
+    assert read_write_tokens(site) == tokens
+    assert not site.list_rejected_files()
+
+
+def test_edit_during_the_write_of_a_revision_applies(site, monkeypatch):
+    edited, replace_file = site.directories[0], configuration_files.replace_file
+
+    def edit_and_replace(path, *arguments):
+        if path.name == configuration_files.STAGED_FILE and read_settings(edited).write_tokens:
+            edit_settings(edited, write_tokens=(), retention_days=51)
+        replace_file(path, *arguments)
+
+    monkeypatch.setattr(configuration_files, "replace_file", edit_and_replace)
+    edit_settings(edited, retention_days=50)
+    site.update_files()
+    assert read_write_tokens(site) == ()
+    assert read_settings(site.directories[1]).retention_days == 51
+
+
+def test_generated_settings_apply_with_the_revision_current(site):
+    edit_settings(site.directories[0], replica_revision="current", write_tokens=(NEW_TOKEN,))
+    restart_site(site)
+    assert read_write_tokens(site) == (NEW_TOKEN,)
+    assert read_settings(site.directories[0]).replica_revision != "current"
+
+
+def test_revision_keeps_the_rest_of_an_edited_file(site):
+    path = site.directories[0] / "site.toml"
+    text = path.read_text().replace("retention_days = 400", "retention_days = 50  # by contract")
+    path.write_text(text, encoding="utf-8-sig", newline="\r\n")
+    lines = path.read_bytes().splitlines(keepends=True)
+    site.update_files()
+    first_line, *other_lines = path.read_bytes().splitlines(keepends=True)
+    assert first_line.startswith(codecs.BOM_UTF8)
+    assert first_line != lines[0]
+    assert other_lines == lines[1:]
+    assert [read_settings(each).retention_days for each in site.directories] == [50, 50]
+
+
+def test_revision_does_not_replace_a_symbolic_link(site, tmp_path):
+    (site.directories[0] / "annotations.toml").symlink_to(target := tmp_path / "linked")
+    for annotation_id in "xy":
+        target.write_text(ANNOTATION.format(annotation_id))
+        site.update_files()
+        assert [item.id for item in read_annotations(site.directories[1])] == [annotation_id]
+
+
+def test_revision_of_another_file_is_ignored(site):
+    edited, other = site.directories
+    for name in ("first", "second"):
+        (edited / f"{name}.toml").write_text(f"{name} = 1\n")
+        site.update_files()
+    (edited / "second.toml").write_bytes((edited / "first.toml").read_bytes())
+    site.update_files()
+    assert (other / "second.toml").read_text().endswith("first = 1\n")
