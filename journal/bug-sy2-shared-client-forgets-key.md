@@ -1,6 +1,6 @@
 # SY2: a repeated call of the Python client overwrites a correction
 
-State: open, attempt failed
+State: partly fixed
 
 Found by the independent tester `serving-second`, a model. A remainder of CN1.
 
@@ -9,4 +9,9 @@ Found by the independent tester `serving-second`, a model. A remainder of CN1.
 **Failed attempts.** Keeping the last failed post's key per client lost it among threads. Keeping it per thread discarded a confirmed post (SZ1).
 A repetition and a deliberate return to the same values are the same call, so both are undone.
 
-**Test.** `test_a_post_of_another_thread_does_not_discard_the_key_of_a_failed_one` is expected to fail.
+**Fix.** The client could not express a repetition. `post_readings` now takes an `idempotency_key`.
+
+**The rest has no fix.** A call with 111 fails but is stored, another client posts 22, and the first calls again with 111 and no key. If it is
+repeating, 22 must stay. If it has seen 22 and rejects it, its confirmed 111 must be stored (P9). The client gets the same calls in both cases.
+
+**Tests.** `test_calls_with_one_idempotency_key_are_attempts_of_one_post`. `test_a_post_of_another_thread_does_not_discard_the_key_of_a_failed_one` is expected to fail.

@@ -1,12 +1,19 @@
-# SY7: a post in a stalled worker is stored although its client has left
+# SY7: a post in a stalled worker was stored although its client had left
 
-State: open, not reached
+State: fixed
 
-Found by the independent tester `serving-second`, a model. A remainder of CN4, which 0.5.0 has too.
+Found by the independent tester `serving-second`, a model. A remainder of CN4, which 0.5.0 has too. A client gave up on a post, and corrected it
+at another replica.
 
-**Trigger.** A client with a timeout below the documented 5 s gives up on a post without a key of its own, and corrects it at another replica.
+**Cause.** The server looked at the connection only before it passed the request to the worker.
 
-**Cause.** The server looks at the connection only before it passes the request to the worker. A second look before the commit would narrow the
-window, but a pause can begin after any look (ST30). A repetition with the same key prevents the overwrite.
+**Fix.** The server is the process that proposes the change, so it looks again right before each proposal, also to a new trainer. It drops a post
+or annotation whose client has reset the connection, has closed it over 0.1 s after the request, or has got a 503. A stall of the worker cannot
+fall between that look and the proposal. Only a post's first operation is checked, since the others have its stamp. A site without replicas orders
+its posts by arrival.
 
-**Test.** `test_post_that_its_client_abandoned_in_a_stalled_worker_is_not_stored` is expected to fail.
+**Limit.** A proposal that has been sent cannot be recalled ([ST30](bug-st30-late-post-at-another-replica.md)).
+
+**Cost.** One `getsockopt` per look. A replica no longer stores a post whose parsing has outlasted its timeout.
+
+**Tests.** tests/end_to_end/test_abandoned_requests.py and `test_abandoned_request_is_not_proposed_to_the_next_leader`.

@@ -11,6 +11,7 @@ import math
 import random
 import secrets
 import ssl
+import string
 import time
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
@@ -234,15 +235,19 @@ class Client:
         self,
         readings: Iterable[Reading | Mapping[str, object]] | bytes,
         content_type: str = "application/json",
+        *,
+        idempotency_key: str | None = None,
         **query: object,
     ) -> IngestReply:
         """Store rows, or a file's content, once. Check the reply's `rejected_count`.
 
         All attempts have the same Idempotency-Key, so a late one cannot overwrite a correction.
+        Calls with the same `idempotency_key` and arguments are attempts of one post too.
         """
         if not isinstance(readings, bytes):
             readings = msgspec.json.encode({"readings": list(readings)})
-        headers = {"Content-Type": content_type, "Idempotency-Key": secrets.token_hex(16)}
+        key = quote(idempotency_key or secrets.token_hex(16), safe=string.punctuation)
+        headers = {"Content-Type": content_type, "Idempotency-Key": key}
         path = f"/v1/readings?{urlencode(query, doseq=True)}"
         content = self._send_request(path, self._headers | headers, readings)
         return msgspec.json.decode(content, type=IngestReply)

@@ -49,6 +49,13 @@ class ReplicaUnavailableError(StorageError):
     """This replica has no majority, or is behind. A change may still take effect."""
 
 
+class AbandonedRequestError(SplitcastError):
+    """Nothing was changed, because the request's client may have sent a correction since."""
+
+    def __str__(self) -> str:
+        return "the client closed the connection while the request waited; repeat it"
+
+
 class WorkerUnavailableError(StorageError):
     """The site's worker ended before it answered. A change may still have taken effect."""
 

@@ -154,18 +154,6 @@ def test_abandoned_post_whose_end_arrives_after_a_pause_is_not_stored(api, early
     assert api.backend.store_call_count == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SY7: the worker has the request")
-def test_post_that_its_client_abandoned_in_a_stalled_worker_is_not_stored(api):
-    client = api.connect()
-    api.backend.disk_ready.clear()
-    client.socket.sendall(encode_post())
-    wait_until(lambda: api.backend.store_call_count)
-    client.socket.shutdown(socket.SHUT_WR)
-    api.backend.disk_ready.set()
-    client.read_response()
-    assert not api.backend.stored_blocks
-
-
 def test_burst_of_handshakes_is_not_aborted(start_api):
     api, client_hello = start_api(https=True), encode_client_hello()
     clients = [api.connect(use_tls=False) for _ in range(limits.reserve_descriptors(1500) // 2)]

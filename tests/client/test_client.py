@@ -170,6 +170,20 @@ def test_a_post_that_timed_out_is_reset_instead_of_being_left_to_the_kernel(is_f
             assert poller.poll(10_000)
 
 
+@pytest.mark.parametrize(
+    ("key", "expected"), [("a/b:1", "a/b:1"), ("ü €\n", "%C3%BC%20%E2%82%AC%0A")]
+)
+def test_calls_with_one_idempotency_key_are_attempts_of_one_post(monkeypatch, key, expected):
+    with Client("http://127.0.0.1", "token") as client:
+        monkeypatch.setattr(client, "_send_request", send := Mock(side_effect=UnavailableError()))
+        for _ in range(2):
+            with pytest.raises(UnavailableError):
+                client.post_readings(b"a", idempotency_key=key)
+    first, second = send.call_args_list
+    assert first == second
+    assert (first.args[0], first.args[1]["Idempotency-Key"]) == ("/v1/readings?", expected)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="SY2: each call is a new post")
 def test_a_post_of_another_thread_does_not_discard_the_key_of_a_failed_one(monkeypatch):
     with Client("http://127.0.0.1", "token") as client, ExitStack() as stack:

@@ -82,7 +82,7 @@ def test_a_post_is_not_repeated_after_its_client_has_left(server, monkeypatch):
         wait_until(lambda: get_status_code(address, "/readyz") == 200)
         with closing(HTTPConnection(address)) as connection:
             for _ in range(9):  # leaves idle connections to all replicas
-                connection.request("GET", "/v1/status")
+                connection.request("POST", "/v1/readings", [b"rows"])
                 connection.getresponse().read()
             server.response_delay_s, server.paths = 9, []
             connection.send(  # in one segment, after which HAProxy need not read again
@@ -101,19 +101,26 @@ ABORTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="SY3: it 
 
 
 @pytest.mark.parametrize(
-    "path", ["/v1/forecast", "/v1/forecast/stream", pytest.param("/v1/status", marks=ABORTED)]
+    ("method", "path"),
+    [
+        ("GET", "/v1/forecast"),
+        ("GET", "/v1/forecast/stream"),
+        ("GET", "/v1/status"),
+        pytest.param("POST", "/v1/readings", marks=ABORTED),
+    ],
 )
-def test_a_client_that_half_closes_gets_its_answer(server, monkeypatch, path):
+def test_a_client_that_half_closes_gets_its_answer(server, monkeypatch, method, path):
     def answer_unless_closed(handler, answer=DelayingHandler.do_GET):
-        timeout_s = 5 if handler.path == "/v1/status" else 0.1
+        timeout_s = 5 if handler.path in ("/v1/status", "/v1/readings") else 0.1
         if not select.select([handler.connection], [], [], timeout_s)[0]:
             answer(handler)
 
     monkeypatch.setattr(DelayingHandler, "do_GET", answer_unless_closed)
+    monkeypatch.setattr(DelayingHandler, "do_POST", answer_unless_closed)
     with run_haproxy([server.address] * 3, server.ca_file) as address:
         wait_until(lambda: get_status_code(address, "/readyz") == 200)
         with socket.create_connection(address.split(":"), 60) as client:
-            client.sendall(f"GET {path} HTTP/1.1\r\nHost: a\r\n\r\n".encode())
+            client.sendall(f"{method} {path} HTTP/1.1\r\nHost: a\r\n\r\n".encode())
             client.shutdown(socket.SHUT_WR)
             assert b" 200 " in client.recv(4096)
 

@@ -7,14 +7,13 @@ therefore never ages in a queue behind a slow reader or a slow POST.
 
 import asyncio
 from functools import partial
-from http import HTTPStatus
 from os import write
 from time import CLOCK_BOOTTIME, clock_gettime
 from typing import cast
 
 from splitcast.api.endpoint import Retry
 from splitcast.api.forecast_stream import STREAM_HEAD, EventStream
-from splitcast.api.handshake_queue import is_abandoned
+from splitcast.api.handshake_queue import has_client_timed_out, is_abandoned
 from splitcast.api.head_cache import Head
 from splitcast.api.iteration_limit import MIN_CONNECTION_COUNT
 from splitcast.api.limits import ConnectionLimiter
@@ -27,6 +26,7 @@ from splitcast.api.responses import (
     remove_body,
 )
 from splitcast.api.router import Router
+from splitcast.errors import AbandonedRequestError
 from splitcast.transport.system_clock import read_monotonic
 
 MAX_OPERATIONS_PER_CALLBACK = 32  # parser calls and responses before other connections run
@@ -186,6 +186,7 @@ class HttpConnection(asyncio.Protocol):
             response.future.add_done_callback(partial(self._repeat_request, request))
         else:
             self._is_waiting = True
+            request.is_abandoned = partial(self._is_job_abandoned, response, read_monotonic())
             response.add_done_callback(partial(self._finish_job, request))
 
     def _repeat_request(self, request: Request, future: asyncio.Future[None]) -> None:
@@ -202,10 +203,14 @@ class HttpConnection(asyncio.Protocol):
         if is_rejected := is_abandoned(
             self._transport.get_extra_info("socket"), request.has_waited
         ):
-            message = "the client closed the connection while the request waited; repeat it"
-            error = HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message)
-            self._write_response(encode_error_response(error), request)
+            self._write_response(encode_error_response(AbandonedRequestError()), request)
         return is_rejected
+
+    def _is_job_abandoned(self, response: asyncio.Future[bytes], start_time: float) -> bool:
+        if response.done() or self._transport.is_closing():
+            return True
+        client_socket = self._transport.get_extra_info("socket")
+        return has_client_timed_out(client_socket, read_monotonic() - start_time)
 
     def _finish_job(self, request: Request, future: asyncio.Future[bytes]) -> None:
         if not (self._transport.is_closing() or future.cancelled()):

@@ -11,7 +11,9 @@ from random import random, randrange
 from typing import NamedTuple
 
 TCP_ESTABLISHED = 1
+TCP_CLOSE_WAIT = 8
 MIN_ABANDONED_AGE_MS = 1000  # a client may also close its side right after its request
+MAX_HALF_CLOSE_DELAY_S = 0.1  # after its request; a client that closes later has timed out
 _STATE_AND_AGE = struct.Struct("=B55xI")  # tcpi_state and tcpi_last_ack_recv
 OLDEST_FRACTION = 0.25  # of the handshakes, so that a client with a long timeout never starves
 
@@ -26,9 +28,21 @@ class AcceptedClient(NamedTuple):
 
 def is_abandoned(client_socket: socket.socket, has_waited: bool = False) -> bool:
     """Return whether the client has closed the connection, and its request has waited."""
+    state, age_ms = _read_state_and_age(client_socket)
+    return state != TCP_ESTABLISHED and (has_waited or age_ms >= MIN_ABANDONED_AGE_MS)
+
+
+def has_client_timed_out(client_socket: socket.socket, request_age_s: float) -> bool:
+    """Return whether the client has reset the connection, or has waited and then closed it."""
+    state, age_ms = _read_state_and_age(client_socket)
+    if state == TCP_CLOSE_WAIT:
+        return request_age_s - age_ms / 1000 > MAX_HALF_CLOSE_DELAY_S
+    return state != TCP_ESTABLISHED
+
+
+def _read_state_and_age(client_socket: socket.socket) -> tuple[int, ...]:
     info = client_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _STATE_AND_AGE.size)
-    state, age_ms = _STATE_AND_AGE.unpack(info)
-    return bool(state != TCP_ESTABLISHED and (has_waited or age_ms >= MIN_ABANDONED_AGE_MS))
+    return _STATE_AND_AGE.unpack(info)
 
 
 class HandshakeQueue:

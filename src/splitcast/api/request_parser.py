@@ -35,6 +35,8 @@ class Request:
         "grant",
         "has_waited",
         "headers",
+        "is_abandoned",
+        "job_id",
         "keep_alive",
         "method",
         "path",
@@ -58,6 +60,12 @@ class Request:
         self.grant: Grant | None = None  # set once its token is verified
         self.has_waited = False  # its client may have turned to another replica
         self.was_held = False  # it has waited for a reload of the tokens
+        self.job_id = 0  # by which a replica's worker refers to it
+        self.is_abandoned: Callable[[], bool] = bool  # only in the server
+
+    def __getstate__(self) -> tuple[None, dict[str, object]]:
+        names = (name for name in self.__slots__ if name != "is_abandoned")
+        return None, {name: getattr(self, name) for name in names}
 
     def get_memory_bytes(self) -> int:
         header_bytes = sum(map(len, self.headers.values()))

@@ -11,6 +11,7 @@ from wsgiref.handlers import format_date_time
 import msgspec
 
 from splitcast.errors import (
+    AbandonedRequestError,
     InputError,
     ReplicaUnavailableError,
     SplitcastError,
@@ -71,7 +72,9 @@ def encode_error_response(error: BaseException) -> bytes:
         message = f"the disk failed: {disk_error.strerror}" if error is disk_error else message
     elif isinstance(error, InputError):
         status = HTTPStatus.BAD_REQUEST
-    elif isinstance(error, ReplicaUnavailableError | WorkerUnavailableError):
+    elif isinstance(
+        error, AbandonedRequestError | ReplicaUnavailableError | WorkerUnavailableError
+    ):
         status, headers = HTTPStatus.SERVICE_UNAVAILABLE, RETRY_HEADER
     elif isinstance(error, StorageError | StoreRemovedError):
         status, headers = HTTPStatus.INSUFFICIENT_STORAGE, RETRY_HEADER

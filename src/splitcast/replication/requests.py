@@ -6,6 +6,7 @@ log in the order of their arrival, so one that has failed never takes effect aft
 
 import itertools
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
@@ -39,6 +40,7 @@ class _Pending:
     deadline: float
     election_timeout_s: float
     number: int
+    is_abandoned: Callable[[], bool]
     sent_epoch: int = 0
     sent_at: float = -math.inf
 
@@ -54,10 +56,18 @@ class Requests:
         self._numbers = itertools.count(1)
 
     def add_request(
-        self, request_id: str, request: Request, deadline: float, election_timeout_s: float
+        self,
+        request_id: str,
+        request: Request,
+        deadline: float,
+        election_timeout_s: float,
+        is_abandoned: Callable[[], bool] = bool,
     ) -> None:
-        """It fails early once this replica has known no leader for `election_timeout_s`."""
-        pending = _Pending(request, deadline, election_timeout_s, next(self._numbers))
+        """It fails early once this replica has known no leader for `election_timeout_s`.
+
+        Once it `is_abandoned`, it times out instead of being sent.
+        """
+        pending = _Pending(request, deadline, election_timeout_s, next(self._numbers), is_abandoned)
         self._pending.setdefault(request_id, pending)
 
     def cancel_request(self, request_id: str) -> None:
@@ -85,6 +95,9 @@ class Requests:
                     node.route_proposal(proposal, now)
             elif pending.number > node.get_proposal_number():
                 if pending.sent_epoch != epoch or self._is_lost(pending):
+                    if pending.is_abandoned():
+                        pending.deadline = -math.inf
+                        continue
                     self._send_proposal(pending, request, previous_number, now)
                 previous_number = pending.number
         if previous_number and now >= self._probe_time:

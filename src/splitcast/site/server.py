@@ -139,7 +139,7 @@ class SiteServer(ServerInterface):
             return self.channel.start_call(Worker.answer_request, request)
 
         if self.replica:
-            return asyncio.ensure_future(self.replica.run_request(start_call))
+            return asyncio.ensure_future(self.replica.run_request(request, start_call))
         return start_call()
 
     def get_worker_silence_s(self) -> float:

@@ -5,6 +5,7 @@ import time
 from collections.abc import Callable, Mapping
 from concurrent import futures
 from contextlib import nullcontext
+from contextvars import ContextVar
 from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
@@ -34,6 +35,8 @@ if TYPE_CHECKING:
 
 LOAD_TIMEOUT_S = 1.0
 MAX_SHORT_POST_BYTES = 32_768  # parsed within a few milliseconds
+# Of this thread's request, until its first write. Its other writes have the stamp of that one.
+_JOB_ID = ContextVar("job_id", default=0)
 
 
 class WorkerBackend:
@@ -62,6 +65,7 @@ class WorkerBackend:
     def answer_request(self, request: Request) -> bytes:
         if self.training and request.method in (b"GET", b"HEAD"):
             self._runtime.load_readings()  # a replica may only now have applied old commands
+        _JOB_ID.set(request.job_id)
         is_short = request.body and len(request.body) <= MAX_SHORT_POST_BYTES
         with nullcontext() if is_short else self.switch_interval.shorten_for_job():
             return answer_worker_request(self, request)
@@ -77,7 +81,7 @@ class WorkerBackend:
 
     def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
         if self.training:
-            self.training.update_file(name, transform)
+            self.training.update_file(name, transform, _JOB_ID.get())
         else:
             with lock_site_files(self.configuration.directory):
                 transform_file(self.configuration.directory, name, transform)
@@ -113,7 +117,8 @@ class WorkerBackend:
                 self._version_marker.write_id(self._readings.written_version)
         if result is None:
             assert training is not None
-            result = training.apply_operation(operation)
+            result = training.apply_operation(operation, _JOB_ID.get())
+        _JOB_ID.set(0)
         if not self._runtime.load_recent_write():
             # The loader may be busy with an import, and the readings are durable without it.
             futures.wait([self._loading_thread.submit(self._runtime.load_readings)], LOAD_TIMEOUT_S)

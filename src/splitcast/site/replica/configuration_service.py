@@ -53,21 +53,28 @@ class ConfigurationService:
         health.file_update_time = min(health.file_update_time, read_monotonic())
         self.service.loop.call_soon(self.update_needed.set)
 
-    async def commit_change(self, change: Change) -> bool:
+    async def commit_change(self, change: Change, is_abandoned: Callable[[], bool] = bool) -> bool:
         """Return False if it was planned on another version, and has no effect."""
-        outcome = await self.service.submit_request(change.change_id, change)
+        outcome = await self.service.submit_request(
+            change.change_id, change, is_abandoned=is_abandoned
+        )
         return outcome.status == "done"
 
-    async def commit_plan(self, plan: Plan) -> Configuration:
+    async def commit_plan(
+        self, plan: Plan, is_abandoned: Callable[[], bool] = bool
+    ) -> Configuration:
         while True:
             current = await self.service.wait_for_configuration(ELECTION_TIMEOUT_S)
             if not (edits := plan(current)):
                 return current
-            if await self.commit_change(Change(secrets.token_hex(12), current.version, edits)):
+            change = Change(secrets.token_hex(12), current.version, edits)
+            if await self.commit_change(change, is_abandoned):
                 return self.service.access.configuration
 
-    async def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
-        await self.commit_plan(partial(self._plan_transformation, name, transform))
+    async def update_file(
+        self, name: str, transform: Callable[[bytes], bytes], is_abandoned: Callable[[], bool]
+    ) -> None:
+        await self.commit_plan(partial(self._plan_transformation, name, transform), is_abandoned)
         await self.wait_for_files()
 
     async def wait_for_files(self) -> None:

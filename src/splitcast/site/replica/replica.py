@@ -13,6 +13,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from splitcast.api.backend import Tags
+from splitcast.api.request_parser import Request
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import ReplicaUnavailableError, StorageError
@@ -122,6 +123,7 @@ class Replica:
         self._published = b"", Publication()
         self._tagged: tuple[Forecast | None, Tags | None] = None, None
         self._decoder = ForecastDecoder()
+        self._running_requests: dict[int, Request] = {}  # by job_id
 
     def start_threads(self, start_thread: StartThread) -> None:
         start_thread("replica-log", self._service.run_log_writes)
@@ -212,13 +214,20 @@ class Replica:
         await service.wait_until(is_decided, DISK_TIMEOUT_S)
         return applier.has_applied(index)
 
-    async def run_request(self, start_request: Callable[[], asyncio.Future[bytes]]) -> bytes:
+    async def run_request(
+        self, request: Request, start_request: Callable[[], asyncio.Future[bytes]]
+    ) -> bytes:
         """The worker answers from the stores and the files, so both must be current."""
         await self.configuration.wait_for_files()
         if not (self._channel.disconnected.is_set() or await self.wait_for_stores()):
             message = f"the stores of replica {self._settings.name} are behind; use another replica"
             raise ReplicaUnavailableError(message)
-        return await start_request()
+        request.job_id = id(request)
+        self._running_requests[request.job_id] = request
+        try:
+            return await start_request()
+        finally:
+            del self._running_requests[request.job_id]
 
     def build_status(self, local_status: SiteStatus) -> SiteStatus:
         """Return the trainer's status, with this replica's role and problems."""
@@ -290,7 +299,7 @@ class Replica:
     def report_corruption(self) -> None:
         self._service.core.applier.is_corrupt = True
 
-    async def commit_command(self, command: ChangeReadings | RecordLoss) -> bytes:
+    async def commit_command(self, command: ChangeReadings | RecordLoss, job_id: int = 0) -> bytes:
         """If the worker ends, its client gets an error, and the command is cancelled."""
 
         async def cancel_with_worker() -> None:
@@ -299,12 +308,22 @@ class Replica:
 
         cancellation, data = asyncio.create_task(cancel_with_worker()), msgpack.encode(command)
         try:
-            return (await self._service.submit_request(command.command_id, data)).result
+            outcome = await self._service.submit_request(
+                command.command_id, data, is_abandoned=partial(self._is_abandoned, job_id)
+            )
+            return outcome.result
         finally:
             cancellation.cancel()
 
-    async def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
-        await self.configuration.update_file(name, transform)
+    async def update_file(
+        self, name: str, transform: Callable[[bytes], bytes], job_id: int
+    ) -> None:
+        await self.configuration.update_file(name, transform, partial(self._is_abandoned, job_id))
+
+    def _is_abandoned(self, job_id: int) -> bool:
+        """A client that has left may have sent a correction to another replica. 0 has no client."""
+        request = self._running_requests.get(job_id)
+        return request.is_abandoned() if request else job_id != 0
 
     def _observe_ready(self, ready: Ready) -> None:
         if (admissions := self._service.node.log.admissions) is not self._recorded_admissions:

@@ -12,6 +12,7 @@ from functools import partial
 from typing import Any
 
 from splitcast.errors import (
+    AbandonedRequestError,
     CorruptStoreError,
     InputError,
     ReplicaUnavailableError,
@@ -174,6 +175,8 @@ class ReplicaService:
         request: Request,
         timeout_s: float = COMMAND_TIMEOUT_S,
         election_timeout_s: float = ELECTION_TIMEOUT_S,
+        *,
+        is_abandoned: Callable[[], bool] = bool,
     ) -> Outcome:
         """Raise ReplicaUnavailableError if the outcome is unknown."""
         if isinstance(request, bytes) and len(request) > MAX_COMMAND_BYTES:
@@ -181,9 +184,13 @@ class ReplicaService:
                 f"a change of {len(request)} bytes exceeds the replicas' limit of "
                 f"{MAX_COMMAND_BYTES}; send fewer readings at once"
             )
+        if is_abandoned():
+            raise AbandonedRequestError
         future = self._outcomes.setdefault(request_id, self.loop.create_future())
         deadline = read_monotonic() + timeout_s
-        self.core.requests.add_request(request_id, request, deadline, election_timeout_s)
+        self.core.requests.add_request(
+            request_id, request, deadline, election_timeout_s, is_abandoned
+        )
         self.run_core()
         outcome = await asyncio.shield(future)
         if outcome.status in ("done", "conflict"):

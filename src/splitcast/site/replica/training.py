@@ -70,9 +70,9 @@ class Training(RoleListener):
         self._encoder = PublicationEncoder()
         self._decoders = ForecastDecoder(), ForecastDecoder()
 
-    def apply_operation(self, operation: Operation) -> OperationResult:
+    def apply_operation(self, operation: Operation, job_id: int = 0) -> OperationResult:
         command = build_readings_command(operation)
-        return decode_result(self._channel.call_method(Replica.commit_command, command))
+        return decode_result(self._channel.call_method(Replica.commit_command, command, job_id))
 
     def commit_queued_commands(self) -> None:
         """Commit the changes that release 0.4.0 queued at a stopped replica."""
@@ -83,8 +83,8 @@ class Training(RoleListener):
                 return
             time.sleep(RETRY_DELAY_S)
 
-    def update_file(self, name: str, transform: Callable[[bytes], bytes]) -> None:
-        self._channel.call_method(Replica.update_file, name, transform)
+    def update_file(self, name: str, transform: Callable[[bytes], bytes], job_id: int = 0) -> None:
+        self._channel.call_method(Replica.update_file, name, transform, job_id)
 
     def share_loss(self) -> None:
         """Commit the trainer's record of lost readings, or its deletion, once per epoch."""
