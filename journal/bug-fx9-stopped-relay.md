@@ -6,6 +6,6 @@ Found by the independent tester `forecast-changes`, a model. After an undo, all 
 
 **Cause.** An origin that a silent neighbor had only relayed never expired.
 
-**Fix.** It expires after 30 s.
+**Fix.** It expires after 30 s, if a reading has been removed ([FY8](bug-fy8-stopped-relay-lowers-origin.md)).
 
 **Test.** tests/engine/test_publisher.py: `test_replay_origin_that_a_silent_neighbor_has_relayed_expires`.

@@ -1,18 +1,17 @@
 # FY8: A stopped relay moves a replay site's origin back
 
-State: partly fixed
+State: fixed
 
 Found by the independent tester `serving-followup`, a model. In a line of 3 sites, the last one fell back to its own
 readings when the middle one stopped for 35 s.
 
-**Cause.** This is the cost of the fix of FX9.
+**Cause.** FX9's fix let every relayed origin expire with its neighbor's silence, since no frame told of a removal. A first fix excepted only
+a site that hears no neighbor at all.
 
-**Fix.** A site that hears no neighbor keeps its origin, as in 0.5.0, since it cannot hold back any other site. After an
-undo, it therefore stays ahead until a neighbor returns.
+**Fix.** The reading's site and its neighbors see the removal, and raise a count that frames spread. A block does so too. A frame also says whether its
+origin predates the last removal, and only such an origin expires. So without a removal no origin goes back, as in 0.5.0, and the exception is deleted.
+With only the neighbors counting, 102 of 3,000 random schedules kept a removed origin.
 
-**Open.** Two or more sites that are cut off together still fall back to their own newest reading. A site beside the
-stopped relay gets the same frames from its other neighbor, which echoes its origin, whether the site of the reading is
-unreachable or has removed it. Telling those apart takes a notice of removal in the wire format, which was not built.
+**Cost.** Two bytes per frame. The count does not name the reading, so any removal ends all older origins that only a silent relay supports.
 
-**Test.** tests/engine/test_publisher.py: `test_isolated_site_keeps_a_relayed_origin_until_a_neighbor_returns`. Expected
-to fail: `test_replay_origin_outlasts_a_stopped_relay`.
+**Tests.** `test_replay_origin_outlasts_a_stopped_relay`, and tests/engine/test_replay_origin.py on random graphs.

@@ -167,24 +167,42 @@ def test_replay_origin_that_a_silent_neighbor_has_relayed_expires(distance, offs
     driver = EngineDriver(replay=True).start_serving()
     driver.deliver_live_embedding(FIRST, driver.step, START_WALL - 300, origin_distance=distance)
     for step_count in (31, 31):
-        driver.deliver_live_embedding(SECOND, driver.step, START_WALL - 600)
+        driver.deliver_live_embedding(SECOND, driver.step, START_WALL - 600, origin_removal_count=1)
         driver.run_steps(step_count)
     assert driver.get_forecast().origin == START_WALL + offset_s
 
 
-def test_isolated_site_keeps_a_relayed_origin_until_a_neighbor_returns():
+def test_isolated_site_keeps_a_relayed_origin_until_it_learns_of_a_removal():
     driver = EngineDriver(replay=True).start_serving()
     driver.deliver_live_embedding(FIRST, driver.step, START_WALL - 300, origin_distance=1)
     driver.run_steps(62)
-    assert driver.get_forecast().origin == START_WALL - 300
-    driver.deliver_live_embedding(SECOND, driver.step, START_WALL - 600)
-    driver.run_steps()
+    for count in (0, 1):
+        assert driver.get_forecast().origin == START_WALL - 300
+        driver.deliver_live_embedding(
+            SECOND, driver.step, START_WALL - 600, origin_removal_count=count
+        )
+        driver.run_steps()
     assert driver.get_forecast().origin == START_WALL - 600
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="FY8: a silent relay may hide a reading's removal"
-)
+@pytest.mark.parametrize("cause", ["neighbor", "block", "own_reading"])
+def test_removal_of_an_origin_is_announced_also_after_a_restart(cause):
+    driver = EngineDriver(replay=True).start_serving()
+    driver.deliver_live_embedding(FIRST, driver.step, START_WALL - 300)
+    driver.deliver_live_embedding(SECOND, driver.step, START_WALL - 300, origin_distance=1)
+    if cause == "block":
+        driver.engine.discard_neighbor(FIRST, driver.now)
+    elif cause == "neighbor":
+        driver.deliver_live_embedding(FIRST, driver.step, START_WALL - 600)
+    else:
+        driver.add_readings(START_WALL - 360, START_WALL - 300)  # which the restarted site lacks
+    driver.run_steps()
+    checkpoint = msgpack.decode(msgpack.encode(driver.engine.checkpoint), type=Checkpoint)
+    restarted = EngineDriver(SavedState(Provenance.SAVED, checkpoint), replay=True).start_serving()
+    frame = restarted.run_steps()[SECOND]
+    assert (frame.origin_removal_count, frame.origin_may_be_removed) == (1, True)
+
+
 def test_replay_origin_outlasts_a_stopped_relay():
     driver = EngineDriver(replay=True).start_serving()
     driver.deliver_live_embedding(FIRST, driver.step, START_WALL - 300, origin_distance=1)

@@ -49,9 +49,9 @@ def test_frames_round_trip_in_any_chunk_size(frames, chunk_size):
 @pytest.mark.parametrize(
     ("kinds", "size"),
     [
-        ((), 69),
-        ((LIVE,), 69 + 24 + EMBEDDING_SIZE + 2),
-        ((LIVE, GRADIENT, TRAINING), 69 + 3 * 24 + (1 + 2 * BATCH_SIZE) * (EMBEDDING_SIZE + 2)),
+        ((), 71),
+        ((LIVE,), 71 + 24 + EMBEDDING_SIZE + 2),
+        ((LIVE, GRADIENT, TRAINING), 71 + 3 * 24 + (1 + 2 * BATCH_SIZE) * (EMBEDDING_SIZE + 2)),
     ],
 )
 def test_frame_size_depends_only_on_the_kinds(kinds, size):

@@ -13,8 +13,8 @@ WIRE_VERSION = 4
 # manifest revisions; then the receiver's epoch, incarnation, saved step and its wall time.
 HELLO_SIZE = struct.calcsize("<BQBQQQQIIQQQq")
 # Version, flags, incarnation, model id; three times; the receiver's incarnation, step and time;
-# the origin's distance; the justified time in days.
-FRAME_HEADER = struct.Struct("<BBQQ51x")
+# the origin's distance; the justified time in days; the count of removed origins, with a flag.
+FRAME_HEADER = struct.Struct("<BBQQ53x")
 MESSAGE_HEADER_SIZE = 24  # step, origin, incarnation
 ROW_SIZE = EMBEDDING_SIZE + 2  # int8 values and a bfloat16 scale
 ROW_COUNTS = (1, BATCH_SIZE, BATCH_SIZE)  # per flag bit: live embedding, gradient, training one

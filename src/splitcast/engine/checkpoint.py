@@ -33,6 +33,8 @@ class Checkpoint(Struct, frozen=True, kw_only=True):
     neighbor_times: dict[str, float] = {}  # highest region time per neighbor, for its recovery
     peer_records: dict[str, PeerRecord] = {}
     replay_origins: tuple[Origin, ...] = ()
+    origin_removal_count: int = 0
+    own_origin: int = 0
     # The wall time from which the site follows the nominal time. Releases before 0.6.0 have none.
     nominal_start_time: float | None = None
     justified_time: float | None = None  # see protocol/clock.py; None stands for `region_time`

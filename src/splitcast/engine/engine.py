@@ -31,7 +31,7 @@ from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.publisher import ForecastPublisher, Publication
 from splitcast.engine.receiver import FrameReceiver
 from splitcast.engine.recovery import Recovery
-from splitcast.engine.replay_origin import RELAY_TIMEOUT_S
+from splitcast.engine.replay_origin import RELAY_TIMEOUT_S, Origin
 from splitcast.engine.shedding import UpdateShedder
 from splitcast.engine.stash import Stash
 from splitcast.engine.trainer import SplitTrainer, TrainingStep
@@ -124,7 +124,10 @@ class Engine:
             manifest, site_id, history, self.clock, options.strict_fallback
         )
         self._start_time, origins = now.monotonic, self.checkpoint.replay_origins
-        self.publisher.replay_origins.restore_origins(origins, self.neighbors)
+        self.publisher.replay_origins.restore_origins(
+            origins, self.checkpoint.origin_removal_count, self.neighbors
+        )
+        self.publisher.replay_origins.own_time = self.checkpoint.own_origin
         self.serving_publisher = self.publisher  # a predecessor's, until a step is published
         self.bucket = TokenBucket(options.budget_bytes_per_s, now.monotonic)
         self.drop_counts: Counter[str] = Counter()
@@ -176,8 +179,10 @@ class Engine:
         if compute_edge_digest(manifest.parameters) == compute_edge_digest(self.parameters):
             successor.clock.advance_to(self.clock.get_time(now.monotonic), now.monotonic)
             successor.recovery.continue_from(self.recovery)
-            origins = self.publisher.replay_origins.origins
-            successor.publisher.replay_origins.restore_origins(origins, successor.neighbors)
+            known = self.publisher.replay_origins
+            successor.publisher.replay_origins.restore_origins(
+                known.origins, known.removal_count, successor.neighbors
+            )
             successor._last_slot, successor._next_due_time = self._last_slot, self._next_due_time
             for neighbor_id in successor.neighbors.keys() & self.neighbors.keys():
                 successor.neighbors[neighbor_id] = self.neighbors[neighbor_id]
@@ -250,10 +255,8 @@ class Engine:
             self._select_messages(step, now, window)
             return None
 
-        if self.parameters.replay and (limit := now.monotonic - RELAY_TIMEOUT_S) > self._start_time:
-            silent_ids = {key for key, item in self.neighbors.items() if item.arrival < limit}
-            if len(silent_ids) < len(self.neighbors):  # an isolated site's origin reaches no other
-                self.publisher.replay_origins.discard_relayed_origins(silent_ids)
+        if self.parameters.replay:
+            self._expire_replay_origins(now)
         self.recovery.justified_time += self.clock.step_period_s
         self._due_time = self._next_due_time
         self._next_due_time = self.clock.get_step_time(step + 1, self._phase)
@@ -327,6 +330,12 @@ class Engine:
         """Return the step periods since the step was due."""
         lateness_s = max(now.monotonic - self._due_time, 0.0) if self.options.sheds_updates else 0.0
         return lateness_s / self.clock.step_period_s
+
+    def _expire_replay_origins(self, now: Instant) -> None:
+        self.publisher.replay_origins.observe_own_time(self.publisher.get_own_origin())
+        if (limit := now.monotonic - RELAY_TIMEOUT_S) > self._start_time:
+            silent_ids = {key for key, item in self.neighbors.items() if item.arrival < limit}
+            self.publisher.replay_origins.discard_relayed_origins(silent_ids)
 
     def _admit_live_messages(self, step: int, now: Instant) -> list[Message | None]:
         """Return, per neighbor, the embedding that a forecast of `step` may use."""
@@ -436,6 +445,8 @@ class Engine:
             nominal_start_time=self.recovery.nominal_start_time,
             justified_time=self.recovery.justified_time,
             replay_origins=self.publisher.replay_origins.origins,
+            origin_removal_count=self.publisher.replay_origins.removal_count,
+            own_origin=self.publisher.replay_origins.own_time,
             peer_records={name: neighbor.record for name, neighbor in self.neighbors.items()},
         )
         audit_record = AuditRecord(
@@ -455,6 +466,7 @@ class Engine:
         # Receivers detect replays by the send time, so it must increase at microsecond resolution.
         self._last_send_time = max(now.monotonic, self._last_send_time + 2e-6)
         previous_time = max(now.monotonic + neighbor.previous_clock_offset, 0.0)
+        origin = self.publisher.select_replay_origin() if self.parameters.replay else Origin(0)
         frame = Frame(
             serving=self.recovery.has_saved_step,
             incarnation=self.incarnation,
@@ -467,7 +479,9 @@ class Engine:
             messages=messages,
             has_duplicate=neighbor.has_duplicate,
             receiver_monotonic=neighbor.estimate_monotonic(now.monotonic),
-            origin_distance=self.publisher.get_origin_distance(neighbor_id),
+            origin_distance=origin.get_distance(neighbor_id),
+            origin_may_be_removed=origin.may_be_removed,
+            origin_removal_count=self.publisher.replay_origins.removal_count,
             justified_time=self.recovery.justified_time,
         )
         return encode_frame(frame)

@@ -17,7 +17,7 @@ from splitcast.history.baselines import predict_typical
 from splitcast.history.history import History
 from splitcast.model.forecaster import Forecaster, LiveEncoding, Prediction
 from splitcast.protocol.clock import ROUNDING_S, Instant, RegionClock, compute_phase
-from splitcast.protocol.messages import LIVE_ROW_COUNT, MAX_STALENESS, Message
+from splitcast.protocol.messages import LIVE_ROW_COUNT, MAX_STALENESS, Frame, Message
 from splitcast.protocol.quantization import dequantize_payloads
 from splitcast.region.manifest import Manifest
 
@@ -97,20 +97,30 @@ class ForecastPublisher:
         interval_s = self._parameters.interval_s
         if not self._parameters.replay:
             return max(int(wall // interval_s), 0) * interval_s
-        return self._select_replay_origin().time
+        return self.select_replay_origin().time
 
-    def get_origin_distance(self, receiver_id: str) -> int:
-        """Return `Frame.origin_distance`."""
-        is_replay = self._parameters.replay
-        return self._select_replay_origin().get_distance(receiver_id) if is_replay else 0
+    def get_own_origin(self) -> int:
+        latest = self._history.latest_timestamp
+        return 0 if latest is None else latest + self._parameters.interval_s
+
+    def select_replay_origin(self) -> Origin:
+        return self.replay_origins.select_origin(self.get_own_origin())
 
     def observe_origin(
-        self, origin: int, wall: float, distance: int = 0, neighbor_id: str | None = None
+        self, origin: int, wall: float, neighbor_id: str | None = None, frame: Frame | None = None
     ) -> None:
         """Adopt the `origin` of a neighbor or of a backtest, in a replay region."""
         interval_s = self._parameters.interval_s
         if self._parameters.replay and origin <= wall + interval_s and origin % interval_s == 0:
-            self.replay_origins.replace_origin(Origin(origin, distance, neighbor_id))
+            if frame is None:
+                self.replay_origins.replace_origin(
+                    Origin(origin), self.replay_origins.removal_count
+                )
+            else:
+                item = Origin(
+                    origin, frame.origin_distance + 1, neighbor_id, frame.origin_may_be_removed
+                )
+                self.replay_origins.replace_origin(item, frame.origin_removal_count)
 
     def is_usable(self, message: Message, step: int, monotonic: float, origin: int) -> bool:
         return (
@@ -133,7 +143,9 @@ class ForecastPublisher:
         """Forget the origin of `neighbor_id`, and replace a forecast that has its embedding."""
         neighbor_ids = self._site.neighbors
         self.replay_origins.restore_origins(
-            self.replay_origins.origins, {*neighbor_ids} - {neighbor_id}
+            self.replay_origins.origins,
+            self.replay_origins.removal_count,
+            {*neighbor_ids} - {neighbor_id},
         )
         if snapshot := self.snapshot:
             messages = [
@@ -239,11 +251,6 @@ class ForecastPublisher:
             speed=prediction.speed,
             congestion=prediction.congestion,
         )
-
-    def _select_replay_origin(self) -> Origin:
-        latest = self._history.latest_timestamp
-        own_time = 0 if latest is None else latest + self._parameters.interval_s
-        return self.replay_origins.select_origin(own_time)
 
     def _select_origin(self, history_version: int, wall: float) -> int:
         previous = self._publication

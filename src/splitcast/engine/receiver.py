@@ -164,9 +164,7 @@ class FrameReceiver:
         elif message.kind is MessageKind.LIVE_EMBEDDING:
             expiry_time = self._compute_expiry_time(frame, message.step, arrival.monotonic)
             neighbor.live_message = replace(message, expiry_time=expiry_time)
-            self._publisher.observe_origin(
-                message.origin, arrival.wall, frame.origin_distance + 1, neighbor_id
-            )
+            self._publisher.observe_origin(message.origin, arrival.wall, neighbor_id, frame)
         elif message.step + PIPELINE_DEPTH < clock_step - 1:
             self._drop_counts["training_embedding_late"] += 1
         else:

@@ -66,6 +66,8 @@ class Frame(Struct, frozen=True, gc=False):
     # In a replay region, the edges between the sender and a site whose readings reach the origin.
     origin_distance: int = 0
     justified_time: float = 0.0  # see protocol/clock.py; it is sent in whole days
+    origin_removal_count: int = 0  # see engine/replay_origin.py
+    origin_may_be_removed: bool = False
 
 
 class PeerRecord(Struct, frozen=True, array_like=True):
@@ -90,7 +92,7 @@ class Hello(Struct, frozen=True):
 
 
 _HELLO = struct.Struct("<BQBQQQQIIQQQq")
-_HEADER = struct.Struct("<BBQQqqqQQqBH")
+_HEADER = struct.Struct("<BBQQqqqQQqBHH")
 _MESSAGE_HEADER = struct.Struct("<QQQ")
 _SERVING_FLAG = 1 << len(MessageKind)
 _DUPLICATE_FLAG = 2 * _SERVING_FLAG
@@ -176,6 +178,7 @@ def encode_frame(frame: Frame) -> bytes:
         int(frame.receiver_monotonic * 1e6),
         frame.origin_distance,
         min(int(frame.justified_time // 86400), 2**16 - 1),
+        frame.origin_removal_count << 1 | frame.origin_may_be_removed,
     ) + b"".join(parts)
 
 
@@ -215,6 +218,8 @@ def decode_frames(data: bytes) -> tuple[list[Frame], bytes]:
                 echoed[2] / 1e6,
                 echoed[3],
                 echoed[4] * 86400.0,
+                echoed[5] >> 1,
+                echoed[5] & 1 != 0,
             )
         )
     return frames, data[offset:]
