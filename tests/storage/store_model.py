@@ -5,7 +5,7 @@ import random
 import shutil
 from contextlib import closing
 from dataclasses import dataclass, field
-from itertools import accumulate
+from itertools import accumulate, takewhile
 from typing import NamedTuple
 from unittest.mock import patch
 
@@ -23,6 +23,7 @@ from tests.support.readings import START, get_cells
 MINUTES = (0, 1, 2, 40, 41, 100)  # in three chunks
 CHUNKS = {minute: (START // 60 + minute) // 32 for minute in MINUTES}
 DETECTOR_IDS = ("a", "b")
+OFFSETS = ([None], [None], [0], [30], [0, 30])
 MANY_DETECTORS = 10**6  # makes the planner use one chunk per operation
 
 
@@ -33,7 +34,6 @@ class Write(NamedTuple):
     cell: tuple[int, str]  # minute and detector
     offset_s: int | None  # of a part
     value: float | None  # None deletes
-    is_barrier: bool = False  # invalidates the earlier parts
 
 
 @dataclass
@@ -42,6 +42,8 @@ class Model:
     reversals: dict[str, tuple[int, bool]] = field(default_factory=dict)  # order, is_undone
     final_ids: set[str] = field(default_factory=set)
     request_orders: dict[str, int] = field(default_factory=dict)
+    # A retry replaces no later sum: each such write, with the whole value among that sum's parts.
+    late_writes: set[tuple[Write, Write]] = field(default_factory=set)
 
     def is_undone(self, change_id):
         return self.reversals.get(change_id, (0, False))[1]
@@ -50,41 +52,67 @@ class Model:
         writes = (write for write in self.writes if not self.is_undone(write.change_id))
         return sorted(writes, key=lambda write: write.order)
 
+    def replay_parts(self):
+        """Yield each write, and the parts of its cell that count after it, by offset_s.
+
+        The rules are those of "Repeated posts and parts" in docs/stored-readings.md.
+        """
+        writes, sent, valid = self.list_active_writes(), {}, {}
+        replaced = {whole for retried, whole in self.late_writes if retried in writes}
+        for write in writes:
+            cell = write.cell
+            if write.value is None:
+                sent[cell] = valid[cell] = {}
+            elif write.offset_s is None:
+                total = sum_parts(parts := sent.get(cell, {}))
+                valid[cell] = parts if total in (None, write.value) or write in replaced else {}
+            else:
+                for parts in (sent, valid):
+                    parts[cell] = parts.get(cell, {}) | {write.offset_s: write}
+            yield write, valid[cell]
+
     def replay_writes(self):
         """Return the value of each cell, with the write that set it."""
-        cells, parts = {}, {}
-        for write in self.list_active_writes():
-            if write.is_barrier:
-                parts.pop(write.cell, None)
-            if write.kind == "barrier":
-                continue
+        cells = {}
+        for write, parts in self.replay_parts():
             if write.offset_s is None:
                 cells[write.cell] = write.value, write
-            else:
-                parts.setdefault(write.cell, {})[write.offset_s] = write.value
-                if len(parts[write.cell]) == 2:
-                    cells[write.cell] = sum(parts[write.cell].values()), write
+            elif (total := sum_parts(parts)) is not None:
+                cells[write.cell] = total, write
         return {cell: entry for cell, entry in cells.items() if entry[0] is not None}
+
+    def get_parts(self):
+        return {write.cell: parts for write, parts in self.replay_parts()}
 
     def get_values(self):
         return {cell: value for cell, (value, _) in self.replay_writes().items()}
 
+    def is_posted(self, write):
+        """Return whether a post wrote that value, and only equal imports have followed."""
+        key = write.cell, write.offset_s
+        own = [item for item in self.list_active_writes() if (item.cell, item.offset_s) == key]
+        equal = takewhile(lambda item: item.value == write.value, reversed(own))
+        return any(item.kind == "post" for item in equal)
+
     def add_writes(self, order, kind, change_id, values):
-        parts = {
-            (item.cell, item.offset_s): item.value if item.order <= order else np.nan
-            for item in self.list_active_writes()
-        }
+        current, parts = self.replay_writes(), self.get_parts()
         for (cell, offset_s), value in values.items():
-            total = parts.get((cell, 0), np.nan) + parts.get((cell, 30), np.nan)
-            is_barrier = offset_s is None and abs(total - value) > 0
-            self.writes.add(Write(order, kind, change_id, cell, offset_s, value, is_barrier))
+            self.writes.add(write := Write(order, kind, change_id, cell, offset_s, value))
+            _, last = current.get(cell, (None, write))
+            if last.order > order and last.offset_s is not None:
+                active = self.list_active_writes()
+                wholes = [item for item in active if (item.cell, item.offset_s) == (cell, None)]
+                oldest = min(part.order for part in parts[cell].values())
+                self.late_writes |= {(write, item) for item in wholes[-1:] if oldest < item.order}
 
     def find_repeated_change(self, key, value, order, post_ids):
         """Return the one of `post_ids` whose current value a post repeats, or None."""
         cell, offset_s = key
         writes = [item for item in self.list_active_writes() if item.cell == cell]
-        own = [item for item in writes if item.offset_s == offset_s or item.is_barrier]
+        own = [item for item in writes if item.offset_s == offset_s]
         if not own or (last := own[-1]).change_id not in post_ids:
+            return None
+        if offset_s is not None and offset_s not in self.get_parts()[cell]:
             return None
         if (last.offset_s, last.value) != (offset_s, value) or last.order >= order:
             return None
@@ -95,7 +123,7 @@ class Model:
         groups = [{item.change_id} for item in chunk_writes if item.change_id in post_ids]
         for kept_ids in (set(), *groups, *accumulate(groups, set.union)):
             kept = {item for item in writes if item.change_id not in post_ids - kept_ids}
-            values |= set(Model(kept).get_values().values())
+            values |= set(Model(kept, late_writes=self.late_writes).get_values().values())
         return last.change_id if len(values) > 1 else None
 
     def merge_model(self, other):
@@ -105,23 +133,13 @@ class Model:
                 self.reversals[change_id] = max(reversal, self.reversals.get(change_id, reversal))
         for change_id in other.final_ids - self.final_ids:
             self.reversals[change_id] = other.reversals.get(change_id, (0, False))
-        adopted = Model(other.writes, self.reversals).list_active_writes()
-        parts = {(item.cell, item.offset_s): item.value for item in adopted}
-        last_order = max((item.order for item in other.writes), default=0)
-        own_parts = {item for item in self.writes if item.offset_s is not None}
-        barriers = {item._replace(value=None) for item in self.writes if item.is_barrier}
-        part_cells = set(Model(own_parts | barriers, self.reversals).get_values())
-        for item in [item for item in self.writes if item.order > last_order]:
-            total = parts.get((item.cell, 0), np.nan) + parts.get((item.cell, 30), np.nan)
-            is_whole = item.offset_s is None and item.value is not None
-            if is_whole and item.cell not in part_cells and abs(total - item.value) > 0:
-                barrier = item._replace(order=last_order + 0.1, kind="barrier", is_barrier=True)
-                self.writes.add(barrier._replace(value=None))
+        self.late_writes |= other.late_writes
         self.writes |= other.writes
 
 
 class Scenario:
-    def __init__(self, site, seed):
+    def __init__(self, site, seed, minutes=MINUTES):
+        self._minutes = minutes
         self.now = START + 86_400.0  # the test makes `get_time` the wall clock
         self.history = []  # for the message of a failure
         self._site, self._random, self._model = site, random.Random(seed), Model()
@@ -157,7 +175,7 @@ class Scenario:
         return self.now
 
     def post_readings(self):
-        values = self._create_values(self._random.choice([[None], [None], [0], [30], [0, 30]]))
+        values = self._create_values(self._random.choice(OFFSETS))
         request_id = self._random.choice(["", f"key{len(self.history)}"])
         self._requests += [(request_id, values)] * bool(request_id)
         self._last_values = values
@@ -194,10 +212,24 @@ class Scenario:
         assert self._read_values() == expected, self.history
 
     def import_readings(self):
-        values = self._create_values([None])
-        result = self._run_plan(lambda planner: planner.plan_import([build_block(values)], "file"))
-        self.history[-1] += [values, result.change_id]
-        self._model.add_writes(len(self.history), "import", result.change_id, values)
+        values, model = self._create_values(self._random.choice(OFFSETS)), self._model
+        content, overwrite = build_block(values), self._random.random() < 0.7
+        if next(iter(values))[1] is not None:
+            content = ReadingParts(30, content)
+        result = self._run_plan(lambda planner: planner.plan_import([content], "file", overwrite))
+        self.history[-1] += [values, overwrite, result.change_id]
+        if not overwrite:  # it changes no reading and no posted part
+            trial = copy.deepcopy(model)
+            trial.add_writes(len(self.history), "import", None, values)
+            kept = {cell for cell, _ in model.get_values().items() - trial.get_values().items()}
+            kept |= {
+                cell
+                for cell, parts in model.get_parts().items()
+                for offset_s, part in parts.items()
+                if model.is_posted(part) and values.get((cell, offset_s), part.value) != part.value
+            }
+            values = {key: value for key, value in values.items() if key[0] not in kept}
+        model.add_writes(len(self.history), "import", result.change_id, values)
 
     def delete_readings(self):
         first, last = sorted(self._random.choices(MINUTES, k=2))
@@ -206,7 +238,7 @@ class Scenario:
         result = self._run_plan(lambda planner: planner.plan_deletion(*span, names))
         self.history[-1] += [first, last, names, result.change_id]
         self._model.writes |= {
-            Write(len(self.history), "delete", result.change_id, (minute, name), None, None, True)
+            Write(len(self.history), "delete", result.change_id, (minute, name), None, None)
             for minute in {write.cell[0] for write in self._model.writes}
             for name in names
             if first <= minute <= last
@@ -276,7 +308,8 @@ class Scenario:
         try:
             restore_backup(path, self._site, overwrite)
         except InputError:
-            assert fault == "rollback" and not overwrite, self.history
+            is_replaced = not before.items() <= self._model.get_values().items()
+            assert (fault == "rollback" or (fault == "loss" and is_replaced)) and not overwrite
             assert self._read_values() == before
             restore_backup(path, self._site, overwrite := True)
         assert overwrite or before.items() <= self._model.get_values().items(), self.history
@@ -304,8 +337,8 @@ class Scenario:
                 self.history[-1] += [path.name]
                 shutil.copytree(path.with_suffix(""), directory)
                 self._model = copy.deepcopy(model)
-            if self._random.random() < 0.7:
-                self._post_values(self._create_values([None]), "")
+            for _ in range(self._random.choice([0, 1, 2, 4])):
+                self._post_values(self._create_values(self._random.choice(OFFSETS)), "")
 
     def _revert_model(self, saved, restore_time):
         """Copy the reversals of a restore, and check that they affect no later post."""
@@ -417,10 +450,10 @@ class Scenario:
         return result
 
     def _create_values(self, offsets):
-        cells = [(minute, name) for minute in MINUTES for name in DETECTOR_IDS]
+        cells = [(minute, name) for minute in self._minutes for name in DETECTOR_IDS]
         return {
             (cell, offset_s): self._random.randrange(4)
-            for cell in self._random.sample(cells, self._random.choice([1, 3, 12]))
+            for cell in self._random.sample(cells, min(self._random.choice([1, 3, 12]), len(cells)))
             for offset_s in offsets
         }
 
@@ -449,6 +482,10 @@ class Scenario:
 
     def _open_store(self):
         return closing(ReadingStore(self._site / "state", 60))
+
+
+def sum_parts(parts):
+    return sum(part.value for part in parts.values()) if len(parts) == 2 else None
 
 
 def build_block(values):

@@ -646,7 +646,6 @@ def post_parts(site, flows):
     run_plan(site, lambda _: [plan_post(create_block([]), create_parts(flows))])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SJ1, SJ2: barriers are not derived")
 @pytest.mark.parametrize(("first", "last", "expected"), [(90, {30: 1}, 3), (2, {0: 4}, 5)])
 def test_parts_across_a_restore_give_the_same_sum_as_without_the_loss(site, first, last, expected):
     post_parts(site, {0: 90, 30: 1})
@@ -659,7 +658,6 @@ def test_parts_across_a_restore_give_the_same_sum_as_without_the_loss(site, firs
     assert read_flows(site / "state")[2] == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SJ3: only their sums are compared")
 def test_import_keeps_posted_parts_of_an_equal_sum(site):
     post_parts(site, {0: 40, 30: 10})
     run_plan(site, lambda planner: planner.plan_import(create_parts({0: 20, 30: 30}), "", False))

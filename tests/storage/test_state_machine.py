@@ -127,7 +127,8 @@ def test_store_equals_a_replay_without_the_undone_changes_on_every_replica(store
             for layer in stored.read_layers(index, stored.read_chunk(index))
         ]
     assert not any(layer.change_id for layer in layers)
-    assert get_cells(*(layer.content.get_block() for layer in layers)).items() >= after.items()
+    blocks = (layer.content.get_block() for layer in layers if not layer.period_s)
+    assert get_cells(*blocks).items() >= after.items()
     assert sum(
         np.isfinite(each.content.get_block().values["flow"]).sum() for each in layers
     ) == len(after)
@@ -407,7 +408,6 @@ def test_undo_keeps_a_corrected_file_that_a_small_correction_has_overtaken(store
     assert read_cells(store) == {(0, "a"): 1, (1, "a"): 1}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ST50: the deletion has no barrier")
 def test_deletion_covers_a_part_that_the_retry_of_an_earlier_post_adds(store):
     def post_part(offset_s, request_id):
         parts = (ReadingParts(30, create_flows({(START + offset_s, "a"): 2})),)

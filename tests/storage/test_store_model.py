@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from tests.storage.store_model import Scenario
+from tests.storage.store_model import MINUTES, Scenario
 from tests.support.readings import create_sites
 
 SEED_COUNT = int(os.environ.get("STORE_MODEL_SEEDS", "12"))
@@ -34,9 +34,10 @@ def sites(tmp_path_factory):
     return create_sites(tmp_path_factory.mktemp("model"))
 
 
+@pytest.mark.parametrize("minutes", [MINUTES, MINUTES[:1]], ids=["sparse", "dense"])
 @pytest.mark.parametrize("seed", sorted({*range(SEED_COUNT), *REGRESSION_SEEDS}))
-def test_store_equals_its_model_after_every_step(sites, tmp_path, monkeypatch, seed):
-    scenario = Scenario(shutil.copytree(sites / "north", tmp_path / "north"), seed)
+def test_store_equals_its_model_after_every_step(sites, tmp_path, monkeypatch, seed, minutes):
+    scenario = Scenario(shutil.copytree(sites / "north", tmp_path / "north"), seed, minutes)
     monkeypatch.setattr(time, "time", scenario.get_time)
     for _ in range(60):
         scenario.run_step()

@@ -21,7 +21,7 @@ from splitcast.storage.layers import (
     combine_layers,
     compute_readings,
     compute_sums,
-    create_barriers,
+    create_exemptions,
     find_valid_parts,
     rename_layers,
 )
@@ -29,7 +29,13 @@ from splitcast.storage.operations import OperationResult
 from splitcast.storage.parts import mark_intervals
 from splitcast.storage.records import Records
 from splitcast.storage.selection import split_repeated_cells
-from splitcast.storage.stamps import decode_chunk, encode_chunk, rename_detectors, set_stamp
+from splitcast.storage.stamps import (
+    decode_chunk,
+    encode_chunk,
+    find_newest_stamp,
+    rename_detectors,
+    set_stamp,
+)
 
 
 class ChunkWrite:
@@ -47,16 +53,16 @@ class ChunkWrite:
             return bool(change and change.is_complete)
 
         self.layers = combine_layers(
-            replace(layer, change_id="") if is_complete(layer) else layer for layer in self.layers
+            (replace(item, change_id="") if is_complete(item) else item for item in self.layers),
+            self._records.interval_s,
         )
 
     def set_new_layers(self, new_layers: Sequence[Layer], stamp: int) -> None:
         interval_s, self.new_layers = self._records.interval_s, list(new_layers)
-        if any(layer.period_s > 0 for layer in self.layers):
-            for layer in new_layers:
-                if layer.period_s == WHOLE_INTERVALS:
-                    block = layer.content.get_block()
-                    self.new_layers += create_barriers(self.layers, block, stamp, interval_s)
+        has_parts = any(layer.period_s > 0 for layer in self.layers)
+        if has_parts and self.previous and find_newest_stamp(self.previous) > stamp:
+            layers, marks = [*self.layers, *new_layers], mark_layers(new_layers, interval_s)
+            self.new_layers += create_exemptions(layers, self.previous, marks, stamp, interval_s)
         self.merged = compute_readings([*self.layers, *self.new_layers], interval_s)
 
     def reopen_layers(self, change_id: str) -> None:
@@ -81,11 +87,11 @@ class ChunkWrite:
             layers = [Layer("", self.merged)]
         else:
             own = (replace(item, change_id=item.change_id or change_id) for item in self.new_layers)
-            layers = combine_layers([*self.layers, *own])
+            layers = combine_layers([*self.layers, *own], self._records.interval_s)
         self._records.write_chunk(self._index, self._stored, self.merged, layers)
 
     def replace_layers(self, layers: Iterable[Layer]) -> OperationResult:
-        combined = combine_layers(layers)
+        combined = combine_layers(layers, self._records.interval_s)
         merged = compute_readings(combined, self._records.interval_s)
         self._records.write_chunk(self._index, self._stored, merged, combined)
         return count_differences(self.previous, merged)

@@ -13,12 +13,13 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from splitcast.region.readings import ReadingBlock
-from splitcast.storage.chunks import TOMBSTONE, Chunk
-from splitcast.storage.parts import sum_valid_parts
+from splitcast.storage.chunks import Chunk, are_consecutive, find_readings
+from splitcast.storage.parts import find_corrections, select_replaced_parts, sum_valid_parts
 from splitcast.storage.stamps import (
+    NO_STAMP,
+    POST_BIT,
     Mask,
     StampedBlock,
-    Stamps,
     decode_chunk,
     encode_chunk,
     merge_newest,
@@ -28,6 +29,7 @@ from splitcast.storage.stamps import (
 
 WHOLE_INTERVALS = 0
 BARRIERS = -1  # each cell invalidates the older parts of its interval
+EXEMPTIONS = -2  # the whole value with the stamp of such a cell invalidates no part
 
 
 class Layer(Struct, frozen=True, array_like=True):
@@ -37,15 +39,29 @@ class Layer(Struct, frozen=True, array_like=True):
     period_s: int = WHOLE_INTERVALS  # or that of parts, or BARRIERS
 
 
-def combine_layers(layers: Iterable[Layer]) -> list[Layer]:
-    """Merge the layers that differ only in their content."""
+def combine_layers(layers: Iterable[Layer], interval_s: int) -> list[Layer]:
+    """Merge the layers that differ only in their content.
+
+    A replaced part stays in a layer of its own while a whole value is compared with it.
+    """
     groups: dict[tuple[str, bool, int], list[Chunk]] = defaultdict(list)
     for layer in layers:
         groups[layer.change_id, layer.is_undone, layer.period_s].append(layer.content)
-    return [
+    merged = [
         Layer(change_id, merge_newest(contents), is_undone, period_s)
         for (change_id, is_undone, period_s), contents in groups.items()
     ]
+    combined: list[Layer] = []
+    wholes: list[StampedBlock] = []
+    for layer, contents in zip(merged, groups.values(), strict=True):
+        if layer.period_s > 0 and not are_consecutive(contents):
+            wholes = wholes or [decode_chunk(item.content) for item in merged if not item.period_s]
+            if wholes:
+                axes = layer.content.get_block()
+                for content in select_replaced_parts(contents, axes, wholes, interval_s):
+                    combined.append(replace(layer, content=content))
+        combined.append(layer)
+    return combined
 
 
 def rename_layers(layers: list[Layer], aliases: Mapping[str, str]) -> list[Layer]:
@@ -66,10 +82,11 @@ def compute_readings(layers: Sequence[Layer], interval_s: int) -> Chunk | None:
 
 def compute_sums(layers: Sequence[Layer], interval_s: int) -> dict[int, StampedBlock]:
     """Return the sums by period_s. Among several periods, the most recent set of parts counts."""
-    periods = sorted({item.period_s for item in layers if item.period_s > 0 and not item.is_undone})
+    periods = _list_periods(layers)
     sums, oldest = {}, {}
     for period_s in periods:
-        parts, barriers = (merge_contents(layers, each) for each in (period_s, BARRIERS))
+        parts = merge_contents(layers, period_s)
+        barriers = _compute_barriers(layers, parts, period_s, interval_s)
         sums[period_s], oldest[period_s] = sum_valid_parts(parts, period_s, interval_s, barriers)
     for period_s, other_s in permutations(periods, 2):
         own, other = oldest[period_s], oldest[other_s].align_cells(oldest[period_s])
@@ -78,40 +95,78 @@ def compute_sums(layers: Sequence[Layer], interval_s: int) -> dict[int, StampedB
     return sums
 
 
-def create_barriers(
-    layers: Sequence[Layer], block: ReadingBlock, stamp: int | Stamps, interval_s: int
-) -> list[Layer]:
-    """Invalidate the complete parts whose sum the whole values of `block` contradict.
+def select_valid_cells(layers: Sequence[Layer], period_s: int, interval_s: int) -> StampedBlock:
+    """Return the newest cells of period_s, without the parts that no longer count."""
+    block = merge_contents(layers, period_s)
+    if period_s <= 0 or not block.values:
+        return block
+    barriers = _compute_barriers(layers, block, period_s, interval_s).align_cells(block, interval_s)
+    return block.select_cells(
+        {key: stamps >= barriers.get_stamps(key) for key, stamps in block.stamps.items()}
+    )
 
-    Otherwise one repeated part would bring the old sum back. A sum after `stamp` stays.
+
+def _compute_barriers(
+    layers: Sequence[Layer], parts: StampedBlock, period_s: int, interval_s: int
+) -> StampedBlock:
+    """Return the stored barriers, and each newest whole value that has corrected a sum.
+
+    Otherwise one repeated part would bring that sum back. `parts` are the newest of period_s.
     """
-    barriers = []
-    for sums in compute_sums([item for item in layers if item.period_s > 0], interval_s).values():
-        aligned = sums.align_cells(block)
-        masks = {
-            quantity: (np.abs(aligned.get_values(quantity) - values) > 0)
-            & (aligned.get_stamps(quantity) <= stamp)
-            for quantity, values in block.values.items()
-        }
-        tombstones = StampedBlock(
-            block.timestamps,
-            block.detector_ids,
-            {key: np.full(mask.shape, TOMBSTONE, np.float32) for key, mask in masks.items()},
-            {key: np.full(mask.shape, stamp) for key, mask in masks.items()},
-        )
-        if content := encode_chunk(tombstones.select_cells(masks)):
-            barriers.append(Layer("", content, period_s=BARRIERS))
-    return barriers
+    stored, wholes = merge_contents(layers, BARRIERS), merge_contents(layers, WHOLE_INTERVALS)
+    if not wholes.values:
+        return stored
+    limits = wholes.align_cells(parts, interval_s).compute_newest_stamps() & ~POST_BIT
+    if not any(((each != NO_STAMP) & (each < limits)).any() for each in parts.stamps.values()):
+        return stored
+    minimum, versions = stored.align_cells(parts, interval_s), []
+    for content in _list_contents(layers, period_s):
+        block = decode_chunk(content).align_cells(parts)
+        masks = {key: stamps >= minimum.get_stamps(key) for key, stamps in block.stamps.items()}
+        versions.append(block.select_cells(masks))
+    corrections = find_corrections(versions, period_s, interval_s, wholes)
+    exemptions = [decode_chunk(x).align_cells(wholes) for x in _list_contents(layers, EXEMPTIONS)]
+    masks = {}
+    for key, stamps in corrections.stamps.items():
+        masks[key] = stamps != NO_STAMP
+        for exempt in exemptions:
+            masks[key] &= stamps | POST_BIT != exempt.get_stamps(key) | POST_BIT
+        stamps &= ~POST_BIT  # a merge may have set it, but not in the parts of the same write
+    if derived := encode_chunk(corrections.select_cells(masks)):
+        return decode_chunk(merge_newest([*_list_contents(layers, BARRIERS), derived]))
+    return stored
+
+
+def create_exemptions(
+    layers: Sequence[Layer], readings: Chunk, marks: ReadingBlock, stamp: int, interval_s: int
+) -> list[Layer]:
+    """Keep a write with an old `stamp` from invalidating a part of a later sum in `readings`.
+
+    `layers` include that write, and `marks` has its cells.
+    """
+    current = decode_chunk(readings).align_cells(marks)
+    wholes = merge_contents(layers, WHOLE_INTERVALS).align_cells(marks)
+    parts: list[StampedBlock] = []
+    for period_s in _list_periods(layers):
+        layer = Layer("", merge_newest(_list_contents(layers, period_s)), period_s=period_s)
+        parts += align_parts(layer, marks, interval_s)
+    masks = {
+        key: find_readings(marks)
+        & (current.get_stamps(key) > np.maximum(stamps | POST_BIT, stamp))
+        & np.any([each.get_stamps(key) | POST_BIT < stamps for each in parts], axis=0)
+        for key, stamps in wholes.stamps.items()
+    }
+    content = encode_chunk(wholes.select_cells(masks))
+    return [Layer("", content, period_s=EXEMPTIONS)] if content else []
 
 
 def find_valid_parts(layers: Sequence[Layer], block: ReadingBlock, interval_s: int) -> Mask:
     """Return, on the axes of `block`, whether an interval has a part that no barrier covers."""
-    barriers = merge_contents(layers, BARRIERS).align_cells(block)
     has_part = np.zeros((len(block.timestamps), len(block.detector_ids)), np.bool_)
-    for layer in (item for item in layers if item.period_s > 0 and not item.is_undone):
-        for parts in align_parts(layer, block, interval_s):
-            for quantity, stamps in parts.stamps.items():
-                has_part |= stamps >= np.maximum(barriers.get_stamps(quantity), 0)
+    for period_s in _list_periods(layers):
+        if content := encode_chunk(select_valid_cells(layers, period_s, interval_s)):
+            for parts in align_parts(Layer("", content, period_s=period_s), block, interval_s):
+                has_part |= find_readings(parts)
     return has_part
 
 
@@ -128,6 +183,10 @@ def has_imported_content(layers: Iterable[Layer]) -> bool:
 
 def can_expire(layers: Sequence[Layer]) -> bool:
     return not (has_imported_content(layers) or any(layer.change_id for layer in layers))
+
+
+def _list_periods(layers: Iterable[Layer]) -> list[int]:
+    return sorted({item.period_s for item in layers if item.period_s > 0 and not item.is_undone})
 
 
 def _list_contents(layers: Iterable[Layer], period_s: int) -> list[Chunk]:

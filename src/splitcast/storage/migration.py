@@ -10,11 +10,9 @@ import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
-from splitcast.region.readings import ReadingBlock
 from splitcast.storage.chunks import TOMBSTONE, Chunk, find_readings
-from splitcast.storage.layers import Layer, combine_layers, create_barriers
+from splitcast.storage.layers import BARRIERS, Layer, compute_sums
 from splitcast.storage.operations import Change
-from splitcast.storage.parts import mark_intervals
 from splitcast.storage.stamps import (
     POST_BIT,
     RUN,
@@ -55,7 +53,7 @@ def convert_layers(
         change = read_change(layer.change_id) if layer.change_id else None
         stamp = _compute_stamp(version, position, change is None or change.kind == "post")
         converted.append(replace(layer, content=set_stamp(layer.content, stamp)))
-    return combine_layers(converted)
+    return converted
 
 
 def convert_parts(
@@ -63,11 +61,13 @@ def convert_parts(
 ) -> list[Layer]:
     """Return the parts, and barriers for the complete ones whose sum is not the current value."""
     layer = Layer("", set_stamp(parts.content, 0), period_s=period_s)
-    marks = mark_intervals(parts.content.get_block(), interval_s)
-    stored = decode_chunk(current).align_cells(marks)
-    values = {key: np.fmax(stored.get_values(key), np.float32(TOMBSTONE)) for key in marks.values}
-    block = ReadingBlock(marks.timestamps, marks.detector_ids, values)
-    barriers = create_barriers([layer], block, POST_BIT, interval_s)
+    sums = compute_sums([layer], interval_s)[period_s]
+    stored = decode_chunk(current).align_cells(sums)
+    masks = {key: values != stored.get_values(key) for key, values in sums.values.items()}
+    for values in sums.values.values():
+        values[np.isfinite(values)] = TOMBSTONE
+    content = encode_chunk(sums.select_cells(masks))
+    barriers = [Layer("", set_stamp(content, POST_BIT), period_s=BARRIERS)] if content else []
     return [*_assign_parts(layer, current, layers, interval_s), *barriers]
 
 

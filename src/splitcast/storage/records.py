@@ -196,7 +196,7 @@ class Records:
             assert parts
             self.require_consistency(period_s > 0 and self.interval_s % period_s == 0)
             converted = migration.convert_parts(parts, period_s, current, layers, self.interval_s)
-            layers = combine_layers([*layers, *converted])
+            layers = combine_layers([*layers, *converted], self.interval_s)
         return layers
 
     def decode_layers(
@@ -214,7 +214,8 @@ class Records:
         if stored.chunk_index is not None:
             return layers
         version = current.version if current else version or self.metadata.legacy_version
-        return migration.convert_layers(layers, version, self.read_change)
+        layers = migration.convert_layers(layers, version, self.read_change)
+        return combine_layers(layers, self.interval_s)
 
     def adopt_layer(self, layer: Layer, own_layers: list[Layer]) -> Layer | None:
         """Give another store's layer the state that its change has in this one."""

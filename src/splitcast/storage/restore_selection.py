@@ -8,18 +8,14 @@ from msgspec.structs import replace
 from splitcast.region.manifest import Quantity
 from splitcast.storage.chunks import Chunk, find_readings
 from splitcast.storage.layers import (
-    BARRIERS,
     WHOLE_INTERVALS,
     Layer,
     align_parts,
     compute_readings,
-    compute_sums,
-    create_barriers,
     merge_contents,
 )
 from splitcast.storage.migration import MAX_LEGACY_STAMP, find_legacy_stamp
 from splitcast.storage.operations import LegacyFork
-from splitcast.storage.selection import Masks, select_layers
 from splitcast.storage.stamps import (
     NO_STAMP,
     POST_BIT,
@@ -54,17 +50,10 @@ def remove_salvaged_cells(
     has_history = any(layer.change_id or layer.period_s for layer in saved_layers)
     if not (layers and has_history and (saved := compute_readings(saved_layers, interval_s))):
         return layers
-
-    def compute_masks(barriers: StampedBlock, _: int) -> Masks:
-        newest = decode_chunk(saved).align_cells(barriers).compute_newest_stamps()
-        return {key: each | POST_BIT != newest | POST_BIT for key, each in barriers.stamps.items()}
-
     result = []
     for layer in layers:
-        if layer.change_id or layer.period_s > 0:
+        if layer.change_id or layer.period_s:
             result.append(layer)
-        elif layer.period_s == BARRIERS:
-            result += select_layers([layer], compute_masks)
         elif content := remove_saved_cells(layer.content, saved):
             result.append(replace(layer, content=content))
     return result
@@ -121,26 +110,6 @@ def shift_concurrent_cells(
     return shifted
 
 
-def create_missing_barriers(
-    layers: list[Layer], saved_layers: list[Layer], saved_stamp: int, interval_s: int
-) -> list[Layer]:
-    """Return the barriers that later whole values lack because only the backup had the parts."""
-    if not any(layer.period_s > 0 for layer in saved_layers):
-        return []
-    barriers, own_sums = [], compute_sums(layers, interval_s).values()
-    for layer in (item for item in layers if item.period_s == WHOLE_INTERVALS):
-        block = decode_chunk(layer.content)
-        is_selected = block.compute_newest_stamps() > saved_stamp | POST_BIT
-        for sums in own_sums:
-            is_selected &= ~find_readings(sums.align_cells(block))
-        block = block.select_cells(
-            {key: np.isfinite(values) & is_selected for key, values in block.values.items()}
-        )
-        for item in create_barriers(saved_layers, block, (saved_stamp | POST_BIT) + 1, interval_s):
-            barriers.append(replace(item, change_id=layer.change_id, is_undone=layer.is_undone))
-    return barriers
-
-
 def select_restored_cells(
     saved_layers: Sequence[Layer], layers: Sequence[Layer], current: Chunk | None, interval_s: int
 ) -> tuple[Chunk | None, int]:
@@ -180,7 +149,7 @@ def _find_new_posts(
 
     saved = [(layer.period_s, get_stamps(layer) | POST_BIT) for layer in saved_layers]
     has_post = np.zeros_like(find_readings(axes))
-    for layer in (item for item in layers if not item.is_undone and item.period_s != BARRIERS):
+    for layer in (item for item in layers if not item.is_undone and item.period_s >= 0):
         stamps = get_stamps(layer)
         is_new = (stamps != NO_STAMP) & (stamps & POST_BIT != 0)
         for period_s, saved_stamps in saved:

@@ -24,7 +24,6 @@ from splitcast.storage.layers import (
     Layer,
     combine_layers,
     compute_readings,
-    create_barriers,
     rename_layers,
 )
 from splitcast.storage.operations import LOST_CHANGE_DESCRIPTION, Change, FinalChange, RequestRecord
@@ -34,7 +33,6 @@ from splitcast.storage.records import Metadata, Records, StoredLayers, decode_in
 from splitcast.storage.restore_selection import remove_saved_cells
 from splitcast.storage.stamps import (
     STAMP_STEP,
-    decode_chunk,
     find_newest_stamp,
     rename_detectors,
 )
@@ -157,7 +155,8 @@ class _Salvage:
                         )
                     for layer in layers:
                         _register_layer(records, layer)
-                    records.write_chunk(index, None, chunk, combine_layers(layers))
+                    layers = combine_layers(layers, records.interval_s)
+                    records.write_chunk(index, None, chunk, layers)
                 records.write_metadata()
 
     def _recover_layers(self, records: Records, index: int) -> list[Layer]:
@@ -230,11 +229,7 @@ class _Salvage:
             self.lost_indexes.add(index)  # the lost record may have deleted them
         if chunk and has_history:
             chunk = remove_saved_cells(chunk, saved, (self.version + 1) * STAMP_STEP)
-        if not chunk:
-            return []
-        block = decode_chunk(chunk)
-        barriers = create_barriers(layers, block, block.compute_newest_stamps(), interval_s)
-        return [Layer("", chunk), *barriers]
+        return [Layer("", chunk)] if chunk else []
 
     def _add_value(self, value: ScannedValue) -> None:
         key, prefix = value.key, value.key[:1]

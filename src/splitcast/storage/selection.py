@@ -8,13 +8,12 @@ from msgspec.structs import replace
 from splitcast.region.manifest import Quantity
 from splitcast.storage.chunks import Chunk, count_differences, find_readings
 from splitcast.storage.layers import (
-    BARRIERS,
     WHOLE_INTERVALS,
     Layer,
     combine_layers,
     compute_readings,
-    compute_sums,
     merge_contents,
+    select_valid_cells,
 )
 from splitcast.storage.operations import RequestRecord
 from splitcast.storage.stamps import (
@@ -80,16 +79,15 @@ def remove_overwriting_cells(
 def remove_overwriting_parts(
     new_layers: list[Layer], layers: Sequence[Layer], interval_s: int
 ) -> tuple[list[Layer], int]:
-    """Remove and count the readings whose parts contradict a posted pending part."""
-    counts, sums = [], compute_sums(layers, interval_s)
+    """Remove and count the readings whose parts contradict a valid posted part."""
+    counts = []
 
     def compute_masks(block: StampedBlock, period_s: int) -> Masks:
-        stored = merge_contents(layers if period_s else (), period_s).align_cells(block)
-        barriers = merge_contents(layers, BARRIERS).align_cells(block, interval_s)
+        stored = select_valid_cells(layers if period_s else (), period_s, interval_s)
+        stored = stored.align_cells(block)
         is_different = np.zeros_like(find_readings(block))
         for key, stamps in stored.stamps.items():
-            is_posted = (stamps & POST_BIT != 0) & (stamps >= barriers.get_stamps(key))
-            is_posted &= np.isnan(sums[period_s].align_cells(block, interval_s).get_values(key))
+            is_posted = stamps & POST_BIT != 0
             is_different |= is_posted & (np.abs(stored.values[key] - block.get_values(key)) > 0)
         _, starts, rows = np.unique(
             block.timestamps // interval_s, return_index=True, return_inverse=True
@@ -114,11 +112,10 @@ def split_repeated_cells(
     others = [layer for layer in layers if layer.change_id not in change_ids]
     groups = {key: [layer for layer in layers if layer.change_id == key] for key in change_ids}
     readings = list(_compute_variants(others, groups.values(), interval_s))
-    new_barriers, result = [item for item in new_layers if item.period_s == BARRIERS], []
-    for layer in (item for item in new_layers if item.period_s != BARRIERS):
+    result = [item for item in new_layers if item.period_s < 0]
+    for layer in (item for item in new_layers if item.period_s >= 0):
         block, imported = decode_chunk(layer.content), layer.content.imported
-        current = merge_contents(layers, layer.period_s).align_cells(block)
-        barriers = merge_contents(layers, BARRIERS).align_cells(block, interval_s)
+        current = select_valid_cells(layers, layer.period_s, interval_s).align_cells(block)
         is_eligible = _find_conflicts(readings, block, interval_s)
         for change_id, group in groups.items():
             own = merge_contents(group, layer.period_s).align_cells(block)
@@ -126,7 +123,6 @@ def split_repeated_cells(
                 key: is_eligible
                 & (values == own.get_values(key))
                 & (own.get_stamps(key) == current.get_stamps(key))
-                & (own.get_stamps(key) >= barriers.get_stamps(key))
                 & (own.get_stamps(key) < block.stamps[key])
                 for key, values in block.values.items()
             }
@@ -135,18 +131,7 @@ def split_repeated_cells(
                 block = block.select_cells({key: ~mask for key, mask in masks.items()})
         if content := encode_chunk(block, imported):
             result.append(replace(layer, content=content))
-    return result + [item for layer in result for item in _select_barriers(new_barriers, layer)]
-
-
-def _select_barriers(barriers: list[Layer], layer: Layer) -> list[Layer]:
-    """Return those that the whole values of `layer` have caused, in its change."""
-
-    def compute_masks(block: StampedBlock, _: int) -> Masks:
-        own = merge_contents([layer], WHOLE_INTERVALS).align_cells(block)
-        return {key: own.get_stamps(key) != NO_STAMP for key in block.values}
-
-    selected = select_layers(barriers, compute_masks)
-    return [replace(item, change_id=layer.change_id) for item in selected]
+    return result
 
 
 def _compute_variants(
@@ -159,7 +144,7 @@ def _compute_variants(
     yield compute_readings(prefix := base, interval_s)
     for group in groups:
         yield compute_readings(base + group, interval_s)
-        prefix = combine_layers(replace(layer, change_id="") for layer in prefix + group)
+        prefix = combine_layers((replace(x, change_id="") for x in prefix + group), interval_s)
         yield compute_readings(prefix, interval_s)
 
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from splitcast.storage.chunk_write import ChunkWrite, mark_layers, split_into_layers
 from splitcast.storage.chunks import Chunk, create_tombstones
-from splitcast.storage.layers import BARRIERS, Layer, can_expire, combine_layers, rename_layers
+from splitcast.storage.layers import BARRIERS, Layer, can_expire, rename_layers
 from splitcast.storage.migration import find_legacy_stamp
 from splitcast.storage.operations import (
     LOST_CHANGE_DESCRIPTION,
@@ -30,7 +30,6 @@ from splitcast.storage.operations import (
 )
 from splitcast.storage.records import EXPIRY_PREFIX, LAYERS_PREFIX, Records
 from splitcast.storage.restore_selection import (
-    create_missing_barriers,
     remove_salvaged_cells,
     select_restored_cells,
     shift_concurrent_cells,
@@ -170,8 +169,9 @@ class StateMachine:
             extent = mark_layers(write.layers, records.interval_s)
             if content := create_tombstones(extent, *span, operation.detector_ids):
                 new_layers = [Layer("", set_stamp(content, stamp))]
+                # A retry or a restore may add older parts to a chunk that has none yet.
+                new_layers.append(replace(new_layers[0], period_s=BARRIERS))
                 if any(layer.period_s > 0 for layer in write.layers):
-                    new_layers.append(replace(new_layers[0], period_s=BARRIERS))
                     pending_count += write.count_unsummed_intervals(content.get_block())
                 write.set_new_layers(new_layers, stamp)
                 writes.append(write)
@@ -252,10 +252,7 @@ class StateMachine:
                 stamps = (find_newest_stamp(layer.content) for layer in layers)
                 self._metadata.stamp = max(self._metadata.stamp, *stamps)
             layers = remove_salvaged_cells(layers, adopted, records.interval_s)
-            layers = layers + create_missing_barriers(
-                layers, adopted, operation.stamp, records.interval_s
-            )
-            sides = sorted((layers, combine_layers(adopted)), key=find_legacy_stamp, reverse=True)
+            sides = sorted((layers, adopted), key=find_legacy_stamp, reverse=True)
             result += write.replace_layers(chain(*sides))
         return result
 

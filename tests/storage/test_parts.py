@@ -1,0 +1,134 @@
+"""Sums of parts, compared with a second store that had no loss and never got the undone posts."""
+
+import random
+import time
+from contextlib import ExitStack, closing
+from itertools import count
+
+import numpy as np
+import pytest
+
+from splitcast.region.readings import ReadingBlock, ReadingParts
+from splitcast.storage.changes import ChangePlanner, plan_post, run_operations
+from splitcast.storage.chunks import EMPTY_BLOCK
+from splitcast.storage.operations import StoreReadings
+from splitcast.storage.readings import ReadingStore
+from splitcast.storage.restoration import Restoration
+from tests.support.readings import START, create_block, create_flows, get_cells
+
+QUANTITIES = ("flow", "speed", "occupancy")
+
+
+@pytest.fixture
+def create_store(tmp_path):
+    directories = (tmp_path / str(number) for number in count())
+
+    def create_store(source=None):
+        directory = next(directories)
+        if source:
+            source.environment.copy_snapshot(directory / "readings")
+        return stack.enter_context(closing(ReadingStore(directory, 60)))
+
+    with ExitStack() as stack:
+        yield create_store
+
+
+def create_content(generator):
+    """Each of 32 intervals and 4 detectors is a separate case."""
+    period_s = generator.choice([60, 60, 30, 30, 30, 20])
+    timestamps, values = np.arange(START, START + 32 * 60, period_s), {}
+    numbers = np.random.default_rng(generator.getrandbits(32))
+    is_present = numbers.random((len(timestamps), 4)) < 0.6
+    for quantity in generator.choice([QUANTITIES, QUANTITIES, QUANTITIES[:1], QUANTITIES[1:]]):
+        array = numbers.integers(3, size=is_present.shape)
+        values[quantity] = np.float32(np.where(is_present, array, np.nan))
+    block = ReadingBlock(timestamps, tuple("abcd"), values)
+    return block if period_s == 60 else ReadingParts(period_s, block)
+
+
+def post_content(store, content):
+    is_whole = isinstance(content, ReadingBlock)
+    store.apply_operation(plan_post(content) if is_whole else plan_post(EMPTY_BLOCK, [content]))
+
+
+def import_content(store, content):
+    operations = ChangePlanner(store, 1).plan_import([content], "")
+    return run_operations(store.apply_operation, operations).change_id
+
+
+def finalize_changes(store):
+    for change in store.list_changes():
+        run_operations(store.apply_operation, ChangePlanner(store, 1).plan_finalization(change, 0))
+
+
+def read_values(store):
+    return [get_cells(*store.read_blocks(), quantity=quantity) for quantity in QUANTITIES]
+
+
+def compare_further_posts(generator, store, reference):
+    for _ in range(4):
+        assert read_values(store) == read_values(reference)
+        content = create_content(generator)
+        post_content(store, content), post_content(reference, content)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_restored_store_equals_one_that_lost_nothing(create_store, seed):
+    def write_contents(*stores):
+        for _ in range(generator.randint(2, 6)):
+            content = create_content(generator)
+            write_content = generator.choice([post_content, post_content, import_content])
+            for store in stores:
+                write_content(store, content)
+
+    generator, reference = random.Random(seed), create_store()
+    write_contents(reference)
+    store = create_store(reference if seed % 2 else None)  # rolled back, or lost
+    write_contents(reference)
+    backup, backup_time = create_store(reference), time.time()
+    write_contents(store, reference)
+    if seed % 3 == 0:
+        finalize_changes(store), finalize_changes(backup)
+    planner = ChangePlanner(store, 1)
+    Restoration(planner, store.apply_operation, backup, backup_time, 0).merge_backup()
+    compare_further_posts(generator, store, reference)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_store_equals_one_that_never_got_the_undone_imports(create_store, seed):
+    generator, store, reference = random.Random(seed), create_store(), create_store()
+    planner, change_ids = ChangePlanner(store, 1), []
+    for _ in range(12):
+        content = create_content(generator)
+        if generator.random() < 0.3:
+            change_ids.append(import_content(store, content))
+        else:
+            post_content(store, content), post_content(reference, content)
+    for change in map(planner.find_change, change_ids):
+        run_operations(store.apply_operation, planner.plan_reversal(change, True))
+    compare_further_posts(generator, store, reference)
+
+
+def test_at_most_one_replaced_part_per_quantity_outlasts_the_undo_period(create_store):
+    generator, store = random.Random(0), create_store()
+    for _ in range(40):
+        post_content(store, create_content(generator))
+    finalize_changes(store)
+    with store.open_records() as records:
+        for index in records.list_chunk_indexes():
+            layers = records.read_layers(index, records.read_chunk(index))
+            assert sum(layer.period_s == 30 for layer in layers) <= 1 + len(QUANTITIES)
+
+
+@pytest.mark.parametrize("flow", [2, 5])
+def test_retried_whole_value_keeps_a_sum_that_has_a_later_part(create_store, flow):
+    def post_part(offset_s, flow):
+        post_content(store, ReadingParts(30, create_flows({(START + offset_s, "a"): flow})))
+
+    def post_rows(minutes):
+        block = create_block(minutes, flow=9)
+        store.apply_operation(StoreReadings(time=START, block=block, request_id="key"))
+
+    store = create_store()
+    post_part(0, 2), post_part(30, 2), post_rows([1]), post_part(0, flow), post_rows([0, 1])
+    assert read_values(store)[0] == {(0, "a"): flow + 2, (1, "a"): 9}
