@@ -286,7 +286,11 @@ class Scenario:
             spans, record_count = [], 0
         except LossError:
             assert path != newest_path, self.history
-            losses = restore_backup(path, self._site, accept_loss=True).readings.losses
+            try:
+                losses = restore_backup(path, self._site, accept_loss=True).readings.losses
+            except InputError:  # only the lost record says that a change of `path` was undone
+                assert prefix == b"f" and self._model.is_undone(key[1:].decode()), self.history
+                losses = restore_backup(newest_path, self._site).readings.losses
             spans, record_count = losses.reading_spans, losses.record_count
         for (minute, _), _ in self._read_values().items() ^ self._model.get_values().items():
             is_named = any(start <= START + 60 * minute < end for start, end in spans)

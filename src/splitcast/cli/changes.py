@@ -8,6 +8,7 @@ from pathlib import Path
 
 import click
 import msgspec
+import psutil
 
 from splitcast.cli.options import allow_outdated_option, directory_argument
 from splitcast.cli.progress import create_progress
@@ -80,14 +81,21 @@ def open_editor(
     if not is_read_only:  # before the store is opened, since a snapshot may replace it
         update_replica_stores(configuration.directory)
     path = configuration.state_directory.resolve()
-    if is_read_only or (path.is_dir() and not path.is_mount()):  # maybe unmounted
+    if is_read_only or (path.is_dir() and not _is_mount_point(path)):  # maybe unmounted
         require_stores(configuration.state_directory)
-    with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
+    store = ReadingStore(configuration.state_directory, interval_s, allows_read_only=is_read_only)
+    with closing(store):
         if not is_read_only:
             configuration.record_parameters()
         with closing(WriterProcess(store)) as local_writer:
             writer = ReadingWriter(configuration.directory, local_writer)
             yield ReadingEditor(configuration, store, writer.apply_operation)
+
+
+def _is_mount_point(path: Path) -> bool:
+    """Path.is_mount misses a bind mount from the same file system."""
+    mounts = psutil.disk_partitions(all=True)
+    return path.is_mount() or any(mount.mountpoint == str(path) for mount in mounts)
 
 
 def describe_counts(result: OperationResult | Change) -> str:

@@ -52,7 +52,10 @@ def export_readings(
     if not allow_outdated:
         update_replica_stores(directory, is_read_only=True)
     require_stores(configuration.state_directory)
-    with closing(ReadingStore(configuration.state_directory, parameters.interval_s)) as store:
+    store = ReadingStore(
+        configuration.state_directory, parameters.interval_s, allows_read_only=True
+    )
+    with closing(store):
         expiry_end = store.compute_expiry_end(configuration.settings.retention_days)
         aliases = configuration.detector_aliases
         selected_ids = set(parse_detectors(detectors, configuration) or ())

@@ -105,7 +105,8 @@ def create_backup(site_directory: Path, destination: Path) -> tuple[Path, Backup
             name = path.relative_to(site_directory).as_posix()
             if MEMBER_PATTERN.fullmatch(name) and name not in REPLICA_FILES:
                 shutil.copy(path, snapshot / name)
-        with closing(CheckpointStore(configuration.state_directory)) as checkpoints:
+        checkpoints = CheckpointStore(configuration.state_directory, allows_read_only=True)
+        with closing(checkpoints):
             checkpoints.copy_snapshot(snapshot / STATE_DIRECTORY)
         with closing(_open_readings(configuration)) as readings:
             readings.environment.copy_snapshot(snapshot / STATE_DIRECTORY / "readings")
@@ -233,7 +234,8 @@ def restore_backup(
 
 
 def _open_readings(configuration: SiteConfiguration) -> ReadingStore:
-    return ReadingStore(configuration.state_directory, configuration.manifest.parameters.interval_s)
+    interval_s = configuration.manifest.parameters.interval_s
+    return ReadingStore(configuration.state_directory, interval_s, allows_read_only=True)
 
 
 def _compute_digest(path: Path) -> str:

@@ -62,9 +62,14 @@ class _Saved(NamedTuple):
 
 
 class CheckpointStore:
-    def __init__(self, state_directory: Path, max_logged_steps: int = MAX_ENTRY_COUNT) -> None:
+    def __init__(
+        self,
+        state_directory: Path,
+        max_logged_steps: int = MAX_ENTRY_COUNT,
+        allows_read_only: bool = False,
+    ) -> None:
         self.directory = state_directory / "checkpoints"
-        self.environment = Environment(self.directory, MAP_SIZE)
+        self.environment = Environment(self.directory, MAP_SIZE, allows_read_only=allows_read_only)
         self.readings_mark: ReadingsMark | None = None  # the next commit saves it
         self._log = StepLog(self.directory)
         self._max_logged_steps = max_logged_steps

@@ -9,7 +9,7 @@ import os
 import tempfile
 import threading
 from collections.abc import Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
 from pathlib import Path
 
 import lmdb
@@ -47,6 +47,8 @@ class Environment:
     py-lmdb starts a read-only transaction by writing to the mapped lock file with the GIL held, so
     a stalled disk stops every thread. With `exclusive_reads`, reads use write transactions, which
     release the GIL but wait for other writers.
+
+    With `allows_read_only`, a store on a read-only file system opens too, without its lock file.
     """
 
     def __init__(
@@ -55,6 +57,7 @@ class Environment:
         map_size: int,
         exclusive_reads: bool = False,
         syncs_marker: bool = False,
+        allows_read_only: bool = False,
     ) -> None:
         self.directory = directory
         self._data_path = directory / DATA_FILE
@@ -68,6 +71,7 @@ class Environment:
         self._write_lock = threading.RLock()
         self._copy_lock = threading.RLock()  # keeps the map and the handle during a long read
         self._needs_reopen = False
+        self._is_read_only = allows_read_only and _is_on_read_only_mount(self._data_path)
         self._marker = CommitMarker(directory)
         with _translate_errors(directory):
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -76,7 +80,7 @@ class Environment:
                 confirmed_id = self._marker.read_id()
                 if not self._data_path.exists():
                     self._check_commit_id(0, confirmed_id)
-                self._handle = _open_handle(directory, map_size)
+                self._handle = _open_handle(directory, map_size, self._is_read_only)
                 self._data_stat = self._data_path.stat()
         try:
             self.verify_structure(OPEN_VALUE_LIMIT)
@@ -170,6 +174,7 @@ class Environment:
         with (
             self._read_lock,
             _translate_errors(self.directory),
+            self._detect_commits() if self._is_read_only else nullcontext(),
             self._get_handle().begin() as transaction,
         ):
             yield transaction
@@ -180,7 +185,21 @@ class Environment:
         with self._copy_lock, _translate_errors(self.directory):
             with self._read_lock:
                 handle = self._get_handle()
-            yield handle
+            with self._detect_commits() if self._is_read_only else nullcontext():
+                yield handle
+
+    @contextmanager
+    def _detect_commits(self) -> Iterator[None]:
+        """A writer on another mount may reuse the pages of a reader that has no lock file."""
+        commit_id = self.get_commit_id()
+        try:
+            yield
+        finally:
+            if self.get_commit_id() != commit_id:
+                raise StorageError(
+                    f"store {self.directory} was written while it was read through a read-only "
+                    "mount; repeat the command, or use the site's own mount"
+                )
 
     @contextmanager
     def _begin_exclusive(self) -> Iterator[lmdb.Transaction]:
@@ -219,7 +238,7 @@ class Environment:
     def _get_handle(self) -> lmdb.Environment:
         """The caller holds the read lock."""
         if self._needs_reopen:
-            self._handle = _open_handle(self.directory, self._map_size)
+            self._handle = _open_handle(self.directory, self._map_size, self._is_read_only)
             self._needs_reopen = False
         return self._handle
 
@@ -249,8 +268,9 @@ def require_stores(state_directory: Path) -> None:
     """A command would take the stores that it creates for the site's, and a mount hides them."""
     if not any(has_store(state_directory / name) for name in ("checkpoints", "readings")):
         raise InputError(
-            f"{state_directory} has no stores; is its disk mounted? If they are lost, run "
-            "`splitcast site restore` without --readings-only, or start the site first"
+            f"{state_directory} has no stores; is its disk mounted? If it has replaced an earlier "
+            "state/, copy that one's content into it. If they are lost, run `splitcast site "
+            "restore` without --readings-only, or start the site first"
         )
 
 
@@ -279,13 +299,29 @@ def _translate_errors(directory: Path) -> Iterator[None]:
         raise StorageError(f"store {directory} failed: {error}") from error
 
 
-def _open_handle(directory: Path, map_size: int) -> lmdb.Environment:
+def _is_on_read_only_mount(data_path: Path) -> bool:
+    """After an error, a file system may refuse writes without showing that in its mount flags."""
+    try:
+        data_path.open("r+b").close()
+    except OSError as error:
+        return error.errno == errno.EROFS
+    return False
+
+
+def _open_handle(directory: Path, map_size: int, is_read_only: bool) -> lmdb.Environment:
     data_path = directory / DATA_FILE
-    if not (data_path.exists() and (directory / LOCK_FILE).exists()):
+    if not (is_read_only or (data_path.exists() and (directory / LOCK_FILE).exists())):
         _create_missing_files(directory)
     with data_path.open("rb") as file:
         read_meta_page(file.fileno(), map_size)  # LMDB would start a new store in an empty file
-    return lmdb.open(str(directory), map_size=map_size, mode=0o600, readahead=False)
+    return lmdb.open(
+        str(directory),
+        map_size=map_size,
+        mode=0o600,
+        readahead=False,
+        readonly=is_read_only,
+        lock=not is_read_only,
+    )
 
 
 def _create_missing_files(directory: Path) -> None:

@@ -53,13 +53,21 @@ class ReadingStore:
     """Thread-safe. Several processes may open the same store, each of them once."""
 
     def __init__(
-        self, state_directory: Path, interval_s: int, exclusive_reads: bool = False
+        self,
+        state_directory: Path,
+        interval_s: int,
+        exclusive_reads: bool = False,
+        allows_read_only: bool = False,
     ) -> None:
         self._directory = state_directory / "readings"
         self.interval_s = interval_s
         self.chunk_span_s = interval_s * CHUNK_INTERVALS
         self.environment = Environment(
-            self._directory, MAP_SIZE, exclusive_reads, syncs_marker=True
+            self._directory,
+            MAP_SIZE,
+            exclusive_reads,
+            syncs_marker=True,
+            allows_read_only=allows_read_only,
         )
         self._mapped_chunk_count = 0
         self._has_session = False
