@@ -6,9 +6,17 @@ Found by the independent tester `forecast-changes`, a model. It was forecast at 
 
 **Cause.** The fix of PR11 ignored other evidence.
 
-**Fix.** A low speed is not stuck if its occupancy or a nearby detector shows a queue.
+**Fix.** A low speed is not stuck if its occupancy or a nearby detector shows a queue, or if it fell to under 60% together
+with flow per occupancy. Comparing with the readings just before the run avoids the bias of the night, which caused FZ5.
+With each real queue of 100 unlinked detectors replaced by one speed, that cut the masked share from 26% to 16% (PEMS04)
+and from 11% to 6% (PEMS08). That of sensors stuck at 10% to 70% fell by at most 0.2 points.
 
-**Open.** A single detector that jumps to one exact speed, with under 20% occupancy, is still masked. Trusting its flow per
-occupancy caused FZ5. That case of `test_steady_speed_of_a_queue_at_one_detector_is_followed` is expected to fail.
+**Open.** Without occupancies, a single detector that jumps to one exact speed is still masked. No fix is possible: a
+sensor that sticks sends the same speeds, and the flow of a real queue is often the usual one (FY6).
 
-**Test.** tests/history/test_speeds.py: `test_steady_speed_in_a_queue_is_followed`.
+**Why the fix of PR11 stays.** Its bug is worse. 0.5.0 serves every stuck speed as traffic, without a flag and for as long
+as it lasts. This one has the flag `stuck`, and ends with the first other speed. Of 1.7 million unchanged speeds of PEMS04,
+PEMS08 and AMSTERDAM, the rule masks 6, and none without their occupancies.
+
+**Test.** tests/history/test_speeds.py: `test_steady_speed_in_a_queue_is_followed`, and
+`test_steady_speed_of_a_queue_at_one_detector_is_followed`, whose abrupt case without occupancies is expected to fail.

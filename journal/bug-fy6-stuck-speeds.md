@@ -19,11 +19,16 @@ PEMS04 and PEMS08:
 | Real queues at sensors with a floor of 25% (0.5.0 masks none) | 0.2%, 5% | 0%, 0.2% |
 | ... without occupancies | 14%, 21% | 0%, 4% |
 
+Evidence also expires: a slow nearby detector after 6 hours of one speed, and a high occupancy after 12. Of 13,608 real
+episodes under 10% of the free-flow speed, 2 lasted over 6 hours, and none over 12. A limit of a day failed: that day was
+learned, and became the free-flow speed 3 weeks later.
+
 **Failed attempts.** Requiring the nearby speed to vary masked a real steady queue, which the tester `forecast-final`, a
 model, found. Flow alone does not decide: in real half hours under 25% of the free-flow speed, it is above 80% of its
 usual value in 82% (PEMS04), 47% (PEMS08) and 23% (AMSTERDAM) of the cases, because queues recur.
 
-**Open.** Without occupancies, adjacent stuck sensors send the same readings as a queue at the sensors' floor.
+**Open.** Without occupancies, adjacent stuck sensors send the same readings as a queue at the sensors' floor, so no fix
+of their first 6 hours is possible.
 
-**Test.** tests/history/test_speeds.py: `test_adjacent_stuck_speeds_are_no_queue`, whose case without occupancies is
+**Test.** tests/history/test_speeds.py: `test_adjacent_stuck_speeds_are_no_queue`, whose brief case without occupancies is
 expected to fail, and `test_steady_speed_of_a_queue_at_one_detector_is_followed`.

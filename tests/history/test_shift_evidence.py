@@ -329,3 +329,10 @@ def test_multiples_prove_no_wrong_unit_after_estimates_on_the_first_day(start):
     feed.flow *= 3
     feed.flow[:72] += 1
     assert feed.compute_flags() == {"undecided": feed.ids}
+
+
+def test_readings_before_the_proof_of_a_wrong_unit_are_hidden_too():
+    feed = Feed(MONDAY, NOON + 2 * HOUR_S, interval_s=1800)
+    feed.flow[-4:] *= 2
+    assert feed.compute_flags() == {"implausible": feed.ids}
+    assert feed.compute_masked_share(NOON) == 1

@@ -121,7 +121,10 @@ class ScreenedReadings:
         start = int(toggled.min(initial=changed_row))
         state = self.screener.state
         target_row, speed_row = (
-            min((x.first_row for x in self._list_shifts(level)), default=NO_ROW)
+            min(
+                (x.first_row for x in self._list_shifts(level) if not x.is_wrong_unit),
+                default=NO_ROW,
+            )
             if level.shift
             else level.visible_row
             for level in (state.level, state.speed_level)

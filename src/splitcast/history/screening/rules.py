@@ -169,7 +169,8 @@ class DetectorRules:
         if len(columns):
             nats = self._zero_nats[:, columns][hours]
             if self._tolerances.is_count:
-                nats = np.fmax(nats * shares[:, columns], due_counts[:, columns] / 2)
+                nats = nats * shares[:, columns]
+            nats = np.fmax(nats, due_counts[:, columns] / 2)
             terms = _convert_to_evidence(np.minimum(nats, self._max_zero_nats[:, columns][hours]))
             terms *= is_zero[:, columns]
             evidence = sum_runs(terms, (values > limits)[:, columns], initial[columns])

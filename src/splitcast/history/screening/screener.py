@@ -8,7 +8,14 @@ from functools import partial
 import numpy as np
 import xxhash
 
-from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles, fill_forward
+from splitcast.history.arrays import (
+    Booleans,
+    Floats,
+    Integers,
+    average_present,
+    compute_quantiles,
+    fill_forward,
+)
 from splitcast.history.periods import Period, mark_periods
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.carryover import (
@@ -23,6 +30,7 @@ from splitcast.history.screening.carryover import (
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
 from splitcast.history.screening.closures import BLOCKED_OCCUPANCY, Traffic, find_closures
 from splitcast.history.screening.evidence import find_learned_factors
+from splitcast.history.screening.levels import DROP_QUANTILE
 from splitcast.history.screening.reference import (
     HOURS,
     REFERENCE_DAYS,
@@ -45,6 +53,8 @@ CHECKPOINT_ROWS = 16  # a reading that is later than this is screened from the s
 BLOCK_SIZE = 1 << 17  # readings that are screened at once, so that temporaries stay in the cache
 EVENT_SHARE = 0.1  # of the typical traffic, to which a declared event may reduce a road
 EVENT_CEILING_FACTOR = 2.0  # times the site's highest ceiling, which a declared event may reach
+MAX_ZERO_RATE = 0.3  # of a site's occupancies; above it, most of a row may be 0 by chance
+MIN_TRAFFIC_READINGS = 3  # masked as too high within an hour; zeros between them are no closure
 MIN_DECLARED_SHARE = 1 / 3  # of the detectors, for a declared event to explain a shift
 
 
@@ -345,11 +355,13 @@ class Screener:
         causes[is_spike] = Cause.SPIKE
         causes[is_excess] = Cause.EXCESS
         causes[is_stuck & is_present] = Cause.STUCK
-        # A suspect reading does not end a run of zeros, and a zero is a zero in any larger unit.
-        is_ignored = (causes != Cause.NONE) & (values > 0)
+        # A suspect reading does not end a run of zeros. In a larger unit of the whole site, a zero
+        # is still a zero, and any other reading is traffic.
+        is_ignored = is_masked = (causes != Cause.NONE) & (values > 0)
         if shifts.is_wrong.any():
             causes[shifts.is_wrong & is_present] = Cause.WRONG_SCALE
-            is_ignored |= shifts.is_wrong & ((values > 0) | shifts.is_drop)
+            is_masked = is_masked | (shifts.is_wrong & ((values > 0) | shifts.is_drop))
+            is_ignored = np.where(shifts.is_wrong, shifts.is_drop | is_code, is_ignored)
         trusted = np.where(is_ignored, np.float32(np.nan), values)
         if is_empty is not None:
             trusted[is_empty], causes[is_empty] = 0, Cause.PLANNED
@@ -357,8 +369,12 @@ class Screener:
         if is_planned is not None:  # traffic ends a run of zeros, but declared zeros prove nothing
             sent = self._targets.read_rows(range(start, stop))
             np.copyto(trusted, sent, where=is_planned[RECENT_ROWS:] & (sent > 0))
+        if self._tolerances.is_count:
+            due_counts = np.minimum(typical, filled[:-1])
+        else:
+            due_counts = self._estimate_due_counts(rows)
         is_stopped, zero_evidence = rules.sum_zero_evidence(
-            trusted, np.minimum(typical, filled[:-1]), hours, shares, state.zero_evidence
+            trusted, due_counts, hours, shares, state.zero_evidence
         )
         closed_rows, stop_times = self._empty_state.closed_rows, state.stop_times
         if is_stopped.any():
@@ -378,10 +394,12 @@ class Screener:
                 is_stopped, all_stop_times, is_reduced, is_flowing, is_stuck, is_blocked
             )
             is_closed = find_closures(traffic, self.nearby)
+            if is_closed.any():
+                is_closed &= self._count_high_readings(start, causes) < MIN_TRAFFIC_READINGS
             if is_planned is not None:  # a declared closure replaces a detected one while it lasts
                 is_closed &= ~is_planned[RECENT_ROWS:]
             causes[is_stopped & (trusted == 0)] = Cause.DEAD
-            causes[is_closed & ~is_ignored] = Cause.CLOSED
+            causes[is_closed & ~is_masked] = Cause.CLOSED
             closed_rows = np.where(
                 is_closed.all(axis=0),
                 np.minimum(state.closed_rows, start),
@@ -412,6 +430,23 @@ class Screener:
             learned_factors=state.learned_factors,
         )
 
+    def _estimate_due_counts(self, rows: Integers) -> Floats:
+        """Return [row, D]: the vehicles that were due where a flow beside the target is 0."""
+        if (flows := self._readings.get("flow")) is None:
+            return np.zeros((len(rows), self._width), np.float32)
+        counts = flows.read_rows(rows - np.array([[0], [1], [self._rows_per_day]]))
+        is_empty = counts[0] == 0
+        # Zeros at the whole site are more often a brief failure of the feed.
+        is_empty[is_empty.sum(axis=1) >= DROP_QUANTILE * (counts[0] >= 0).sum(axis=1)] = False
+        return np.asarray(np.minimum(counts[1], counts[2]) * is_empty, np.float32)
+
+    def _count_high_readings(self, start: int, causes: Causes) -> Integers:
+        """Return [row, D]: the spikes and excesses of the hour up to each row of causes."""
+        hour_rows = self._rows_per_day // HOURS
+        causes = np.vstack([self.causes.read_rows(range(start - hour_rows, start)), causes])
+        totals = np.cumsum((causes == Cause.SPIKE) | (causes == Cause.EXCESS), axis=0)
+        return np.asarray(totals[hour_rows:] - totals[:-hour_rows])
+
     def _find_shifts(
         self,
         rows: range,
@@ -436,7 +471,7 @@ class Screener:
         inputs = ShiftInputs(
             rows,
             values,
-            typical,
+            self._exclude_quiet_hours(reference, rows, typical),
             partial(self._read_targets, reference),
             state.last_values,
             self._rules.highest,
@@ -474,7 +509,16 @@ class Screener:
         values[mark_periods(self.periods, "closure", rows, self._width)] = np.nan
         if self._target == "speed":
             values[find_empty_intervals(self._readings, span)] = np.nan
-        return values, interpolate_typical(reference, self._convert_to_hours(rows))
+        typical = interpolate_typical(reference, self._convert_to_hours(rows))
+        return values, self._exclude_quiet_hours(reference, span, typical)
+
+    def _exclude_quiet_hours(self, reference: Reference, rows: range, typical: Floats) -> Floats:
+        """Return typical, with 0 in the rows where occupancies are too often 0 to have a level."""
+        if self._target != "occupancy":
+            return typical
+        hours = self._convert_to_hours(np.arange(rows.start, rows.stop)).astype(np.int64)
+        zero_rates = average_present(np.where(reference.typical > 0, reference.zero_rate, np.nan).T)
+        return np.asarray(typical * ~(zero_rates[hours, None] > MAX_ZERO_RATE))
 
     def _read_free_speeds(self, reference: Reference, rows: range) -> tuple[Floats, Floats]:
         """Return the speeds beside another target, and the free-flow speeds."""

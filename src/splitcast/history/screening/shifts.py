@@ -69,6 +69,11 @@ class Shift(NamedTuple):
     def is_explained(self) -> bool:
         return self.explanation_votes > 0
 
+    @property
+    def is_wrong_unit(self) -> bool:
+        """Whether even the rows before the verdict are wrong, unlike those before a dead feed."""
+        return self.is_wrong and (self.is_rescaled or self.get_offset() > 0)
+
     def mark_columns(self, width: int) -> Booleans:
         """Return [width]: the detectors that it applies to."""
         is_shifted = np.ones(width, np.bool_)

@@ -1,0 +1,58 @@
+"""Intervals without a vehicle are normal on a quiet road, and evidence on a busy one."""
+
+import numpy as np
+import pytest
+
+from splitcast.history.history import History
+from splitcast.region.readings import ReadingBlock
+from tests.history.support import DAY_S, HOUR_S, NOON, Road, create_parameters
+from tests.history.test_disruptions import Region
+
+
+@pytest.mark.parametrize(
+    ("columns", "mean"), [(slice(None), 1.5), (slice(5), 1.5), (slice(None), 0.5)]
+)
+def test_zeros_between_counts_in_a_wrong_unit_are_no_closure(columns, mean):
+    road = Road(mean=mean)
+    for _ in range(4):
+        road.feed(HOUR_S, columns, factor=60)
+        assert "closed" not in road.get_flags()
+        assert road.adjust_constant(2).values.min() == 2
+
+
+def test_closure_in_a_wrong_unit_is_found_and_ends():
+    road = Road()
+    road.feed(HOUR_S, factor=60)
+    road.feed(900, factor=60 * (np.arange(16) > 3))
+    assert road.get_flags()["closed"] == road.ids[:4]
+    road.feed(120, factor=60)
+    assert road.get_flags() == {"implausible": road.ids}
+
+
+@pytest.mark.parametrize("interval_s", [30, 60])
+def test_zero_occupancies_of_a_quiet_night_are_no_shift(interval_s):
+    times, ids = np.arange(NOON - 6 * DAY_S, NOON, interval_s), tuple("abcdefghijklmnop")
+    rates = np.interp(np.abs(times % DAY_S / HOUR_S - 12), [4, 8], [900, 15]) * interval_s / HOUR_S
+    generator, shape = np.random.default_rng(0), (len(times), len(ids))
+    values = generator.poisson(rates[:, None], shape) * generator.normal(0.3, 0.03, shape)
+    values[-10:] = 0
+    history = History(create_parameters(target="occupancy", interval_s=interval_s), ids)
+    history.add_readings(ReadingBlock(times, ids, {"occupancy": np.float32(values / interval_s)}))
+    is_hidden = np.isnan(history.read_usable_rows(times // interval_s, "occupancy"))
+    assert is_hidden[:-10].mean() < 0.001
+    assert is_hidden[-10:].all()
+
+
+@pytest.mark.parametrize("target", ["speed", "occupancy"])
+@pytest.mark.parametrize(("mean", "is_closed"), [(10, True), (0.1, False)])
+def test_flows_beside_another_target_show_a_closure_in_one_hour(target, mean, is_closed):
+    site = Region(target, HOUR_S, mean=mean).site
+    site.feed(HOUR_S, columns=slice(4), speed=0, flow=0, occupancy=0)
+    flags = site.history.get_detector_flags(site.now)
+    assert flags == ({"closed": list(site.ids[:4])} if is_closed else {})
+
+
+def test_one_empty_interval_of_a_whole_speed_site_is_no_closure():
+    site = Region("speed").site
+    site.feed(300, speed=0, flow=0)
+    assert site.history.get_detector_flags(site.now) == {}
