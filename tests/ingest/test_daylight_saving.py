@@ -6,6 +6,7 @@ from zoneinfo import ZoneInfo
 
 import pytest
 
+from splitcast.ingest.recent_rows import RecentRows
 from splitcast.ingest.request import parse_readings_request
 from tests.support.readings import (
     START,
@@ -19,16 +20,17 @@ ZONE = ZoneInfo("Europe/Berlin")
 CHANGE_TIME = int(datetime.fromisoformat("2024-10-27T01:00Z").timestamp())
 
 
-def post_minutes(now_minute, minutes):
+def post_minutes(now_minute, minutes, interval_s=60, recent_rows=None):
     """Return the minutes that are stored, each at its own time. Minute 0 begins the second pass."""
     times = (datetime.fromtimestamp(CHANGE_TIME + 60 * minute, ZONE) for minute in minutes)
     rows = (f"{time:%F %R},a,{300 + minute}" for time, minute in zip(times, minutes, strict=True))
     parsed = parse_readings_request(
         io.BytesIO("\n".join(["time,id,flow", *rows]).encode()),
         "text/csv",
-        {"source_interval": "60"},
-        create_configuration(create_parameters(time_zone=ZONE.key)),
+        {"source_interval": str(interval_s)},
+        create_configuration(create_parameters(interval_s=interval_s, time_zone=ZONE.key)),
         CHANGE_TIME + 60 * now_minute + 10,
+        recent_rows,
     )
     cells = get_cells(parsed.merge_blocks())
     flows = {minute + (START - CHANGE_TIME) / 60: flow for (minute, _), flow in cells.items()}
@@ -71,7 +73,6 @@ def test_post_that_is_one_hour_late_is_not_stored_in_the_second_pass():
     post_minutes(20, range(-55, -45))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IW10: they may be repeated rows")
 def test_file_of_only_the_repeated_hour_may_lack_rows():
     minutes = [-60, -45, -30, 0, 15, 30, 45]
     assert post_minutes(600, minutes) == set(minutes)
@@ -90,6 +91,36 @@ def test_repeated_rows_are_no_second_pass(minutes):
     assert post_minutes(600, minutes) == set()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IV12: the rows show no order")
-def test_three_late_rows_across_the_change_are_accepted():
-    assert post_minutes(600, [-1, 0, 1]) == {-1, 0, 1}
+@pytest.mark.parametrize("minutes", [[-1, 0, 1], [-2, -1, 0], [1, 0, -1]])
+def test_three_late_rows_across_the_change_are_accepted(minutes):
+    assert post_minutes(600, minutes) == set(minutes)
+
+
+def test_three_unordered_rows_are_no_clock_change():
+    assert post_minutes(600, [-5, -58, -30]) == set()
+
+
+@pytest.mark.parametrize("first", [range(-60, 0), range(-60, -20)])
+def test_repeated_batch_of_the_first_pass_is_no_second_pass(first):
+    assert post_minutes(600, [*first, *range(-60, 0)]) == set()
+
+
+def post_hours(now_hour, order, recent_rows=None):
+    minutes = [60 * now_hour - 120, 60 * now_hour - 60][::order]
+    return post_minutes(60 * now_hour, minutes, 3600, recent_rows)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_two_hourly_rows_in_an_unknown_order_are_rejected(order):
+    assert post_hours(1, order) == set()
+    recent_rows = RecentRows()
+    for earlier_order in (1, -1):
+        post_hours(-5, earlier_order, recent_rows)
+    assert post_hours(1, order, recent_rows) == set()
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_hourly_feed_of_two_rows_loses_no_reading(order):
+    recent_rows = RecentRows()
+    posts = [post_hours(hour, order, recent_rows) for hour in range(-1, 4)]
+    assert set().union(*posts) == set(range(-180, 180, 60))

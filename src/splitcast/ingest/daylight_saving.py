@@ -11,6 +11,7 @@ from splitcast.ingest.samples import QUANTITIES, Samples
 UNDETERMINED = -1
 MIN_LIVE_DELAY_S, MAX_LIVE_DELAY_S = -60, 1800  # from the end of a reading to its arrival
 MAX_SERIES_GAP_S = 900  # unless the period is longer; a longer gap may hide the clock change
+MIN_REPEATED_VALUE_COUNT = 3  # distinct values; two passes may have fewer in common by chance
 
 
 class RepeatedRows(NamedTuple):
@@ -25,35 +26,50 @@ class RepeatedRows(NamedTuple):
     def select_rows(self, indexes: NDArray[np.intp]) -> "RepeatedRows":
         return RepeatedRows._make(array[..., indexes] for array in self)
 
+    def stack_values(self) -> NDArray[np.float32]:
+        """Return [sample, quantity], with -1 for a missing value."""
+        return np.nan_to_num([self.samples[quantity] for quantity in QUANTITIES], nan=-1).T
+
+    def get_shift_s(self) -> int:
+        """Return the seconds from the first pass to the second."""
+        return round(float(self.delays_s[0, 0] - self.delays_s[1, 0]))
+
     def find_live_rows(self) -> NDArray[np.bool_]:
         return (self.delays_s >= MIN_LIVE_DELAY_S) & (self.delays_s < MAX_LIVE_DELAY_S)
 
 
 def assign_passes(
-    rows: RepeatedRows, direction: int, has_duplicates: Callable[[], bool]
+    rows: RepeatedRows, direction: int, feed_direction: int, has_duplicates: Callable[[], bool]
 ) -> NDArray[np.int8]:
     """Return 0, 1 or UNDETERMINED for each sample, from the order of rows or else their arrival.
 
     The other rows of the input are oldest first if `direction` is positive, and newest first if it
-    is negative.
+    is negative. `feed_direction` is the same for the earlier requests.
     """
     samples = rows.samples
     passes = np.full(len(samples), UNDETERMINED, np.int8)
-    values = np.nan_to_num([samples[quantity] for quantity in QUANTITIES], nan=-1).T
+    values = rows.stack_values()
     order = np.lexsort((samples["timestamp"] // 86_400 // 30, samples["detector"]))
     detectors, timestamps = samples["detector"][order], samples["timestamp"][order]
     is_boundary = (np.diff(detectors) != 0) | (np.abs(np.diff(timestamps)) > 86_400)
     for group in np.split(order, np.flatnonzero(is_boundary) + 1):
         sign = np.sign(np.sign(np.diff(samples["timestamp"][group])).sum()) or np.sign(direction)
+        sign = sign or _infer_direction(rows.select_rows(group))
         indexes = group[::-1] if sign < 0 else group
         selected = rows.select_rows(indexes)
         if not (sign and (restart := _find_restart(selected))):
-            passes[indexes] = _assign_by_arrival(selected)
+            passes[indexes] = _assign_by_arrival(selected, 1 if sign else feed_direction)
             continue
         first, second = np.split(values[indexes], [restart])
         if not (np.array_equal(first, second) and has_duplicates()):
             passes[indexes] = np.arange(len(indexes)) >= restart
     return passes
+
+
+def _infer_direction(rows: RepeatedRows) -> int:
+    """Return 1 or -1 if only that order makes one detector's rows consecutive, or else 0."""
+    steps, shift_s = np.diff(rows.samples["timestamp"]), rows.get_shift_s()
+    return sum(sign for sign in (1, -1) if (sign * steps % shift_s == rows.periods_s[1:]).all())
 
 
 def _find_restart(rows: RepeatedRows) -> int:
@@ -63,7 +79,11 @@ def _find_restart(rows: RepeatedRows) -> int:
     if len(restarts) != 1:
         return 0
     restart, is_live = int(restarts[0]), rows.find_live_rows()[1]
-    shift_s = rows.delays_s[0, 0] - rows.delays_s[1, 0]
+    shift_s, values = rows.get_shift_s(), rows.stack_values()
+    _, firsts, seconds = np.intersect1d(times[:restart], times[restart:], return_indices=True)
+    is_equal = (values[firsts] == values[restart + seconds]).all(axis=1)
+    if is_equal.all() and len(np.unique(values[firsts], axis=0)) >= MIN_REPEATED_VALUE_COUNT:
+        return 0  # a repetition of one pass
     max_gap_s = max(MAX_SERIES_GAP_S, rows.periods_s[restart])
     distances_s = rows.distances_s[[0, 1], [0, -1]]
     gap_s = times[restart] + shift_s - times[restart - 1]
@@ -74,15 +94,24 @@ def _find_restart(rows: RepeatedRows) -> int:
         return restart
     # Where rows are missing, each pass must have a third of the others. Fewer are corrections.
     is_balanced = len(times) <= 3 * restart <= 2 * len(times)
-    return restart if is_balanced and np.isfinite(distances_s).any() else 0
+    covers_both_passes = (
+        times[-1] + max_gap_s - times[0] >= shift_s >= 2 * gap_s and not is_equal.all()
+    )
+    return restart if is_balanced and (covers_both_passes or np.isfinite(distances_s).any()) else 0
 
 
-def _assign_by_arrival(rows: RepeatedRows) -> NDArray[np.int8]:
+def _assign_by_arrival(rows: RepeatedRows, direction: int) -> NDArray[np.int8]:
     """Return the passes of one detector's live rows. Among older rows, they may be late ones."""
     is_live, steps = rows.find_live_rows(), np.diff(rows.samples["timestamp"])
     has_earlier_rows = np.isfinite(rows.distances_s[0, 0])
     if is_live.any(axis=0).all() and (is_live[0, 0] or not has_earlier_rows):
-        return np.asarray(is_live[1], np.int8)
+        passes, values = np.asarray(is_live[1], np.int8), rows.stack_values()
+        if passes.all() and rows.periods_s[0] >= rows.get_shift_s() and (values != values[0]).any():
+            # Hourly rows with one local time may be both passes, and only the newest is live.
+            passes[:] = UNDETERMINED
+            if direction:
+                passes[-1 if direction > 0 else 0] = 1
+        return passes
     passes = np.where(is_live[0], 0, UNDETERMINED).astype(np.int8)
     if is_live[0, -1] and (steps > 0).all():
         passes[rows.delays_s[1] < 0] = 0

@@ -137,7 +137,9 @@ class ReadingsParser:
         quantity, max_cell_count = context.description.quantity, context.max_cell_count
         target = quantity if quantity and quantity in facts.quantities else facts.quantities[0]
         stated_period_s = context.description.source_interval or facts.period_s
-        sample_set.resolve_clock_changes()
+        sample_set.resolve_clock_changes(
+            self.recent_rows.record_direction(sample_set.direction) if self.recent_rows else 0
+        )
         interval_s = context.interval_s or stated_period_s or infer_interval(sample_set)
         detectors = context.detectors
         periods = Periods(len(detectors.detector_ids), stated_period_s or interval_s)

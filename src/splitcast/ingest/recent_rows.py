@@ -28,6 +28,13 @@ class RecentRows:
         self._detector_ids: tuple[str, ...] = ()
         self._interval_s = 0
         self._timestamps = np.zeros((0, ROW_COUNT), np.int64)  # ascending; 0 is none
+        self._directions: set[int] = set()
+
+    def record_direction(self, direction: int) -> int:
+        """Return 1 if all requests were oldest first, -1 if all were newest first, or else 0."""
+        with self.lock:
+            self._directions.add((direction > 0) - (direction < 0))
+            return sum(self._directions)
 
     def reject_other_periods(
         self, samples: Samples, is_whole: NDArray[np.bool_], sample_set: SampleSet, interval_s: int

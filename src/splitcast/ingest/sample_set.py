@@ -91,7 +91,7 @@ class SampleSet:
         self._runs: list[_Run] = []
         self._repeated_hours: list[tuple[Samples, NDArray[np.int64]]] = []  # with the second pass
         self._skipped_hour_ends: list[Samples] = []
-        self._direction = 0
+        self.direction = 0  # positive if the rows are oldest first, negative if newest first
 
     @cached_property
     def _spool(self) -> Spool:
@@ -131,7 +131,7 @@ class SampleSet:
             signs, mask = np.sign(np.diff(samples["timestamp"][is_valid])), is_repeated[is_valid]
             is_same_detector = np.diff(samples["detector"][is_valid]) == 0
             weights = is_same_detector if is_same_detector.any() else 1
-            self._direction += int((signs * weights)[mask[1:] != mask[:-1]].sum())
+            self.direction += int((signs * weights)[mask[1:] != mask[:-1]].sum())
             is_valid &= ~is_repeated
         if starts := self.time_parser.skipped_hour_starts:
             is_at_change = is_valid & np.isin(samples["timestamp"], list(starts))
@@ -141,7 +141,7 @@ class SampleSet:
             samples = np.compress(is_valid, samples)
         self._keep_samples(samples)
         if self.has_several_times:
-            self._direction += int(np.sign(np.diff(samples["timestamp"])).sum())
+            self.direction += int(np.sign(np.diff(samples["timestamp"])).sum())
 
     def round_inclusive_periods(self, periods: NDArray[np.int32]) -> NDArray[np.int32]:
         """A range that ends with its last second or minute, such as 08:00-08:14, includes it."""
@@ -154,10 +154,10 @@ class SampleSet:
                 rounded[is_short] += 60
         return np.asarray(rounded, np.int32)
 
-    def resolve_clock_changes(self) -> None:
-        """Call this after the last batch."""
+    def resolve_clock_changes(self, feed_direction: int = 0) -> None:
+        """Call this after the last batch. `feed_direction` is the order of earlier requests."""
         self._resolve_skipped_hours()
-        self._resolve_repeated_hours()
+        self._resolve_repeated_hours(feed_direction)
 
     def iterate_windows(self) -> Iterator[Samples]:
         """Yield all samples, in ascending spans of whole hours, which split no interval.
@@ -237,7 +237,7 @@ class SampleSet:
             self.findings.reject_samples(samples, mask, "invalid_timestamp", message)
         )
 
-    def _resolve_repeated_hours(self) -> None:
+    def _resolve_repeated_hours(self, feed_direction: int) -> None:
         if not self._repeated_hours:
             return
         samples, second_times = map(np.concatenate, zip(*self._repeated_hours, strict=True))
@@ -253,7 +253,7 @@ class SampleSet:
         ends = np.array([samples["timestamp"], second_times]) + periods * (not self.is_end_time)
         distances = self._measure_distances(samples, second_times)
         rows = RepeatedRows(samples, periods, context.now - ends, distances)
-        passes = assign_passes(rows, self._direction, cache(self._has_duplicates))
+        passes = assign_passes(rows, self.direction, feed_direction, cache(self._has_duplicates))
         passes[context.now - second_times < MIN_LIVE_DELAY_S] = 0  # the second has not begun
         for start in self.time_parser.repeated_hour_starts:
             # In a table with each time of day once, 02:00 ends the period before the repeated
