@@ -163,8 +163,8 @@ def test_extra_rows_change_no_whole_interval(offsets):
 
 def test_missing_parts_do_not_hide_a_change_of_period():
     parts = [30 * index for index in range(60, 84) if index % 8 != 3]
-    expected = dict.fromkeys(range(0, 1800, 60), 10)
-    parsed = parse_seconds([*expected, *parts])
+    expected = dict.fromkeys(range(0, 1800, 60), 20)
+    parsed = parse_seconds([*expected, *parts], flows=expected)
     assert list_flows(parsed) == expected | {item - 30: 20 for item in parts if item % 60}
 
 
@@ -206,6 +206,18 @@ def test_long_run_of_extra_rows_is_not_summed():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="IX7: it equals a change of period")
+def test_long_run_of_extra_rows_with_low_flows_is_not_summed():
+    flows = dict.fromkeys(sorted([*range(0, 3600, 60), *range(3030, 3600, 60)]), 1)
+    assert set(list_flows(parse_seconds(flows, flows=flows)).values()) == {1}
+
+
+def test_change_of_period_during_rising_traffic_is_summed():
+    totals = {900 * index: 3 * round(100 * 1.2 ** max(index - 19, 0)) for index in range(30)}
+    flows = {time: flow for time, flow in totals.items() if time < 18000}
+    flows |= {time: totals[time - time % 900] // 3 for time in range(18000, 27000, 300)}
+    assert list_flows(parse_seconds(flows, 900, flows=flows)) == totals
+
+
 def test_long_run_of_extra_rows_at_the_end_is_not_summed():
     parsed = parse_seconds(sorted([*range(0, 3600, 60), *range(3030, 3600, 60)]))
     assert set(list_flows(parsed).values()) == {10}
@@ -224,7 +236,11 @@ def test_sparse_coarse_detector_beside_a_complete_one_is_rejected():
     assert (parsed.accepted_count, parsed.rejection_counts) == (240, {"wrong_interval": 8})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IN6: it equals a series with gaps")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IN6: they equal two corrections")
+def test_two_totals_are_rejected():
+    assert list_flows(parse_seconds([0, 300])) == {}
+
+
 def test_three_totals_with_a_gap_are_rejected():
     assert list_flows(parse_seconds([0, 300, 900])) == {}
 

@@ -26,7 +26,7 @@ from splitcast.ingest.source import MAX_PERIOD_S
 MIN_COARSE_ROW_COUNT = 6  # fewer may be a few late or corrected readings
 MIN_SPARSE_GAP_COUNT = 12  # of a coarse series with many missing rows
 MAX_CHANCE = 1e-4  # that a detector's missing rows alone produce a span
-MIN_GRID_GAP_COUNT = 2  # that equal the period; corrections also tend to have round times
+MIN_GRID_ROW_COUNT = 3  # corrections also tend to have round times
 # That rows at random intervals all have times that are multiples of a coarser period.
 MAX_INPUT_GRID_CHANCE, MAX_DETECTOR_GRID_CHANCE = 1e-2, 1e-6
 MAX_CANDIDATE_COUNT = 8  # periods per detector
@@ -102,7 +102,7 @@ def _infer_grid_periods(
     common_s, periods = int(np.gcd.reduce(grids)), np.zeros(len(grids), np.int64)
     for detector, counts in gap_counts.items():
         grid_s, row_count = int(grids[detector]), counts.total() + 1
-        if grid_s % interval_s or counts[grid_s] < MIN_GRID_GAP_COUNT:
+        if grid_s % interval_s or not counts[grid_s] or row_count < MIN_GRID_ROW_COUNT:
             continue
         chance = (interval_s / grid_s) ** row_count
         if grid_s == common_s and chance < MAX_INPUT_GRID_CHANCE:

@@ -13,8 +13,9 @@ from numpy.typing import NDArray
 NEIGHBOR_INTERVAL_COUNT = 6  # on each side of a cluster
 MAX_EXTRA_ROW_COUNT = 2  # per cluster, that are bad rows unless the flows show otherwise
 LONG_CLUSTER_ROW_COUNT = 8  # misaligned rows that are parts unless the flows show otherwise
-# At either end of a series, these are parts whatever their flows.
-LASTING_INTERVAL_COUNT = 8
+# At either end of a series, this many intervals are parts unless the flows are also level in the
+# intervals nearest to the change, where a trend cannot hide a drop.
+LASTING_INTERVAL_COUNT, NEAREST_INTERVAL_COUNT = 8, 2
 MIN_LOG_RATIO = 4.0  # of the likelihoods of the two interpretations
 
 Keys = NDArray[np.int64]  # ascending; each encodes a detector and the number of an interval
@@ -48,16 +49,20 @@ def classify_clusters(intervals: Intervals) -> tuple[Keys, Keys]:
     after = ends, keys.searchsorted(keys[ends - 1] + NEIGHBOR_INTERVAL_COUNT, "right")
     has_before, has_after = (_sum_ranges(is_neighbor, *side) > 0 for side in (before, after))
     neighbor_flows = np.where(is_neighbor, intervals.flows, np.nan)
-    # Traffic changes during a long cluster, so only its edges are compared with the neighbors.
-    head_ends = np.minimum(firsts + NEIGHBOR_INTERVAL_COUNT * has_before, ends)
-    tail_firsts = np.maximum(ends - NEIGHBOR_INTERVAL_COUNT * has_after, head_ends)
-    log_ratios = _compute_log_ratios(
-        _sum_moments(intervals.flows, firsts, head_ends)
-        + _sum_moments(intervals.flows, tail_firsts, ends),
-        _sum_moments(neighbor_flows, *before) + _sum_moments(neighbor_flows, *after),
-        part_counts,
-    )
 
+    def compare_edges(count: int) -> NDArray[np.float64]:
+        """Traffic changes during a long cluster, so use `count` intervals beside each edge."""
+        head_ends = np.minimum(firsts + count * has_before, ends)
+        tail_firsts = np.maximum(ends - count * has_after, head_ends)
+        return _compute_log_ratios(
+            _sum_moments(intervals.flows, firsts, head_ends)
+            + _sum_moments(intervals.flows, tail_firsts, ends),
+            _sum_moments(neighbor_flows, np.maximum(before[0], firsts - count), firsts)
+            + _sum_moments(neighbor_flows, ends, np.minimum(after[1], ends + count)),
+            part_counts,
+        )
+
+    log_ratios = compare_edges(NEIGHBOR_INTERVAL_COUNT)
     is_reduced, is_level = is_dense & (log_ratios > MIN_LOG_RATIO), log_ratios < -MIN_LOG_RATIO
     is_enclosed, is_long = has_before & has_after, row_counts >= LONG_CLUSTER_ROW_COUNT
     is_few = (row_counts <= MAX_EXTRA_ROW_COUNT) & ~is_reduced
@@ -67,6 +72,7 @@ def classify_clusters(intervals: Intervals) -> tuple[Keys, Keys]:
         (is_enclosed & is_level) | is_few | ~is_dense,
     )
     is_lasting = ~is_enclosed & (interval_counts >= LASTING_INTERVAL_COUNT)
+    is_lasting &= compare_edges(NEAREST_INTERVAL_COUNT) > -MIN_LOG_RATIO / 2
     has_parts = is_summed & (is_reduced | (is_long & ~is_level) | is_lasting)
     is_ambiguous = (has_before | has_after) & ~is_extra & ~has_parts
     clusters = firsts.searchsorted(np.arange(len(keys)), "right") - 1
