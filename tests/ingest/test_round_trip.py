@@ -111,9 +111,10 @@ def test_table_gives_its_readings_and_counts_the_other_rows(tmp_path, seed):
 
 
 @pytest.mark.parametrize("seed", range(100))
-def test_export_is_imported_exactly(tmp_path, seed):
+@pytest.mark.parametrize("speed_unit", ["km/h", "m/s"])
+def test_export_is_imported_exactly(tmp_path, seed, speed_unit):
     generator, ids = np.random.default_rng(seed), ("a", '=b, "north"', "1.125")
-    parameters = create_parameters(interval_s=900, time_zone=REGION_ZONE)
+    parameters = create_parameters(interval_s=900, time_zone=REGION_ZONE, speed_unit=speed_unit)
     shape = generator.choice([2, 6, 60]), len(ids)
     values = {
         "flow": generator.choice([0, 1, 1.125, 2, 1 / 3, 970, 9999, 65535], shape),

@@ -55,7 +55,12 @@ def find_required_columns(
     is_fraction = has_occupancy and (
         parameters.target != "occupancy" or parameters.unit == "fraction"
     )
-    if is_fraction and infer_small_occupancy_unit(iterate_windows(), periods) != "fraction":
+    speed_unit = parameters.get_speed_unit()
+    if (
+        is_fraction
+        and infer_small_occupancy_unit(iterate_windows(), periods, speed_unit=speed_unit)
+        != "fraction"
+    ):
         columns["occupancy_unit"] = "fraction"
     return columns
 

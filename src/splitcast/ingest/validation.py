@@ -76,7 +76,10 @@ def infer_occupancy_unit(sample_set: SampleSet, periods: Periods) -> None:
     else:
         flow_unit = sample_set.facts.units.get("flow") or context.description.flow_unit
         denominator_s = get_flow_denominator(flow_unit or "")
-        unit = infer_small_occupancy_unit(sample_set.iterate_windows(), periods, denominator_s)
+        speed_unit = sample_set.facts.units.get("speed") or context.description.speed_unit
+        speed_unit = speed_unit or context.stored_units.get("speed", "km/h")
+        windows = sample_set.iterate_windows()
+        unit = infer_small_occupancy_unit(windows, periods, denominator_s, speed_unit)
         cause = "the occupancies are percentages, or fractions in standing traffic"
     if unit is None and not context.max_cell_count:
         raise InputError(f"{context.source}: {cause}; set {format_option('occupancy_unit')}")
@@ -93,7 +96,10 @@ def infer_occupancy_unit(sample_set: SampleSet, periods: Periods) -> None:
 
 
 def infer_small_occupancy_unit(
-    windows: Iterable[Samples], periods: Periods, denominator_s: int | None = None
+    windows: Iterable[Samples],
+    periods: Periods,
+    denominator_s: int | None = None,
+    speed_unit: str = "km/h",
 ) -> str | None:
     """Return the unit of occupancies up to 1, or None if the flows and speeds leave it open.
 
@@ -103,6 +109,8 @@ def infer_small_occupancy_unit(
     counts = np.zeros(4, np.int64)
     for samples in windows:
         flows, speeds, occupancies = samples["flow"], samples["speed"], samples["occupancy"]
+        if speed_unit == "m/s":
+            speeds = speeds.clip(0, MAXIMUM_VALUES["speed"]) * UNIT_FACTORS[speed_unit]
         periods_s = denominator_s or periods.get_periods(samples)
         has_vehicles = (flows > 0) & (occupancies > 0) & (samples["period_s"] >= 0)
         max_passages_s = np.where(
