@@ -86,9 +86,11 @@ def test_ambiguous_statement_is_not_discarded(title, option):
         ("utc_offset", "60"),
         ("timezone", "CET"),
         ("GPSStatus", "locked"),
+        ("RTUStatus", "locked"),
+        ("NTPStatus", "synced"),
         pytest.param(
             "RTUStatus",
-            "locked",
+            "3",
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="IX4: it may be the status of the row"
             ),

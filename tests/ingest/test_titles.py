@@ -1,17 +1,18 @@
 """A title's zone or unit is applied, ignored as that of a figure, or refused."""
 
 import random
+import re
 
 import pytest
 
 from splitcast.errors import InputError
 from tests.support.readings import create_parameters, get_cells
-from tests.support.tables import describe_refusal, parse_table
+from tests.support.tables import DAY, describe_refusal, parse_table
 
 BERLIN = create_parameters(interval_s=900, time_zone="Europe/Berlin")
 TABLE = "time,id,flow,speed / @ 09:00,a,360,50"
+DAILY_TABLE, DAILY_FLOWS = "id,09:00,09:15 / a,1,2", {(0, "a"): 1, (15, "a"): 2}
 UNCHANGED, IN_UTC, PER_HOUR, IN_MPH = (0, 360, 50), (60, 360, 50), (0, 90, 50), (0, 360, 80)
-NAME_XFAIL = pytest.mark.xfail(strict=True, raises=InputError, reason="IW5: also a zone or unit")
 OPTIONS = {"time_zone": "Europe/Berlin", "flow_unit": "veh/interval", "speed_unit": "km/h"}
 
 
@@ -38,11 +39,16 @@ def read_row(title, **options):
         ("Period,@,Exported,2026-06-16 10:00 UTC", UNCHANGED),
         ("Report generated on Tue, 2 Jul 2024 10:00:00 GMT", UNCHANGED),
         ("Unit: vehículos/min", (0, 5400, 50)),
-        pytest.param("ADT: 12500", UNCHANGED, marks=NAME_XFAIL),
-        pytest.param("BRT corridor counts", UNCHANGED, marks=NAME_XFAIL),
-        pytest.param("Mst. 4711", UNCHANGED, marks=NAME_XFAIL),
+        ("ADT: 12500", UNCHANGED),
+        ("BRT corridor counts", UNCHANGED),
+        ("Mst. 4711", UNCHANGED),
         ("Site TZ12", UNCHANGED),
-        pytest.param("Imperial Highway", UNCHANGED, marks=NAME_XFAIL),
+        ("TU Berlin / Provo, UT / Unit: N/A", UNCHANGED),
+        ("Unit: Fzg/H", PER_HOUR),
+        ("Unit: FZG/H", PER_HOUR),
+        ("US-101 veh/h", PER_HOUR),
+        ("Imperial Highway speeds in mph", IN_MPH),
+        ("Imperial Highway", UNCHANGED),
         ("# generated_at: 2026-06-16T10:00:00Z", UNCHANGED),
         ("Speed limit - 30 mph", UNCHANGED),
         ("Fahrzeuge pro 15 Minuten", UNCHANGED),
@@ -79,7 +85,24 @@ def test_title_in_an_exact_form(title, expected):
         ("Report date (UTC): @", "time_zone"),
         ("Units: Imperial system", "speed_unit"),
         ("Unidad: veh/hora", "flow_unit"),
-        ("Unit: FZG/H", "flow_unit"),
+        ("Unit: Pkw/H", "flow_unit"),
+        ("Eenheid: mvt/u", "flow_unit"),
+        ("Unit: qux/quux", "flow_unit"),
+        ("Débit horaire", "flow_unit"),
+        ("Flow [1/h]", "flow_unit"),
+        ("Speed unit: qux", "speed_unit"),
+        ("Imperial lane speeds", "speed_unit"),
+        ("Ora legale", "time_zone"),
+        ("Time base,ADT,4711", "time_zone"),
+        ("Server - time zone: UTC", "time_zone"),
+        ("Report date: @ 00:00 UTC", "time_zone"),
+        ("Report date: @ 09:00 UTC", "time_zone"),
+        ("Query time range (UTC): @ 08:00 - @ 10:00", "time_zone"),
+        ("Times adjusted for DST / No", "time_zone"),
+        ("Multiply by 4 to get flows in veh/h", "flow_unit"),
+        ("Raw data: flows in veh/h", "flow_unit"),
+        ("Main Street flows in veh/h / Morning,1200", "flow_unit"),
+        ("Main Street flow (veh/h) / AM,PM / 1200,1100", "flow_unit"),
         ("Main Street, EST", "time_zone"),
         ("All times in WIB", "time_zone"),
         ("Remark " * 60 + ", times in UTC", "time_zone"),
@@ -121,6 +144,9 @@ def test_mention_beside_an_unknown_word_is_refused(mention):
         "Time zone: Berlin",
         "Time zone: Central European Time",
         "Ramp km/h",
+        "Snelheid in km/uur",
+        "Heure d'hiver",
+        "Winterzeit",
         "A4 counts per 15 min",
     ],
 )
@@ -152,6 +178,11 @@ def test_rows_with_their_own_zone_settle_a_mention(table):
         "Traffic speeds (km/h)",
         "Average speeds",
         "Average Speed Report",
+        "Geschwindigkeiten",
+        "Vitesse (km/h)",
+        "Main Street - Avg Occ",
+        "Traffic counts / Avg speed",
+        "Count / Speed units: km/h",
         "Count site 12 / Speeds in km/h",
     ],
 )
@@ -159,9 +190,9 @@ def test_wide_table_of_speeds_is_not_stored_as_flows(title):
     assert "--quantity" in describe_refusal(f"{title} / time,a / @ 08:00,88")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="IN23: no list has the word")
 @pytest.mark.parametrize(
-    "table", [f"Heure TU / {TABLE}", f"Unit: Fzg/H / {TABLE}", "Avg Speed / time,a / @ 08:00,88"]
+    "table",
+    [f"Heure TU / {TABLE}", f"Jednostka: poj./godz. / {TABLE}", "Avg Speed / time,a / @ 08:00,88"],
 )
 def test_title_in_an_unknown_spelling_is_refused(table):
     with pytest.raises(InputError):
@@ -195,6 +226,7 @@ def test_offset_without_a_leading_zero(zone, clock, offset):
         ("Flow in veh/h", "flow_unit"),
         ("Alle Werte in Kfz/h", "flow_unit"),
         ("Flows in veh/h", "flow_unit"),
+        ("Main Street flows in veh/h", "flow_unit"),
     ],
 )
 def test_statement_below_the_header_needs_its_option(note, option, padding, index):
@@ -229,9 +261,44 @@ def test_ambiguous_zone_of_a_label_or_column_needs_the_option(text):
     assert "--time-zone" in describe_refusal(text, parameters=BERLIN)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IN22: any single date applies")
-def test_unrelated_date_is_not_that_of_a_daily_table():
-    assert "--date-column" in describe_refusal("Calibrated 2024-01-20 / id,09:00,09:15 / a,1,2")
+@pytest.mark.parametrize(
+    "label",
+    [
+        "Calibrated ",
+        "Last service: ",
+        "Site 4,Opened,",
+        "Inspected by JS on ",
+        "Kalibriert am ",
+        pytest.param(
+            "Kalibrointi ",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="IN22: it equals the name of a site"
+            ),
+        ),
+    ],
+)
+def test_unrelated_date_is_not_that_of_a_daily_table(label):
+    text = f"{label}2024-01-20 / {DAILY_TABLE}"
+    assert get_cells(parse_table(text, BERLIN, start=DAY).merge_blocks()) == DAILY_FLOWS
+    assert re.search("--date-column.*--start", describe_refusal(text))
+
+
+@pytest.mark.parametrize(
+    "label", ["", "Main Street ", "Counted on ", "Roadcount Limited ", "Calibrated,yes,Date,"]
+)
+def test_date_of_a_title_is_that_of_a_daily_table(label):
+    assert get_cells(parse_table(f"{label}@ / {DAILY_TABLE}", BERLIN).merge_blocks()) == DAILY_FLOWS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IN23: it equals the name of a site")
+def test_quantity_in_an_unknown_language_is_refused():
+    assert describe_refusal("Keskinopeus / time,a / @ 08:00,88")
+
+
+@pytest.mark.parametrize("title", ["Stundenwerte", "Kfz pro Stunde", "Eenheid: mvt/u"])
+def test_hourly_unit_needs_no_option_for_hourly_rows(title):
+    parsed = parse_table(f"{title} / {TABLE}", create_parameters(interval_s=3600))
+    assert get_cells(parsed.merge_blocks()) == {(60, "a"): 360}
 
 
 def test_header_of_a_summary_is_no_statement():
@@ -256,7 +323,6 @@ def test_consistent_remark_rejects_no_reading(text, row_count):
     assert parse_table(text, BERLIN).accepted_count == row_count
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="IV8, IV9, IU3: it may be a statement")
 @pytest.mark.parametrize(
     "text",
     [

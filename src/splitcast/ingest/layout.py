@@ -18,6 +18,7 @@ from splitcast.ingest.quality import QualityColumn, find_quality_columns
 from splitcast.ingest.samples import QUANTITIES, InputFacts
 from splitcast.ingest.source import format_option
 from splitcast.ingest.time_of_day_columns import find_time_of_day_columns
+from splitcast.ingest.title_quantities import find_other_quantity
 from splitcast.region.manifest import Quantity
 
 NO_CANDIDATE_PATTERN = re.compile(r"^lane_?\d|(^|_)(id|no|limit|date|time|type|class|unit)$")
@@ -257,22 +258,15 @@ def _find_unit(layout: Layout, header: Header, quantity: Quantity) -> None:
 
 def _find_title_unit(facts: InputFacts, header: Header, quantity: Quantity) -> labels.StatedUnit:
     """Return the unit that the title states, and set `facts.unit_mentions`."""
-    all_units = titles.find_title_units(header.title)
-    units = [item for item in all_units if item.quantity == quantity]
+    units = [item for item in titles.find_title_units(header.title) if item.quantity == quantity]
     for item in units:
         if not item.unit.is_understood:
             raise InputError(titles.describe_mention(header.source, item.line, f"{quantity}_unit"))
     facts.unit_mentions[quantity] = {item.unit.unit: item.line for item in units}
-    if facts.is_matrix and not units:  # only the title says what its cells hold
-        named = titles.find_title_quantities(header.title)
-        others = titles.find_heading_quantities(header.title) | {
-            item.quantity for item in all_units if item.is_statement or item.quantity in named
-        }
-        has_statement = any(item.is_statement for item in all_units)
-        if others and (quantity not in named or has_statement):
-            raise InputError(
-                f"{header.source}: the title states {min(others)}, not {quantity}; set "
-                f"{format_option('quantity', min(others))}, or else "
-                f"{format_option(f'{quantity}_unit')}"
-            )
+    # Only the title says what the cells of a matrix hold.
+    if facts.is_matrix and not units and (other := find_other_quantity(header.title, quantity)):
+        raise InputError(
+            f"{header.source}: the title states {other}, not {quantity}; set "
+            f"{format_option('quantity', other)}, or else {format_option(f'{quantity}_unit')}"
+        )
     return next((item.unit for item in units if item.is_statement), labels.StatedUnit())

@@ -14,13 +14,9 @@ from splitcast.ingest.labels import SYMBOL_WORDS
 from splitcast.ingest.layout import Layout
 from splitcast.ingest.sample_set import ReadContext
 from splitcast.ingest.time_zones import is_seasonal_name
+from splitcast.ingest.title_dates import find_title_dates
 from splitcast.ingest.title_zones import find_title_zones
-from splitcast.ingest.titles import (
-    MAX_STATEMENT_LINE_LENGTH,
-    TitleUnit,
-    find_title_dates,
-    find_title_units,
-)
+from splitcast.ingest.titles import MAX_STATEMENT_LINE_LENGTH, TitleUnit, find_title_units
 from splitcast.region.table import Table, clean_labels, normalize_column_name
 
 TIME_CELL_PATTERN = re.compile(r"^\d|\d,?\s{1,3}\d\d?:\d\d|, \d{4}$")
@@ -68,18 +64,21 @@ class Sections:
     def apply_notes(self) -> None:
         """Treat the statements of lines that no header follows, such as a footer, as mentions."""
         layout, description = self._layout, self._context.description
+        later_lines: deque[str] = deque(maxlen=2)
         while self._title_lines:
             line = self._title_lines.pop()
-            zones, units = self._parse_note("" if self.error else line)
+            zones, units = self._parse_note("" if self.error else line, "\n".join(later_lines))
+            later_lines.appendleft(line[:MAX_STATEMENT_LINE_LENGTH])
             if not description.time_zone:
                 layout.time.zone_mentions.update(dict.fromkeys(zones, line))
             for quantity, unit, *_ in units:
                 if not getattr(description, f"{quantity}_unit"):
                     layout.facts.unit_mentions.setdefault(quantity, {})[unit.unit] = line
 
-    def _parse_note(self, line: str) -> tuple[list[str], list[TitleUnit]]:
+    def _parse_note(self, line: str, later_text: str = "") -> tuple[list[str], list[TitleUnit]]:
         line = line[: MAX_STATEMENT_LINE_LENGTH + 1]
-        units = [item for item in find_title_units(line, allows_labels=False) if item.is_statement]
+        units = find_title_units(line, allows_labels=False, later_text=later_text)
+        units = [item for item in units if item.is_statement]
         stated, mentions = find_title_zones(line, self._context.default_time_zone)
         return list(mentions) if stated or TIME_SUBJECT_PATTERN.search(line) else [], units
 

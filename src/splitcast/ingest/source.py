@@ -74,7 +74,9 @@ class SourceDescription(
         str | None, _describe("IANA zone of times without a UTC offset; default the region's.")
     ] = None
     date_order: Annotated[DateOrder | None, _describe("For dates such as 04/03/2016.")] = None
-    start: Annotated[str | None, _describe("Date and time of second 0 of SUMO output.")] = None
+    start: Annotated[
+        str | None, _describe("Date and time of second 0 of SUMO output, or date of a daily table.")
+    ] = None
     source_interval: Annotated[
         Annotated[int, Meta(ge=1, le=MAX_PERIOD_S)] | None,
         _describe("Seconds that one reading covers; default the spacing of the rows."),

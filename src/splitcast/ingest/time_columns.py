@@ -7,12 +7,13 @@ from datetime import tzinfo
 from itertools import pairwise
 
 from splitcast.errors import InputError
-from splitcast.ingest import labels, titles
+from splitcast.ingest import labels
 from splitcast.ingest.cells import quote_text
 from splitcast.ingest.columns import END_NAME_PATTERN, START_WORD, Header
 from splitcast.ingest.source import format_option
 from splitcast.ingest.time_zones import describe_zone_error, mentions_time_zone, parse_time_zone
 from splitcast.ingest.timestamps import UNIT_SECONDS, parse_period
+from splitcast.ingest.title_dates import find_table_date
 from splitcast.ingest.title_zones import find_title_zones
 from splitcast.region.table import MISSING_TEXTS, normalize_column_name
 
@@ -63,12 +64,13 @@ def find_date_columns(header: Header) -> TimeColumns:
     )
     if len(dates) in (1, 3):
         return TimeColumns(dates=dates)
-    for text in (" ".join(header.cells), header.title):
-        if len(stated_dates := titles.find_title_dates(text)) == 1:
-            return TimeColumns(stated_date=stated_dates.pop())
+    start = header.description.start
+    for text in [start] if start else [" ".join(header.cells), header.title]:
+        if date := find_table_date(text):
+            return TimeColumns(stated_date=date)
     raise InputError(
         f"{header.source} has a column per time of day but no date; name its column with "
-        f"{format_option('date_column')}"
+        f"{format_option('date_column')}, or set {format_option('start', 'YYYY-MM-DD')}"
     )
 
 
@@ -145,7 +147,12 @@ def find_time_zone(header: Header, columns: TimeColumns) -> tzinfo | None:
         and _has_zone_cells({row[index][:100] for row in header.rows} - {""})
     ]
     columns.zone = next(iter(indexes), None)
-    stated, columns.zone_mentions = find_title_zones(header.title, header.context.default_time_zone)
+    first_time = " ".join(
+        row[key] for row in header.rows[:1] for key in columns.dates + columns.times
+    )
+    stated, columns.zone_mentions = find_title_zones(
+        header.title, header.context.default_time_zone, first_time
+    )
     return next(iter(stated), None)
 
 

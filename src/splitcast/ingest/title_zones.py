@@ -6,6 +6,7 @@ Only the zone of an export's time, as in "Printed 10:00 UTC", is ignored.
 import re
 from collections.abc import Iterator
 from datetime import tzinfo
+from itertools import pairwise
 from typing import NamedTuple
 
 from splitcast.ingest import time_zones, titles
@@ -42,7 +43,10 @@ EXPORT_TIME_PATTERN = re.compile(
     r"(?:(?:exported|printed|generated|created|downloaded|updated|modified|extracted|retrieved"
     r"|erstellt|stand)"
     r"(?: by(?: \w{1,30}){1,2})?"
-    r"|(?:export|print|download|creation|run) (?:time|date)|time of (?:export|download))"
+    # Without a time of day, a report's date may be that of its rows.
+    rf"|report (?:time|date)(?={SEPARATOR}(?:{titles.DATE})[ ,T](?!0?0:00|12:00(?::00)? ?am)\d\d?:)"
+    r"|(?:export|print|download|creation|run)[ _](?:time(?: ?stamp)?|date)"
+    r"|time of (?:export|download))"
     rf"(?:[ _](?:on|at|am))?(?: \({NAME}\){SEPARATOR}{INSTANT}"
     rf"|{SEPARATOR}{INSTANT}(?:[ ,]?{ZONE}| \({NAME}\)| local time))(?:{CELL_END}|(?=\)))",
     re.IGNORECASE,
@@ -81,6 +85,34 @@ LOCAL_PATTERN = re.compile(
     rf"(?: ?zone|(?<=time)|{CELL_END}|(?= ?[()]))|ortszeit",
     re.IGNORECASE,
 )
+# Whole lines that state local time.
+LOCAL_LINE_PATTERN = re.compile(
+    r"(?:notes?: )?(?:(?:all )?time(?:stamp)?s (?:are |were |have been )?)?"
+    rf"(?:(?:adjusted for|include) {time_zones.DST}"
+    r"|converted from (?:utc|gmt) to local time(?: ?zone)?)\.?",
+    re.IGNORECASE,
+)
+NEGATIVE_ANSWER_PATTERN = re.compile(r"no?|false|off|0", re.IGNORECASE)
+TIME_WORD_PATTERN = re.compile(r"time|zone|\btz|clock|zeit|uhr|\d:\d\d", re.IGNORECASE)
+# In a line without a word for time: average daily traffic, bus rapid transit and Messstelle.
+TRAFFIC_TERM_PATTERN = re.compile(
+    rf"\bADT(?: \(\d{{4}}\))?{SEPARATOR}(?!20[1-4]\d\b)[1-9]\d{{0,2}},?\d\d"
+    r"|\bBRT (?i:corridor|lane|line|route|station)|\bMst[.:]?(?:[- ]Nr\.?)?:?[ ,]?\d"
+)
+UTC_NAME_PATTERN = re.compile(
+    r"\b(?:heures?(?: en)?|horas?(?: en)?|times?(?: are)?(?: in)?)\W{1,3}(?-i:TUC?|UT)\b"
+    r"|universal time|temps universel|t[ie]{1,2}mpo universale?",
+    re.IGNORECASE,
+)
+SEASON_NAME_PATTERN = re.compile(
+    rf"(?:{CELL_START}|(?<= [ei]n )|(?<=: ))(?:{time_zones.SEASON_NAME_PATTERN.pattern}){CELL_END}",
+    re.IGNORECASE,
+)
+RANGE_PATTERN = re.compile(
+    rf"(?:query )?(?:(?:time|date) range|period) \(({NAME})\){SEPARATOR}"
+    rf"((?:{titles.DATE})[ T]{CLOCK}) (?:-|to) {INSTANT}",
+    re.IGNORECASE,
+)
 
 
 class TitleZones(NamedTuple):
@@ -88,14 +120,22 @@ class TitleZones(NamedTuple):
     mentions: dict[str, str]  # the text of each zone, also of a stated one, and its line
 
 
-def find_title_zones(title: str, local_zone_name: str) -> TitleZones:
-    zones, lines = TitleZones([], {}), titles.split_title_lines(title)
-    for line in lines:
+def find_title_zones(title: str, local_zone_name: str, first_time: str = "") -> TitleZones:
+    """The zone of a range applies if the range begins with `first_time`, that of the first row."""
+    zones, lines = TitleZones([], {}), titles.split_captions(titles.split_title_lines(title))
+    for line, next_line in pairwise([*lines, ""]):
+        if LOCAL_LINE_PATTERN.fullmatch(line) and not NEGATIVE_ANSWER_PATTERN.fullmatch(next_line):
+            zones.mentions[local_zone_name] = line
+            continue
         text, names = line, []
         if len(line) <= titles.MAX_STATEMENT_LINE_LENGTH:
             is_bare = len(lines) == 1 and re.match(r"UTC|GMT|\w+/", line)
             is_bare = is_bare and re.fullmatch(ZONE, line, re.IGNORECASE)
             text = EXPORT_TIME_PATTERN.sub("export", line)
+            if (match := RANGE_PATTERN.fullmatch(line)) and _is_same_time(match[2], first_time):
+                text = f"tz {match[1]}"
+            elif line.lower().startswith(("report date", "report time")):
+                text = line if _is_same_time(line, first_time) else text
             for match in STATEMENT_PATTERN.finditer(f"tz {line}" if is_bare else text):
                 try:
                     if not (zone := time_zones.parse_time_zone(match["zone"])):
@@ -110,7 +150,18 @@ def find_title_zones(title: str, local_zone_name: str) -> TitleZones:
     return zones
 
 
+def _is_same_time(*texts: str) -> bool:
+    """Return whether the `texts` begin with the same date and time, up to the minute."""
+    keys = {(*map(int, re.findall(r"\d{1,4}", text)[:5]), "pm" in text.lower()) for text in texts}
+    return len(keys) == 1
+
+
 def _iterate_mentions(text: str, local_zone_name: str) -> Iterator[str]:
+    if not TIME_WORD_PATTERN.search(text):
+        text = TRAFFIC_TERM_PATTERN.sub("", text)
+    if UTC_NAME_PATTERN.search(text):
+        yield "UTC"
+    yield from (match[0] for match in SEASON_NAME_PATTERN.finditer(text))
     for groups in dict.fromkeys(LOCATION_PATTERN.findall(text.replace("UK", "London"))):
         location = "".join(groups).lower().removesuffix(" local")
         yield from time_zones.list_location_keys(location)[-1:]

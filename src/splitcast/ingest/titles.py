@@ -1,4 +1,4 @@
-"""What the rows above a header state about the table's units and date.
+"""What the rows above a header state about the table's units.
 
 A unit applies to the rows only in a few exact forms, and is ignored only as that of a named figure.
 Any other occurrence is a mention, which refuses the input if it would change a reading. So a word
@@ -7,6 +7,7 @@ that a form lacks causes an error. Only a unit in an unknown spelling is missed
 """
 
 import re
+from collections.abc import Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -28,30 +29,45 @@ MONTH = f"(?:{'|'.join(MONTHS)})[a-z]{{0,6}}"
 DATE = (
     rf"\d{{1,4}}[-/._]\d\d?[-/._]\d{{1,4}}|\b\d\d?[- ]{MONTH}[- ]\d{{4}}|\b{MONTH} \d\d?, ?\d{{4}}"
 )
-DATE_PATTERN = re.compile(DATE, re.IGNORECASE)
-EXPORT_PATTERN = re.compile(
-    r"export|print|creat|generat|download|updat|modif|issued|retriev|extract|saved|install"
-    r"|\b(run|report|query|system|server|current)[ _](date|time|on|at)\b|erstellt|druck|\bstand\b",
+ROAD_TYPE = (
+    r"(?-i:(?=[A-Z]))(?:street|st|road|rd|avenue|ave|highway|hwy|boulevard|blvd|lane|way|drive"
+    r"|bridge|tunnel|freeway|motorway|parkway|bypass)"
+)
+ROAD_NUMBER = r"(?-i:(?:[ABDEMN]|(?:I|US|SR)-)\d{1,4})"
+LOCATION = (
+    r"(?:(?:(?!(?:see|not?|for|to|from|peak|max\w*|design|limit)\b)(?-i:[A-Z])[\w']{0,20} ){1,3}"
+    rf"{ROAD_TYPE}|{ROAD_NUMBER}|(?:site|station|detector) \d{{1,9}})"
+    r"(?: (?:north|south|east|west)bound)?"
+)
+# What a table covers or is. A statement after it is about the whole table.
+CAPTION_PATTERN = re.compile(
+    rf"^((?:{LOCATION}|(?:comma|tab|semicolon)[- ](?:delimited|separated))(?: -|:)?"
+    r"|(?:(?:traffic|capacity|speed|volume|count|data) ){1,2}(?:data|export|study|survey|report)"
+    r"(?: -|:)) (?=(?:all |traffic |vehicle )?(?:flow|volume|count|speed|times|time ?zone))",
     re.IGNORECASE,
 )
 
 PER = r" ?(?:/|per ) ?"
+HOUR = r"hr|hour|std|stunde|uur|heure|h?ora|godz|hod|tim(?:me)?"
 UNITS: dict[Quantity, str] = {
     "speed": rf"mph|km?ph|kmh|m/s(?:ec)?|(?:km|mi|miles|kilomet[ers]+){PER}(?:h|hr|hour)",
     "occupancy": r"occ[a-z]{0,8}\W{0,3}(?:in )?(?:%|percent|fraction)",
-    "flow": rf"vph|(?:v[eé]h\w{{0,8}}|kfz|fz|pcu|cars|counts?){PER}\d{{0,4}} ?"
+    "flow": rf"vph|(?:v[eé]h\w{{0,8}}|kfz|fzg?|mvt|pcu|cars|counts?){PER}\d{{0,4}} ?"
     r"(?:h|hr|hour|std|min(?:s|ut\w\w?)?|s|sec[onds]*|d|day|lane|interval|period)"
     r"(?:/\w+| per lane)?",
 }
 # Spellings that are never applied.
 UNIT_HINTS: dict[Quantity, str] = {
-    "speed": r"m\.p\.h|knots|f(?:ee)?t ?/ ?s(?:ec)?|km/std"
-    r"|imperial|units?\W\W?english"
+    "speed": r"m\.p\.h|(?:f(?:ee)?t|cm) ?/ ?s(?:ec)?|units?\W\W?(?:english|us customary)"
+    rf"|(?:knots|imperial)(?! (?:{ROAD_TYPE}|county|valley)\b)"
     r"|(?:miles?|feet|met[ers]{2,3})(?: per | an? |/)(?:hour|sec[ond]*)",
     "occupancy": r"(?:occ|belegung)[^%\d]{0,30}?(?:%|‰|per ?cent[ages]*|pct|fractions?)",
     "flow": r"vp[hmd](?:pl)?|veh\W{0,2}hr?"
-    r"|[a-z]{1,12}\.? ?/ ?(?:(?-i:h)|hr|hour|std|stunde|uur|heure)"
-    r"|(?-i:[A-Z]{2,4}/H)(?! (?:st|av))|(?:v[eé]h|kfz|fz|fahrzeug)\w{0,8} ?(?:/|per |pro |por ) ?"
+    rf"|(?:[^\W\d]{{1,12}}\.?|(?<!\w)[1#]) ?/ ?(?:(?-i:h)|{HOUR})|(?<=[(\[])(?-i:h)-1(?=[)\]])"
+    r"|(?:mvt|vtg|voertuigen|ktj|kjt|ajon)\.? ?/ ?[ut]|d[ée]bits? horaires?|stundenwerte"
+    r"|intensidad(?:es)? horarias?|uurintensiteit(?:en)?"
+    r"|(?-i:(?:[A-Z]{2,4}|\w\w\w)/H)(?! (?:st|av))|(?:v[eé]h|kfz|fz|fahrzeug)"
+    r"\w{0,8} ?(?:/|per |pro |por ) ?"
     r"(?:\d{1,4}[- ]?\w*|hrs|h?oras?|hours|heures|min\w*|se[ckg](?:[ou]nd\w*)?|stunden|tag)"
     r"|(?:per|pro|je|par|vehicles an|to (?:an|one)) (?:hour|hr|stunde|uur|heure|minute)"
     r"|hourly (?:traffic )?(?:flow|rate|volume|count|equivalent)s?|(?:are|as) hourly",
@@ -74,23 +90,42 @@ STATEMENT_PATTERN = re.compile(
     rf"|{CELL_START}(?:(?P<key>{SUBJECT} units?{SEPARATOR})"
     # "Unit: mph", "Values in mph", "Speed (mph)" and "mph", which must begin their line
     rf"|(?P<generic>(?:units?|einheit){SEPARATOR}|(?:alle? )?(?:values|data|werte){PREDICATE} in )"
-    rf"|{SUBJECT}(?: in |{SEPARATOR})?|))(?P<unit>{UNIT}){CELL_END}",
+    rf"|{SUBJECT}(?: (?:on |at |for )?{LOCATION}(?= ))?(?: in |{SEPARATOR})?|{ROAD_NUMBER} (?=v)|))"
+    rf"(?P<unit>{UNIT}){CELL_END}",
     re.IGNORECASE,
 )
 MINUTES_PATTERN = re.compile(r"(?i)^(?:v[eé]h|kfz|fz|fahrzeug)\D*(\d+)[- ]?(?:min\w*|mn)$")
+HOURLY_PATTERN = re.compile(
+    rf"(?!pcu)1?\D*(?:(?:/ ?|\b(?:pro|je|par|por) )(?:[hut]|{HOUR})|h-1)$|\w+ horai?r|stunden|uur",
+    re.IGNORECASE,
+)
+KILOMETERS_PATTERN = re.compile(rf"(?<![a-z])km ?/ ?(?:[ut]|{HOUR})\b", re.IGNORECASE)
+# Whatever follows these keys is a unit, also in a spelling that no list has.
+UNKNOWN_UNIT_PATTERN = re.compile(
+    r"^(?:speed units?\W{1,3}(?!metric|si\b|k\W?[mp]|kilom|n/?a\b|none|default)"
+    r"(?P<speed>[a-z][^,]*)"
+    r"|(?:(?:flow |volume )?unit[sàé]?|einheit|eenheid|unidade?|enhe[dt]|jednos?tka)\W{1,3}"
+    r"(?P<flow>[^\W\d]{2,20}\.? ?/ ?(?!int|per|dir|road|site|bin)(?-i:[a-z]{1,4}|H)\.?))$",
+    re.IGNORECASE,
+)
 CONJUNCTION_PATTERN = re.compile(rf"({UNIT}) and ", re.IGNORECASE)
 WORD_GAP_PATTERN = re.compile(r"_|-(?=per-)|(?<=-per)-|(?<=[A-Za-z][a-z]{2})(?=[A-Z])")
 ANY_UNIT = rf"[(\[]?(?:{'|'.join([*UNITS.values(), *UNIT_HINTS.values()])})(?![a-z])[)\]]?"
 NUMBER = r"(?!20[1-4]\d\b)\d{1,6}(?:[.,]\d{1,3})?"  # which is no year
-FIGURE_PATTERN = re.compile(
+FIGURE_NAME = (
     r"\b(?:capacity|(?:speed)?limit|posted|threshold|a?a[dw]t|dtv|peak|max|maximum|minimum|mean"
     r"|average|avg|median|percentile|85th %ile|v85|total|design|saturation)"
     r"(?: (?:hour|daily|traffic|flow|volume|speed|rate)){0,3}"
+)
+FIGURE_LABEL_PATTERN = re.compile(rf"{FIGURE_NAME} ?{ANY_UNIT}", re.IGNORECASE)
+FIGURE_PATTERN = re.compile(
+    rf"{FIGURE_NAME}"
     # "Capacity (veh/h),1800", "Capacity: 1800 veh/h" and "30 mph zone"
     rf"(?: ?{ANY_UNIT}{SEPARATOR}{NUMBER}(?=,|\.?$)|(?: -)?{SEPARATOR}{NUMBER}[ ,]?{ANY_UNIT})"
     rf"|(?<!\d)\d{{1,3}} ?{ANY_UNIT} (?:zone|(?:speed )?limit)\b",
     re.IGNORECASE,
 )
+NUMBER_CELL_PATTERN = re.compile(r"(^|,|: )[\d.]+(,|$)")
 # Numbers that describe the table's extent, and are no value of a quantity.
 EXTENT_PATTERN = re.compile(
     rf"{DATE}|\b{MONTH} \d{{4}}|\b\d\d?:\d\d(?::\d\d)?"
@@ -117,23 +152,62 @@ def split_title_lines(title: str) -> list[str]:
     return list(filter(None, lines))
 
 
-def find_title_units(title: str, allows_labels: bool = True) -> list[TitleUnit]:
+def split_captions(lines: list[str], later_lines: Sequence[str] = ()) -> list[str]:
+    """Return `lines`, with "Main Street flows in veh/h" as "Main Street" and "flows in veh/h".
+
+    A line above numbers is not split, since it may head a summary. `later_lines` follow `lines`.
+    """
+    parts, all_lines = [], [*lines, *later_lines]
+    for index, line in enumerate(lines):
+        below = (EXTENT_PATTERN.sub("", text) for text in all_lines[index + 1 : index + 3])
+        match = CAPTION_PATTERN.match(line)
+        if match and not any(map(NUMBER_CELL_PATTERN.search, below)):
+            parts += [match[1], line[match.end() :]]
+        else:
+            parts.append(line)
+    return parts
+
+
+def find_title_units(
+    title: str, allows_labels: bool = True, later_text: str = ""
+) -> list[TitleUnit]:
     """Return each unit of the title that is not that of a figure.
 
     Without `allows_labels`, "Speed (mph)" is no statement, since it may head a summary.
+    `later_text` has the lines that follow the title.
     """
     units = []
-    lines = [(line, FIGURE_PATTERN.sub("figure", line)) for line in split_title_lines(title)]
-    for (line, text), (_, next_text) in pairwise([*lines, ("", "")]):
+    lines = split_captions(split_title_lines(title), split_title_lines(later_text))
+    texts = [_remove_figures(*pair) for pair in pairwise([*lines, ""])]
+    for line, (text, next_text) in zip(lines, pairwise([*texts, ""]), strict=True):
         text = CONJUNCTION_PATTERN.sub(r"\1,", WORD_GAP_PATTERN.sub(" ", text))
         spans = _find_statement_spans(text, next_text[:MAX_STATEMENT_LINE_LENGTH], allows_labels)
         for match in MENTION_PATTERN.finditer(text):
             quantity = next(name for name in UNITS if match[name])
             is_statement = any(start <= match.start() < end for start, end in spans)
-            unit = parse_unit(MINUTES_PATTERN.sub(r"veh/\1 min", match[0]), quantity)
+            label = MINUTES_PATTERN.sub(r"veh/\1 min", match[0])
+            is_hourly = quantity == "flow" and HOURLY_PATTERN.match(label)
+            unit = parse_unit("veh/h" if is_hourly else label, quantity)
             unit = unit if unit.unit else StatedUnit(is_understood=False)
             units.append(TitleUnit(quantity, unit, is_statement, line))
+        if (unknown := UNKNOWN_UNIT_PATTERN.match(text)) and not MENTION_PATTERN.search(text):
+            quantity = "speed" if unknown["speed"] else "flow"
+            units.append(TitleUnit(quantity, StatedUnit(is_understood=False), False, line))
     return units
+
+
+def _remove_figures(line: str, next_line: str) -> str:
+    """Replace each named figure, whose number is beside it or in the same column of `next_line`."""
+    line = KILOMETERS_PATTERN.sub("km/h", line)
+    cells, below = line.split(","), next_line.split(",")
+    if len(cells) == len(below) > 1 and not re.search(r"(?:^|,)\d", line):
+        line = ",".join(
+            "figure"
+            if FIGURE_LABEL_PATTERN.fullmatch(cell) and re.fullmatch(NUMBER, value)
+            else cell
+            for cell, value in zip(cells, below, strict=True)
+        )
+    return FIGURE_PATTERN.sub("figure", line)
 
 
 def _find_statement_spans(line: str, next_line: str, allows_labels: bool) -> list[tuple[int, int]]:
@@ -152,7 +226,7 @@ def _find_statement_spans(line: str, next_line: str, allows_labels: bool) -> lis
             after = re.sub(r"\b20[1-4]\d\b", "", after)
         if match["key"] or (is_first and (match["sentence"] or match["generic"])):
             below = below.partition(",")[0]  # it is no heading or label of other cells
-        has_figure = re.search(r"(?<![\w+/-])\d", after) or re.search(r"(^|,|: )[\d.]+(,|$)", below)
+        has_figure = re.search(r"(?<![\w+/-])\d", after) or NUMBER_CELL_PATTERN.search(below)
         if not has_figure and (is_first or match["sentence"] or match["key"]):
             spans.append(match.span("unit"))
             first_start = match.end() if is_first else first_start
@@ -164,32 +238,3 @@ def describe_mention(source: str, line: str, option_name: str) -> str:
         f"{source}: the title {quote_text(line)} mentions a {option_name.replace('_', ' ')} that "
         f"is not understood, or that may not be that of the rows; set {format_option(option_name)}"
     )
-
-
-def find_title_quantities(title: str) -> set[Quantity]:
-    """Return the quantities that the title names, other than in a figure such as a limit."""
-    text = "\n".join(FIGURE_PATTERN.sub("", line) for line in split_title_lines(title.lower()))
-    return {name for name, pattern in SUBJECTS.items() if re.search(rf"\b({pattern})\b", text)}
-
-
-def find_heading_quantities(title: str) -> set[Quantity]:
-    """Return the quantities of lines such as "Average speeds" and "Occupancy by detector"."""
-    text = "\n".join(split_title_lines(title.lower()))
-    heading = (
-        r"(?m)^((average|mean|traffic|vehicle) |(measure|quantity)\W+){{0,2}}({})"
-        r"( data| report)?($| - | by | for )"
-    )
-    return {name for name, pattern in SUBJECTS.items() if re.search(heading.format(pattern), text)}
-
-
-def find_title_dates(title: str) -> set[str]:
-    """Return the dates of the title, other than those of its export."""
-    dates = set()
-    for line in title.splitlines():
-        pairs = zip(DATE_PATTERN.split(line), DATE_PATTERN.findall(line), strict=False)
-        dates |= {
-            date
-            for before, date in pairs
-            if not EXPORT_PATTERN.search(before) or re.search(r"\b(for|of) $", before)
-        }
-    return dates
