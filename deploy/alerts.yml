@@ -15,7 +15,9 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} answers 503. Run splitcast site doctor."
       - alert: SplitcastTrainingStopped
-        expr: rate(splitcast_updates_total[5m]) == 0
+        expr: >-
+          rate(splitcast_updates_total[5m]) == 0
+          unless (splitcast_step_period_seconds > 120 and splitcast_clock_step - splitcast_step <= 1)
         for: 1m
         labels: {severity: critical}
         annotations:

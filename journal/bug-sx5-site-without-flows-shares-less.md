@@ -6,7 +6,10 @@ Found by the independent tester `serving-changes`, a model: no nonzero gradient,
 
 **Cause.** That is the safe default of [SV18](bug-sv18-sites-without-flows.md).
 
-**Fix.** The status reports `sharing_restricted`, with the setting that lifts it. The restriction itself is deliberate and stays,
-so the tester's script still fails.
+**Fix.** The status reports `sharing_restricted`, with the setting that lifts it. The tester's script still fails.
 
-**Test.** `test_site_without_flows_reports_that_it_shares_less`.
+**The rest has no fix.** A busy road and one with a single vehicle per interval can report the same speeds. P6 requires withholding those of the
+second, and without flows the site has the same input in both cases. Undoing SV18 would leak them silently and for good, which is worse than a
+reported loss of accuracy that one setting ends.
+
+**Test.** `test_site_without_flows_reports_that_it_shares_less`. `test_busy_site_without_flows_shares_its_speeds_by_default` is expected to fail.

@@ -12,8 +12,12 @@ or annotation whose client has reset the connection, has closed it over 0.1 s af
 fall between that look and the proposal. Only a post's first operation is checked, since the others have its stamp. A site without replicas orders
 its posts by arrival.
 
-**Limit.** A proposal that has been sent cannot be recalled ([ST30](bug-st30-late-post-at-another-replica.md)).
+The first look uses the same 0.1 s, between the kernel's times of the last data and of the FIN. It had missed server pauses of under 2 s.
+
+**Limit.** A proposal that has been sent cannot be recalled. And after a server's pause of under 2 s, a request whose last bytes or TLS
+`close_notify` arrive with the FIN looks like a new one of a client that half-closes ([ST30](bug-st30-late-post-at-another-replica.md)).
 
 **Cost.** One `getsockopt` per look. A replica no longer stores a post whose parsing has outlasted its timeout.
 
-**Tests.** tests/end_to_end/test_abandoned_requests.py and `test_abandoned_request_is_not_proposed_to_the_next_leader`.
+**Tests.** tests/end_to_end/test_abandoned_requests.py, `test_post_that_timed_out_during_a_short_pause_is_not_stored` and
+`test_abandoned_request_is_not_proposed_to_the_next_leader`.

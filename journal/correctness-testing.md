@@ -30,7 +30,6 @@ but not attacked. The tests of OP6, OP11, OP12, ST47 to ST49, SF8 and the SG and
 Leads that nobody has traced:
 
 - With 25% packet loss at the trainer, 46 of about 170 requests got 503 in 20 s.
-- One load record on a busy machine failed its check of S26 in 11 of 42,270 cases.
 - The store's model test failed once with seed 974, and fails with 3 of 2,600 other seeds where its author judges the model wrong.
 - A screening snapshot over 15 MiB is restored only at the replica where the command runs.
 - `backup` and `export` fail on a read-only disk. A restored site's card keeps the addresses of dead replicas.

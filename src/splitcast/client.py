@@ -54,7 +54,7 @@ class UnavailableError(SplitcastError):
     """No replica answered within the timeout. Posted readings may or may not be stored."""
 
 
-@dataclass(frozen=True)
+@dataclass
 class _Request:
     path: str
     headers: dict[str, str]
@@ -254,6 +254,15 @@ class Client:
 
     def _send_request(self, path: str, headers: dict[str, str], body: bytes | None = None) -> bytes:
         request = _Request(path, headers, body, time.monotonic() + self._timeout_s)
+        try:
+            return self._wait_for_answer(request)
+        except BaseException:  # the caller's next post may be a correction
+            request.deadline = -math.inf  # for an attempt that is still connecting
+            for connection in request.posting_connections.copy():
+                interrupt_connection(connection)
+            raise
+
+    def _wait_for_answer(self, request: _Request) -> bytes:
         attempts: dict[Future[bytes], _ConnectionPool] = {}
         errors: dict[str, Exception] = {}
         fallback_status: bytes | None = None  # returned once all replicas have been asked
@@ -267,7 +276,8 @@ class Client:
                 for attempt in wait(attempts, delay_s, FIRST_COMPLETED).done:
                     url = attempts.pop(attempt).url
                     try:
-                        if not _is_status_without_forecast(path, content := attempt.result()):
+                        content = attempt.result()
+                        if not _is_status_without_forecast(request.path, content):
                             return content
                         fallback_status = content
                     except (ApiError, OSError, http.client.HTTPException) as error:
@@ -280,8 +290,6 @@ class Client:
                 attempt.cancel()
         if fallback_status:
             return fallback_status
-        for connection in request.posting_connections.copy():
-            interrupt_connection(connection)
         for failure in errors.values():  # the other replicas are down
             if isinstance(failure, ApiError) and _is_credential_error(failure):
                 raise failure

@@ -139,6 +139,30 @@ def test_post_that_its_client_abandoned_during_a_pause_is_not_stored(
     assert api.backend.store_call_count == (expected_status == 200)
 
 
+def test_post_that_timed_out_during_a_short_pause_is_not_stored(api):
+    client = api.connect()
+    assert client.send_request(encode_request()).status == 200
+    with api.pause_loop():
+        client.socket.sendall(encode_post())
+        time.sleep(0.2)  # the client's timeout
+        client.socket.shutdown(socket.SHUT_WR)
+    assert client.read_response().status == 503
+    assert api.backend.store_call_count == 0
+
+
+def test_half_closed_client_may_pipeline_slow_posts(api, monkeypatch):
+    monkeypatch.setattr("splitcast.api.handshake_queue.MIN_ABANDONED_AGE_MS", 60_000)
+    monkeypatch.setattr("splitcast.api.handshake_queue.MAX_HALF_CLOSE_DELAY_S", 1)
+    monkeypatch.setattr("splitcast.api.stall_detector.MIN_STALL_S", 60)
+    client = api.connect()
+    api.backend.disk_ready.clear()
+    client.socket.sendall(3 * encode_post(), socket.MSG_MORE)  # in one segment with the FIN
+    client.socket.shutdown(socket.SHUT_WR)
+    time.sleep(1.2)
+    api.backend.disk_ready.set()
+    assert [client.read_response().status for _ in range(3)] == [200] * 3
+
+
 @pytest.mark.parametrize("early_end", [0, -2])
 def test_abandoned_post_whose_end_arrives_after_a_pause_is_not_stored(api, early_end):
     client, post = api.connect(), encode_post()

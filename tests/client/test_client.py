@@ -95,6 +95,25 @@ def test_a_held_request_keeps_its_connection(start_servers):
     assert [len(server.requests) for server in servers] == [1, 1]
 
 
+def test_an_interrupted_post_is_reset(monkeypatch):
+    with socket.create_server(("127.0.0.1", 0)) as listener, ExitStack() as stack:
+        client = stack.enter_context(
+            Client(f"http://127.0.0.1:{listener.getsockname()[1]}", "token", timeout_s=60)
+        )
+        poller = select.poll()
+
+        def interrupt_call(*_):
+            accepted = stack.enter_context(listener.accept()[0])
+            poller.register(accepted, select.POLLERR)
+            accepted.recv(1)
+            raise KeyboardInterrupt
+
+        monkeypatch.setattr("splitcast.client.wait", interrupt_call)
+        with pytest.raises(KeyboardInterrupt):
+            client.post_readings(b"rows")
+        assert poller.poll(10_000)
+
+
 def test_requests_are_not_repeated_once_all_replicas_are_known_to_be_slow(start_servers):
     client, servers = start_servers(200, 200)
     for server in servers:

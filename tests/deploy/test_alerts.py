@@ -46,6 +46,11 @@ CASES = {
     "SplitcastSiteDown": (None, {"severity": "critical"}),
     "SplitcastNotServing": (set_fields(serving=False), {"severity": "critical"}),
     "SplitcastTrainingStopped": (set_fields(update_count=7), {"severity": "critical"}),
+    "healthy-long_period": (set_fields(update_count=7, clock_step=101), None),
+    "SplitcastTrainingStopped-long_period": (
+        set_fields(update_count=7, clock_step=102),
+        {"severity": "critical"},
+    ),
     "SplitcastReadingsNotStored": (refuse_readings, {"severity": "critical", "code": "507"}),
     "SplitcastProblemReported": (
         report_problem("readings_lost", "critical"),
@@ -80,7 +85,7 @@ def format_series(name, labels):
     return name + "{" + ",".join(f'{key}="{value}"' for key, value in labels.items()) + "}"
 
 
-def scrape_site(apply_fault, minute):
+def scrape_site(apply_fault, minute, step_period_s):
     if apply_fault is None:
         return {format_series("up", {}): 0}
     status, counters = build_status(), ApiCounters()
@@ -88,7 +93,8 @@ def scrape_site(apply_fault, minute):
     status.update_count, status.peer_bytes_sent = 120 * minute, 60 * minute * 10_000
     status.errors = {"served": [1.0] * 3, "profile": [2.0] * 3}
     apply_fault(status, counters, minute)
-    text = encode_metrics_response(status, counters, None).partition(b"\r\n\r\n")[2].decode()
+    response = encode_metrics_response(status, counters, None, step_period_s)
+    text = response.partition(b"\r\n\r\n")[2].decode()
     samples = [item for family in text_string_to_metric_families(text) for item in family.samples]
     values = {format_series(item.name, item.labels): item.value for item in samples}
     return {format_series("up", {}): 1} | {k: v for k, v in values.items() if "process_" not in k}
@@ -102,7 +108,8 @@ def test_every_rule_has_a_case():
 @pytest.mark.parametrize("name", CASES)
 def test_fault_raises_exactly_its_alert(name, tmp_path):
     apply_fault, labels = CASES[name]
-    first, second = scrape_site(apply_fault, 0), scrape_site(apply_fault, 1)
+    step_period_s = 900 if name.endswith("-long_period") else 0.5
+    first, second = (scrape_site(apply_fault, minute, step_period_s) for minute in (0, 1))
     series = [
         {"series": key, "values": f"{value}+{second[key] - value}x{DURATION_MIN}"}
         for key, value in first.items()

@@ -3,7 +3,6 @@ import json
 import os
 import shutil
 import signal
-import time
 from pathlib import Path
 
 import psutil
@@ -236,15 +235,12 @@ def test_stalled_output_of_the_supervisor_delays_no_restart(tmp_path):
         wait_until(lambda: (site := find_site_processes().get(path)) and site.pid != killed.pid)
 
 
-# Not strict, since a fast enough machine passes.
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="SV23: a start is bound by the CPU")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SV23: a start is bound by the CPU")
 def test_a_site_with_a_small_share_of_a_core_serves_within_5_s(tmp_path):
+    """It divides the start's CPU time by 5% of a core, so other load cannot make it pass."""
     site = build_inventory(create_two_site_region(tmp_path))[0]
     with start_command("site", "run", site.directory) as process:
-        deadline = time.monotonic() + 5
-        while time.monotonic() < deadline:  # 5% of a core, without slowing other tests
-            process.send_signal(signal.SIGSTOP)
-            time.sleep(0.95)
-            process.send_signal(signal.SIGCONT)
-            time.sleep(0.05)
-        wait_until(lambda: get_json(site, "/v1/forecast"), timeout_s=0)
+        wait_until(lambda: get_json(site, "/v1/forecast"))
+        server = psutil.Process(process.pid)
+        cpu_s = sum(sum(each.cpu_times()[:2]) for each in (server, *server.children()))
+    assert cpu_s / 0.05 <= 5

@@ -41,6 +41,14 @@ def test_inputs_are_omitted_one_by_one_while_no_step_is_saved(strict):
     ]
 
 
+def test_changed_fallback_applies_before_the_next_step(driver):
+    driver.deliver_live_embedding(FIRST, driver.step)
+    driver.run_steps()
+    for is_strict, expected_mode in ((True, "local_only"), (False, "partial")):
+        driver.engine.publisher.set_strict_fallback(is_strict, driver.now)
+        assert driver.get_forecast().mode == expected_mode
+
+
 def test_expired_forecast_becomes_the_fallback_without_a_prediction(driver, monkeypatch):
     driver.deliver_live_embedding(FIRST, driver.step - 1)
     driver.deliver_live_embedding(SECOND, driver.step)

@@ -23,6 +23,8 @@ from tests.model.support import (
 )
 from tests.support.frames import LIVE, TRAINING, create_frame
 
+MONDAY_NOON = 1704715200
+
 
 def train_region(means):
     """Site a has one detector per mean flow. NaN is a dead detector."""
@@ -97,6 +99,25 @@ def test_detectors_without_flows_count_as_low_count_ones(low_count, sends_speeds
     add_speeds(region.clear_history("a"), NOON, generate_speeds(6))
     encoding = region.models["a"].create_forecaster().encode_live(region.histories["a"], NOON)
     assert encoding.embeddings[:, 1, :-LIVE_ROW_COUNT].any() == sends_speeds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SX5: speeds do not tell the counts")
+def test_busy_site_without_flows_shares_its_speeds_by_default():
+    region = LockstepRegion({"a": 6, "b": 6}, ModelConfig(), history_days=4)
+    add_speeds(region.clear_history("a"), NOON, generate_speeds(6))
+    encoding = region.models["a"].create_forecaster().encode_live(region.histories["a"], NOON)
+    assert encoding.embeddings[:, 1, :-LIVE_ROW_COUNT].any()
+
+
+@pytest.mark.parametrize("weekday", range(7))
+@pytest.mark.parametrize("day_count", [2, 8])
+def test_neighbor_counts_exactly_if_it_has_an_earlier_day_of_the_same_type(weekday, day_count):
+    region = LockstepRegion({"a": 6, "b": 6}, history_days=28)
+    origin = MONDAY_NOON + weekday * 86400
+    for site_id in "ab":
+        add_flows(region.clear_history(site_id), origin, generate_flows(6, day_count))
+    joint, local = (region.predict_site("a", origin, is_joint) for is_joint in (True, False))
+    assert (abs(joint - local).max() >= 0.01) == (day_count == 8 or weekday in (1, 2, 3, 4))
 
 
 def test_low_count_groups_all_carry_the_same_mean():

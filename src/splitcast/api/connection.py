@@ -201,7 +201,9 @@ class HttpConnection(asyncio.Protocol):
             return False
         request.has_waited |= self._router.stalls.has_delayed_request(request.arrival_time)
         if is_rejected := is_abandoned(
-            self._transport.get_extra_info("socket"), request.has_waited
+            self._transport.get_extra_info("socket"),
+            request.has_waited,
+            read_monotonic() - self.last_request_time,
         ):
             self._write_response(encode_error_response(AbandonedRequestError()), request)
         return is_rejected
@@ -215,6 +217,8 @@ class HttpConnection(asyncio.Protocol):
     def _finish_job(self, request: Request, future: asyncio.Future[bytes]) -> None:
         if not (self._transport.is_closing() or future.cancelled()):
             self._write_response(future.result(), request)
+            if request.grant is not None:
+                self.last_request_time = read_monotonic()
             self._resume_processing()
 
     def _start_stream(self, stream: EventStream, request: Request) -> None:

@@ -14,7 +14,7 @@ TCP_ESTABLISHED = 1
 TCP_CLOSE_WAIT = 8
 MIN_ABANDONED_AGE_MS = 1000  # a client may also close its side right after its request
 MAX_HALF_CLOSE_DELAY_S = 0.1  # after its request; a client that closes later has timed out
-_STATE_AND_AGE = struct.Struct("=B55xI")  # tcpi_state and tcpi_last_ack_recv
+_STATE_AND_AGES = struct.Struct("=B51xII")  # tcpi_state, tcpi_last_data_recv, tcpi_last_ack_recv
 OLDEST_FRACTION = 0.25  # of the handshakes, so that a client with a long timeout never starves
 
 
@@ -26,23 +26,27 @@ class AcceptedClient(NamedTuple):
         return self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == TCP_ESTABLISHED
 
 
-def is_abandoned(client_socket: socket.socket, has_waited: bool = False) -> bool:
-    """Return whether the client has closed the connection, and its request has waited."""
-    state, age_ms = _read_state_and_age(client_socket)
+def is_abandoned(client_socket: socket.socket, has_waited: bool = False, idle_s: float = 0) -> bool:
+    """Return whether the client has closed the connection, and its request has waited.
+
+    `idle_s` is the time since the previous response, whose acknowledgment also counts as a segment.
+    """
+    state, data_age_ms, age_ms = _read_state_and_ages(client_socket)
+    has_waited |= min(data_age_ms / 1000, idle_s) - age_ms / 1000 > MAX_HALF_CLOSE_DELAY_S
     return state != TCP_ESTABLISHED and (has_waited or age_ms >= MIN_ABANDONED_AGE_MS)
 
 
 def has_client_timed_out(client_socket: socket.socket, request_age_s: float) -> bool:
     """Return whether the client has reset the connection, or has waited and then closed it."""
-    state, age_ms = _read_state_and_age(client_socket)
+    state, _, age_ms = _read_state_and_ages(client_socket)
     if state == TCP_CLOSE_WAIT:
         return request_age_s - age_ms / 1000 > MAX_HALF_CLOSE_DELAY_S
     return state != TCP_ESTABLISHED
 
 
-def _read_state_and_age(client_socket: socket.socket) -> tuple[int, ...]:
-    info = client_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _STATE_AND_AGE.size)
-    return _STATE_AND_AGE.unpack(info)
+def _read_state_and_ages(client_socket: socket.socket) -> tuple[int, ...]:
+    info = client_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _STATE_AND_AGES.size)
+    return _STATE_AND_AGES.unpack(info)
 
 
 class HandshakeQueue:

@@ -5,6 +5,7 @@ from typing import TypeVar, get_args
 
 from prometheus_client import ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.metrics import Gauge
 from prometheus_client.registry import Collector, CollectorRegistry
 
 from splitcast.api.limits import ApiCounters
@@ -27,10 +28,12 @@ _Labels = TypeVar("_Labels", bound=tuple[str, ...])
 
 
 def encode_metrics_response(
-    status: SiteStatus, counters: ApiCounters, worker_pid: int | None
+    status: SiteStatus, counters: ApiCounters, worker_pid: int | None, step_period_s: float
 ) -> bytes:
     registry = CollectorRegistry()
     registry.register(_StatusCollector(status, counters))
+    gauge = Gauge("splitcast_step_period_seconds", "Time between steps", registry=registry)
+    gauge.set(step_period_s)
     ProcessCollector(registry=registry)
     if worker_pid:
         ProcessCollector("splitcast_worker", lambda: worker_pid, registry=registry)

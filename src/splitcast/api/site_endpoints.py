@@ -20,7 +20,8 @@ def build_site_endpoints(backend: ServingBackend, counters: ApiCounters) -> list
         # prometheus_client costs 48 ms and 4.5 MB, so it is imported on first use, off the loop.
         from splitcast.api.metrics import encode_metrics_response
 
-        return encode_metrics_response(status, counters, backend.get_worker_pid())
+        step_period_s = backend.configuration.manifest.parameters.step_period_s
+        return encode_metrics_response(status, counters, backend.get_worker_pid(), step_period_s)
 
     def get_metrics(call: ServerCall) -> asyncio.Future[bytes]:
         loop = asyncio.get_running_loop()

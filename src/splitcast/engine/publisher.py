@@ -139,6 +139,11 @@ class ForecastPublisher:
         self.snapshot = publication.snapshot
         self._publication = publication
 
+    def set_strict_fallback(self, is_strict: bool, now: Instant) -> None:
+        was_strict, self.is_strict = self.is_strict, is_strict
+        if self.snapshot and is_strict != was_strict:
+            self.publish(self._build_publication(self.snapshot, now))
+
     def discard_neighbor(self, neighbor_id: str, now: Instant) -> None:
         """Forget the origin of `neighbor_id`, and replace a forecast that has its embedding."""
         neighbor_ids = self._site.neighbors

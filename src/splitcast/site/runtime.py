@@ -143,7 +143,7 @@ class SiteRuntime:
         options = _build_engine_options(configuration, previous.options.epoch)
         self.recorder.configuration = configuration
         for publisher in (previous.publisher, previous.serving_publisher):
-            publisher.is_strict = options.strict_fallback
+            publisher.set_strict_fallback(options.strict_fallback, read_instant())
         if _get_engine_settings(configuration) == self._engine_settings:
             return
         loader = self.loader
