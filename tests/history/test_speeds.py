@@ -1,5 +1,7 @@
 """Speeds that no vehicle had: those of empty intervals, of failed sensors, and followed ones."""
 
+from itertools import product
+
 import numpy as np
 import pytest
 from numpy.testing import assert_allclose
@@ -88,10 +90,13 @@ NO_OCCUPANCY = pytest.mark.xfail(
 
 
 @pytest.mark.parametrize(
-    ("target", "occupancy"),
-    [("flow", 1), ("occupancy", 1), pytest.param("flow", np.nan, marks=NO_OCCUPANCY)],
+    ("target", "occupancy", "duration_s"),
+    [
+        *product(["flow", "occupancy"], [1], [3000, 2 * DAY_S, 30 * DAY_S]),
+        *product(["flow"], [np.nan], [7 * HOUR_S, 2 * DAY_S, 30 * DAY_S]),
+        pytest.param("flow", np.nan, 3000, marks=NO_OCCUPANCY),
+    ],
 )
-@pytest.mark.parametrize("duration_s", [3000, 2 * DAY_S])
 def test_adjacent_stuck_speeds_are_no_queue(target, occupancy, duration_s):
     site = Region(target).site
     block = site.generate_readings(duration_s, occupancy=occupancy)
@@ -100,11 +105,14 @@ def test_adjacent_stuck_speeds_are_no_queue(target, occupancy, duration_s):
     assert site.history.get_detector_flags(NOON + duration_s) == {"stuck": ["a3", "a4"]}
 
 
-ABRUPT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="FX6: it looks stuck")
+ABRUPT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="FX6: without occupancies it equals a stuck sensor"
+)
 
 
 @pytest.mark.parametrize(
-    ("occupancy", "first_speed"), [(2, 65), (np.nan, 65), pytest.param(2, 50, marks=ABRUPT)]
+    ("occupancy", "first_speed"),
+    [(2, 65), (np.nan, 65), (2, 50), pytest.param(np.nan, 50, marks=ABRUPT)],
 )
 def test_steady_speed_of_a_queue_at_one_detector_is_followed(occupancy, first_speed):
     site = Region().site
@@ -144,3 +152,22 @@ def test_moderately_high_occupancy_shows_no_queue_at_a_stuck_speed():
     block.values["speed"][:, 3] = 70
     site.history.add_readings(block)
     assert site.history.get_detector_flags(NOON + 3000) == {"stuck": ["a3"]}
+
+
+@pytest.mark.parametrize("first_occupancy", [1, 2])
+def test_speed_is_stuck_unless_the_occupancy_shows_a_queue_throughout(first_occupancy):
+    site = Region().site
+    block = site.generate_readings(2 * HOUR_S)
+    block.values["speed"][:, 3] = 50
+    block.values["occupancy"][:, 3] *= np.repeat([first_occupancy, 3 - first_occupancy], 12)
+    site.history.add_readings(block)
+    assert site.history.get_detector_flags(NOON + 2 * HOUR_S) == {"stuck": ["a3"]}
+
+
+def test_steady_queue_after_an_outage_is_followed():
+    site = Region().site
+    site.now += 20 * HOUR_S
+    block = site.generate_readings(3000, occupancy=np.nan)
+    block.values["speed"][:, 2:5] = 10
+    site.history.add_readings(block)
+    assert site.history.get_detector_flags(site.now + 3000) == {}

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles, sum_runs
+from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.ring import Ring
 from splitcast.history.screening.causes import Cause, Causes
 from splitcast.history.time_grid import DAY_S, HOUR_S
@@ -16,7 +17,10 @@ MAX_CONSTANT_DEVIATION = 0.2  # from the free-flow speed; many sensors rest near
 QUEUE_OCCUPANCY = 0.2  # as a fraction
 MIN_STUCK_ROWS, MIN_STUCK_S = 6, 1200
 MAX_QUEUE_S = 4 * HOUR_S  # at one speed, if nothing else shows the queue
+MAX_SHARED_QUEUE_S = 6 * HOUR_S  # at one speed, if a nearby detector is slow too
+MAX_DENSE_QUEUE_S = 12 * HOUR_S  # at one speed, if it has QUEUE_OCCUPANCY
 MAX_IMPLIED_FACTOR = 1.5  # by which flow per occupancy may overestimate a true speed
+MAX_STEP_ERROR = 1 / 3  # of the logarithm of a drop of speed, in that of flow per occupancy
 CALIBRATION_S, CALIBRATION_STEP_S = 21 * DAY_S, 900
 MIN_CALIBRATION_ROWS = 12
 
@@ -43,8 +47,9 @@ def find_speed_faults(
     """Return the causes of speeds beside another target. free_speeds is [1, D].
 
     A speed is stuck if it repeats far from the free-flow speed while the target varies, unless it
-    is in a queue. A high occupancy shows that. So does a slow nearby detector or a gradual
-    slowdown, unless the flow per occupancy refutes it.
+    is in a queue. A high occupancy shows that. So does a slow nearby detector, a gradual slowdown
+    or an equal drop of the flow per occupancy, unless the level of that ratio refutes it.
+    Each kind of evidence expires, because the repeated speed would otherwise be learned.
     """
     speeds, targets = readings["speed"], readings[target]
     run_rows = max(MIN_STUCK_ROWS, MIN_STUCK_S // interval_s)
@@ -62,19 +67,35 @@ def find_speed_faults(
         is_varying = 2 * (changes[run_rows:] - changes[:-run_rows]) > run_rows
         is_stuck = (lengths[run_rows - 1 :] >= run_rows) & is_varying
         is_slow = values[run_rows:] < (1 - MAX_CONSTANT_DEVIATION) * free_speeds
-        is_queue = np.asarray(np.pad(is_slow, ((0, 0), (0, 1)))[:, nearby].any(axis=2))
+        has_slow_neighbor = np.pad(is_slow, ((0, 0), (0, 1)))[:, nearby].sum(axis=2) > 0
         for column in np.flatnonzero((is_stuck & is_slow).any(axis=0)).tolist():
             reported, free_speed = values[run_rows:, column], free_speeds.item(0, column)
-            is_queue[:, column] |= _find_gradual_runs(speeds, rows, column, free_speed, interval_s)
+            ages_s = _measure_run_ages(speeds, rows, column, interval_s)
+            is_queue = has_slow_neighbor[:, column] & (ages_s < MAX_SHARED_QUEUE_S)
+            is_queue |= _find_gradual_runs(speeds, rows, column, free_speed, interval_s)
             if "flow" in readings and "occupancy" in readings:
+                is_queue |= _find_explained_runs(readings, rows, column, run_rows, interval_s)
                 implied = _estimate_speeds(readings, rows, column, run_rows, free_speed, interval_s)
                 limits = np.maximum(MAX_IMPLIED_FACTOR * reported, (reported + free_speed) / 2)
                 # A low implied speed proves no queue, since free flow can look as slow at night.
-                is_queue[implied > limits, column] = False
-        if target != "occupancy" and (occupancies := readings.get("occupancy")):
-            is_queue |= occupancies.read_rows(rows) >= QUEUE_OCCUPANCY
-        causes[is_stuck & ~(is_slow & is_queue) & (causes == Cause.NONE)] = Cause.STUCK
+                is_queue[implied > limits] = False
+            if target != "occupancy" and (occupancies := readings.get("occupancy")):
+                is_dense = occupancies.read_rows(rows, column)[:, 0] >= QUEUE_OCCUPANCY
+                is_queue |= is_dense & (ages_s < MAX_DENSE_QUEUE_S)
+            is_stuck[is_slow[:, column] & is_queue, column] = False
+        causes[is_stuck & (causes == Cause.NONE)] = Cause.STUCK
     return causes
+
+
+def _measure_run_ages(speeds: Ring, rows: range, column: int, interval_s: int) -> Integers:
+    """Return [row]: the seconds since the first reading of its run, exact up to a day."""
+    values = speeds.read_rows(range(rows.start - DAY_S // interval_s, rows.stop), column)[:, 0]
+    present, indices = np.flatnonzero(values >= 0), np.arange(len(values))
+    starts = np.zeros_like(indices)
+    starts[present[1:]] = present[1:] * (np.diff(values[present]) != 0)
+    oldest = present.take(present.searchsorted(indices[: len(rows)]), mode="clip")  # within a day
+    run_starts = np.maximum(np.maximum.accumulate(starts)[-len(rows) :], oldest)
+    return np.asarray((indices[-len(rows) :] - run_starts) * interval_s)
 
 
 def _find_gradual_runs(
@@ -93,6 +114,42 @@ def _find_gradual_runs(
     return np.asarray((is_previous & is_slow).sum(axis=1) == 2)
 
 
+def _find_explained_runs(
+    readings: Mapping[Quantity, Ring], rows: range, column: int, run_rows: int, interval_s: int
+) -> Booleans:
+    """Return [row]: within MAX_QUEUE_S, speed and flow per occupancy have dropped by one factor.
+
+    Both are compared with the run_rows rows before the run, so the time of day has no effect.
+    """
+    age_limit = MAX_QUEUE_S // interval_s
+    span = range(rows.start - age_limit - run_rows, rows.stop)
+    speeds = readings["speed"].read_rows(span, column)[:, 0].astype(np.float32)
+    ratios = _read_flow_ratios(readings, span, column)
+    is_start = np.append(True, speeds[1:] != speeds[:-1])
+    indices = np.arange(len(span))
+    starts = np.maximum.accumulate(indices * is_start)[-len(rows) :]
+    ages = indices[-len(rows) :] - starts
+    is_explained: Booleans = (ages >= run_rows) & (ages < age_limit)
+    for start in np.unique(starts[is_explained]).tolist():
+        before, after = slice(start - run_rows, start), slice(start, start + run_rows)
+        samples = np.stack([speeds[before], speeds[after], ratios[before], ratios[after]], axis=1)
+        (medians,) = compute_quantiles(samples, (0.5,))
+        step, implied_step = np.log(medians[1::2] / medians[::2])
+        is_explained[starts == start] &= (
+            step < np.log(CONGESTED_RATIO) and abs(implied_step - step) < MAX_STEP_ERROR * -step
+        )
+    return is_explained
+
+
+def _read_flow_ratios(
+    readings: Mapping[Quantity, Ring], rows: Integers | range, column: int
+) -> Floats:
+    """Return [row]: the flow per occupancy, or NaN unless both are above 0."""
+    flows = readings["flow"].read_rows(rows, column)[:, 0].astype(np.float32)
+    occupancies = readings["occupancy"].read_rows(rows, column)[:, 0]
+    return flows / np.where((flows > 0) & (occupancies > 0), occupancies, np.nan)
+
+
 def _estimate_speeds(
     readings: Mapping[Quantity, Ring],
     rows: range,
@@ -105,20 +162,14 @@ def _estimate_speeds(
 
     The factor, a vehicle's length per lane, is measured in free flow before the day of rows.
     """
-
-    def read_ratios(indices: Integers | range) -> Floats:
-        flows = readings["flow"].read_rows(indices, column)[:, 0].astype(np.float32)
-        occupancies = readings["occupancy"].read_rows(indices, column)[:, 0]
-        return flows / np.where((flows > 0) & (occupancies > 0), occupancies, np.nan)
-
     day_start = rows.start - rows.start % (DAY_S // interval_s)
     step = max(CALIBRATION_STEP_S // interval_s, 1)
     earlier = np.arange(day_start - CALIBRATION_S // interval_s, day_start, step)
     speeds = readings["speed"].read_rows(earlier, column)[:, 0]
-    factors = speeds / read_ratios(earlier)
+    factors = speeds / _read_flow_ratios(readings, earlier, column)
     factors = factors[(factors > 0) & (np.abs(speeds / free_speed - 1) < MAX_CONSTANT_DEVIATION)]
     if len(factors) < MIN_CALIBRATION_ROWS:
         return np.full(len(rows), np.nan)
-    ratios = read_ratios(range(rows.start + 1 - run_rows, rows.stop))
+    ratios = _read_flow_ratios(readings, range(rows.start + 1 - run_rows, rows.stop), column)
     (medians,) = compute_quantiles(sliding_window_view(ratios, run_rows).T, (0.5,))
     return medians * float(np.median(factors))
