@@ -11,6 +11,7 @@ import math
 import random
 import secrets
 import ssl
+import string
 import time
 from collections import deque
 from collections.abc import Iterable, Iterator, Mapping
@@ -53,7 +54,7 @@ class UnavailableError(SplitcastError):
     """No replica answered within the timeout. Posted readings may or may not be stored."""
 
 
-@dataclass(frozen=True)
+@dataclass
 class _Request:
     path: str
     headers: dict[str, str]
@@ -234,21 +235,34 @@ class Client:
         self,
         readings: Iterable[Reading | Mapping[str, object]] | bytes,
         content_type: str = "application/json",
+        *,
+        idempotency_key: str | None = None,
         **query: object,
     ) -> IngestReply:
         """Store rows, or a file's content, once. Check the reply's `rejected_count`.
 
         All attempts have the same Idempotency-Key, so a late one cannot overwrite a correction.
+        Calls with the same `idempotency_key` and arguments are attempts of one post too.
         """
         if not isinstance(readings, bytes):
             readings = msgspec.json.encode({"readings": list(readings)})
-        headers = {"Content-Type": content_type, "Idempotency-Key": secrets.token_hex(16)}
+        key = quote(idempotency_key or secrets.token_hex(16), safe=string.punctuation)
+        headers = {"Content-Type": content_type, "Idempotency-Key": key}
         path = f"/v1/readings?{urlencode(query, doseq=True)}"
         content = self._send_request(path, self._headers | headers, readings)
         return msgspec.json.decode(content, type=IngestReply)
 
     def _send_request(self, path: str, headers: dict[str, str], body: bytes | None = None) -> bytes:
         request = _Request(path, headers, body, time.monotonic() + self._timeout_s)
+        try:
+            return self._wait_for_answer(request)
+        except BaseException:  # the caller's next post may be a correction
+            request.deadline = -math.inf  # for an attempt that is still connecting
+            for connection in request.posting_connections.copy():
+                interrupt_connection(connection)
+            raise
+
+    def _wait_for_answer(self, request: _Request) -> bytes:
         attempts: dict[Future[bytes], _ConnectionPool] = {}
         errors: dict[str, Exception] = {}
         fallback_status: bytes | None = None  # returned once all replicas have been asked
@@ -262,7 +276,8 @@ class Client:
                 for attempt in wait(attempts, delay_s, FIRST_COMPLETED).done:
                     url = attempts.pop(attempt).url
                     try:
-                        if not _is_status_without_forecast(path, content := attempt.result()):
+                        content = attempt.result()
+                        if not _is_status_without_forecast(request.path, content):
                             return content
                         fallback_status = content
                     except (ApiError, OSError, http.client.HTTPException) as error:
@@ -275,8 +290,6 @@ class Client:
                 attempt.cancel()
         if fallback_status:
             return fallback_status
-        for connection in request.posting_connections.copy():
-            interrupt_connection(connection)
         for failure in errors.values():  # the other replicas are down
             if isinstance(failure, ApiError) and _is_credential_error(failure):
                 raise failure

@@ -95,6 +95,25 @@ def test_a_held_request_keeps_its_connection(start_servers):
     assert [len(server.requests) for server in servers] == [1, 1]
 
 
+def test_an_interrupted_post_is_reset(monkeypatch):
+    with socket.create_server(("127.0.0.1", 0)) as listener, ExitStack() as stack:
+        client = stack.enter_context(
+            Client(f"http://127.0.0.1:{listener.getsockname()[1]}", "token", timeout_s=60)
+        )
+        poller = select.poll()
+
+        def interrupt_call(*_):
+            accepted = stack.enter_context(listener.accept()[0])
+            poller.register(accepted, select.POLLERR)
+            accepted.recv(1)
+            raise KeyboardInterrupt
+
+        monkeypatch.setattr("splitcast.client.wait", interrupt_call)
+        with pytest.raises(KeyboardInterrupt):
+            client.post_readings(b"rows")
+        assert poller.poll(10_000)
+
+
 def test_requests_are_not_repeated_once_all_replicas_are_known_to_be_slow(start_servers):
     client, servers = start_servers(200, 200)
     for server in servers:
@@ -168,6 +187,20 @@ def test_a_post_that_timed_out_is_reset_instead_of_being_left_to_the_kernel(is_f
             poller = select.poll()
             poller.register(accepted, select.POLLERR)
             assert poller.poll(10_000)
+
+
+@pytest.mark.parametrize(
+    ("key", "expected"), [("a/b:1", "a/b:1"), ("ü €\n", "%C3%BC%20%E2%82%AC%0A")]
+)
+def test_calls_with_one_idempotency_key_are_attempts_of_one_post(monkeypatch, key, expected):
+    with Client("http://127.0.0.1", "token") as client:
+        monkeypatch.setattr(client, "_send_request", send := Mock(side_effect=UnavailableError()))
+        for _ in range(2):
+            with pytest.raises(UnavailableError):
+                client.post_readings(b"a", idempotency_key=key)
+    first, second = send.call_args_list
+    assert first == second
+    assert (first.args[0], first.args[1]["Idempotency-Key"]) == ("/v1/readings?", expected)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="SY2: each call is a new post")

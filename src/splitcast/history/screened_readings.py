@@ -1,6 +1,6 @@
 """The readings of the window, their causes, and the bin means of the usable ones."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import numpy as np
 
@@ -14,6 +14,7 @@ from splitcast.history.arrays import (
 from splitcast.history.periods import Period, find_period_starts, mark_periods
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
+from splitcast.history.screening.rules import ERROR_CODES
 from splitcast.history.screening.screener import BLOCK_SIZE, Screener
 from splitcast.history.screening.shifts import LevelState, Shift
 from splitcast.history.screening.snapshot import Snapshot
@@ -22,6 +23,7 @@ from splitcast.history.time_grid import DAY_S, HOUR_S, TimeGrid
 from splitcast.region.manifest import Quantity, RegionParameters
 
 MAX_COVARIATE = 250.0  # above any speed or occupancy; 255 is a common error code
+MAX_COVARIATE_FLOW = 30_000.0  # above any hourly count, and within the range of float16
 IS_RUN_CAUSE = np.array([cause in (Cause.STUCK, Cause.DEAD, Cause.CLOSED) for cause in Cause])
 
 
@@ -68,8 +70,7 @@ class ScreenedReadings:
                 continue
             ring = self._readings[quantity]
             if quantity != self.target:
-                # A speed of 0 means that no vehicle passed, or that none was measured.
-                is_invalid = (update > MAX_COVARIATE) | ((update == 0) & (quantity == "speed"))
+                is_invalid = _find_invalid_covariates(update, quantity)
                 update = np.where(is_invalid, np.float32(np.nan), update)
             if first_row <= ring.latest_row or not is_present.all():
                 previous = ring.read_rows(span) if first_row <= ring.latest_row else np.nan
@@ -205,11 +206,20 @@ class ScreenedReadings:
         if self.target == "speed":
             values[find_empty_intervals(self._readings, rows, column)] = np.nan
         if rows.size:
-            distinct = np.unique(rows)
-            groups = np.split(distinct, np.flatnonzero(np.diff(distinct) > self._rows_per_day) + 1)
-            causes = [self.read_causes(x.item(0), x.item(-1) + 1, column)[x - x[0]] for x in groups]
-            values[np.concatenate(causes)[distinct.searchsorted(rows)] >= FIRST_SUSPECT] = np.nan
+            causes = self._gather_rows(rows, lambda x: self.read_causes(x.start, x.stop, column))
+            values[causes >= FIRST_SUSPECT] = np.nan
         return average_present(values)
+
+    def read_usable_rows(self, rows: Integers, quantity: Quantity) -> Floats:
+        """Return [*rows.shape, D]: like read_usable_values, for one or more scattered rows."""
+        return self._gather_rows(rows, lambda span: self.read_usable_values(span, [quantity])[:, 0])
+
+    def _gather_rows(self, rows: Integers, read_span: Callable[[range], Floats]) -> Floats:
+        """Return [*rows.shape, D], with one call of read_span for each group of nearby rows."""
+        distinct = np.unique(rows)
+        groups = np.split(distinct, np.flatnonzero(np.diff(distinct) > self._rows_per_day) + 1)
+        parts = [read_span(range(x.item(0), x.item(-1) + 1))[x - x[0]] for x in groups]
+        return np.concatenate(parts)[distinct.searchsorted(rows)]
 
     def get_shifts(self) -> dict[Quantity, Shift]:
         """Return the newest ongoing shift of the target, and of speed."""
@@ -219,12 +229,11 @@ class ScreenedReadings:
         shifts = {quantity: self._list_shifts(level) for quantity, level in levels.items()}
         return {quantity: items[-1] for quantity, items in shifts.items() if items}
 
-    def find_silent_columns(self, quantity: Quantity, span: range) -> Booleans:
-        """Return [D]: the detectors without a reading in span outside a declared closure."""
-        rows = np.arange(span.start, span.stop)
-        is_planned = mark_periods(self.screener.periods, "closure", rows, self._width)
-        is_present = (self._readings[quantity].read_rows(span) >= 0) & ~is_planned
-        return np.asarray(~is_present.any(axis=0))
+    def read_outside_closures(self, quantity: Quantity, span: range) -> Floats:
+        """Return [row, D]: the unscreened readings, and NaN in a declared closure."""
+        rows, values = np.arange(span.start, span.stop), self._readings[quantity].read_rows(span)
+        values[mark_periods(self.screener.periods, "closure", rows, self._width)] = np.nan
+        return values
 
     def find_followed_columns(self) -> Booleans:
         """Return [D]: the detectors in a followed shift that get_shifts omits for a newer one."""
@@ -291,3 +300,11 @@ class ScreenedReadings:
         means = self.means[self.target].read_rows((bins + 1) * rows_per_bin - 1)
         hour_means = average_trailing_rows(means, self._hour_bins, self._hour_bins / 2)
         self.hour_means.write_rows(range(int(bins[margin]), int(bins[-1]) + 1), hour_means)
+
+
+def _find_invalid_covariates(values: Floats, quantity: Quantity) -> Booleans:
+    """Return where values of a quantity beside the target count as missing."""
+    if quantity == "flow":
+        return (values > MAX_COVARIATE_FLOW) | np.isin(values, ERROR_CODES)
+    # A speed of 0 means that no vehicle passed, or that none was measured.
+    return np.asarray((values > MAX_COVARIATE) | ((values == 0) & (quantity == "speed")))
