@@ -14,5 +14,8 @@ raise the MAE of clean outages on LUZERN from 12.2 to 18.4 at the origins that t
 **Open.** No fix of the value is possible. With its own feed down, the site has only its neighbors' embeddings. Those are
 the same bytes whether a neighbor's counts were halved by a fault or by a storm, and the two need different forecasts.
 
+A neighbor with occupancies could withhold a shift that they do not explain. But 3 of the 5 followed shifts of 15 minutes or
+more in unchanged PEMS04, at sites of 16 detectors, are unexplained too, so that was not built.
+
 **Test.** tests/history/test_disruptions.py: `test_outage_beside_a_changed_neighbor_is_undecided_and_covered`. Expected
 to fail: tests/history/test_inference_limits.py: `test_site_in_an_outage_ignores_neighbors_in_a_wrong_unit`.

@@ -11,5 +11,8 @@ pretrained weights. Where that channel is lowest (under -1.5), the detector was 
 (PEMS08), 14% (PEMS04) and 38% (AMSTERDAM) of the cases, against forecast probabilities of 22%, 13% and 30%. The
 interval covered 83%, 81% and 84%. Following or widening there would make most forecasts worse, so no rule was added.
 
+**Open.** In an outage, that slot is the site's only evidence, and the same value of it precedes free flow more often than a
+queue. Sending the boundary detector's own speed would tell more, but would disclose its readings.
+
 **Test.** Expected to fail: tests/history/test_inference_limits.py:
 `test_site_in_an_outage_follows_a_queue_across_its_boundary`.

@@ -24,8 +24,26 @@ network gets them, so that those forecasts cannot reveal more.
 by 18%. That of flow changes by under 1%. A first attempt with one grid for all times cut the coverage of occupancy from 82%
 to 48%; it is now 89%.
 
-**Limit.** Small counts remain open as FZ7. Forecasts still approximate readings, and so give away a value that hardly varies, such as a night's 0.
-Later forecasts depend on exact readings; solving for a whole history with a copy of the network was not tried. The status's
-`loss` now has 2 digits as a precaution: no reading was recovered from it.
+FZ7 and FC35 extend the fix. The status's `loss` has 2 digits as a precaution: no reading was recovered from it.
 
-**Test.** tests/history/test_served_precision.py.
+**Solving for a history.** We recorded a read token's forecasts and bounds at real sites with only flows and no neighbors,
+and fitted readings to them with the pretrained weights. Shares of exactly recovered readings:
+
+| Site | Method | Recovered | By taking the forecast |
+|---|---|---|---|
+| New, 8 detectors of PEMS08 | One origin at a time | 3-5% | 2-3% |
+| The same | Least squares over 70 origins, by detector | 3-4% | 3% |
+| With 14 imported days | One origin at a time | 2% | 2% |
+| New, 1-minute Poisson counts | One origin at a time | 7-13% | 8-12% |
+| New, 3 detectors | Least squares with the full Jacobian | At most 11% of 84, before it diverged | |
+
+The best fit halved the median error, to 5 vehicles. Even with the true readings, the copy misses the forecasts by 0.6 to
+1.8 vehicles and the interval's width by 1%, because the online weights and the correlations are private. That is no proof
+that a better solver fails, such as one that repeats the training.
+
+**Open.** A followed level of a few vehicles or whole percents has steps near one reading, so up to 2 of 12 such readings
+have a forecast of their own. Rounding each reading first, as in FZ7, removed that. It raised the MAE of such events by 11% to
+14% for flow and 3.3-fold for occupancy, and was undone.
+
+**Test.** tests/history/test_served_precision.py. One case of `test_followed_event_identifies_no_small_reading` is
+expected to fail.

@@ -10,4 +10,6 @@ had a forecast of their own.
 **Fix.** The step is at least that of a single reading, times the newest reading's weight, and the interval covers it. At most
 2 of 12 small values now have a forecast of their own.
 
+**Cost.** In an event at 1.6% occupancy, the MAE rose from 0.28 to 0.38 points. At 20% it did not rise.
+
 **Test.** tests/history/test_served_precision.py: `test_followed_occupancy_does_not_identify_its_reading`.

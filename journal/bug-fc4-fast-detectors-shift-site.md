@@ -14,5 +14,9 @@ refute a shift by their sum. The cost is that a shift starts and ends only when 
 then a shift, though only of those few. No fix of that is possible: a storm over the whole site sends exactly
 the same readings, and FX1 requires that it is followed. The test's case of 3 hours is expected to fail.
 
+What remains is the flag `undecided`, and that the incident is not learned. With 3 of 15 detectors at 68 vehicles for 205, they
+are served as 65, 64 and 60, and the silent ones as 197 to 210. Counting silent detectors for 10 hours removed the flag, left
+the silent ones unchanged, and served the three as 74, 83 and 98.
+
 **Test.** tests/history/test_shift_evidence.py: `test_drop_at_the_detectors_that_report_first_is_no_shift`,
 `test_drop_at_the_only_busy_detectors_is_no_shift`.

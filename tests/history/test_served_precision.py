@@ -1,6 +1,6 @@
 """A served value that depends on one reading is the same for several possible readings."""
 
-from itertools import pairwise
+from itertools import pairwise, product
 
 import numpy as np
 import pytest
@@ -128,3 +128,31 @@ def test_followed_occupancy_does_not_identify_its_reading(interval_s):
         assert served.lower[0, 0] < reading < served.upper[0, 0] < reading + 0.08
         answers.add(np.array(served[:3]).tobytes())
     assert len(answers) <= 5
+
+
+SMALL_LEVEL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="FC32: a followed level near 0 has fine steps"
+)
+
+
+@pytest.mark.parametrize(
+    ("target", "interval_s", "row_count"),
+    [
+        *product(["flow", "occupancy"], [60, 300], [1]),
+        ("flow", 300, 3),
+        pytest.param("occupancy", 300, 3, marks=SMALL_LEVEL),
+    ],
+)
+def test_followed_event_identifies_no_small_reading(target, interval_s, row_count):
+    resolution = 1 if target == "flow" else 0.01
+    site, answers = Region(target, interval_s, mean=90).site, []
+    site.declare("event", slice(None), NOON, NOON + DAY_S)
+    block = site.generate_readings(interval_s * row_count)
+    model = Estimates(*np.ones((4, len(site.ids), 3), np.float32))
+    for reading in range(15):
+        block.values[target][:, 0] = resolution * np.array([*range(1, row_count), reading])
+        site.history.add_readings(block)
+        served = adjust_forecasts(site.history, NOON + interval_s * row_count, model, False)
+        answers.append(np.array(served.estimates[:3]).tobytes())
+    assert len(set(answers)) >= 4
+    assert min(map(answers.count, answers[1:13])) >= 2
