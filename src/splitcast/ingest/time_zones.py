@@ -33,12 +33,7 @@ SEASON_PATTERN = re.compile(
     r"(?<!no )(?<!without )(\bdst\b|daylight|summer ?time|sommerzeit)|[a-z] standard time",
     re.IGNORECASE,
 )
-SEASON_NAME_PATTERN = re.compile(
-    r"(?P<winter>winter(?: ?time|zeit|tijd)|normalzeit|heure d.hiver|ora solare"
-    r"|horario de invierno)"
-    r"|summer ?time|sommerzeit|zomertijd|heure d.été|ora legale|horario de verano",
-    re.IGNORECASE,
-)
+WINTER_OFFSET, SUMMER_OFFSET = "winter offset", "summer offset"  # of the zone of the rows
 DST = r"(dst|daylight[ -]savings?( time)?|summer ?time)"
 LOCAL_TIME_PATTERN = re.compile(
     rf"local( time)?(\W+((with|including|incl\.?|observing|adjusted for) {DST}"
@@ -130,10 +125,10 @@ def is_zone_of(text: str, local_time: datetime) -> bool:
     if match := PAIR_PATTERN.fullmatch(text):
         names = {GERMAN_ABBREVIATIONS.get(name, name) for name in match.groups()}
         return names == {local_time.replace(month=month, day=1).tzname() for month in (1, 7)}
-    if match := SEASON_NAME_PATTERN.fullmatch(text):
+    if text in (WINTER_OFFSET, SUMMER_OFFSET):
         offsets = {local_time.replace(month=month, day=1).utcoffset() for month in (1, 7)}
         is_winter = local_time.utcoffset() == min(offset or timedelta() for offset in offsets)
-        return len(offsets) > 1 and is_winter == bool(match["winter"])
+        return len(offsets) > 1 and is_winter == (text == WINTER_OFFSET)
     if re.fullmatch(r"(?i)\w+ (standard|daylight|summer|european( summer)?) time", text):
         text = "".join(word[0] for word in text.split())  # "Eastern Standard Time" is EST
     try:

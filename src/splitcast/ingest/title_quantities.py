@@ -57,11 +57,16 @@ def _find_quantities(text: str) -> set[Quantity]:
 
 
 def _list_headings(lines: list[str], omits_labels: bool) -> list[str]:
-    """With `omits_labels`, a line above a single number is no heading."""
+    """With `omits_labels`, a line that may have a value beside or below it is no heading."""
     texts = (titles.WORD_GAP_PATTERN.sub(" ", line) for line in [*lines, ""])
     return [
         text
         for text, next_text in pairwise(texts)
-        if HEADING_PATTERN.match(text)
-        and not (omits_labels and re.fullmatch(titles.NUMBER, next_text))
+        if (match := HEADING_PATTERN.match(text))
+        and not (omits_labels and _has_value(match, next_text))
     ]
+
+
+def _has_value(heading: re.Match[str], next_line: str) -> bool:
+    has_number = re.search(r":[ ,]?\d+$", heading.string) or re.fullmatch(titles.NUMBER, next_line)
+    return bool(has_number) or heading[0].endswith(" - ")

@@ -85,14 +85,19 @@ LOCAL_PATTERN = re.compile(
     rf"(?: ?zone|(?<=time)|{CELL_END}|(?= ?[()]))|ortszeit",
     re.IGNORECASE,
 )
-# Whole lines that state local time.
+# Whole lines that state local time, or its winter or summer offset.
 LOCAL_LINE_PATTERN = re.compile(
     r"(?:notes?: )?(?:(?:all )?time(?:stamp)?s (?:are |were |have been )?)?"
     rf"(?:(?:adjusted for|include) {time_zones.DST}"
-    r"|converted from (?:utc|gmt) to local time(?: ?zone)?)\.?",
+    r"|converted from (?:utc|gmt) to local time(?: ?zone)?)\.?"
+    r"|(?:(?:alle? )?(?:times?|zeit(?:en|angaben)?|heures?|tijden)(?: are)?(?: [ei]n|:) )?"
+    r"(?:(?P<winter>winter(?: ?time|zeit|tijd)|normalzeit|heure d.hiver|ora solare"
+    r"|horario de invierno)"
+    r"|(?P<summer>summer ?time|sommerzeit|zomertijd|heure d.été|ora legale|horario de verano))",
     re.IGNORECASE,
 )
-NEGATIVE_ANSWER_PATTERN = re.compile(r"no?|false|off|0", re.IGNORECASE)
+SEASON_OFFSETS = {"winter": time_zones.WINTER_OFFSET, "summer": time_zones.SUMMER_OFFSET}
+NEGATIVE_ANSWER_PATTERN = re.compile(rf"{titles.NEGATIVE_ANSWER}|n|0", re.IGNORECASE)
 TIME_WORD_PATTERN = re.compile(r"time|zone|\btz|clock|zeit|uhr|\d:\d\d", re.IGNORECASE)
 # In a line without a word for time: average daily traffic, bus rapid transit and Messstelle.
 TRAFFIC_TERM_PATTERN = re.compile(
@@ -102,10 +107,6 @@ TRAFFIC_TERM_PATTERN = re.compile(
 UTC_NAME_PATTERN = re.compile(
     r"\b(?:heures?(?: en)?|horas?(?: en)?|times?(?: are)?(?: in)?)\W{1,3}(?-i:TUC?|UT)\b"
     r"|universal time|temps universel|t[ie]{1,2}mpo universale?",
-    re.IGNORECASE,
-)
-SEASON_NAME_PATTERN = re.compile(
-    rf"(?:{CELL_START}|(?<= [ei]n )|(?<=: ))(?:{time_zones.SEASON_NAME_PATTERN.pattern}){CELL_END}",
     re.IGNORECASE,
 )
 RANGE_PATTERN = re.compile(
@@ -124,8 +125,9 @@ def find_title_zones(title: str, local_zone_name: str, first_time: str = "") -> 
     """The zone of a range applies if the range begins with `first_time`, that of the first row."""
     zones, lines = TitleZones([], {}), titles.split_captions(titles.split_title_lines(title))
     for line, next_line in pairwise([*lines, ""]):
-        if LOCAL_LINE_PATTERN.fullmatch(line) and not NEGATIVE_ANSWER_PATTERN.fullmatch(next_line):
-            zones.mentions[local_zone_name] = line
+        match = LOCAL_LINE_PATTERN.fullmatch(line)
+        if match and not NEGATIVE_ANSWER_PATTERN.fullmatch(next_line):
+            zones.mentions[SEASON_OFFSETS.get(match.lastgroup or "", local_zone_name)] = line
             continue
         text, names = line, []
         if len(line) <= titles.MAX_STATEMENT_LINE_LENGTH:
@@ -161,7 +163,6 @@ def _iterate_mentions(text: str, local_zone_name: str) -> Iterator[str]:
         text = TRAFFIC_TERM_PATTERN.sub("", text)
     if UTC_NAME_PATTERN.search(text):
         yield "UTC"
-    yield from (match[0] for match in SEASON_NAME_PATTERN.finditer(text))
     for groups in dict.fromkeys(LOCATION_PATTERN.findall(text.replace("UK", "London"))):
         location = "".join(groups).lower().removesuffix(" local")
         yield from time_zones.list_location_keys(location)[-1:]

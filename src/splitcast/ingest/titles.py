@@ -22,7 +22,8 @@ from splitcast.region.table import DELIMITERS
 MAX_STATEMENT_LINE_LENGTH = 300  # a longer line has only mentions
 CELL_START = r"(?:^|(?<=,)|(?<=\. )|(?<=^note: )|(?<=^notes: ))"
 SENTENCE_START = rf"(?:{CELL_START}|(?<= - ))"
-CELL_END = r"(?=\.?$|,|\. | - )"
+NEGATIVE_ANSWER = r"(?:no|false|off|nein|non|nee)"
+CELL_END = rf"(?=\.?$|,(?!{NEGATIVE_ANSWER}$)|\. | - (?!{NEGATIVE_ANSWER}$))"
 SEPARATOR = r"(?: ?[:=][ ,]?|[ ,])"
 PREDICATE = r"(?: are| is)?(?: ?(?:given|shown|expressed|exported|reported))?"
 MONTH = f"(?:{'|'.join(MONTHS)})[a-z]{{0,6}}"
@@ -48,7 +49,9 @@ CAPTION_PATTERN = re.compile(
 )
 
 PER = r" ?(?:/|per ) ?"
-HOUR = r"hr|hour|std|stunde|uur|heure|h?ora|godz|hod|tim(?:me)?"
+HOUR = r"hr|hour|std|stunde|uur|heure"
+AMBIGUOUS_HOUR = r"[ut]|h?ora|godz|hod|tim(?:me)?"  # a unit only after "km/" or "vehicles/"
+DATE_WORD = r"(?:date|datum|day|tag|jour|dag)"
 UNITS: dict[Quantity, str] = {
     "speed": rf"mph|km?ph|kmh|m/s(?:ec)?|(?:km|mi|miles|kilomet[ers]+){PER}(?:h|hr|hour)",
     "occupancy": r"occ[a-z]{0,8}\W{0,3}(?:in )?(?:%|percent|fraction)",
@@ -63,10 +66,11 @@ UNIT_HINTS: dict[Quantity, str] = {
     r"|(?:miles?|feet|met[ers]{2,3})(?: per | an? |/)(?:hour|sec[ond]*)",
     "occupancy": r"(?:occ|belegung)[^%\d]{0,30}?(?:%|‰|per ?cent[ages]*|pct|fractions?)",
     "flow": r"vp[hmd](?:pl)?|veh\W{0,2}hr?"
-    rf"|(?:[^\W\d]{{1,12}}\.?|(?<!\w)[1#]) ?/ ?(?:(?-i:h)|{HOUR})|(?<=[(\[])(?-i:h)-1(?=[)\]])"
-    r"|(?:mvt|vtg|voertuigen|ktj|kjt|ajon)\.? ?/ ?[ut]|d[ée]bits? horaires?|stundenwerte"
-    r"|intensidad(?:es)? horarias?|uurintensiteit(?:en)?"
-    r"|(?-i:(?:[A-Z]{2,4}|\w\w\w)/H)(?! (?:st|av))|(?:v[eé]h|kfz|fz|fahrzeug)"
+    rf"|(?:(?!{DATE_WORD} ?/)[a-z]{{1,12}}\.?|(?<!\w)[1#]) ?/ ?(?:(?-i:h)|{HOUR})"
+    rf"|(?:v[eéo]\w{{1,8}}|mvt|vtg|ktj|kjt|ajon|poj|fordon)\.? ?/ ?(?:{AMBIGUOUS_HOUR})"
+    r"|(?<=[(\[])(?-i:h)-1(?=[)\]])|^(?:d[ée]bits? horaires?|stundenwerte|uurintensiteit(?:en)?"
+    r"|intensidad(?:es)? horarias?)(?=$| - \D)"
+    r"|(?-i:(?:[A-Z]{2,4}|[A-Z][a-z][a-z])/H)(?! (?:st|av))|(?:v[eé]h|kfz|fz|fahrzeug)"
     r"\w{0,8} ?(?:/|per |pro |por ) ?"
     r"(?:\d{1,4}[- ]?\w*|hrs|h?oras?|hours|heures|min\w*|se[ckg](?:[ou]nd\w*)?|stunden|tag)"
     r"|(?:per|pro|je|par|vehicles an|to (?:an|one)) (?:hour|hr|stunde|uur|heure|minute)"
@@ -96,21 +100,29 @@ STATEMENT_PATTERN = re.compile(
 )
 MINUTES_PATTERN = re.compile(r"(?i)^(?:v[eé]h|kfz|fz|fahrzeug)\D*(\d+)[- ]?(?:min\w*|mn)$")
 HOURLY_PATTERN = re.compile(
-    rf"(?!pcu)1?\D*(?:(?:/ ?|\b(?:pro|je|par|por) )(?:[hut]|{HOUR})|h-1)$|\w+ horai?r|stunden|uur",
+    rf"(?!pcu)1?\D*(?:(?:/ ?|\b(?:pro|je|par|por) )(?:h|{HOUR}|{AMBIGUOUS_HOUR})|h-1)$"
+    r"|\w+ horai?r|stunden|uur",
     re.IGNORECASE,
 )
-KILOMETERS_PATTERN = re.compile(rf"(?<![a-z])km ?/ ?(?:[ut]|{HOUR})\b", re.IGNORECASE)
+KILOMETERS_PATTERN = re.compile(rf"(?<![a-z])km ?/ ?(?:{HOUR}|{AMBIGUOUS_HOUR})\b", re.IGNORECASE)
 # Whatever follows these keys is a unit, also in a spelling that no list has.
 UNKNOWN_UNIT_PATTERN = re.compile(
     r"^(?:speed units?\W{1,3}(?!metric|si\b|k\W?[mp]|kilom|n/?a\b|none|default)"
-    r"(?P<speed>[a-z][^,]*)"
+    r"(?P<speed>[a-z./]{1,20})"
     r"|(?:(?:flow |volume )?unit[sàé]?|einheit|eenheid|unidade?|enhe[dt]|jednos?tka)\W{1,3}"
-    r"(?P<flow>[^\W\d]{2,20}\.? ?/ ?(?!int|per|dir|road|site|bin)(?-i:[a-z]{1,4}|H)\.?))$",
+    r"(?P<flow>[^\W\d]{2,20}\.? ?/ ?(?!int|per|dir|road|site|bin|out|van|bus|ped|bike|hgv|lkw)"
+    r"(?-i:[a-z]{1,4}|H)\.?))$",
     re.IGNORECASE,
 )
 CONJUNCTION_PATTERN = re.compile(rf"({UNIT}) and ", re.IGNORECASE)
 WORD_GAP_PATTERN = re.compile(r"_|-(?=per-)|(?<=-per)-|(?<=[A-Za-z][a-z]{2})(?=[A-Z])")
 ANY_UNIT = rf"[(\[]?(?:{'|'.join([*UNITS.values(), *UNIT_HINTS.values()])})(?![a-z])[)\]]?"
+# "in 0.1 km/h" and "km/h x 10"
+MULTIPLIER_PATTERN = re.compile(
+    r"(?:\bin |\bunits?\W\W?)(?:0[.,]0?1|1/100?|(?:ten|hundred|thousand)(?:th)?s of) ?"
+    rf"{ANY_UNIT}|{ANY_UNIT} ?\(?[x*\u00d7] ?10+\b",
+    re.IGNORECASE,
+)
 NUMBER = r"(?!20[1-4]\d\b)\d{1,6}(?:[.,]\d{1,3})?"  # which is no year
 FIGURE_NAME = (
     r"\b(?:capacity|(?:speed)?limit|posted|threshold|a?a[dw]t|dtv|peak|max|maximum|minimum|mean"
@@ -182,13 +194,18 @@ def find_title_units(
     for line, (text, next_text) in zip(lines, pairwise([*texts, ""]), strict=True):
         text = CONJUNCTION_PATTERN.sub(r"\1,", WORD_GAP_PATTERN.sub(" ", text))
         spans = _find_statement_spans(text, next_text[:MAX_STATEMENT_LINE_LENGTH], allows_labels)
+        scaled_text = ",".join(MULTIPLIER_PATTERN.findall(text[:MAX_STATEMENT_LINE_LENGTH]))
         for match in MENTION_PATTERN.finditer(text):
             quantity = next(name for name in UNITS if match[name])
             is_statement = any(start <= match.start() < end for start, end in spans)
             label = MINUTES_PATTERN.sub(r"veh/\1 min", match[0])
             is_hourly = quantity == "flow" and HOURLY_PATTERN.match(label)
             unit = parse_unit("veh/h" if is_hourly else label, quantity)
-            unit = unit if unit.unit else StatedUnit(is_understood=False)
+            unit = (
+                unit
+                if unit.unit and match[0] not in scaled_text
+                else StatedUnit(is_understood=False)
+            )
             units.append(TitleUnit(quantity, unit, is_statement, line))
         if (unknown := UNKNOWN_UNIT_PATTERN.match(text)) and not MENTION_PATTERN.search(text):
             quantity = "speed" if unknown["speed"] else "flow"
