@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
+import xxhash
 from msgspec.structs import replace
 
 from splitcast.errors import InputError
@@ -26,6 +27,7 @@ from splitcast.storage.operations import (
     RevertChange,
     ShiftStamps,
     StoreReadings,
+    encode_operation,
 )
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.records import CHUNK_PREFIX, CONTENT_PREFIXES, EXPIRY_PREFIX, LAYERS_PREFIX
@@ -35,6 +37,7 @@ MAX_LIVE_READING_AGE_S = 7 * 86_400  # older posted readings count as imported a
 MIN_TIME = -(1 << 62)
 MAX_DESCRIPTION_LENGTH = 200
 CHANGE_ID_SIZE = 4  # bytes
+OVERWRITE_SUFFIX = "-overwrite"  # of Change.resume_key
 
 OperationWriter = Callable[[Operation], OperationResult]
 
@@ -76,37 +79,67 @@ class ChangePlanner:
         description: str,
         overwrite: bool = True,
     ) -> Iterator[Operation]:
+        return self._assign_change(self._split_import(contents, description), overwrite)
+
+    def _split_import(
+        self, contents: Iterable[ReadingBlock | ReadingParts], description: str
+    ) -> Iterator[ImportReadings]:
         create_operation = partial(
-            ImportReadings,
-            change_id=create_change_id(),
-            description=limit_text(description),
-            overwrite=overwrite,
+            ImportReadings, time=0, change_id="", description=limit_text(description)
         )
         for content in contents:
             if isinstance(content, ReadingBlock):
                 for block in split_block(content, self._span_s):
-                    yield create_operation(time=time.time(), block=block)
+                    yield create_operation(block=block)
                 continue
             interval_s = self.store.interval_s  # no operation has only some parts of an interval
             span_s = max(self._span_s * content.period_s // interval_s**2, 1) * interval_s
             for block in split_block(content.block, span_s):
                 parts = (ReadingParts(content.period_s, block),)
-                yield create_operation(time=time.time(), block=EMPTY_BLOCK, parts=parts)
+                yield create_operation(block=EMPTY_BLOCK, parts=parts)
 
     def plan_deletion(
         self, start: int | None, end: int | None, detector_ids: tuple[str, ...] | None
     ) -> Iterator[Operation]:
-        change_id = create_change_id()
-        description = limit_text(", ".join(detector_ids or ["all detectors"]))
-        for first, last in self._list_spans(start, end, *CONTENT_PREFIXES):
-            yield DeleteReadings(
-                time=time.time(),
-                change_id=change_id,
-                description=description,
+        operations = (
+            DeleteReadings(
+                time=0,
+                change_id="",
+                description=limit_text(", ".join(detector_ids or ["all detectors"])),
                 start=first if start is None else max(first, start),
                 end=last if end is None else min(last, end),
                 detector_ids=detector_ids,
             )
+            for first, last in self._list_spans(start, end, *CONTENT_PREFIXES)
+        )
+        return self._assign_change(operations, arguments=f"{start} {end}")
+
+    def _assign_change(
+        self,
+        operations: Iterator[ImportReadings | DeleteReadings],
+        overwrite: bool = True,
+        arguments: str = "",
+    ) -> Iterator[Operation]:
+        """Resume the unfinished change with the same first operation and `arguments`, if any.
+
+        Its consent to overwrite still holds, since the remaining rows alone may not ask for one.
+        """
+        if (operation := next(operations, None)) is None:
+            return
+        change_id = create_change_id()
+        digest = xxhash.xxh3_128_hexdigest(encode_operation(operation) + arguments.encode())
+        for change in self.store.list_changes():
+            is_expiring = change.is_past_undo_period(time.time() + 86_400)
+            if change.resume_key.startswith(digest) and not (change.reversal_stamp or is_expiring):
+                change_id = change.change_id
+                overwrite |= change.resume_key.endswith(OVERWRITE_SUFFIX)
+        while operation:
+            following = next(operations, None)
+            if isinstance(operation, ImportReadings):
+                operation = replace(operation, overwrite=overwrite)
+            key = digest + OVERWRITE_SUFFIX * overwrite if following else ""
+            yield replace(operation, time=time.time(), change_id=change_id, resume_key=key)
+            operation = following
 
     def plan_reversal(self, change: Change, is_undone: bool, stamp: int = 0) -> Iterator[Operation]:
         create_operation = partial(

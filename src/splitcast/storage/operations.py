@@ -34,6 +34,7 @@ class Change(Struct, kw_only=True):
     is_complete: bool = False  # that post has ended without overwriting, so it stays unlisted
     reversal_stamp: int = 0  # of its last undo or redo
     stamp: int = 0  # of this record
+    resume_key: str = ""  # identifies an import or deletion until its last operation
 
     def mark_updated(self, now: float) -> None:
         """A restore compares updated_at, so it increases whatever the clock does."""
@@ -144,6 +145,7 @@ class ImportReadings(_Operation, frozen=True, kw_only=True):
     parts: tuple[ReadingParts, ...] = ()
     imported: bool = True  # exempt from retention
     overwrite: bool = True  # if false, readings that have another value stay
+    resume_key: str = ""  # see Change
 
 
 class DeleteReadings(_Operation, frozen=True, kw_only=True):
@@ -152,6 +154,7 @@ class DeleteReadings(_Operation, frozen=True, kw_only=True):
     start: int
     end: int
     detector_ids: tuple[str, ...] | None = None  # None selects all
+    resume_key: str = ""  # see Change
 
 
 class RevertChange(_Operation, frozen=True, kw_only=True):

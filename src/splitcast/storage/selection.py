@@ -112,6 +112,8 @@ def split_repeated_cells(
     others = [layer for layer in layers if layer.change_id not in change_ids]
     groups = {key: [layer for layer in layers if layer.change_id == key] for key in change_ids}
     readings = list(_compute_variants(others, groups.values(), interval_s))
+    if len(groups) > 1:  # a prefix lacks the replaced parts that a later whole value needs
+        readings.append(compute_readings(layers, interval_s))
     result = [item for item in new_layers if item.period_s < 0]
     for layer in (item for item in new_layers if item.period_s >= 0):
         block, imported = decode_chunk(layer.content), layer.content.imported

@@ -89,6 +89,10 @@ class StateMachine:
                 result = self._merge_records(operation)
             case RestoreValues():
                 result = self._restore_values(operation)
+        if isinstance(operation, ImportReadings | DeleteReadings):
+            change = self._records.read_change(operation.change_id)
+            if change and change.resume_key != operation.resume_key:
+                self._records.write_change(replace(change, resume_key=operation.resume_key))
         if result.overwritten or result.deleted:
             self._metadata.rewrite_version = self._metadata.version
         if operation.request_id:
