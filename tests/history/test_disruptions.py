@@ -445,3 +445,19 @@ def test_flag_starts_are_those_of_the_served_flags(is_shared):
     flags = region.predict().detector_flags
     starts = region.site.history.find_flag_starts(region.site.now, flags)
     assert starts == {flag: dict.fromkeys(ids, NOON) for flag, ids in flags.items()} != {}
+
+
+def test_flag_that_fills_the_window_keeps_its_start():
+    site = Region().site
+    site.feed(15 * DAY_S, unit=12)
+    starts = site.history.find_flag_starts(site.now, {})
+    assert starts == {"implausible": dict.fromkeys(site.ids, NOON)}
+
+
+@pytest.mark.parametrize(("speed", "flag"), [(10, "stuck"), (240, "implausible")])
+def test_flag_of_a_speed_beside_flow_starts_with_its_fault(speed, flag):
+    site = Region().site
+    block = site.generate_readings(2 * DAY_S)
+    block.values["speed"][:, 3] = speed
+    site.history.add_readings(block)
+    assert site.history.find_flag_starts(NOON + 2 * DAY_S, {}) == {flag: {"a3": NOON}}

@@ -219,6 +219,8 @@ class History:
             for detector_id in flags.get(flag, ()):
                 start = find_flag_start(self._readings, self._columns[detector_id], origin, flag)
                 if start is not None:
+                    if flag in ("stuck", "implausible"):
+                        start = min(start, self.find_speed_fault_start(detector_id) or start)
                     start = min(start, shift_start or start) if flag in SHIFT_FLAGS else start
                     starts.setdefault(flag, {})[detector_id] = start
         return starts
@@ -230,7 +232,7 @@ class History:
             return None
         stop = readings.targets.latest_row + 1
         rows = range(stop - readings.window_rows, stop)
-        causes, is_present = (array[:, column] for array in readings.read_speed_causes(rows))
+        causes, is_present = (array[:, 0] for array in readings.read_speed_causes(rows, column))
         last_usable = np.flatnonzero(is_present & (causes < FIRST_SUSPECT)).max(initial=-1)
         masked = np.flatnonzero(is_present[last_usable + 1 :])
         return rows[last_usable + 1 + masked[0]] * self.grid.interval_s if len(masked) else None

@@ -60,8 +60,9 @@ def build_report(readings: ScreenedReadings, origin: int) -> ScreeningReport:
 
 
 def find_flag_start(readings: ScreenedReadings, column: int, origin: int, flag: str) -> int | None:
-    """Return the end of the column's newest normal reading before origin, if it has one.
+    """Return the end of the column's newest normal reading before origin.
 
+    Without one, it is the time of its oldest reading in the window, or None if it has none.
     For stale, any reading is normal, and otherwise one without a cause. For stuck it must also
     differ from the newest one, since not every repetition is masked.
     """
@@ -70,6 +71,7 @@ def find_flag_start(readings: ScreenedReadings, column: int, origin: int, flag: 
     stuck_value = (
         readings.targets.read_rows(range(stop - 1, stop), column) if flag == "stuck" else np.nan
     )
+    oldest_time = None
     while (start := max(stop - row_count, window_stop - readings.window_rows)) < stop:
         values = readings.targets.read_rows(range(start, stop), column)
         is_normal = (values >= 0) & (values != stuck_value)
@@ -77,8 +79,10 @@ def find_flag_start(readings: ScreenedReadings, column: int, origin: int, flag: 
             is_normal &= readings.read_causes(start, stop, column) == Cause.NONE
         if is_normal.any():
             return (start + int(np.flatnonzero(is_normal)[-1]) + 1) * interval_s
+        if (values >= 0).any():
+            oldest_time = (start + int((values >= 0).argmax())) * interval_s
         stop, row_count = start, 4 * row_count
-    return None
+    return oldest_time
 
 
 def find_suspect_spans(readings: ScreenedReadings, column: int, start: int, end: int) -> list[Span]:

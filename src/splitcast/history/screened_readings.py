@@ -147,11 +147,13 @@ class ScreenedReadings:
         """Return [stop - start, D]. A proven run of one value includes its first rows."""
         return self._read_run_causes(self.targets, self.screener.causes, start, stop, column)
 
-    def read_speed_causes(self, rows: range) -> tuple[Causes, Booleans]:
+    def read_speed_causes(self, rows: range, column: int | None = None) -> tuple[Causes, Booleans]:
         """Return [row, D] twice: the causes of speeds beside another target, and their presence."""
         speeds = self._readings["speed"]
-        causes = self._read_run_causes(speeds, self.screener.speed_causes, rows.start, rows.stop)
-        return causes, speeds.read_rows(rows) >= 0
+        causes = self._read_run_causes(
+            speeds, self.screener.speed_causes, rows.start, rows.stop, column
+        )
+        return causes, speeds.read_rows(rows, column) >= 0
 
     def _read_run_causes(
         self, readings: Ring, cause_ring: Ring, start: int, stop: int, column: int | None = None
