@@ -139,11 +139,13 @@ def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **ad
             write_detector_details(files, details, changes["detectors"])
         return read_card(files / CARD_FILE)
 
+    instruction = "Send"
     if edit_site(directory, update_files) == previous_card:
-        click.echo("The card is unchanged, so the manifest needs no change.")
-        return
+        instruction = "The card has these values already. Unless the manifest has them too, send"
     wait_for_card(directory)
-    click.echo(f"Send {directory / CARD_FILE} to the manifest's maintainer, then run `site join`.")
+    click.echo(
+        f"{instruction} {directory / CARD_FILE} to the manifest's maintainer, then run `site join`."
+    )
 
 
 @click.command()

@@ -167,9 +167,10 @@ def _save_change(path: Path, previous: Manifest, manifest: Manifest) -> None:
         if site_id not in previous_excerpts
         or compute_manifest_digest(excerpt) != compute_manifest_digest(previous_excerpts[site_id])
     ]
-    click.echo(
-        f"Sites that need `splitcast site join` with {path}: {', '.join(affected_ids) or 'none'}"
-    )
+    if affected_ids:
+        click.echo(f"Sites that need `splitcast site join` with {path}: {', '.join(affected_ids)}")
+    else:
+        click.echo("No site's part has changed. Earlier changes still need `splitcast site join`.")
     if manifest.removal_revision > previous.removal_revision:
         click.echo("It removes a recipient, so other sites will be asked to join it too.")
     if isolated_ids := [key for key, site in manifest.sites.items() if not site.neighbors]:

@@ -1,17 +1,21 @@
 """The counters and problems of the readings that were posted to this server."""
 
+import asyncio
+import json
 import logging
 import time
 from collections import Counter
 from collections.abc import Iterator, Mapping
+from http import HTTPStatus
 
 from msgspec.structs import replace
 
+from splitcast.api.responses import get_status_code
 from splitcast.engine.status import SiteStatus
 from splitcast.problems import Problem
 from splitcast.storage.operations import OperationResult
 
-REPORT_DURATION_S = 900  # of a rejection or an overwrite
+REPORT_DURATION_S = 900  # of a rejection, an overwrite or a failure
 MAX_LISTED_IDS = 5
 
 logger = logging.getLogger(__name__)
@@ -23,6 +27,7 @@ class PostMonitor:
         self._rejection_counts: Counter[str] = Counter()
         self._last_rejection: tuple[float, Problem] | None = None  # with its monotonic time
         self._last_overwrite: tuple[float, Problem] | None = None
+        self._last_failure: tuple[float, Problem] | None = None  # until rows are stored again
         self._last_acceptance_time = -float("inf")
 
     def count_rows(
@@ -31,7 +36,7 @@ class PostMonitor:
         now = time.monotonic()
         self._accepted_count += accepted_count
         if accepted_count:
-            self._last_acceptance_time = now
+            self._last_acceptance_time, self._last_failure = now, None
         if rejection_counts:
             self._rejection_counts = self._rejection_counts + Counter(rejection_counts)
             causes = ", ".join(f"{count:,} as {cause}" for cause, count in rejection_counts.items())
@@ -54,6 +59,15 @@ class PostMonitor:
             problem = Problem("readings_overwritten", "info", message, remedy)
             self._last_overwrite = time.monotonic(), problem
 
+    def observe_response(self, job: asyncio.Future[bytes]) -> None:
+        if job.cancelled() or job.exception():
+            return
+        if get_status_code(response := job.result()) == HTTPStatus.INSUFFICIENT_STORAGE:
+            cause = json.loads(response.partition(b"\r\n\r\n")[2])["error"]
+            message, remedy = f"the last POST was not stored: {cause}", "free or replace the disk"
+            problem = Problem("reading_store_failed", "critical", message, remedy)
+            self._last_failure = time.monotonic(), problem
+
     def add_post_counters(self, status: SiteStatus) -> None:
         status.accepted_rows = self._accepted_count
         status.rejected_rows = dict(self._rejection_counts)
@@ -62,8 +76,9 @@ class PostMonitor:
 
     def _list_post_problems(self) -> Iterator[Problem]:
         since = time.monotonic() - REPORT_DURATION_S
-        if (overwrite := self._last_overwrite) and overwrite[0] > since:
-            yield overwrite[1]
+        for report in (self._last_overwrite, self._last_failure):
+            if report and report[0] > since:
+                yield report[1]
         if (rejection := self._last_rejection) and rejection[0] > since:
             is_refused = self._last_acceptance_time < since
             yield replace(rejection[1], severity="warning" if is_refused else "info")
