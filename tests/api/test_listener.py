@@ -139,10 +139,15 @@ def test_post_that_its_client_abandoned_during_a_pause_is_not_stored(
     assert api.backend.store_call_count == (expected_status == 200)
 
 
-def test_post_that_timed_out_during_a_short_pause_is_not_stored(api):
+@pytest.mark.parametrize("is_new_connection", [False, True])
+def test_post_that_timed_out_during_a_short_pause_is_not_stored(
+    api, monkeypatch, is_new_connection
+):
+    monkeypatch.setattr("splitcast.api.handshake_queue.MIN_ABANDONED_AGE_MS", 60_000)
     client = api.connect()
     assert client.send_request(encode_request()).status == 200
     with api.pause_loop():
+        client = api.connect() if is_new_connection else client
         client.socket.sendall(encode_post())
         time.sleep(0.2)  # the client's timeout
         client.socket.shutdown(socket.SHUT_WR)

@@ -7,6 +7,7 @@ therefore never ages in a queue behind a slow reader or a slow POST.
 
 import asyncio
 from functools import partial
+from math import inf
 from os import write
 from time import CLOCK_BOOTTIME, clock_gettime
 from typing import cast
@@ -46,6 +47,7 @@ class HttpConnection(asyncio.Protocol):
         "_limiter",
         "_parser",
         "_rejection",
+        "_response_time",
         "_router",
         "_transport",
         "_uses_tls",
@@ -56,6 +58,7 @@ class HttpConnection(asyncio.Protocol):
     def __init__(self, router: Router, limiter: ConnectionLimiter) -> None:
         self.last_request_time = read_monotonic()
         self.is_authenticated = False
+        self._response_time = -inf  # of the last response to a parsed request
         self._uses_tls = False
         self._router = router
         self._counters = router.counters
@@ -203,7 +206,7 @@ class HttpConnection(asyncio.Protocol):
         if is_rejected := is_abandoned(
             self._transport.get_extra_info("socket"),
             request.has_waited,
-            read_monotonic() - self.last_request_time,
+            read_monotonic() - self._response_time,
         ):
             self._write_response(encode_error_response(AbandonedRequestError()), request)
         return is_rejected
@@ -217,8 +220,6 @@ class HttpConnection(asyncio.Protocol):
     def _finish_job(self, request: Request, future: asyncio.Future[bytes]) -> None:
         if not (self._transport.is_closing() or future.cancelled()):
             self._write_response(future.result(), request)
-            if request.grant is not None:
-                self.last_request_time = read_monotonic()
             self._resume_processing()
 
     def _start_stream(self, stream: EventStream, request: Request) -> None:
@@ -241,6 +242,7 @@ class HttpConnection(asyncio.Protocol):
 
     def _write_response(self, response: bytes, request: Request) -> None:
         self._router.counters.responses_by_status[get_status_code(response)] += 1
+        self._response_time = read_monotonic()
         if not self._is_idle:
             self._limiter.finish_transfer(self)  # each request has its own timeout
         if request.method == b"HEAD":
