@@ -155,6 +155,21 @@ def test_post_that_timed_out_during_a_short_pause_is_not_stored(
     assert api.backend.store_call_count == 0
 
 
+def test_timeout_of_a_running_post_counts_from_its_arrival_in_the_kernel(api, monkeypatch):
+    monkeypatch.setattr(
+        api.backend, "forward_request", forward := Mock(wraps=api.backend.forward_request)
+    )
+    api.backend.disk_ready.clear()
+    with api.pause_loop():
+        (client := api.connect()).socket.sendall(encode_post())
+        time.sleep(0.2)
+    wait_until(lambda: api.backend.store_call_count)
+    [request] = forward.call_args.args
+    assert not request.is_abandoned()
+    client.socket.shutdown(socket.SHUT_WR)
+    wait_until(lambda: request.is_abandoned() is True)
+
+
 def test_half_closed_client_may_pipeline_slow_posts(api, monkeypatch):
     monkeypatch.setattr("splitcast.api.handshake_queue.MIN_ABANDONED_AGE_MS", 60_000)
     monkeypatch.setattr("splitcast.api.handshake_queue.MAX_HALF_CLOSE_DELAY_S", 1)

@@ -14,7 +14,7 @@ from typing import cast
 
 from splitcast.api.endpoint import Retry
 from splitcast.api.forecast_stream import STREAM_HEAD, EventStream
-from splitcast.api.handshake_queue import has_client_timed_out, is_abandoned
+from splitcast.api.handshake_queue import has_client_timed_out, is_abandoned, read_input_age_s
 from splitcast.api.head_cache import Head
 from splitcast.api.iteration_limit import MIN_CONNECTION_COUNT
 from splitcast.api.limits import ConnectionLimiter
@@ -47,10 +47,10 @@ class HttpConnection(asyncio.Protocol):
         "_limiter",
         "_parser",
         "_rejection",
-        "_response_time",
         "_router",
         "_transport",
         "_uses_tls",
+        "_wait_start_time",
         "is_authenticated",
         "last_request_time",
     )
@@ -58,7 +58,7 @@ class HttpConnection(asyncio.Protocol):
     def __init__(self, router: Router, limiter: ConnectionLimiter) -> None:
         self.last_request_time = read_monotonic()
         self.is_authenticated = False
-        self._response_time = -inf  # of the last response to a parsed request
+        self._wait_start_time = -inf  # since when the client has awaited the response to a change
         self._uses_tls = False
         self._router = router
         self._counters = router.counters
@@ -189,7 +189,7 @@ class HttpConnection(asyncio.Protocol):
             response.future.add_done_callback(partial(self._repeat_request, request))
         else:
             self._is_waiting = True
-            request.is_abandoned = partial(self._is_job_abandoned, response, read_monotonic())
+            request.is_abandoned = partial(self._is_job_abandoned, response)
             response.add_done_callback(partial(self._finish_job, request))
 
     def _repeat_request(self, request: Request, future: asyncio.Future[None]) -> None:
@@ -203,19 +203,19 @@ class HttpConnection(asyncio.Protocol):
         if request.method not in (b"POST", b"DELETE") or self._transport.is_closing():
             return False
         request.has_waited |= self._router.stalls.has_delayed_request(request.arrival_time)
-        if is_rejected := is_abandoned(
-            self._transport.get_extra_info("socket"),
-            request.has_waited,
-            read_monotonic() - self._response_time,
-        ):
+        client_socket, now = self._transport.get_extra_info("socket"), read_monotonic()
+        # A pipelined request waits only from the previous response on.
+        self._wait_start_time = max(self._wait_start_time, now - read_input_age_s(client_socket))
+        request.has_waited |= has_client_timed_out(client_socket, now - self._wait_start_time)
+        if is_rejected := is_abandoned(client_socket, request.has_waited):
             self._write_response(encode_error_response(AbandonedRequestError()), request)
         return is_rejected
 
-    def _is_job_abandoned(self, response: asyncio.Future[bytes], start_time: float) -> bool:
+    def _is_job_abandoned(self, response: asyncio.Future[bytes]) -> bool:
         if response.done() or self._transport.is_closing():
             return True
         client_socket = self._transport.get_extra_info("socket")
-        return has_client_timed_out(client_socket, read_monotonic() - start_time)
+        return has_client_timed_out(client_socket, read_monotonic() - self._wait_start_time)
 
     def _finish_job(self, request: Request, future: asyncio.Future[bytes]) -> None:
         if not (self._transport.is_closing() or future.cancelled()):
@@ -242,7 +242,7 @@ class HttpConnection(asyncio.Protocol):
 
     def _write_response(self, response: bytes, request: Request) -> None:
         self._router.counters.responses_by_status[get_status_code(response)] += 1
-        self._response_time = read_monotonic()
+        self._wait_start_time = read_monotonic()
         if not self._is_idle:
             self._limiter.finish_transfer(self)  # each request has its own timeout
         if request.method == b"HEAD":

@@ -26,13 +26,14 @@ class AcceptedClient(NamedTuple):
         return self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] == TCP_ESTABLISHED
 
 
-def is_abandoned(client_socket: socket.socket, has_waited: bool = False, idle_s: float = 0) -> bool:
-    """Return whether the client has closed the connection, and its request has waited.
+def read_input_age_s(client_socket: socket.socket) -> float:
+    """Return the time since the kernel received the client's last data."""
+    return _read_state_and_ages(client_socket)[1] / 1000
 
-    `idle_s` is the time since the previous response, whose acknowledgment also counts as a segment.
-    """
-    state, data_age_ms, age_ms = _read_state_and_ages(client_socket)
-    has_waited |= min(data_age_ms / 1000, idle_s) - age_ms / 1000 > MAX_HALF_CLOSE_DELAY_S
+
+def is_abandoned(client_socket: socket.socket, has_waited: bool = False) -> bool:
+    """Return whether the client has closed the connection, and its request has waited."""
+    state, _, age_ms = _read_state_and_ages(client_socket)
     return state != TCP_ESTABLISHED and (has_waited or age_ms >= MIN_ABANDONED_AGE_MS)
 
 
