@@ -16,11 +16,14 @@ import pytest
 from msgspec.structs import replace
 
 from splitcast.region.membership import read_card
+from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import read_settings
 from splitcast.site.replica.editing import edit_settings, edit_site
+from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.replica_log import read_log
 from tests.support.cluster import (
+    create_two_site_region,
     get_json,
     reserve_ports,
     run_command,
@@ -390,3 +393,12 @@ def test_rotated_token_reads_no_status_at_a_replica_without_a_majority(site):
     site.start_replicas(outdated)
     wait_until(lambda: send_request(outdated, "/healthz").status == 200)
     assert send_request(outdated, "/v1/status").status != 200
+
+
+def test_site_that_runs_an_earlier_release_gets_no_replica(tmp_path):
+    directory = create_two_site_region(tmp_path) / "sites/a"
+    options = "--host", "127.0.0.1", "--base-port", reserve_ports(4)
+    with lock_site_directory(directory):
+        result = run_command("replica", "add", directory, tmp_path / "r2", *options, check=False)
+    assert read_replica_settings(directory) is None
+    assert "earlier release" in result.stderr

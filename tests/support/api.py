@@ -195,6 +195,10 @@ class FakeBackend:
     def get_worker_pid(self):
         return None
 
+    @property
+    def post_configuration(self):
+        return self.configuration
+
     def forward_request(self, request):
         copy = pickle.loads(pickle.dumps(request))
         return asyncio.get_running_loop().run_in_executor(None, answer_worker_request, self, copy)

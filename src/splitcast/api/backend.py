@@ -71,6 +71,7 @@ class SiteBackend(Protocol):
     """The worker's. Several threads call the methods."""
 
     recent_rows: RecentRows
+    post_configuration: SiteConfiguration  # the server's, even while its history is still loading
 
     @property
     def configuration(self) -> SiteConfiguration:

@@ -65,7 +65,7 @@ def post_readings(call: Call) -> bytes:
         call.open_body(),
         call.request.headers.get(b"content-type", b"").decode("latin-1"),
         call.get_parameters(),
-        call.backend.configuration,
+        call.backend.post_configuration,
         time(),
         call.backend.recent_rows,
     )

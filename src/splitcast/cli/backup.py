@@ -6,7 +6,12 @@ from pathlib import Path
 
 import click
 
-from splitcast.cli.changes import describe_counts, open_editor, require_consent
+from splitcast.cli.changes import (
+    describe_counts,
+    load_current_configuration,
+    open_editor,
+    require_consent,
+)
 from splitcast.cli.options import (
     EXISTING_FILE,
     NEW_DIRECTORY,
@@ -15,7 +20,7 @@ from splitcast.cli.options import (
 )
 from splitcast.cli.signals import interrupt_on_termination
 from splitcast.ingest.timestamps import format_timestamp
-from splitcast.region.site_configuration import SETTINGS_FILE, load_site_configuration
+from splitcast.region.site_configuration import SETTINGS_FILE
 from splitcast.site.priority import yield_to_site
 from splitcast.site.replica.editing import update_replica_stores
 from splitcast.storage.backup import (
@@ -120,7 +125,7 @@ def restore_site(
 
 
 def _restore_readings_only(directory: Path, backup: Path, dry_run: bool, overwrite: bool) -> None:
-    configuration = load_site_configuration(directory)
+    configuration = load_current_configuration(directory)
     with open_backup(backup, directory) as (index, store), open_editor(configuration) as editor:
         restore = StoreRestore(configuration, store, backup, index.created_at.timestamp())
         if dry_run or not overwrite:

@@ -73,6 +73,12 @@ class ReadingEditor:
         return f"{describe_counts(result)}. `splitcast {command}` reverses it."
 
 
+def load_current_configuration(directory: Path) -> SiteConfiguration:
+    """A replica first catches up, since its files may lack a committed detector or source."""
+    update_replica_stores(directory)
+    return load_site_configuration(directory)
+
+
 @contextmanager
 def open_editor(
     configuration: SiteConfiguration, is_read_only: bool = False
@@ -186,7 +192,7 @@ def delete_readings(
     """
     if start is None and end is None and detectors is None:
         raise click.UsageError("select the readings with --start, --end or --detectors")
-    configuration = load_site_configuration(directory)
+    configuration = load_current_configuration(directory)
     first, last = parse_time_range(start, end, configuration)
     detector_ids = parse_detectors(detectors, configuration)
     with open_editor(configuration) as editor:
@@ -207,7 +213,7 @@ def delete_readings(
 def _revert_changes(
     directory: Path, change_ids: tuple[str, ...], dry_run: bool, is_undone: bool
 ) -> None:
-    with open_editor(load_site_configuration(directory)) as editor:
+    with open_editor(load_current_configuration(directory)) as editor:
         for change in list(map(editor.planner.find_change, change_ids)):
             result = editor.run_operations(editor.planner.plan_reversal(change, is_undone), dry_run)
             if dry_run:

@@ -41,6 +41,8 @@ def export_readings(
     TIME is ISO 8601, such as 2027-01-08T07:30. Without a UTC offset it is in the region's zone.
     """
     yield_to_site(directory)
+    if not allow_outdated:
+        update_replica_stores(directory, is_read_only=True)
     configuration = load_site_configuration(directory)
     parameters = configuration.manifest.parameters
     first, last = parse_time_range(start, end, configuration)
@@ -49,8 +51,6 @@ def export_readings(
         raise InputError(
             f"--quantities has {unknown_names[0]!r:.100}; expected some of {QUANTITIES}"
         )
-    if not allow_outdated:
-        update_replica_stores(directory, is_read_only=True)
     require_stores(configuration.state_directory)
     store = ReadingStore(
         configuration.state_directory, parameters.interval_s, allows_read_only=True

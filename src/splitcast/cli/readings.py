@@ -8,7 +8,12 @@ from typing import IO, Any
 
 import click
 
-from splitcast.cli.changes import describe_counts, open_editor, require_consent
+from splitcast.cli.changes import (
+    describe_counts,
+    load_current_configuration,
+    open_editor,
+    require_consent,
+)
 from splitcast.cli.options import EXISTING_FILE, directory_argument
 from splitcast.cli.progress import create_progress
 from splitcast.cli.source import add_source_options, pop_description
@@ -17,7 +22,6 @@ from splitcast.ingest.cells import quote_text
 from splitcast.ingest.files import parse_files
 from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.report import ParsedReadings
-from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site.priority import yield_to_site
 
 MAX_LISTED_NAMES = 10
@@ -44,7 +48,7 @@ def import_readings(
     with its site table. If one file is unusable, nothing is stored. Imported readings never expire.
     """
     yield_to_site(directory)
-    configuration = load_site_configuration(directory)
+    configuration = load_current_configuration(directory)
     parser = create_site_parser(pop_description(options, directory), configuration, time.time())
     parser.has_store = True
     with create_progress() as progress:

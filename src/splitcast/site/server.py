@@ -70,6 +70,9 @@ class SiteServer(ServerInterface):
         self._supervisor = supervisor
         self._start_time = start_time
         self._worker_configuration = configuration
+        self._configuration_number = 0
+        self._reload_lock = asyncio.Lock()
+        self._loaded_files: object = None  # the replica's `written` at the last reload
         self._reader = PublicationReader(supervisor.publication_record)
         self._posts = PostMonitor()
         self._store_ids: list[tuple[int, int]] | None = None
@@ -136,10 +139,17 @@ class SiteServer(ServerInterface):
 
     def forward_request(self, request: Request) -> asyncio.Future[bytes]:
         def start_call() -> asyncio.Future[bytes]:
-            return self.channel.start_call(Worker.answer_request, request)
+            return self.channel.start_call(
+                Worker.answer_request, request, self._configuration_number
+            )
+
+        async def call_after_reload() -> bytes:
+            if self._loaded_files is not self._get_written_files():
+                await asyncio.shield(self.reload_configuration())
+            return await start_call()
 
         if self.replica:
-            return asyncio.ensure_future(self.replica.run_request(request, start_call))
+            return asyncio.ensure_future(self.replica.run_request(request, call_after_reload))
         return start_call()
 
     def get_worker_silence_s(self) -> float:
@@ -148,6 +158,9 @@ class SiteServer(ServerInterface):
     def get_configuration(self) -> SiteConfiguration:
         self._worker_configuration = self.configuration
         return self.configuration
+
+    def get_post_configuration(self) -> tuple[int, SiteConfiguration]:
+        return self._configuration_number, self.configuration
 
     def start_replica(self, stores: StoreMark) -> None:
         from splitcast.site.replica.replica import Replica  # a site without replicas pays nothing
@@ -210,6 +223,15 @@ class SiteServer(ServerInterface):
         """Apply the files if they have changed, or if the last attempt failed."""
         if self.replica:
             self.replica.configuration.update_needed.set()
+        async with self._reload_lock:
+            written_files = self._get_written_files()
+            await self._load_files()
+            self._loaded_files = written_files
+
+    def _get_written_files(self) -> object:
+        return self.replica.configuration.written if self.replica else None
+
+    async def _load_files(self) -> None:
         running = self.configuration
         if (result := await asyncio.to_thread(self.loader.load_changes, running)) is None:
             return
@@ -226,6 +248,7 @@ class SiteServer(ServerInterface):
         """A replica's tokens and neighbors are the committed ones, whatever its files say."""
         if self.replica and (settings := self.replica.site_settings):
             self.configuration = apply_access_settings(self.configuration, settings)
+        self._configuration_number += 1
         self.on_reconfigured()
         self.channel.send_notification(Worker.request_reconfiguration)
 

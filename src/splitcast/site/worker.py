@@ -2,6 +2,7 @@
 
 import math
 import os
+import threading
 from contextlib import suppress
 
 from splitcast.api.request_parser import Request
@@ -43,7 +44,8 @@ class Worker:
     ) -> None:
         self._has_new_configuration = False
         self._retry_time = math.inf  # of a configuration that could not be applied
-        self._settings_version = 0
+        self._settings_version = self._post_configuration_number = 0
+        self._post_configuration_lock = threading.Lock()
         self._channel = channel
         self._lease_record = lease_record
         self._checkpoints = checkpoints = CheckpointStore(configuration.state_directory)
@@ -66,9 +68,15 @@ class Worker:
             self._start_replica()
         self._publish_forecast()
 
-    def answer_request(self, request: Request) -> bytes:
+    def answer_request(self, request: Request, configuration_number: int) -> bytes:
+        """`configuration_number` counts the changes of the server's configuration."""
         if self._backend.training is None:
             self._fence.wait_for_neighbors()
+        with self._post_configuration_lock:
+            if configuration_number > self._post_configuration_number:
+                self._post_configuration_number, self._backend.post_configuration = (
+                    self._channel.call_method(ServerInterface.get_post_configuration)
+                )
         return self._backend.answer_request(request)
 
     def request_reconfiguration(self) -> None:

@@ -49,7 +49,7 @@ class WorkerBackend:
         runtime: SiteRuntime,
         readings: ReadingStore,
     ) -> None:
-        self.configuration = configuration
+        self.configuration = self.post_configuration = configuration
         self._channel, self._runtime, self._readings = channel, runtime, readings
         self.training: Training | None = None
         self.write_lock = threading.Lock()  # no local write is in progress when replication starts
@@ -135,10 +135,10 @@ class WorkerBackend:
 
     def _add_aliases(self, operation: Operation) -> Operation:
         """A post gets those of its own detectors only, which keeps a small one small."""
-        if not (isinstance(operation, StoreReadings) and self.configuration.detector_aliases):
+        if not (isinstance(operation, StoreReadings) and self.post_configuration.detector_aliases):
             return operation
         ids = set(operation.block.detector_ids).union(
             *(item.block.detector_ids for item in operation.parts)
         )
-        aliases = self.configuration.detector_aliases.items()
+        aliases = self.post_configuration.detector_aliases.items()
         return replace(operation, aliases={alias: key for alias, key in aliases if key in ids})

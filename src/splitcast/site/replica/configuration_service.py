@@ -40,12 +40,12 @@ class ConfigurationService:
         self.diverged_names: list[str] = []
         self._diverged_directory = configuration.state_directory / PRESERVED_DIRECTORY
         self._directory, self._settings = configuration.directory, configuration.settings
-        self._written: Configuration | None = None
+        self.written: Configuration | None = None  # to the files
         self._file_waiters: list[asyncio.Event] = []
 
     @property
     def has_current_files(self) -> bool:
-        return self._written is self.service.access.configuration
+        return self.written is self.service.access.configuration
 
     def request_update(self) -> None:
         """The configuration has changed. A trainer whose files do not follow hands over."""
@@ -102,7 +102,7 @@ class ConfigurationService:
             try:
                 if read_monotonic() < access.expiry:
                     self.files.update_files(access.configuration)
-                    self._written, self.error, timeout_s = access.configuration, None, SCAN_PERIOD_S
+                    self.written, self.error, timeout_s = access.configuration, None, SCAN_PERIOD_S
             except (SplitcastError, OSError) as error:
                 self.error, has_failed = str(error), not isinstance(error, ReplicaUnavailableError)
             self.service.node.health.lacks_weights = self._lacks_weights(access.configuration)

@@ -4,7 +4,7 @@ import asyncio
 import secrets
 import struct
 import threading
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 from math import inf
 from typing import NamedTuple
@@ -212,7 +212,7 @@ class Replica:
         return applier.has_applied(index)
 
     async def run_request(
-        self, request: Request, start_request: Callable[[], asyncio.Future[bytes]]
+        self, request: Request, start_request: Callable[[], Awaitable[bytes]]
     ) -> bytes:
         """The worker answers from the stores and the files, so both must be current."""
         await self.configuration.wait_for_files()
