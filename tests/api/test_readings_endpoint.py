@@ -35,7 +35,7 @@ class Feed:
         self.store, self.now = store, START + 3600
         self.backend = SimpleNamespace(
             recent_rows=RecentRows(),
-            configuration=create_configuration(create_parameters(interval_s=300)),
+            post_configuration=create_configuration(create_parameters(interval_s=300)),
             store_post=PostWriter(store.apply_operation, 300).store_post,
             count_posted_rows=lambda *_: None,
         )

@@ -254,7 +254,7 @@ def test_request_outlasts_a_slow_update_of_the_files(trainer, monkeypatch):
     configuration, disk_ready = trainer.replica.configuration, threading.Event()
     wait_until(lambda: configuration.has_current_files)
     monkeypatch.setattr(configuration.files, "update_files", lambda _: disk_ready.wait())
-    loop, configuration._written = configuration.service.loop, None
+    loop, configuration.written = configuration.service.loop, None
     try:
         waiting = asyncio.run_coroutine_threadsafe(configuration.wait_for_files(), loop)
         with pytest.raises(TimeoutError):
