@@ -139,9 +139,12 @@ class SiteServer(ServerInterface):
 
     def forward_request(self, request: Request) -> asyncio.Future[bytes]:
         def start_call() -> asyncio.Future[bytes]:
-            return self.channel.start_call(
+            job = self.channel.start_call(
                 Worker.answer_request, request, self._configuration_number
             )
+            if request.path == b"/v1/readings":
+                job.add_done_callback(self._posts.observe_response)
+            return job
 
         async def call_after_reload() -> bytes:
             if self._loaded_files is not self._get_written_files():
