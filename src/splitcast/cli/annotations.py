@@ -24,6 +24,7 @@ from splitcast.region.site_configuration import load_site_configuration
 from splitcast.region.site_files import transform_file
 from splitcast.site.history_loader import create_history_loader
 from splitcast.site.replica.editing import edit_site, read_site, update_replica_stores
+from splitcast.storage.mounts import require_mounted_state
 from splitcast.storage.readings import ReadingStore
 
 note_option = click.option("--note", default="", help="Free text to keep with it.")
@@ -88,6 +89,7 @@ def _add_annotation(directory: Path, detectors: str | None, **fields: Any) -> No
     except msgspec.ValidationError as error:
         raise InputError(str(error)) from error
     interval_s = configuration.manifest.parameters.interval_s
+    require_mounted_state(configuration.state_directory)
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
         loader = create_history_loader(configuration, store)
         loader.load_changes()

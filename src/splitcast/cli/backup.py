@@ -2,6 +2,7 @@
 
 import shlex
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 import click
@@ -87,16 +88,19 @@ def restore_site(
     if dry_run:
         result = preview_restore(backup, directory)
     else:
+        restore = partial(restore_backup, backup, directory, overwrite, restore_access)
         try:
-            result = restore_backup(backup, directory, overwrite, restore_access, accept_loss)
+            result = restore(accept_loss=accept_loss, report_losses=_print_losses)
         except LossError as error:
             _print_losses(error.losses)
             require_consent("restore the site without those writes", "--accept-loss", False)
-            result = restore_backup(backup, directory, overwrite, restore_access, accept_loss=True)
+            result = restore(accept_loss=True)
     click.echo(f"{'Verified' if dry_run else 'Restored'} {_describe_backup(result.index)}")
     _print_readings(result.readings, is_overwritten=overwrite and not dry_run)
-    if dry_run and result.readings.losses and result.readings.losses.needs_consent:
-        click.echo("This restore needs --accept-loss.")
+    if dry_run and result.readings.losses:
+        _print_losses(result.readings.losses)
+        if result.readings.losses.needs_consent:
+            click.echo("This restore needs --accept-loss.")
     if result.previous_state:
         click.echo(f"The previous state is in {result.previous_state}.")
     if result.restored_files:
@@ -142,7 +146,6 @@ def _restore_readings_only(directory: Path, backup: Path, dry_run: bool, overwri
 def _print_readings(readings: ReadingsResult, is_overwritten: bool) -> None:
     if readings.losses:
         click.echo(f"The intact records move to a new store, because {readings.corruption}.")
-        _print_losses(readings.losses)
     if readings.merged.added:
         click.echo(f"Gaps that the backup fills: {readings.merged.added:,} readings.")
     if readings.replaced_count:

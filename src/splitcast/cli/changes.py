@@ -8,7 +8,6 @@ from pathlib import Path
 
 import click
 import msgspec
-import psutil
 
 from splitcast.cli.options import allow_outdated_option, directory_argument
 from splitcast.cli.progress import create_progress
@@ -21,6 +20,7 @@ from splitcast.region.site_configuration import SiteConfiguration, load_site_con
 from splitcast.site.replica.editing import ReadingWriter, update_replica_stores
 from splitcast.storage.changes import ChangePlanner, OperationWriter, add_aliases, run_operations
 from splitcast.storage.environment import require_stores
+from splitcast.storage.mounts import require_mounted_state
 from splitcast.storage.operations import Change, Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.writer_process import WriterProcess
@@ -80,8 +80,8 @@ def open_editor(
     interval_s = configuration.manifest.parameters.interval_s
     if not is_read_only:  # before the store is opened, since a snapshot may replace it
         update_replica_stores(configuration.directory)
-    path = configuration.state_directory.resolve()
-    if is_read_only or (path.is_dir() and not _is_mount_point(path)):  # maybe unmounted
+        require_mounted_state(configuration.state_directory)
+    else:
         require_stores(configuration.state_directory)
     store = ReadingStore(configuration.state_directory, interval_s, allows_read_only=is_read_only)
     with closing(store):
@@ -90,12 +90,6 @@ def open_editor(
         with closing(WriterProcess(store)) as local_writer:
             writer = ReadingWriter(configuration.directory, local_writer)
             yield ReadingEditor(configuration, store, writer.apply_operation)
-
-
-def _is_mount_point(path: Path) -> bool:
-    """Path.is_mount misses a bind mount from the same file system."""
-    mounts = psutil.disk_partitions(all=True)
-    return path.is_mount() or any(mount.mountpoint == str(path) for mount in mounts)
 
 
 def describe_counts(result: OperationResult | Change) -> str:

@@ -17,6 +17,7 @@ from splitcast.ingest.timestamps import format_timestamp
 from splitcast.protocol.messages import MESSAGE_SIZES, MessageKind
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.mounts import require_mounted_state
 
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON.")
 
@@ -42,7 +43,8 @@ def run_doctor(directory: Path, as_json: bool) -> None:
 def print_audit(directory: Path, as_json: bool) -> None:
     """Show what was sent to whom. The JSON also lists recent steps."""
     configuration = load_site_configuration(directory)
-    with closing(CheckpointStore(configuration.state_directory)) as store:
+    require_mounted_state(configuration.state_directory)
+    with closing(CheckpointStore(configuration.state_directory, allows_read_only=True)) as store:
         records = store.read_audit_records()
         checkpoint = store.load().checkpoint
     totals = _summarize_neighbors(checkpoint, records) if checkpoint else {}

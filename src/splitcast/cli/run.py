@@ -13,6 +13,7 @@ from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site.process import run_site_process
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.lock import lock_site_directory
+from splitcast.storage.mounts import require_mounted_state
 
 
 @click.command()
@@ -35,6 +36,7 @@ def force_recovery(site_directory: Path) -> None:
     its wall clock; if that clock is behind, the served step can go backward.
     """
     state_directory = load_site_configuration(site_directory).state_directory
+    require_mounted_state(state_directory)
     with lock_site_directory(site_directory), closing(CheckpointStore(state_directory)) as store:
         store.set_provenance(Provenance.SAVED)
     click.echo("The site will serve without waiting for a neighbor.")

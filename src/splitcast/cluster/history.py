@@ -17,6 +17,7 @@ from splitcast.site.replica.editing import can_write_directly
 from splitcast.storage.changes import create_change_id
 from splitcast.storage.chunks import split_block
 from splitcast.storage.lock import is_site_running
+from splitcast.storage.mounts import require_mounted_state
 from splitcast.storage.operations import ImportReadings
 from splitcast.storage.readings import ReadingStore
 
@@ -39,6 +40,7 @@ def import_site_history(site_directory: Path, block: ReadingBlock) -> None:
     own_ids = set(configuration.manifest.sites[configuration.site_id].detectors)
     own_block = select_detectors(block, own_ids)
     interval_s = configuration.manifest.parameters.interval_s
+    require_mounted_state(configuration.state_directory)
     with closing(ReadingStore(configuration.state_directory, interval_s)) as store:
         configuration.record_parameters()
         store.write_block(own_block, imported=True)

@@ -12,6 +12,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 from splitcast.engine.checkpoint import Provenance
 from splitcast.engine.recovery import LostSpan
@@ -20,6 +21,7 @@ from splitcast.problems import Problem
 from splitcast.region.files import replace_file
 from splitcast.region.site_configuration import REPLICA_FILE
 from splitcast.storage.checkpoints import CheckpointStore, ReadingsMark
+from splitcast.storage.chunks import find_readings
 from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.readings import ReadingStore
 
@@ -101,12 +103,22 @@ class LossMonitor:
         logger.error("acknowledged readings are lost", extra=span)
 
     def _is_repaired(self, loss: Loss) -> bool:
-        """Return whether the loss left a gap of whole intervals, which now all have readings."""
+        """Return whether the loss left a gap of whole intervals, which now all have readings.
+
+        That applies to each detector with a reading in or near the gap.
+        """
         interval_s = self._readings.interval_s
         end = loss.end // interval_s * interval_s
         start = loss.first_missing or end - 86_400
-        blocks = self._readings.read_blocks(start, end=end)
-        return 0 < (end - start) // interval_s == sum(len(block.timestamps) for block in blocks)
+        counts: dict[str, int] = {}
+        first, last = start - max(MAX_FEED_DELAY_S, interval_s), end + MAX_FEED_DELAY_S
+        for block in self._readings.read_blocks(first, end=last):
+            has_reading = find_readings(block)
+            in_gap = has_reading[(start <= block.timestamps) & (block.timestamps < end)].sum(axis=0)
+            for column in np.flatnonzero(has_reading.any(axis=0)):
+                detector_id = block.detector_ids[column]
+                counts[detector_id] = counts.get(detector_id, 0) + int(in_gap[column])
+        return 0 < (end - start) // interval_s == min(counts.values(), default=0)
 
 
 def read_loss(state_directory: Path) -> Loss | None:

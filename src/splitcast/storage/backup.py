@@ -11,7 +11,7 @@ import tempfile
 import time
 import zipfile
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
@@ -42,6 +42,7 @@ from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.environment import require_stores
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
+from splitcast.storage.salvage import Losses
 from splitcast.storage.store_restore import SCREENING_NAME, ReadingsResult, StoreRestore
 
 FORMAT_VERSION = 2  # version 1 has neither a weights file nor a screening file
@@ -162,12 +163,14 @@ def restore_backup(
     overwrite: bool = False,
     restore_access: bool = False,
     accept_loss: bool = False,
+    report_losses: Callable[[Losses], None] = lambda _: None,
 ) -> RestoreResult:
     """Restore into a stopped site's directory, or a new one. Nothing in it is lost.
 
     Stored readings get the backup's values only with `overwrite`. Existing configuration stays.
     Settings from the backup keep their tokens and approvals only with `restore_access`, since
     those may have been revoked later. Without `accept_loss`, it may raise LossError.
+    `report_losses` runs before a corrupt store is replaced, since no repetition could name them.
     """
     if (site_directory / REPLICA_FILE).exists():
         raise InputError(
@@ -197,7 +200,9 @@ def restore_backup(
         # The stores come first: until the configuration is complete, a new site cannot start.
         owner = site_directory.stat()
         with _stage_restore(backup_path, site_directory, staging) as (result, readings):
-            result.readings = readings.restore_store(overwrite, accept_loss, create_archive)
+            result.readings = readings.restore_store(
+                overwrite, accept_loss, create_archive, report_losses
+            )
         if result.weights_path:
             _set_weights_source(staging, result.weights_path)
         if SETTINGS_FILE in result.restored_files and not restore_access:
@@ -379,7 +384,8 @@ def _stage_restore(
 def _create_readings_mark(site_directory: Path, readings: ReadingsResult) -> ReadingsMark:
     """Keep the evidence of a loss that the replaced checkpoints held, unless it is repaired."""
     mark, complete_until = ReadingsMark(), time.time()
-    if (site_directory / STATE_DIRECTORY / "checkpoints").exists():
+    has_own_readings = readings.source_version > readings.backup_version
+    if has_checkpoints := (site_directory / STATE_DIRECTORY / "checkpoints").exists():
         with (
             suppress(StorageError),
             closing(CheckpointStore(site_directory / STATE_DIRECTORY)) as checkpoints,
@@ -394,7 +400,8 @@ def _create_readings_mark(site_directory: Path, readings: ReadingsResult) -> Rea
         known_version * (readings.source_version < known_version),
         mark.missing_version * (readings.backup_version < mark.missing_version),
     )
-    was_absent = readings.reverted is None
+    # An interrupted restore leaves the backup's readings without checkpoints.
+    was_absent = readings.reverted is None or not (has_checkpoints or has_own_readings)
     return ReadingsMark(readings.version, 0.0 if was_absent else complete_until, missing_version)
 
 

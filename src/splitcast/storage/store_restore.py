@@ -119,7 +119,11 @@ class StoreRestore:
             return self.preview_open_store(store)
 
     def restore_store(
-        self, overwrite: bool, accept_loss: bool, create_archive: Callable[[], Path]
+        self,
+        overwrite: bool,
+        accept_loss: bool,
+        create_archive: Callable[[], Path],
+        report_losses: Callable[[Losses], None],
     ) -> ReadingsResult:
         """`create_archive` returns the directory for a store that is corrupt or loses values."""
         if not has_store(self._directory) and self._link_backup():
@@ -132,6 +136,7 @@ class StoreRestore:
                 if losses.needs_consent and not accept_loss:
                     raise LossError(losses)
                 result = self._restore_with_consent(copy, overwrite, losses=losses)
+                report_losses(losses)
                 self._replace_store(copy, create_archive() / self._directory.name)
             result.corruption, result.losses = corruption, losses
             result.source_version = losses.version

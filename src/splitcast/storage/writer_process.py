@@ -25,6 +25,14 @@ class WriterProcess:
         self._process: subprocess.Popen[bytes] | None = None
 
     def apply_operation(self, operation: Operation) -> OperationResult:
+        result = self._commit_operation(operation)
+        with closing(open_version_marker(self._store.environment.directory.parents[1])) as marker:
+            # Only the site creates the file, so that it can write it whoever runs the command.
+            if marker.path.exists() and marker.read_id() < (version := self._store.get_version()):
+                marker.write_id(version)
+        return result
+
+    def _commit_operation(self, operation: Operation) -> OperationResult:
         if self._process is None:
             state_directory = self._store.environment.directory.parent
             if not is_site_running(state_directory.parent):

@@ -1,0 +1,95 @@
+"""No command hides a loss of readings, even if it is interrupted."""
+
+import shutil
+import time
+from contextlib import closing, contextmanager
+
+import pytest
+
+from splitcast.engine.recovery import LostSpan
+from splitcast.errors import InputError
+from splitcast.site.loss_monitor import LossMonitor
+from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.readings import ReadingStore
+from tests.cli.test_changes import invoke_command
+from tests.storage.test_backup import corrupt_flow, write_flow
+from tests.support.readings import START, create_block, create_sites
+
+
+@pytest.fixture
+def site(tmp_path):
+    write_flow(directory := create_sites(tmp_path) / "north", [0, 1], 5)
+    invoke_command("backup", directory, tmp_path / "backup.zip")
+    return directory
+
+
+@contextmanager
+def open_monitor(site):
+    with (
+        closing(CheckpointStore(site / "state")) as checkpoints,
+        closing(ReadingStore(site / "state", 60)) as store,
+    ):
+        yield LossMonitor(checkpoints, store, store.get_latest_timestamp()), store
+
+
+def interrupt_restore(monkeypatch, *arguments):
+    """Stop after the readings are restored. Return the output until then."""
+
+    def raise_error(*_):
+        raise InputError("interrupted")
+
+    lines = []
+    with monkeypatch.context() as patch, pytest.raises(InputError, match="interrupted"):
+        patch.setattr("splitcast.storage.backup._create_readings_mark", raise_error)
+        patch.setattr("click.echo", lines.append)
+        invoke_command("restore", *arguments)
+    return "\n".join(lines)
+
+
+def test_repeated_restore_keeps_the_loss_that_a_neighbor_shows(site, tmp_path, monkeypatch):
+    shutil.rmtree(site / "state")
+    interrupt_restore(monkeypatch, site, tmp_path / "backup.zip")
+    invoke_command("restore", site, tmp_path / "backup.zip")
+    with open_monitor(site) as (monitor, _):
+        monitor.check_stores(LostSpan(START, START + 600, 1))
+        assert monitor.loss
+
+
+def test_restore_names_corrupt_readings_before_it_replaces_them(site, tmp_path, monkeypatch):
+    write_flow(site, [100], 123.456), corrupt_flow(site, 123.456)
+    output = interrupt_restore(monkeypatch, site, tmp_path / "backup.zip", "--accept-loss")
+    assert "send it again" in output
+
+
+@pytest.mark.parametrize(
+    "command", ["audit", "force-recovery", "plan closure --detectors a --end 2099-01-01T00:00"]
+)
+def test_command_creates_no_store_in_an_empty_mount_point(site, command):
+    name, *arguments = command.split()
+    shutil.rmtree(site / "state"), (site / "state").mkdir()
+    with pytest.raises(InputError, match="mounted"):
+        invoke_command(name, site, *arguments)
+    assert not list(site.glob("state/**/*.mdb"))
+
+
+def test_rollback_of_an_import_is_reported(site, tmp_path):
+    with open_monitor(site) as (monitor, _):
+        assert not monitor.loss
+    shutil.copytree(site / "state", tmp_path / "old")
+    (path := tmp_path / "a.csv").write_text("timestamp,detector_id,flow\n2024-03-15T08:00Z,a,1\n")
+    invoke_command("import", site, path)
+    shutil.rmtree(site / "state"), (tmp_path / "old").rename(site / "state")
+    with open_monitor(site) as (monitor, _):
+        assert monitor.loss
+
+
+def test_loss_remains_until_each_detector_is_sent_again(site, monkeypatch):
+    monkeypatch.setattr(time, "time", lambda: START + 7200)
+    with open_monitor(site) as (monitor, store):
+        store.write_block(create_block([1], "b", flow=1), imported=False)
+        monitor.check_stores(LostSpan(START + 120, START + 7200, 1))
+        for detector_id in "ab":
+            assert monitor.loss
+            store.write_block(create_block(range(2, 120), detector_id, flow=1), imported=False)
+            monitor.check_stores(None)
+        assert not monitor.loss
