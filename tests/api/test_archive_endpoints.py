@@ -9,6 +9,7 @@ import pytest
 
 from splitcast.api import archive_csv, archive_endpoints
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
+from splitcast.region.readings import ReadingBlock
 from tests.support.api import DETECTOR_IDS, OPERATOR_TOKEN, READ_TOKEN, encode_request
 from tests.support.archive import ArchivingSite, build_configuration
 from tests.support.dashboard import set_parameters
@@ -264,3 +265,28 @@ def test_gap_before_an_archived_origin_is_missing_at_once(api, site):
     site.record_forecast(ORIGIN + 120)
     page = get_json(api, f"/v1/archive?start={ORIGIN + 60}&end={ORIGIN + 120}")
     assert page["missing_periods"] == [["2024-01-08T07:32:00Z", "2024-01-08T07:33:00Z"]]
+
+
+@pytest.mark.parametrize(("target", "empty_mean"), [("flow", 50), ("speed", 62.5)])
+def test_series_has_the_stored_readings_before_the_window(api, target, empty_mean):
+    unit = {"flow": "vehicles/interval", "speed": "km/h"}[target]
+    set_parameters(api.backend, history_days=1, target=target, unit=unit)
+    times = np.arange(ORIGIN - 25 * 3600, ORIGIN, 60)
+    values = np.resize(np.float32([60, 61, 62, 63, 64]), len(times))[:, None]
+    values[0] = 0
+    if target == "flow":
+        values[62] = 4095  # a spike in the window, in bins that begin before it
+    quantities = {"flow": values, target: values}
+    api.backend.history.add_readings(ReadingBlock(times, ("a",), quantities))
+
+    def read_blocks(start, end):
+        rows = (times >= start) & (times < end)
+        yield ReadingBlock(times[rows], ("a",), dict.fromkeys(quantities, values[rows]))
+
+    api.backend.read_blocks = read_blocks
+    query = f"/v1/series?start={times[5]}&end={times[66]}&detector="
+    means = [empty_mean, *[62] * 60]
+    assert get_json(api, query + "a", OPERATOR_TOKEN)["actual"] == [
+        list(point) for point in zip(times[5:66].tolist(), means, strict=True)
+    ]
+    assert get_json(api, query + "b", OPERATOR_TOKEN)["actual"] == []

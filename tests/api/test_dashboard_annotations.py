@@ -7,6 +7,7 @@ from dataclasses import replace
 import pytest
 from playwright.sync_api import expect
 
+from splitcast.api import responses
 from splitcast.ingest.timestamps import format_timestamp
 from tests.support.api import OPERATOR_TOKEN, READ_TOKEN, encode_request
 from tests.support.archive import ArchivingSite
@@ -19,6 +20,7 @@ from tests.support.dashboard import (
     hover_chart,
     list_periods,
     prepare_site,
+    set_parameters,
 )
 
 
@@ -210,3 +212,18 @@ def test_sudden_change_on_a_quiet_road_is_not_called_usual(api, url, page):
     api.backend.forecast = replace(forecast, values=forecast.typical, detector_flags=flags)
     page.goto(f"{url}#token={READ_TOKEN}")
     expect(page.locator("#headline")).to_have_text("At 08:46: 1 with a sudden change")
+
+
+def test_present_of_a_live_region_is_the_clock_of_the_site(api, url, page, monkeypatch):
+    set_parameters(api.backend, replay=False)
+    monkeypatch.setattr(responses, "time", lambda: ORIGIN + 1500)
+    page.clock.set_fixed_time(ORIGIN - 7200)
+    post_annotation(api, 1, 90)
+    page.goto(f"{url}#token={OPERATOR_TOKEN}")
+    expect(page.locator("#annotations li")).to_have_count(1)
+    assert "In force" in page.locator("#annotations li").text_content()
+    click_button(page, "End now")
+    expect(page.locator("#annotations li")).to_contain_text("Ended")
+    assert [end.timestamp() for *_, end in list_periods(api)] == [ORIGIN + 1500]
+    page.get_by_role("button", name="Declare").first.click()
+    expect(page.locator("#declaration [name=start]")).to_have_value("2024-01-08T08:56")

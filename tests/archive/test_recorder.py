@@ -9,7 +9,7 @@ import pytest
 
 from splitcast.archive import scoring
 from splitcast.archive.recorder import MAX_PENDING_ORIGINS, RECENT_ORIGIN_COUNT
-from splitcast.archive.store import RECENT_COMPARISONS, ArchiveStore
+from splitcast.archive.store import RECENT_COMPARISONS, SAMPLED_COMPARISONS, ArchiveStore
 from splitcast.errors import StorageError
 from splitcast.history.time_grid import DAY_S, HOUR_S
 from tests.support.api import build_forecast
@@ -164,6 +164,21 @@ def test_size_limit_deletes_the_oldest_forecasts_and_shrinks_the_file(tmp_path, 
     assert database_path.stat().st_size <= 1_000_000
     kept = site.list_origins()[:-1]
     assert len(kept) > 10 and kept == origins[-len(kept) :]
+
+
+def test_size_limit_below_the_running_errors_keeps_the_newest_forecasts(tmp_path):
+    detector_ids = tuple(map(str, range(300)))
+    site = ArchivingSite(build_configuration(tmp_path, detector_ids, history_days=1, interval_s=60))
+    site.update_settings(archive_max_megabytes=1)
+    origins = [START + 60 * minute for minute in range(241)]
+    for origin in origins:
+        site.record_forecast(origin, write=origin in origins[::3])
+    with site.open_store() as store:
+        assert store.get_byte_count() <= 1_000_000
+        assert store.find_oldest_time(SAMPLED_COMPARISONS) == origins[60]
+    site.recorder.close_store()
+    kept = site.list_origins()
+    assert len(kept) > 30 and kept == origins[-len(kept) :]
 
 
 def test_running_errors_cover_a_bounded_number_of_origins(site):

@@ -180,6 +180,9 @@ class FakeBackend:
     def get_history(self):
         return self.history
 
+    def read_blocks(self, start, end):
+        return iter(())
+
     def get_detector_flags(self):
         return {}
 

@@ -23,7 +23,7 @@ from splitcast.archive.queries import ArchivedForecast, find_missing_periods, re
 from splitcast.archive.recorder import LIVE_WRITE_PERIOD_S, RECENT_ORIGIN_COUNT
 from splitcast.archive.store import FORECASTS, ArchiveStore
 from splitcast.errors import InputError
-from splitcast.history.history import History
+from splitcast.history.stored_actuals import read_actuals
 from splitcast.history.time_grid import HOUR_S
 from splitcast.ingest.timestamps import parse_timestamp
 from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN
@@ -88,7 +88,7 @@ class Series(Struct):
     ]
     suspect_spans: Annotated[
         Sequence[tuple[int, int, str]],
-        describe("[start, end, cause] of the readings that screening masked"),
+        describe("[start, end, cause] of the readings that screening masks in history_days"),
     ]
     forecasts: Annotated[
         dict[str, Points], describe("By horizon in minutes: [the end of the predicted mean, value]")
@@ -141,7 +141,7 @@ def get_series(call: Call) -> Series | bytes:
     interval_s = history.grid.interval_s
     if end - start > (limit_s := max(MAX_ORIGIN_COUNT * interval_s, MIN_SERIES_LIMIT_S)):
         raise InputError(f"start and end are more than {limit_s // interval_s} intervals apart")
-    actuals = _read_actuals(history, query.detector, start, end)
+    actuals = _read_actuals(call, query.detector, start, end)
     spans = history.get_suspect_spans(query.detector, start, end)
     if query.format == "json":
         return Series(
@@ -219,10 +219,11 @@ def _read_points(call: Call, detector_id: str, start: int, end: int) -> dict[str
     return points
 
 
-def _read_actuals(history: History, detector_id: str, start: int, end: int) -> Points:
+def _read_actuals(call: Call, detector_id: str, start: int, end: int) -> Points:
+    history = call.backend.get_history()
     interval_s = history.grid.interval_s
     times = np.arange(max(start + -start % interval_s, interval_s), end, interval_s)
-    values = history.read_actuals(times, detector_id)[:, 0].astype(np.float64)
+    values = read_actuals(history, call.backend.read_blocks, detector_id, times).astype(np.float64)
     values, is_known = values.round(DECIMAL_COUNTS[history.parameters.target]), np.isfinite(values)
     return list(zip(times[is_known].tolist(), values[is_known].tolist(), strict=True))
 

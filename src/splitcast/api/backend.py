@@ -1,7 +1,7 @@
 """What the HTTP API needs of a site's two processes."""
 
 import asyncio
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from math import inf
 from typing import Protocol
 
@@ -12,7 +12,7 @@ from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
 from splitcast.history.history import History
 from splitcast.ingest.recent_rows import RecentRows
-from splitcast.region.readings import ReadingParts
+from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.storage.operations import Operation, OperationResult
 
@@ -78,6 +78,9 @@ class SiteBackend(Protocol):
 
     def get_history(self) -> History:
         """Return the readings from which the served forecasts are made."""
+
+    def read_blocks(self, start: int, end: int) -> Iterator[ReadingBlock]:
+        """Yield the stored readings in [start, end), under the current detector ids."""
 
     def get_origin(self) -> int:
         """Return the current forecast origin, even while the site serves no forecast."""

@@ -34,6 +34,7 @@ class DetectorList(Struct, kw_only=True):
         list[int], describe("By horizon: the seconds from the origin to the end of its mean")
     ]
     time_zone: Annotated[str, describe("The region's IANA time zone")]
+    replay: Annotated[bool, describe("Whether the origin follows the readings, not the clock")]
     detectors: Annotated[list[Detector], describe("In the order of the manifest")]
     links: Annotated[
         list[tuple[str, str]], describe("Roads between these detectors, in driving direction")
@@ -78,6 +79,7 @@ def list_detectors(call: Call) -> DetectorList:
         interval_s=manifest.parameters.interval_s,
         horizon_ends_s=history.grid.label_ends_s.tolist(),
         time_zone=manifest.parameters.time_zone,
+        replay=manifest.parameters.replay,
         detectors=list(detectors.values()),
         links=[
             (link.from_detector, link.to_detector)

@@ -34,6 +34,7 @@ RECENT_ORIGIN_COUNT, RECENT_S = 180, 3 * HOUR_S
 MAX_PENDING_ORIGINS = 32  # while the disk is stalled or full; the oldest are dropped
 TOTALS_RETENTION_S = 400 * DAY_S
 LOSS_REPORT_DURATION_S = DAY_S
+SIZE_DELETION_SPAN_S = 300  # of the origins that one transaction deletes from a full archive
 LIVE_WRITE_PERIOD_S, REPLAY_WRITE_PERIOD_S = 10.0, 0.5  # minimum time between transactions
 UNKNOWN_ERRORS: RunningErrors = {name: [None] * len(HORIZONS_MIN) for name in PREDICTORS}
 
@@ -189,6 +190,7 @@ class ForecastRecorder:
             # Age is relative to the newest reading too, so that a wrong clock deletes nothing.
             _delete_expired(store, configuration, min(newest.origin, newest.latest_reading or 0))
             self._scored_bin = newest.origin // bin_s
+        _limit_size(store, configuration.settings.archive_max_megabytes * 10**6, newest.origin)
 
     def _move_archive_aside(self, configuration: SiteConfiguration) -> None:
         directory = configuration.state_directory / ARCHIVE_DIRECTORY
@@ -220,16 +222,27 @@ def _update_hourly_totals(store: ArchiveStore, history: History, origin: int) ->
 
 def _delete_expired(store: ArchiveStore, configuration: SiteConfiguration, now: int) -> None:
     """Delete an hour per transaction, which bounds the write-ahead log."""
-    settings = configuration.settings
-    expiry = now - settings.archive_days * DAY_S
+    expiry = now - configuration.settings.archive_days * DAY_S
     with store.begin_write():
         store.delete_records(HOURLY_TOTALS, now - TOTALS_RETENTION_S)
-    while (oldest := store.find_oldest_time(FORECASTS)) is not None:
-        is_too_large = store.get_byte_count() > settings.archive_max_megabytes * 10**6
-        if oldest >= expiry and not is_too_large:
-            break
-        end = oldest + HOUR_S if is_too_large else min(oldest + HOUR_S, expiry)
+    while (oldest := store.find_oldest_time(FORECASTS)) is not None and oldest < expiry:
         with store.begin_write():
-            store.delete_records(FORECASTS, end)
-            # Scoring a partly deleted hour again would replace its totals by smaller ones.
-            store.delete_records(SAMPLED_COMPARISONS, end // HOUR_S * HOUR_S)
+            _delete_forecasts(store, min(oldest + HOUR_S, expiry), now)
+
+
+def _limit_size(store: ArchiveStore, max_byte_count: int, origin: int) -> None:
+    """Delete the oldest origins before `origin`, with their share of the running errors."""
+    while store.get_byte_count() > max_byte_count:
+        if (oldest := store.find_oldest_time(FORECASTS) or origin) >= origin:
+            break
+        end = min(oldest + SIZE_DELETION_SPAN_S, origin)
+        with store.begin_write():
+            _delete_forecasts(store, end, origin)
+            store.delete_records(RECENT_COMPARISONS, end)
+
+
+def _delete_forecasts(store: ArchiveStore, end: int, now: int) -> None:
+    """The gain report's samples stay until their labels are due."""
+    store.delete_records(FORECASTS, end)
+    # Scoring a partly deleted hour again would replace its totals by smaller ones.
+    store.delete_records(SAMPLED_COMPARISONS, min(end, now - RECENT_S) // HOUR_S * HOUR_S)

@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent import futures
 from contextlib import nullcontext
 from contextvars import ContextVar
@@ -14,7 +14,7 @@ from splitcast.api.request_parser import Request
 from splitcast.api.worker_endpoints import answer_worker_request
 from splitcast.history.history import History
 from splitcast.ingest.recent_rows import RecentRows
-from splitcast.region.readings import ReadingParts
+from splitcast.region.readings import ReadingBlock, ReadingParts, resolve_aliases
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.region.site_files import lock_site_files, transform_file
 from splitcast.site.channel import Channel
@@ -72,6 +72,10 @@ class WorkerBackend:
 
     def get_history(self) -> History:
         return self._runtime.loader.history
+
+    def read_blocks(self, start: int, end: int) -> Iterator[ReadingBlock]:
+        for block in self._readings.read_blocks(start, end=end):
+            yield resolve_aliases(block, self.configuration.detector_aliases)
 
     def get_origin(self) -> int:
         return self._runtime.engine.serving_publisher.get_origin(time.time())

@@ -3,7 +3,7 @@
 import { createBadge, createElement, getElement, setText, updateChildren } from "./dom.js";
 import { formatIsoTime, parseTime } from "./format.js";
 import { createActionButton, describeDetectors } from "./problems.js";
-import { RefusalError, requestJson } from "./session.js";
+import { getSiteTime, RefusalError, requestJson } from "./session.js";
 import { ANNOTATION_KINDS } from "./terms.js";
 
 const PATH = "v1/annotations";
@@ -105,7 +105,7 @@ export class AnnotationEditor {
   // Unlike cancelling, this keeps the readings so far out of the typical values.
   endAnnotation(id) {
     const annotation = this.#view.annotations.find((item) => item.id === id);
-    const ended = { ...annotation, end: this.#view.origin };
+    const ended = { ...annotation, end: this.#getPresentTime() };
     this.#runChange("Ended", ended, async () => {
       const saved = await this.#repostAnnotation(ended, id);
       return [annotation, saved.id];
@@ -120,8 +120,9 @@ export class AnnotationEditor {
   }
 
   render() {
-    const { annotations, origin, formatter } = this.#view;
-    const getRank = ({ start, end }) => (end === null ? 2 : end <= origin ? 3 : +(start > origin));
+    const { annotations, formatter } = this.#view;
+    const now = this.#getPresentTime();
+    const getRank = ({ start, end }) => (end === null ? 2 : end <= now ? 3 : +(start > now));
     const items = annotations
       .toSorted((first, second) => getRank(first) - getRank(second))
       .map((annotation) => {
@@ -144,7 +145,7 @@ export class AnnotationEditor {
             createElement("strong", {}, describeAnnotation(annotation, formatter)),
             createElement("p", {}, describeDetectors(annotation.detectors, this.#view)),
           ),
-          ...(rank === 0 && start < origin ? [createActionButton("end", "End now", { id })] : []),
+          ...(rank === 0 && start < now ? [createActionButton("end", "End now", { id })] : []),
           createActionButton("cancel", "Cancel", { id }),
         );
       });
@@ -153,6 +154,11 @@ export class AnnotationEditor {
     const listedIds = items.map((item) => item.lastChild.dataset.id).join();
     if (listedIds !== this.#listedIds) this.#lockControls();
     this.#listedIds = listedIds;
+  }
+
+  // A live region's origin is up to one interval old.
+  #getPresentTime() {
+    return this.#view.site.replay === false ? getSiteTime() : this.#view.origin;
   }
 
   // Disables the list's buttons until shortly after `pendingChange` has settled.
@@ -171,14 +177,14 @@ export class AnnotationEditor {
 
   #showKind() {
     const { kind, start, end } = this.#form.elements;
-    const { origin, formatter } = this.#view;
+    const [now, { formatter }] = [this.#getPresentTime(), this.#view];
     const isLevel = kind.value === "confirmed_level";
     setText("declaration-effect", ANNOTATION_KINDS[kind.value].effect);
     setText("declaration-error", "");
     if (isLevel) start.value = "";
-    else if (origin > 0) {
-      start.value ||= formatter.formatLocalTime(origin);
-      end.value ||= formatter.formatLocalTime(origin + DEFAULT_DURATION_S);
+    else if (now > 0) {
+      start.value ||= formatter.formatLocalTime(now);
+      end.value ||= formatter.formatLocalTime(now + DEFAULT_DURATION_S);
     }
     end.closest("label").hidden = isLevel;
     start.required = end.required = !isLevel;

@@ -11,6 +11,11 @@ export class RefusalError extends Error {}
 class TokenError extends RefusalError {}
 export class PermissionError extends TokenError {}
 
+let clockOffsetMs = 0; // the site's clock minus the browser's
+
+// In whole Unix seconds.
+export const getSiteTime = () => Math.floor((Date.now() + clockOffsetMs) / 1000);
+
 async function sendRequest(path, method = "GET", body = undefined) {
   const token = sessionStorage.getItem(TOKEN_KEY);
   if (!token) throw new TokenError("");
@@ -21,7 +26,10 @@ async function sendRequest(path, method = "GET", body = undefined) {
     headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
   }).catch(() => null);
-  if (response?.ok) return response;
+  if (response?.ok) {
+    clockOffsetMs = Date.parse(response.headers.get("Date")) - Date.now() || 0;
+    return response;
+  }
   if (response?.status === 401) throw new TokenError("That token is wrong, expired or revoked.");
   if (response?.status === 403) throw new PermissionError("That token cannot view forecasts.");
   if (response?.status === 429) throw new RefusalError("This token has made too many requests.");
