@@ -180,6 +180,9 @@ class FakeBackend:
     def get_history(self):
         return self.history
 
+    def read_blocks(self, start, end):
+        return iter(())
+
     def get_detector_flags(self):
         return {}
 
@@ -194,6 +197,10 @@ class FakeBackend:
 
     def get_worker_pid(self):
         return None
+
+    @property
+    def post_configuration(self):
+        return self.configuration
 
     def forward_request(self, request):
         copy = pickle.loads(pickle.dumps(request))
