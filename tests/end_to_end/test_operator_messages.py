@@ -1,4 +1,6 @@
 import resource
+import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -35,3 +37,23 @@ def test_repeated_command_names_the_remaining_step(tmp_path):
     ):
         run_command(*arguments)
         assert expected in run_command(*arguments).stdout
+
+
+def test_token_command_with_a_full_output_says_what_it_has_changed(tmp_path):
+    directory = build_inventory(create_two_site_region(tmp_path))[0].directory
+    for name, expected in (("rotate-token", b"is in effect"), ("add-token", b"'read' exists")):
+        command = sys.executable, "-m", "splitcast", "site", name, directory, "read"
+        with open("/dev/full", "w") as output:
+            result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, check=False)
+        assert result.returncode and expected in result.stderr
+
+
+def test_doctor_names_the_invalid_files_of_a_stopped_site(tmp_path):
+    directory = Path(build_inventory(create_two_site_region(tmp_path))[0].directory)
+    names = ["annotations.toml", "sources.toml", "detectors.toml"]
+    for name in names:
+        (directory / name).write_text("invalid")
+    path = directory / "site.toml"
+    path.write_text(path.read_text().replace("[model]", '[model]\nweights = "absent.npz"'))
+    output = run_command("site", "doctor", directory, check=False).stdout
+    assert [name for name in (*names, "absent.npz") if name not in output] == []

@@ -8,6 +8,7 @@ import click
 import msgspec
 from msgspec.structs import replace
 
+from splitcast.cli.credentials import print_new_token
 from splitcast.cli.options import directory_argument
 from splitcast.errors import InputError
 from splitcast.region.api_access import DEFAULT_REQUESTS_PER_S, NamedToken, TokenName
@@ -53,7 +54,9 @@ def add_token(directory: Path, name: str, rate: float, expires: datetime | None)
         return replace(settings, named_tokens=settings.named_tokens | added)
 
     edit_settings(directory, add_named_token)
-    click.echo(token)
+    print_new_token(
+        token, f"{name!r} exists, so run `splitcast site revoke-token` and add it again"
+    )
 
 
 @click.command()

@@ -2,20 +2,25 @@
 
 import socket
 import ssl
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from functools import partial
+from pathlib import Path
 
 import msgspec
 
 from splitcast.archive.store import ARCHIVE_DIRECTORY, ArchiveStore
 from splitcast.cluster.api_client import send_request
+from splitcast.engine.model_settings import parse_model_settings
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import CorruptStoreError, InputError, StorageError
+from splitcast.ingest.source import read_saved_descriptions
 from splitcast.problems import Problem
 from splitcast.protocol.messages import HELLO_SIZE, ProtocolError, compute_edge_digest, decode_hello
+from splitcast.region.annotations import read_annotations
 from splitcast.region.approval import review_manifest
+from splitcast.region.detector_details import read_detector_details
 from splitcast.region.manifest import SiteEntry
 from splitcast.region.replica_settings import LOG_DIRECTORY
 from splitcast.region.site_configuration import (
@@ -59,6 +64,7 @@ def diagnose_site(configuration: SiteConfiguration) -> list[Finding]:
         status = None
         detail = f"{url}: {error}; is `splitcast site run` running?"
         findings.append(Finding("site", False, "unreachable", detail))
+        findings += _check_edited_files(configuration)
     findings += _check_stores(configuration, is_running=status is not None)
     findings += _check_archive(configuration)
     neighbor_ids = configuration.manifest.sites[configuration.site_id].neighbors
@@ -109,6 +115,22 @@ def _check_directory(configuration: SiteConfiguration) -> Iterator[Finding]:
     for path in (directory / name for name in (SETTINGS_FILE, IDENTITY_FILE, API_KEY_FILE)):
         if path.exists() and path.stat().st_mode & 0o077:
             yield Finding("secrets", False, "exposed", f"run chmod 600 {path}")
+
+
+def _check_edited_files(configuration: SiteConfiguration) -> Iterator[Finding]:
+    """A running site reports these itself."""
+    parse_model = partial(parse_model_settings, configuration.settings.model)
+    readers: list[Callable[[Path], object]] = [
+        parse_model,
+        read_annotations,
+        read_detector_details,
+        read_saved_descriptions,
+    ]
+    for read_file in readers:
+        try:
+            read_file(configuration.directory)
+        except (InputError, OSError) as error:
+            yield Finding("configuration", False, "invalid", str(error))
 
 
 def _check_stores(configuration: SiteConfiguration, is_running: bool) -> Iterator[Finding]:
