@@ -124,3 +124,43 @@ def test_hourly_feed_of_two_rows_loses_no_reading(order):
     recent_rows = RecentRows()
     posts = [post_hours(hour, order, recent_rows) for hour in range(-1, 4)]
     assert set().union(*posts) == set(range(-180, 180, 60))
+
+
+@pytest.mark.parametrize(("interval_s", "step"), [(60, 1), (60, 5), (900, 15), (3600, 60)])
+def test_feed_that_is_always_one_hour_late_stores_no_row_in_the_other_pass(interval_s, step):
+    recent_rows = RecentRows()
+    for end in range(-120, 121, step):
+        minutes = range(end - step, end, interval_s // 60)
+        stored = post_minutes(end + 70, minutes, interval_s, recent_rows)
+        assert stored == set(minutes) - set(range(-60, 60))
+
+
+@pytest.mark.parametrize(
+    "posts", [[(0, [-1]), (5, [-70])], [(-5, [-70]), (0, [-1])], [(-220, [-290])]]
+)
+def test_earlier_late_post_rejects_no_live_row(posts):
+    recent_rows = RecentRows()
+    for now_minute, minutes in [*posts, (10, [9])]:
+        assert post_minutes(now_minute, minutes, recent_rows=recent_rows) == set(minutes)
+
+
+@pytest.mark.parametrize(
+    "has_outage",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="CN2: it equals a live correction"
+            ),
+        ),
+    ],
+)
+def test_backfill_of_an_outage_overwrites_no_row_of_the_second_pass(has_outage):
+    recent_rows = RecentRows()
+    for now in range(-70, 21, 5):
+        if not (has_outage and -55 < now <= -25):
+            post_minutes(now, range(now - 5, now), recent_rows=recent_rows)
+    minutes = range(-55, -45) if has_outage else range(5, 15)  # a backfill, or a correction
+    assert post_minutes(20, minutes, recent_rows=recent_rows) == set(() if has_outage else minutes)
+    assert post_minutes(25, range(10, 25), recent_rows=recent_rows) == set(range(10, 25))

@@ -22,6 +22,7 @@ class RepeatedRows(NamedTuple):
     delays_s: NDArray[np.float64]  # [pass, sample]
     # [pass, sample]: to the detector's last row before the hour, or to its first row after it.
     distances_s: NDArray[np.float64]
+    may_be_late: NDArray[np.bool_]  # by earlier requests, so the arrival proves no second pass
 
     def select_rows(self, indexes: NDArray[np.intp]) -> "RepeatedRows":
         return RepeatedRows._make(array[..., indexes] for array in self)
@@ -103,6 +104,7 @@ def _find_restart(rows: RepeatedRows) -> int:
 def _assign_by_arrival(rows: RepeatedRows, direction: int) -> NDArray[np.int8]:
     """Return the passes of one detector's live rows. Among older rows, they may be late ones."""
     is_live, steps = rows.find_live_rows(), np.diff(rows.samples["timestamp"])
+    is_live[1] &= ~rows.may_be_late
     has_earlier_rows = np.isfinite(rows.distances_s[0, 0])
     if is_live.any(axis=0).all() and (is_live[0, 0] or not has_earlier_rows):
         passes, values = np.asarray(is_live[1], np.int8), rows.stack_values()

@@ -138,7 +138,7 @@ class ReadingsParser:
         target = quantity if quantity and quantity in facts.quantities else facts.quantities[0]
         stated_period_s = context.description.source_interval or facts.period_s
         sample_set.resolve_clock_changes(
-            self.recent_rows.record_direction(sample_set.direction) if self.recent_rows else 0
+            self.recent_rows.feed_history if self.recent_rows else None
         )
         interval_s = context.interval_s or stated_period_s or infer_interval(sample_set)
         detectors = context.detectors
@@ -174,6 +174,11 @@ class ReadingsParser:
                     f"{context.source} covers more than {max_cell_count:,} intervals; "
                     "split it or use `splitcast site import`"
                 )
+            if len(samples) and self.recent_rows:
+                with self.recent_rows.lock:
+                    self.recent_rows.feed_history.record_samples(
+                        samples, detectors.known_ids, sample_set.direction, context.now
+                    )
             if len(samples):
                 self._add_blocks(result, duplicates.merge_samples(samples), bool(returns_parts))
         duplicates.check_conflicts(sample_set, result.accepted_count)

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.ingest.coarse_spans import MIN_COARSE_ROW_COUNT
+from splitcast.ingest.feed_history import FeedHistory
 from splitcast.ingest.periods import MIN_FINE_GAP_COUNT, MIN_FINE_SAMPLE_SHARE
 from splitcast.ingest.sample_set import SampleSet
 from splitcast.ingest.samples import Samples
@@ -28,13 +29,7 @@ class RecentRows:
         self._detector_ids: tuple[str, ...] = ()
         self._interval_s = 0
         self._timestamps = np.zeros((0, ROW_COUNT), np.int64)  # ascending; 0 is none
-        self._directions: set[int] = set()
-
-    def record_direction(self, direction: int) -> int:
-        """Return 1 if all requests were oldest first, -1 if all were newest first, or else 0."""
-        with self.lock:
-            self._directions.add((direction > 0) - (direction < 0))
-            return sum(self._directions)
+        self.feed_history = FeedHistory()
 
     def reject_other_periods(
         self, samples: Samples, is_whole: NDArray[np.bool_], sample_set: SampleSet, interval_s: int

@@ -24,6 +24,7 @@ from splitcast.ingest.daylight_saving import (
 )
 from splitcast.ingest.detector_index import UNKNOWN_DETECTOR, DetectorIndex
 from splitcast.ingest.evidence import Evidence
+from splitcast.ingest.feed_history import FeedHistory
 from splitcast.ingest.gaps import encode_keys
 from splitcast.ingest.samples import REJECTED, SAMPLE_TYPE, Findings, InputFacts, Samples, get_keys
 from splitcast.ingest.source import SourceDescription, format_option
@@ -154,10 +155,10 @@ class SampleSet:
                 rounded[is_short] += 60
         return np.asarray(rounded, np.int32)
 
-    def resolve_clock_changes(self, feed_direction: int = 0) -> None:
-        """Call this after the last batch. `feed_direction` is the order of earlier requests."""
+    def resolve_clock_changes(self, history: FeedHistory | None = None) -> None:
+        """Call this after the last batch. Only a request has a `history`."""
         self._resolve_skipped_hours()
-        self._resolve_repeated_hours(feed_direction)
+        self._resolve_repeated_hours(history)
 
     def iterate_windows(self) -> Iterator[Samples]:
         """Yield all samples, in ascending spans of whole hours, which split no interval.
@@ -237,7 +238,7 @@ class SampleSet:
             self.findings.reject_samples(samples, mask, "invalid_timestamp", message)
         )
 
-    def _resolve_repeated_hours(self, feed_direction: int) -> None:
+    def _resolve_repeated_hours(self, history: FeedHistory | None) -> None:
         if not self._repeated_hours:
             return
         samples, second_times = map(np.concatenate, zip(*self._repeated_hours, strict=True))
@@ -252,8 +253,12 @@ class SampleSet:
         )
         ends = np.array([samples["timestamp"], second_times]) + periods * (not self.is_end_time)
         distances = self._measure_distances(samples, second_times)
-        rows = RepeatedRows(samples, periods, context.now - ends, distances)
-        passes = assign_passes(rows, self.direction, feed_direction, cache(self._has_duplicates))
+        history = history or FeedHistory()
+        may_be_late = history.find_late_rows(samples, context.detectors.known_ids)
+        rows = RepeatedRows(samples, periods, context.now - ends, distances, may_be_late)
+        passes = assign_passes(
+            rows, self.direction, history.get_direction(), cache(self._has_duplicates)
+        )
         passes[context.now - second_times < MIN_LIVE_DELAY_S] = 0  # the second has not begun
         for start in self.time_parser.repeated_hour_starts:
             # In a table with each time of day once, 02:00 ends the period before the repeated
