@@ -12,7 +12,8 @@ State: partly fixed
 **Failed attempt.** Giving a series the pass of its newest row stored wrong values (CN7), and was undone.
 
 **Open.** A post that spans over 30 minutes, all within the second pass, is rejected. No fix is possible from the input:
-it equals a repetition of the first pass.
+it equals a repetition of the first pass. Comparing it with the stored values would not help, since it also equals a
+correction of that pass.
 
 **Tests.** `tests/ingest/test_daylight_saving.py` (`test_feed_with_a_sliding_window_loses_no_reading`, and the expected
 failure `test_hourly_file_of_the_second_pass_is_accepted`).

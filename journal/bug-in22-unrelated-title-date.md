@@ -1,12 +1,18 @@
 # IN22: An unrelated date in a title dates a daily table
 
-State: open, not reached
+State: partly fixed
 
 **Found by** a model, in a review of the new rules for titles. A daily table without a date of its own, under `Calibrated
 2024-01-20`, is stored under that date, as in 0.5.0.
 
 **Cause.** The only date of a title applies unless a word for an export precedes it.
 
-**Fix.** None. Exact forms, as for zones, would refuse `Main Street 2024-03-14`, and no option states a table's date.
+**Fix.** A date does not apply if its label is a past participle other than a verb of counting, or a noun such as
+`service` or `version` (`ingest/title_dates.py`). The table is refused, and `--start` gives its date.
 
-**Test.** The expected failure `tests/ingest/test_titles.py::test_unrelated_date_is_not_that_of_a_daily_table`.
+**Open.** Any other label, such as the Finnish `Kalibrointi 2024-01-20`, has the form of a site's name before the table's
+date. No rule can tell them apart without knowing the word, and refusing both would stop files that 0.5.0 read correctly.
+
+**Cost.** A table whose own date follows another participle, as in `Aggregated 2024-03-14`, needs `--start`.
+
+**Test.** `tests/ingest/test_titles.py::test_unrelated_date_is_not_that_of_a_daily_table`, which has the expected failure.

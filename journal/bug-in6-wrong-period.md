@@ -26,17 +26,20 @@ finer files then lost 35% to 44% of their intervals as `incomplete`. Such gaps m
 | Coarser | 40% | 85 | 61 |
 | Finer | 40% | 9 | 3 |
 
-A series that is too short or sparse for a span is coarser if its times are all multiples of a period that two of its
-gaps equal. The chance of that must be under 0.01 if no detector has a row in between, and otherwise under 0.000001. Of
-200 inputs of 3 to 11 totals, that cuts the misread ones from 56 to 22, and from 181 to 89 if 40% of the rows are
-missing. It rejects 7 of 3,484 rows of short, healthy inputs that lack 60% or more of their rows.
+A series that is too short or sparse for a span is coarser if its times are all multiples of a period that one of its
+gaps equals, and it has three rows. The chance of that must be under 0.01 if no detector has a row in between, and otherwise under 0.000001. Of
+200 inputs of 3 to 11 totals, a first version that required two such gaps cut the misread ones from 56 to 22, and from 181 to 89 if 40% of the rows are
+missing. It rejected 7 of 3,484 rows of short, healthy inputs that lack 60% or more of their rows.
 
-**Remainder.** Fewer rows, such as 8:00, 8:05 and 8:15, are still stored as whole intervals. A feed that omits empty
-minutes sends the same bytes. Rules that needed fewer rows rejected healthy feeds, and were removed (IX8).
+With one gap, none of 506 random inputs of 3 to 8 sparse totals is misread (81 with two, 462 in 0.5.0). Of 498 inputs of 3
+to 8 random minutes, 5 are rejected (3 with two, none in 0.5.0).
+
+**Remainder.** Two rows, or a few whose times are likely by chance, are still stored as whole intervals. No fix is
+possible: corrections, or a feed that omits empty minutes, send the same bytes (IX8).
 
 **Cost.** An input with gaps is sorted twice. Many evenly spaced extra rows count as parts (IX7). A very sparse detector
 is slightly more often taken for a coarser one (IX8). A feed that sends single parts labelled `veh/min` needs
 `--source-interval`.
 
 **Tests.** `tests/ingest/test_round_trip.py` and `tests/ingest/test_periods.py`, with the expected failure
-`test_three_totals_with_a_gap_are_rejected`.
+`test_two_totals_are_rejected`.

@@ -1,15 +1,19 @@
 # IW5: Ordinary titles and summaries refuse a file
 
-State: open, attempt failed
+State: partly fixed
 
 **Found by** the independent tester `ingest-second`, a model. `ADT: 12500`, `Imperial Highway`, `generated_at: ...Z`,
 `Speed limit - 30 mph` and a summary under `Speed (mph),Count` needed an option.
 
 **Cause.** Names counted as zones or units, forms were missing, and a label in a footer counted as a statement.
 
-**Fix.** The export line, the limit and the summary are read.
+**Fix.** The export line, the limit and the summary are read. So are, in a line without a word for time, `ADT` or `Mst.`
+before a number and `BRT` before a word such as `corridor`. `Imperial` or `Knots` before a type of road is a name.
 
-**Failed attempt.** Exceptions for names such as `ADT` and `Imperial` dropped real zones and units (IV3, IV4), and were
-undone. Such titles need the option that the error names, and are expected failures of the test.
+**Failed attempt.** Counting such words only in some contexts dropped real zones and units (IV3, IV4). Now they count
+everywhere but in these forms.
 
-**Test.** `tests/ingest/test_titles.py::test_title_in_an_exact_form`
+**Open.** `MDT Traffic Data` may be an agency's data or data in Mountain Daylight Time. The two files are identical, so
+it needs `--time-zone`.
+
+**Test.** `tests/ingest/test_titles.py::test_title_in_an_exact_form`, which has the expected failure.

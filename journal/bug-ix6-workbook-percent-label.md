@@ -12,7 +12,8 @@ label.
 
 **Open.** An `.xls` file whose percentages are nearly all at most 1 needs `--occupancy-unit`. Calamine returns no number
 formats, so 0.6 and 60% are the same to the parser. Deciding by the flows stored wrong values (IY4), and was removed.
-Reading the formats needs a second library for `.xls`, which was not attempted.
+The exact fix is to read the formats with xlrd (`formatting_info=True`) in `ingest/workbook_styles.py`. It was not
+attempted: a second `.xls` parser in every installation is too much for a refusal that names its option.
 
 **Tests.** `tests/ingest/test_workbook_format.py` (`test_percent_*`, and the expected failure
 `test_small_percentages_with_unknown_formats_need_no_option`).

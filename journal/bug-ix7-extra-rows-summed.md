@@ -31,9 +31,13 @@ value, of 200 each. One to six intervals have the extra rows or parts.
 **Cost.** With an extra row in 5% of the intervals, 15 of 12,000 valid rows are rejected. A short change of period with
 level flows, or with rates or speeds only, is rejected. Such an input's samples are read twice more.
 
-**Remainder.** Eight or more evenly spaced extra rows are still summed if the flows are too low or variable to tell, or
-if they span eight intervals at an end of the series. Such an input equals a change of period. Undoing IN6 would store
-the first part of each interval after a real change as the whole, which is worse.
+Eight or more such intervals at an end of a series were at first always summed. Now they are rejected if the flows are
+level both in six and in two intervals on each side of the change. Of 620 random inputs with extra rows at an end, daily
+profiles and in part 15% of the rows missing, 195 have a wrong value (343 before, 283 in 0.5.0). Of 693 with parts there, 1
+more is rejected. With six intervals alone it was 6, since a trend hides the drop.
+
+**Remainder.** Eight or more evenly spaced extra rows are still summed if the flows are too low or variable to tell. Such
+an input equals a change of period at night, where most changes are made, and rejecting it would lose whole files (IW4).
 
 **Tests.** `tests/ingest/test_periods.py` (`test_*extra_rows*`, `test_flows_decide_*`), with the expected failure
-`test_long_run_of_extra_rows_at_the_end_is_not_summed`.
+`test_long_run_of_extra_rows_with_low_flows_is_not_summed`.

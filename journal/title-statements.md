@@ -17,10 +17,18 @@ of a named figure and the zone of an export's time are removed. Every other occu
 each mention with what it does to the rows: the UTC offset on each date, and the converted values. If one differs, it
 refuses the input and names the option. So a word that a form lacks causes an error, and no wrong value.
 
-**Limit.** The spellings of zones and units themselves are still a list. `Heure TU` is not recognized, as in 0.5.0. The first
-lists missed spellings (IW1, IW2), and took names such as `ADT` for zones (IW5).
+**Limit.** The spellings of zones and units themselves are still a list (IN23). The first lists missed spellings (IW1,
+IW2), and took names such as `ADT` for zones (IW5).
 
-**Cost.** Titles such as `Main Street flows in veh/h` now need an option (IY8), since only a word list tells them from
-`Forecast flows in veh/h`. A mention such as `GMT` in London passes in winter and needs the option in summer.
+**Measured** on 662 model-labelled titles and footers. Their author also wrote the forms, so new titles will do worse.
+
+| Version | Right | Refused | Wrong value |
+|---|---|---|---|
+| 0.5.0 | 422 | 8 | 232 |
+| The first exact forms | 341 | 194 | 127 |
+| With captions, names and headings | 530 | 132 | 0 |
+
+**Cost.** Free text needs an option (IY8), since only a word list tells `Ramp flows in veh/h` from `Multiply by 4 for flows
+in veh/h`. A mention such as `GMT` in London passes in winter and needs the option in summer.
 
 **Tests.** `tests/ingest/test_titles.py`.

@@ -43,6 +43,11 @@ def read_row(title, **options):
         ("BRT corridor counts", UNCHANGED),
         ("Mst. 4711", UNCHANGED),
         ("Site TZ12", UNCHANGED),
+        pytest.param(
+            "MDT Traffic Data",
+            UNCHANGED,
+            marks=pytest.mark.xfail(strict=True, raises=InputError, reason="IW5: also a zone"),
+        ),
         ("TU Berlin / Provo, UT / Unit: N/A", UNCHANGED),
         ("Fecha/Hora / Date/Heure / Operator: Bob/Tim / 5th/H NW", UNCHANGED),
         ("Unit: cars/vans / 1/4-Stundenwerte / Débit horaire max: 1200", UNCHANGED),
