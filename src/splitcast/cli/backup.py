@@ -2,11 +2,17 @@
 
 import shlex
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 import click
 
-from splitcast.cli.changes import describe_counts, open_editor, require_consent
+from splitcast.cli.changes import (
+    describe_counts,
+    load_current_configuration,
+    open_editor,
+    require_consent,
+)
 from splitcast.cli.options import (
     EXISTING_FILE,
     NEW_DIRECTORY,
@@ -15,7 +21,7 @@ from splitcast.cli.options import (
 )
 from splitcast.cli.signals import interrupt_on_termination
 from splitcast.ingest.timestamps import format_timestamp
-from splitcast.region.site_configuration import SETTINGS_FILE, load_site_configuration
+from splitcast.region.site_configuration import SETTINGS_FILE
 from splitcast.site.priority import yield_to_site
 from splitcast.site.replica.editing import update_replica_stores
 from splitcast.storage.backup import (
@@ -87,16 +93,19 @@ def restore_site(
     if dry_run:
         result = preview_restore(backup, directory)
     else:
+        restore = partial(restore_backup, backup, directory, overwrite, restore_access)
         try:
-            result = restore_backup(backup, directory, overwrite, restore_access, accept_loss)
+            result = restore(accept_loss=accept_loss, report_losses=_print_losses)
         except LossError as error:
             _print_losses(error.losses)
             require_consent("restore the site without those writes", "--accept-loss", False)
-            result = restore_backup(backup, directory, overwrite, restore_access, accept_loss=True)
+            result = restore(accept_loss=True)
     click.echo(f"{'Verified' if dry_run else 'Restored'} {_describe_backup(result.index)}")
     _print_readings(result.readings, is_overwritten=overwrite and not dry_run)
-    if dry_run and result.readings.losses and result.readings.losses.needs_consent:
-        click.echo("This restore needs --accept-loss.")
+    if dry_run and result.readings.losses:
+        _print_losses(result.readings.losses)
+        if result.readings.losses.needs_consent:
+            click.echo("This restore needs --accept-loss.")
     if result.previous_state:
         click.echo(f"The previous state is in {result.previous_state}.")
     if result.restored_files:
@@ -120,7 +129,7 @@ def restore_site(
 
 
 def _restore_readings_only(directory: Path, backup: Path, dry_run: bool, overwrite: bool) -> None:
-    configuration = load_site_configuration(directory)
+    configuration = load_current_configuration(directory)
     with open_backup(backup, directory) as (index, store), open_editor(configuration) as editor:
         restore = StoreRestore(configuration, store, backup, index.created_at.timestamp())
         if dry_run or not overwrite:
@@ -142,7 +151,6 @@ def _restore_readings_only(directory: Path, backup: Path, dry_run: bool, overwri
 def _print_readings(readings: ReadingsResult, is_overwritten: bool) -> None:
     if readings.losses:
         click.echo(f"The intact records move to a new store, because {readings.corruption}.")
-        _print_losses(readings.losses)
     if readings.merged.added:
         click.echo(f"Gaps that the backup fills: {readings.merged.added:,} readings.")
     if readings.replaced_count:

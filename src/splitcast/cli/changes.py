@@ -8,7 +8,6 @@ from pathlib import Path
 
 import click
 import msgspec
-import psutil
 
 from splitcast.cli.options import allow_outdated_option, directory_argument
 from splitcast.cli.progress import create_progress
@@ -21,6 +20,7 @@ from splitcast.region.site_configuration import SiteConfiguration, load_site_con
 from splitcast.site.replica.editing import ReadingWriter, update_replica_stores
 from splitcast.storage.changes import ChangePlanner, OperationWriter, add_aliases, run_operations
 from splitcast.storage.environment import require_stores
+from splitcast.storage.mounts import require_mounted_state
 from splitcast.storage.operations import Change, Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.writer_process import WriterProcess
@@ -73,6 +73,12 @@ class ReadingEditor:
         return f"{describe_counts(result)}. `splitcast {command}` reverses it."
 
 
+def load_current_configuration(directory: Path) -> SiteConfiguration:
+    """A replica first catches up, since its files may lack a committed detector or source."""
+    update_replica_stores(directory)
+    return load_site_configuration(directory)
+
+
 @contextmanager
 def open_editor(
     configuration: SiteConfiguration, is_read_only: bool = False
@@ -80,8 +86,8 @@ def open_editor(
     interval_s = configuration.manifest.parameters.interval_s
     if not is_read_only:  # before the store is opened, since a snapshot may replace it
         update_replica_stores(configuration.directory)
-    path = configuration.state_directory.resolve()
-    if is_read_only or (path.is_dir() and not _is_mount_point(path)):  # maybe unmounted
+        require_mounted_state(configuration.state_directory)
+    else:
         require_stores(configuration.state_directory)
     store = ReadingStore(configuration.state_directory, interval_s, allows_read_only=is_read_only)
     with closing(store):
@@ -90,12 +96,6 @@ def open_editor(
         with closing(WriterProcess(store)) as local_writer:
             writer = ReadingWriter(configuration.directory, local_writer)
             yield ReadingEditor(configuration, store, writer.apply_operation)
-
-
-def _is_mount_point(path: Path) -> bool:
-    """Path.is_mount misses a bind mount from the same file system."""
-    mounts = psutil.disk_partitions(all=True)
-    return path.is_mount() or any(mount.mountpoint == str(path) for mount in mounts)
 
 
 def describe_counts(result: OperationResult | Change) -> str:
@@ -187,7 +187,7 @@ def delete_readings(
     """
     if start is None and end is None and detectors is None:
         raise click.UsageError("select the readings with --start, --end or --detectors")
-    configuration = load_site_configuration(directory)
+    configuration = load_current_configuration(directory)
     first, last = parse_time_range(start, end, configuration)
     detector_ids = parse_detectors(detectors, configuration)
     with open_editor(configuration) as editor:
@@ -208,7 +208,7 @@ def delete_readings(
 def _revert_changes(
     directory: Path, change_ids: tuple[str, ...], dry_run: bool, is_undone: bool
 ) -> None:
-    with open_editor(load_site_configuration(directory)) as editor:
+    with open_editor(load_current_configuration(directory)) as editor:
         for change in list(map(editor.planner.find_change, change_ids)):
             result = editor.run_operations(editor.planner.plan_reversal(change, is_undone), dry_run)
             if dry_run:

@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent import futures
 from contextlib import nullcontext
 from contextvars import ContextVar
@@ -14,7 +14,7 @@ from splitcast.api.request_parser import Request
 from splitcast.api.worker_endpoints import answer_worker_request
 from splitcast.history.history import History
 from splitcast.ingest.recent_rows import RecentRows
-from splitcast.region.readings import ReadingParts
+from splitcast.region.readings import ReadingBlock, ReadingParts, resolve_aliases
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.region.site_files import lock_site_files, transform_file
 from splitcast.site.channel import Channel
@@ -49,7 +49,7 @@ class WorkerBackend:
         runtime: SiteRuntime,
         readings: ReadingStore,
     ) -> None:
-        self.configuration = configuration
+        self.configuration = self.post_configuration = configuration
         self._channel, self._runtime, self._readings = channel, runtime, readings
         self.training: Training | None = None
         self.write_lock = threading.Lock()  # no local write is in progress when replication starts
@@ -72,6 +72,10 @@ class WorkerBackend:
 
     def get_history(self) -> History:
         return self._runtime.loader.history
+
+    def read_blocks(self, start: int, end: int) -> Iterator[ReadingBlock]:
+        for block in self._readings.read_blocks(start, end=end):
+            yield resolve_aliases(block, self.configuration.detector_aliases)
 
     def get_origin(self) -> int:
         return self._runtime.engine.serving_publisher.get_origin(time.time())
@@ -135,10 +139,10 @@ class WorkerBackend:
 
     def _add_aliases(self, operation: Operation) -> Operation:
         """A post gets those of its own detectors only, which keeps a small one small."""
-        if not (isinstance(operation, StoreReadings) and self.configuration.detector_aliases):
+        if not (isinstance(operation, StoreReadings) and self.post_configuration.detector_aliases):
             return operation
         ids = set(operation.block.detector_ids).union(
             *(item.block.detector_ids for item in operation.parts)
         )
-        aliases = self.configuration.detector_aliases.items()
+        aliases = self.post_configuration.detector_aliases.items()
         return replace(operation, aliases={alias: key for alias, key in aliases if key in ids})
