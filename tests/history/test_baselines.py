@@ -181,3 +181,13 @@ def test_small_typical_occupancy_of_few_digits_and_days_is_precise():
     values = {"occupancy": np.full((72, 1), 0.01, np.float32)}
     history.add_readings(ReadingBlock(NOON + 3600 * np.arange(-72, 0), ("a",), values))
     assert_allclose(predict_typical(history, NOON), 0.01, rtol=0.04)
+
+
+@pytest.mark.parametrize(("weekday", "expected"), [(3, 200), (4, 45), (5, 45), (6, 200)])
+def test_typical_flow_follows_a_weekend_of_friday_and_saturday(weekday, expected):
+    history, end = History(create_parameters(history_days=28), "a"), MONDAY + weekday * DAY_S
+    times = np.arange(end - 28 * DAY_S, end + DAY_S // 2, 300)
+    peaks = np.where(np.isin((times - MONDAY) // DAY_S % 7, [4, 5]), 45, 200)
+    rates = 20 + (peaks - 20) * np.sin(np.pi * times / DAY_S) ** 2
+    add_flows(history, end + DAY_S // 2, np.random.default_rng(0).poisson(rates))
+    assert_allclose(predict_typical(history, end + DAY_S // 2)[0, 0], expected, rtol=0.08)

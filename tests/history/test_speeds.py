@@ -8,8 +8,11 @@ from numpy.testing import assert_allclose
 
 from splitcast.history.adjustments import Estimates, adjust_forecasts
 from splitcast.history.annotation_request import AnnotationRequest, plan_annotation
+from splitcast.history.congestion import compute_free_flow_speeds
+from splitcast.history.history import History
 from splitcast.region.annotations import decode_annotations
-from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON
+from splitcast.region.readings import ReadingBlock
+from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON, create_parameters
 from tests.history.test_disruptions import Region
 from tests.history.test_shift_evidence import Feed
 
@@ -171,3 +174,15 @@ def test_steady_queue_after_an_outage_is_followed():
     block.values["speed"][:, 2:5] = 10
     site.history.add_readings(block)
     assert site.history.get_detector_flags(site.now + 3000) == {}
+
+
+@pytest.mark.parametrize("other_day_count", [0, 200])
+def test_new_detector_in_a_long_window_has_a_free_flow_speed(other_day_count):
+    for end in range(NOON, NOON + 18 * HOUR_S, 6 * HOUR_S):
+        times = np.arange(end - other_day_count * DAY_S - 6 * HOUR_S, end, 300)
+        speeds = np.random.default_rng(0).normal(100, 2, (len(times), 2)).astype(np.float32)
+        speeds[:-72, 0] = np.nan
+        speeds[-6:, 0] *= 0.3
+        history = History(create_parameters(target="speed", history_days=366), "ab")
+        history.add_readings(ReadingBlock(times, ("a", "b"), {"speed": speeds}))
+        assert_allclose(compute_free_flow_speeds(history.sample_window("speed")), 102, atol=2)

@@ -1,8 +1,11 @@
 """Forecasts that need no training. They are NaN for a detector without a usable reading."""
 
+from functools import partial
+
 import numpy as np
 
 from splitcast.history.arrays import (
+    Booleans,
     Floats,
     Integers,
     average_present,
@@ -20,6 +23,7 @@ MAX_SMOOTHING_BINS, MAX_SMOOTHING_S = 2, 1200
 SAME_WEEKDAY_WEIGHT = 2.0
 OTHER_WEEKEND_DAY_WEIGHT = 0.3
 OTHER_DAY_TYPE_WEIGHT = 0.005
+DISTINCT_WEEKDAY_FACTOR = 1.25  # between a weekday and the others of its type
 DAILY_DECAY = 0.95
 MAX_DEVIATIONS = (
     2.0  # median absolute deviations from the median; the middle days are never clipped
@@ -45,6 +49,7 @@ def compute_typical(
     max_bin_share: float = 1,
     quantity: Quantity | None = None,
     min_day_count: int = 0,
+    separates_weekdays: bool = False,
 ) -> Floats:
     """Return [len(end_times), D]: the usual mean of the bin that ends at each time, or NaN.
 
@@ -52,6 +57,8 @@ def compute_typical(
     spread of the days of the same type, which bounds the influence of any one of them. It is NaN
     where a single bin has more than `max_bin_share` of the weight, or where fewer than
     `min_day_count` days of the same type have readings, unless those have a fine resolution.
+    With `separates_weekdays`, a weekday that differs from its type is a type of its own. The
+    result can then jump between two times, so it is no course to follow.
     """
     grid = history.grid
     first_ages = (
@@ -75,10 +82,15 @@ def compute_typical(
     similarity = np.where(weekday >= SATURDAY, OTHER_WEEKEND_DAY_WEIGHT, 1.0) * is_same_type
     similarity[weekdays == weekday] = SAME_WEEKDAY_WEIGHT
     similarity = np.maximum(similarity, OTHER_DAY_TYPE_WEIGHT) * DAILY_DECAY**ages
-    weights = similarity.astype(np.float32)[:, :, None] * coverage
+    similarity = similarity.astype(np.float32)[:, :, None]
     with np.errstate(invalid="ignore"):
         days = _smooth_bins(zero_missing(means), kernel) / coverage
         similar_days = np.where(is_same_type[:, :, None], days, np.float32(np.nan))
+        if separates_weekdays:
+            is_excluded = _find_dissimilar_days(similar_days, (weekdays == weekday)[:, :, None])
+            similar_days[is_excluded] = np.nan
+            similarity = np.where(is_excluded, np.float32(OTHER_DAY_TYPE_WEIGHT), similarity)
+        weights = similarity * coverage
         low, median, high = compute_quantiles(similar_days, (0.3, 0.5, 0.7))
         (spread,) = compute_quantiles(np.abs(similar_days - median), (0.5,))
         limit = MAX_DEVIATIONS * spread
@@ -91,9 +103,18 @@ def compute_typical(
             typical[is_immature & ~(typical >= MIN_RESOLUTION_RATIO * resolutions)] = np.nan
     if max_bin_share < 1:
         bin_weights = (kernel[:, None, None, None] * presence).max(axis=0)
-        largest = (bin_weights * similarity[:, :, None]).max(axis=0)
+        largest = (bin_weights * similarity).max(axis=0)
         typical[largest > max_bin_share * weights.sum(axis=0)] = np.nan
     return typical
+
+
+def _find_dissimilar_days(days: Floats, is_same_weekday: Booleans) -> Booleans:
+    """Return [day, T, D]: the other weekdays, if each value of this one is far from their mean."""
+    own, others = (np.where(x, days, np.nan) for x in (is_same_weekday, ~is_same_weekday))
+    mean = average_present(others)
+    is_distinct = np.fmin.reduce(own) > mean * DISTINCT_WEEKDAY_FACTOR
+    is_distinct |= np.fmax.reduce(own) < mean / DISTINCT_WEEKDAY_FACTOR
+    return np.asarray(is_distinct & ((own >= 0).sum(axis=0) >= MIN_MATURE_DAYS) & (others >= 0))
 
 
 def _measure_resolutions(history: History, times: Integers, quantity: Quantity | None) -> Floats:
@@ -119,14 +140,15 @@ def predict_typical(history: History, origin: int) -> Floats:
     A read token must not get a reading, so a value that is mostly one bin is withheld.
     """
     end_times = origin + history.grid.label_ends_s
-    values = compute_typical(history, end_times, MAX_SERVED_BIN_SHARE).T.copy()
+    compute_values = partial(
+        compute_typical, history, end_times, MAX_SERVED_BIN_SHARE, separates_weekdays=True
+    )
+    values = compute_values().T.copy()
     values = round_served_values(history, values, history.parameters.target)
     if history.parameters.target != "occupancy":
         return values
     # Those steps are coarse for a small occupancy. Several days or many digits allow finer ones.
-    mature = compute_typical(
-        history, end_times, MAX_SERVED_BIN_SHARE, None, MIN_MATURE_DAYS
-    ).T.copy()
+    mature = compute_values(min_day_count=MIN_MATURE_DAYS).T.copy()
     exponent = UNSMOOTHED_STEP_FACTOR if history.grid.bin_s > MAX_SMOOTHING_S else 1
     mature = round_geometrically(mature, MATURE_RESOLUTION**exponent)
     return replace_nan(np.minimum(mature, get_full_occupancy(history)), values)

@@ -1,7 +1,7 @@
 """A site's bounded, thread-safe window of screened readings."""
 
 import threading
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import pairwise
 
 import numpy as np
@@ -22,6 +22,7 @@ from splitcast.region.readings import ReadingBlock, resolve_aliases
 SHIFT_FLAGS = ("implausible", "undecided", "disrupted")
 READING_FLAGS = ("stale", "stuck", "closed", *SHIFT_FLAGS)
 WINDOW_SAMPLE_COUNT = 499  # prime, so that the samples cover every time of day
+MIN_SAMPLE_COUNT = 12
 
 
 class History:
@@ -155,20 +156,29 @@ class History:
         """
         return self._readings.hour_means.read_rows(end_times // self.grid.bin_s - 1)
 
-    def sample_window(self, quantity: Quantity) -> Floats:
-        """Return [sample, D]: the bin means at get_sample_times."""
-        return self.read_means(self.get_sample_times(), quantity)
+    def sample_window(
+        self, quantity: Quantity, read_means: Callable[[Integers, Quantity], Floats] | None = None
+    ) -> Floats:
+        """Return [sample, D]: bin means at fixed times of the window, and the newest few.
 
-    def get_sample_times(self) -> Integers:
-        """Return the end times of bins at fixed times of the window, and of the newest few.
-
-        The fixed times keep a statistic of them steady, and the newest start it at a new site.
+        The fixed times keep a statistic of them steady. A detector with under MIN_SAMPLE_COUNT
+        also gets dense ones from the window's end. read_means replaces the method of that name.
         """
         grid, newest = self.grid, (self.latest_timestamp or 0) + self.grid.interval_s
+
+        def read_samples(duration_s: int) -> Floats:
+            phases = np.arange(WINDOW_SAMPLE_COUNT) * duration_s // WINDOW_SAMPLE_COUNT
+            ages_s = np.append((newest - phases) % duration_s, np.arange(4) * grid.bin_s)
+            end_times = newest - ages_s // grid.interval_s * grid.interval_s
+            return (read_means or self.read_means)(end_times, quantity)
+
         window_s = self.parameters.history_days * DAY_S
-        phases = np.arange(WINDOW_SAMPLE_COUNT) * window_s // WINDOW_SAMPLE_COUNT
-        ages_s = np.append((newest - phases) % window_s, np.arange(4) * grid.bin_s)
-        return newest - ages_s // grid.interval_s * grid.interval_s
+        samples = read_samples(window_s)
+        counts = (samples >= 0).sum(axis=0)
+        if not (is_sparse := (counts > 0) & (counts < MIN_SAMPLE_COUNT)).any():
+            return samples
+        dense = read_samples(window_s * MIN_SAMPLE_COUNT // WINDOW_SAMPLE_COUNT)
+        return np.vstack([samples, np.where(is_sparse, dense, np.float32(np.nan))])
 
     def read_actuals(self, end_times: Integers, detector_id: str | None = None) -> Floats:
         """Like read_means, but with past closures and events, and optionally of one detector."""

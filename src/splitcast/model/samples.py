@@ -79,7 +79,7 @@ class SampleReader:
         if not is_new.any():
             return build_inputs(window, levels, block_count)
         source = _RoundingSource(self, quantity, is_new)
-        samples = source.read_means(self.history.get_sample_times(), quantity)
+        samples = self.history.sample_window(quantity, source.read_means)
         rounded = window
         if counts[is_new].any():
             rounded = read_window(source, quantity, np.array([origin]), self._all_lags)
