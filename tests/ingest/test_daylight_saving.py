@@ -136,7 +136,7 @@ def test_feed_that_is_always_one_hour_late_stores_no_row_in_the_other_pass(inter
 
 
 @pytest.mark.parametrize(
-    "posts", [[(0, [-1]), (5, [-70])], [(-5, [-70]), (0, [-1])], [(-220, [-290])]]
+    "posts", [[(0, [-1]), (5, [-70])], [(-5, [-70]), (0, [-1])], [(-220, [-290])], [(9, [-130])]]
 )
 def test_earlier_late_post_rejects_no_live_row(posts):
     recent_rows = RecentRows()

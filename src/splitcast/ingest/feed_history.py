@@ -9,6 +9,7 @@ from splitcast.history.time_grid import HOUR_S
 from splitcast.ingest.samples import Samples
 
 MIN_LATE_DELAY_S = HOUR_S - 60  # from this delay on, a row of the first pass is live in the second
+MAX_LATE_DELAY_S = 2 * HOUR_S  # rows that are later still are live in neither pass
 MAX_HISTORY_AGE_S = 2 * HOUR_S  # from a detector's newest row to an ambiguous one
 
 
@@ -43,4 +44,6 @@ class FeedHistory:
             return np.zeros(len(samples), np.bool_)
         ends, delays_s = self._newest_rows[:, samples["detector"]]
         is_recent = samples["timestamp"] - ends <= MAX_HISTORY_AGE_S
-        return np.asarray(is_recent & (delays_s >= MIN_LATE_DELAY_S))
+        return np.asarray(
+            is_recent & (delays_s >= MIN_LATE_DELAY_S) & (delays_s < MAX_LATE_DELAY_S)
+        )
