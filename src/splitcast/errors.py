@@ -56,6 +56,10 @@ class AbandonedRequestError(SplitcastError):
         return "the client closed the connection while the request waited; repeat it"
 
 
+class LockTimeoutError(StorageError):
+    """Another process holds the lock on a file. Nothing was changed."""
+
+
 class WorkerUnavailableError(StorageError):
     """The site's worker ended before it answered. A change may still have taken effect."""
 

@@ -305,3 +305,9 @@ def test_deletion_of_only_a_pending_part_takes_effect(site):
     assert "1 incomplete" in invoke_command(*command)
     assert "incomplete" not in invoke_command(*command)
     assert post_part(30).added == 0
+
+
+def test_command_at_a_stopped_site_holds_no_write_transaction(site, monkeypatch):
+    """If it were suspended in one, the site could not start."""
+    monkeypatch.delattr("splitcast.storage.environment.Environment.begin_write")
+    assert "180 readings deleted" in invoke_command("delete", site, "--detectors", "a", "--yes")

@@ -10,7 +10,10 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from splitcast.engine.checkpoint import Provenance
 from splitcast.ingest.timestamps import format_timestamp
+from splitcast.region.site_files import lock_site_files
+from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.lock import is_site_running
 from splitcast.storage.readings import ReadingStore
 from tests.support.cluster import (
@@ -246,3 +249,22 @@ def test_site_without_a_neighbor_reports_a_rollback_of_its_directory(cluster, si
     with start_command("site", "run", site):
         wait_until(lambda: cluster.get_forecast("a"))
         assert get_problem(cluster, "readings_lost")
+
+
+def test_loss_is_saved_before_the_first_step_erases_its_evidence(cluster, site):
+    kill_site(cluster)
+    shutil.rmtree(site / "state"), shutil.rmtree(site / "marker")
+    with start_command("site", "run", site), closing(CheckpointStore(site / "state")) as store:
+        deadline = time.monotonic() + 60
+        while store.load_provenance() is Provenance.LOST:
+            assert time.monotonic() < deadline
+            time.sleep(0.001)
+        assert (site / "state/lost-readings.json").exists()
+
+
+def test_annotation_behind_a_suspended_command_does_not_block_the_feed(cluster, site):
+    token = run_command("site", "token", site, "operator").stdout.strip()
+    body = {"kind": "closure", "detectors": ["a0"], "end": format_timestamp(time.time() + 7200)}
+    with lock_site_files(site):
+        assert send_request(cluster.sites["a"], "/v1/annotations", body, token=token).status == 503
+        assert post_flows(cluster, [START], 20).get("accepted")

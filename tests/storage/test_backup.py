@@ -663,3 +663,14 @@ def test_import_keeps_posted_parts_of_an_equal_sum(site):
     run_plan(site, lambda planner: planner.plan_import(create_parts({0: 20, 30: 30}), "", False))
     post_parts(site, {30: 5})
     assert read_flows(site / "state")[2] == 45
+
+
+def test_backup_keeps_a_file_that_is_created_while_it_runs(site, tmp_path, monkeypatch):
+    def create_destination(*_):
+        path.write_text("other")
+
+    path = tmp_path / "backup.zip"
+    monkeypatch.setattr("splitcast.storage.backup._copy_weights", create_destination)
+    with pytest.raises(InputError, match="never overwrites"):
+        create_backup(site, path)
+    assert path.read_text() == "other"

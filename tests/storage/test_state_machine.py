@@ -3,6 +3,7 @@ from contextlib import closing
 import numpy as np
 import pytest
 
+from splitcast.errors import InputError
 from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.storage import records
 from splitcast.storage.changes import UNDO_PERIOD_DAYS, ChangePlanner, plan_post, run_operations
@@ -457,3 +458,15 @@ def test_import_completes_no_change_of_other_values_or_an_undone_one(store, flow
         revert_change(store, first.change_id)
     operations = planner.plan_import([create_block(range(99), flow=flow)], "f")
     assert run_operations(store.apply_operation, operations).change_id != first.change_id
+
+
+def test_undo_fails_if_a_redo_overtakes_it(store):
+    change_id = import_block(store, create_block(range(200), flow=1)).change_id
+    planner = ChangePlanner(store, MANY_DETECTORS)
+    operations = planner.plan_reversal(planner.find_change(change_id), True)
+    store.apply_operation(next(operations))
+    revert_change(store, change_id, is_undone=False)
+    with pytest.raises(InputError, match="repeat"):
+        run_operations(store.apply_operation, operations)
+    revert_change(store, change_id)
+    assert read_cells(store) == {}

@@ -13,6 +13,7 @@ import msgspec
 from splitcast.errors import (
     AbandonedRequestError,
     InputError,
+    LockTimeoutError,
     ReplicaUnavailableError,
     SplitcastError,
     StorageError,
@@ -73,7 +74,8 @@ def encode_error_response(error: BaseException) -> bytes:
     elif isinstance(error, InputError):
         status = HTTPStatus.BAD_REQUEST
     elif isinstance(
-        error, AbandonedRequestError | ReplicaUnavailableError | WorkerUnavailableError
+        error,
+        AbandonedRequestError | ReplicaUnavailableError | WorkerUnavailableError | LockTimeoutError,
     ):
         status, headers = HTTPStatus.SERVICE_UNAVAILABLE, RETRY_HEADER
     elif isinstance(error, StorageError | StoreRemovedError):

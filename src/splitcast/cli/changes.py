@@ -128,8 +128,8 @@ def list_changes(directory: Path, as_json: bool, allow_outdated: bool) -> None:
     if as_json:
         entries = msgspec.to_builtins(changes)
         for entry in entries:
-            for name in ("is_listed", "is_complete", "reversal_stamp", "stamp", "resume_key"):
-                del entry[name]
+            del entry["is_listed"], entry["is_complete"], entry["reversal_stamp"], entry["stamp"]
+            del entry["direction_count"], entry["resume_key"]
             for name in ("created_at", "updated_at", "start", "end"):
                 entry[name] = format_timestamp(entry[name])
         click.echo(msgspec.json.encode({"changes": entries}))

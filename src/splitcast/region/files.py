@@ -3,6 +3,7 @@
 import fcntl
 import os
 import tempfile
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -11,10 +12,11 @@ from typing import TypeVar
 import msgspec
 import rtoml
 
-from splitcast.errors import InputError, StorageError
+from splitcast.errors import InputError, LockTimeoutError, StorageError
 from splitcast.region.table import decode_text
 
 PUBLIC_MODE = 0o644
+LOCK_POLL_PERIOD_S = 0.01
 PRIVATE_MODE = 0o600
 
 Document = TypeVar("Document")
@@ -38,14 +40,21 @@ def replace_file(path: Path, content: bytes, mode: int = PUBLIC_MODE) -> None:
 
 
 @contextmanager
-def lock_file(path: Path) -> Iterator[None]:
+def lock_file(path: Path, timeout_s: float | None = None) -> Iterator[None]:
     """Wait for an exclusive lock. Replacing the file ends the exclusion."""
+    deadline = time.monotonic() + (timeout_s or 0)
     while True:
         with ExitStack() as stack:
             try:
                 lock = stack.enter_context(path.open("rb"))
-                fcntl.flock(lock, fcntl.LOCK_EX)
+                fcntl.flock(lock, fcntl.LOCK_EX | (0 if timeout_s is None else fcntl.LOCK_NB))
                 is_current = os.path.samestat(os.fstat(lock.fileno()), path.stat())
+            except BlockingIOError:
+                if time.monotonic() >= deadline:
+                    message = f"a running or suspended command holds the lock on {path.name}"
+                    raise LockTimeoutError(message) from None
+                time.sleep(LOCK_POLL_PERIOD_S)
+                continue
             except OSError as error:
                 error_type = InputError if isinstance(error, FileNotFoundError) else StorageError
                 raise error_type(f"cannot read {path}: {error.strerror}") from error

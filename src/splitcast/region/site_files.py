@@ -9,9 +9,11 @@ from splitcast.region.files import PRIVATE_MODE, lock_file, replace_file
 from splitcast.region.site_configuration import IDENTITY_FILE
 
 
-def lock_site_files(directory: Path) -> AbstractContextManager[None]:
+def lock_site_files(
+    directory: Path, timeout_s: float | None = None
+) -> AbstractContextManager[None]:
     """Lock the key's file, since a running site holds the lock on the directory itself."""
-    return lock_file(directory / IDENTITY_FILE)
+    return lock_file(directory / IDENTITY_FILE, timeout_s)
 
 
 def transform_file(directory: Path, name: str, transform: Callable[[bytes], bytes]) -> None:

@@ -6,6 +6,7 @@ them shows it for long, so the finding is saved in a file.
 """
 
 import logging
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import closing, suppress
@@ -43,6 +44,7 @@ class LossMonitor:
     def __init__(
         self, checkpoints: CheckpointStore, readings: ReadingStore, latest_reading: int | None
     ) -> None:
+        self._lock = threading.Lock()
         self._checkpoints = checkpoints
         self._readings = readings
         self._path = checkpoints.directory.parent / LOSS_FILE
@@ -74,23 +76,29 @@ class LossMonitor:
             marker.path.parent.mkdir(exist_ok=True)
             marker.write_id(self._checked_version)
 
+    def save_span(self, span: LostSpan | None) -> None:
+        """Thread-safe. The next saved step erases the evidence for `span`."""
+        with self._lock:
+            if self.loss == self._saved_loss:  # another replica's trainer may have changed the file
+                self.loss = self._saved_loss = read_loss(self._path.parent)
+            if span and span != self._seen_span:
+                self._seen_span = span
+                start = max(span.start, self._complete_until)
+                if start < span.end or not self._complete_until:
+                    self._add_loss(start, span.end)
+            if self.loss != self._saved_loss:
+                replace_file(self._path, msgspec.json.encode(self.loss))
+                self._saved_loss = self.loss
+
     def check_stores(self, span: LostSpan | None) -> None:
-        if self.loss == self._saved_loss:  # another replica's trainer may have changed the file
-            self.loss = self._saved_loss = read_loss(self._path.parent)
-        if span and span != self._seen_span:
-            self._seen_span = span
-            start = max(span.start, self._complete_until)
-            if start < span.end or not self._complete_until:
-                self._add_loss(start, span.end)
-        version = self._readings.get_version()
-        if self.loss != self._saved_loss:
-            replace_file(self._path, msgspec.json.encode(self.loss))
-        elif self.loss:
-            if version != self._checked_version and self._is_repaired(self.loss):
-                self._path.unlink(missing_ok=True)
-            if not self._path.exists():
-                self.loss = None
-        self._saved_loss, self._checked_version = self.loss, version
+        self.save_span(span)
+        version, loss = self._readings.get_version(), self.loss
+        if loss and version != self._checked_version and self._is_repaired(loss):
+            with self._lock:
+                if loss == self.loss:
+                    self._path.unlink(missing_ok=True)
+                    self.loss = self._saved_loss = None
+        self._checked_version = version
         self._checkpoints.readings_mark = ReadingsMark(version, self._mark.restore_time)
 
     def _add_loss(self, start: int, end: int) -> None:

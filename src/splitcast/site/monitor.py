@@ -4,10 +4,13 @@ import shutil
 import time
 from collections import deque
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from splitcast.engine.recovery import LostSpan
 from splitcast.engine.status import SiteStatus
+from splitcast.errors import StorageError
 from splitcast.problems import Problem
 from splitcast.site.feed_monitor import FeedMonitor, list_detector_problems
 from splitcast.site.loss_monitor import LossMonitor, list_loss_problems
@@ -38,6 +41,7 @@ class SiteMonitor:
     ) -> None:
         self.feed = FeedMonitor(readings.interval_s)
         self._losses = LossMonitor(checkpoints, readings, runtime.loader.history.latest_timestamp)
+        self._saved_span: LostSpan | None = None
         self._runtime = runtime
         self._checkpoints = checkpoints
         self._samples: deque[_Sample] = deque()
@@ -55,6 +59,13 @@ class SiteMonitor:
             while sample.monotonic - self._samples[0].monotonic > MAX_WINDOW_S:
                 self._samples.popleft()
         self._losses.check_stores(engine.recovery.lost_span)
+
+    def save_lost_span(self) -> None:
+        """Call it before each step. It blocks only if a neighbor has shown a new loss."""
+        if (span := self._runtime.engine.recovery.lost_span) != self._saved_span:
+            with suppress(OSError, StorageError):  # `observe_site` reports it
+                self._losses.save_span(span)
+                self._saved_span = span
 
     def observe_disk(self) -> None:
         if time.monotonic() >= self._space_check_time:

@@ -108,6 +108,7 @@ class Worker:
                 self._follow_configuration()
                 self._apply_new_blocks()
                 if self._backend.training is None or self._backend.training.is_trainer:
+                    self._monitor.save_lost_span()
                     with suppress(TrainingEndedError):
                         self._runtime.run_step()
             if now >= min(step_time, self._publisher.refresh_time):

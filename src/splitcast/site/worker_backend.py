@@ -36,6 +36,7 @@ if TYPE_CHECKING:
 LOAD_TIMEOUT_S = 1.0
 MAX_SHORT_POST_BYTES = 32_768  # parsed within a few milliseconds
 # Of this thread's request, until its first write. Its other writes have the stamp of that one.
+FILE_LOCK_TIMEOUT_S = 2  # later posts wait meanwhile
 _JOB_ID = ContextVar("job_id", default=0)
 
 
@@ -87,7 +88,7 @@ class WorkerBackend:
         if self.training:
             self.training.update_file(name, transform, _JOB_ID.get())
         else:
-            with lock_site_files(self.configuration.directory):
+            with lock_site_files(self.configuration.directory, FILE_LOCK_TIMEOUT_S):
                 transform_file(self.configuration.directory, name, transform)
         self.screening.apply_annotations()
 

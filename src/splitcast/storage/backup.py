@@ -299,7 +299,10 @@ def _write_archive(snapshot: Path, index: BackupIndex, destination: Path) -> Non
                     archive.write(snapshot / name, name)
             file.flush()
             os.fsync(descriptor)
+        destination.touch(PRIVATE_MODE, exist_ok=False)  # not every file system has hard links
         os.rename(temporary_name, destination)
+    except FileExistsError:
+        raise InputError(f"{destination} exists; a backup never overwrites a file") from None
     finally:
         Path(temporary_name).unlink(missing_ok=True)
     sync_directory(destination.parent)

@@ -149,8 +149,17 @@ class ChangePlanner:
             yield create_operation(time=time.time(), start=MIN_TIME, end=MIN_TIME)
             with self.store.open_records() as records:
                 change = records.read_change(change.change_id) or change
+        direction_counts = set()
         for start, end in self._list_change_spans(change):
             yield create_operation(time=time.time(), start=start, end=end)
+            with self.store.open_records() as records:
+                change = records.read_change(change.change_id) or change
+            direction_counts.add(change.direction_count)
+            if len(direction_counts) > 1:
+                raise InputError(
+                    f"an undo and a redo of change {change.change_id} ran at the same time, so it "
+                    "may be partly applied; repeat the command that should take effect"
+                )
 
     def plan_shift(self, first_stamp: int, saved_stamp: int) -> Iterator[Operation]:
         create_operation = partial(ShiftStamps, first_stamp=first_stamp, saved_stamp=saved_stamp)

@@ -34,6 +34,7 @@ class Change(Struct, kw_only=True):
     is_complete: bool = False  # that post has ended without overwriting, so it stays unlisted
     reversal_stamp: int = 0  # of its last undo or redo
     stamp: int = 0  # of this record
+    direction_count: int = 0  # of switches between undo and redo; odd after an undo's operation
     resume_key: str = ""  # identifies an import or deletion until its last operation
 
     def mark_updated(self, now: float) -> None:

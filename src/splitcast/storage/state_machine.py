@@ -191,6 +191,7 @@ class StateMachine:
                 for layer in write.layers
             )
         if change := self._records.read_change(change_id):
+            change.direction_count += change.direction_count % 2 != is_undone
             # Until its last operation, a copied reversal must count as older than the backup's.
             change.reversal_stamp = operation.stamp - 1 if operation.stamp else self._metadata.stamp
             if operation.end >= change.end:  # the last operation of the sequence

@@ -1,7 +1,7 @@
-"""Applies a command's operations in a child process while the site runs.
+"""Applies a command's operations in a child process.
 
-A process that is suspended in a transaction, as by Ctrl-Z, would block the site's feed. The child
-has its own session, so it finishes its transaction and then waits for the next operation.
+A process that is suspended in a transaction, as by Ctrl-Z, would block the site's feed or start.
+The child has its own session, so it finishes its transaction and then waits for the next operation.
 """
 
 import os
@@ -33,12 +33,12 @@ class WriterProcess:
         return result
 
     def _commit_operation(self, operation: Operation) -> OperationResult:
-        if self._process is None:
-            state_directory = self._store.environment.directory.parent
-            if not is_site_running(state_directory.parent):
-                self._keep_loss_evidence(state_directory.parent)
-                return self._store.apply_operation(operation)
+        state_directory = self._store.environment.directory.parent
+        if not is_site_running(state_directory.parent):
+            self._keep_loss_evidence(state_directory.parent)
+        elif self._process is None:
             self._require_current_release(state_directory.parent)
+        if self._process is None:
             arguments = str(state_directory), str(self._store.interval_s)
             self._store.environment.check_data_path()  # the child must not create another store
             self._process = subprocess.Popen(
