@@ -2,8 +2,6 @@
 
 from pathlib import Path
 
-import psutil
-
 from splitcast.storage.environment import require_stores
 
 
@@ -16,5 +14,7 @@ def require_mounted_state(state_directory: Path) -> None:
 
 def _is_mount_point(path: Path) -> bool:
     """Path.is_mount misses a bind mount from the same file system."""
+    import psutil  # `site run` imports this module, and does not need it
+
     mounts = psutil.disk_partitions(all=True)
     return path.is_mount() or any(mount.mountpoint == str(path) for mount in mounts)
