@@ -12,7 +12,7 @@ them. Longer lists refused ordinary names (IW5).
 Fix: The form decides where it can. Any word after `Speed unit:`, and a ratio after `Unit:`, is a unit, and refuses the input if it is
 not understood. A heading is a quantity with statistics, a road or a date around it, and the one nearest to the table decides
 (`ingest/title_quantities.py`). The lists gained the main European names of quantities, hours, UTC and winter time, each only in a
-context that excludes other meanings.
+context that excludes other meanings. Footers such as `Heures en UTC` and `Eenheid: mvt/u` count too.
 
 Failed attempt: Without those contexts, `Fecha/Hora` was a unit, and `Sommerzeit: nein` confirmed summer time.
 

@@ -6,6 +6,7 @@ from zoneinfo import ZoneInfo
 
 import pytest
 
+from splitcast.ingest.files import read_readings_file
 from splitcast.ingest.recent_rows import RecentRows
 from splitcast.ingest.request import parse_readings_request
 from tests.support.readings import (
@@ -164,3 +165,10 @@ def test_backfill_of_an_outage_overwrites_no_row_of_the_second_pass(has_outage):
     minutes = range(-55, -45) if has_outage else range(5, 15)  # a backfill, or a correction
     assert post_minutes(20, minutes, recent_rows=recent_rows) == set(() if has_outage else minutes)
     assert post_minutes(25, range(10, 25), recent_rows=recent_rows) == set(range(10, 25))
+
+
+def test_file_with_both_passes_needs_no_known_detectors(tmp_path):
+    rows = (f"2024-10-27 0{hour}:00,a,{flow}" for flow, hour in enumerate([1, 2, 2, 3]))
+    (path := tmp_path / "counts.csv").write_text("\n".join(["time,id,flow", *rows]))
+    block, _ = read_readings_file(path, ZONE.key)
+    assert block.values["flow"].ravel().tolist() == [0, 1, 2, 3]

@@ -18,7 +18,7 @@ class FeedHistory:
 
     def __init__(self) -> None:
         self._directions: frozenset[int] = frozenset()
-        self._detector_ids: Sequence[str] = ()
+        self._detector_ids: Sequence[str] | None = None
         self._newest_rows = np.zeros((2, 0), np.int64)  # [end and delay at arrival; detector]
 
     def record_samples(

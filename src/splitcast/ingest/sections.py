@@ -16,13 +16,16 @@ from splitcast.ingest.sample_set import ReadContext
 from splitcast.ingest.time_zones import is_seasonal_name
 from splitcast.ingest.title_dates import find_title_dates
 from splitcast.ingest.title_zones import find_title_zones
-from splitcast.ingest.titles import MAX_STATEMENT_LINE_LENGTH, TitleUnit, find_title_units
+from splitcast.ingest.titles import MAX_STATEMENT_LINE_LENGTH, UNIT_KEY, TitleUnit, find_title_units
 from splitcast.region.table import Table, clean_labels, normalize_column_name
 
 TIME_CELL_PATTERN = re.compile(r"^\d|\d,?\s{1,3}\d\d?:\d\d|, \d{4}$")
 TIME_SUBJECT_PATTERN = re.compile(
-    r"\b(times|time ?stamps?|time ?zone|tz|(uhr)?zeit(en|zone|angaben))\b|^time:", re.IGNORECASE
+    r"\b(times|time ?stamps?|time ?zone|tz|(uhr)?zeit(en|zone|angaben))\b|^time:"
+    r"|\b(heures|horas|tijden) [ei]n\b|^heure (tu|utc)\b|fuseau horaire|zona horaria|tijdzone",
+    re.IGNORECASE,
 )
+UNIT_NOTE_PATTERN = re.compile(rf"{UNIT_KEY}[^\s\d,;|]+[\s,;|]*", re.IGNORECASE)
 COUNT_UNIT_PATTERN = re.compile(r"(?im)\bunits?\W{1,4}(vehicles|veh|counts?)\W{0,200}$")
 MAX_TITLE_LINE_COUNT = 200
 MAX_REQUEST_LABEL_COUNT = 30_000  # cells of later titles and changed headers; each is slow to parse
@@ -78,7 +81,8 @@ class Sections:
     def _parse_note(self, line: str, later_text: str = "") -> tuple[list[str], list[TitleUnit]]:
         line = line[: MAX_STATEMENT_LINE_LENGTH + 1]
         units = find_title_units(line, allows_labels=False, later_text=later_text)
-        units = [item for item in units if item.is_statement]
+        has_key = UNIT_NOTE_PATTERN.fullmatch(line)
+        units = [item for item in units if item.is_statement or has_key]
         stated, mentions = find_title_zones(line, self._context.default_time_zone)
         return list(mentions) if stated or TIME_SUBJECT_PATTERN.search(line) else [], units
 

@@ -105,11 +105,12 @@ HOURLY_PATTERN = re.compile(
     re.IGNORECASE,
 )
 KILOMETERS_PATTERN = re.compile(rf"(?<![a-z])km ?/ ?(?:{HOUR}|{AMBIGUOUS_HOUR})\b", re.IGNORECASE)
+UNIT_KEY = r"(?:(?:flow |volume )?unit[sàé]?|einheit|eenheid|unidade?|enhe[dt]|jednos?tka)\W{1,3}"
 # Whatever follows these keys is a unit, also in a spelling that no list has.
 UNKNOWN_UNIT_PATTERN = re.compile(
     r"^(?:speed units?\W{1,3}(?!metric|si\b|k\W?[mp]|kilom|n/?a\b|none|default)"
     r"(?P<speed>[a-z./]{1,20})"
-    r"|(?:(?:flow |volume )?unit[sàé]?|einheit|eenheid|unidade?|enhe[dt]|jednos?tka)\W{1,3}"
+    rf"|{UNIT_KEY}"
     r"(?P<flow>[^\W\d]{2,20}\.? ?/ ?(?!int|per|dir|road|site|bin|out|van|bus|ped|bike|hgv|lkw)"
     r"(?-i:[a-z]{1,4}|H)\.?))$",
     re.IGNORECASE,
@@ -236,7 +237,7 @@ def _find_statement_spans(line: str, next_line: str, allows_labels: bool) -> lis
             EXTENT_PATTERN.sub("", text)
             for text in (line[first_start : match.start()], line[match.end() :], next_line)
         )
-        is_first = not before.strip(", ") and bool(
+        is_first = before.strip(", ").lower() in ("", "note:", "notes:") and bool(
             allows_labels or match["generic"] or re.search("(?i) in |:", match[0])
         )
         if match["sentence"]:
