@@ -359,10 +359,12 @@ class Scenario:
         current = model.replay_writes()
         posted = {write.cell for write in later_posts if not model.is_undone(write.change_id)}
         stored, restored = self._read_values(), {}
-        for cell, value in saved.get_values().items():
+        for cell, (value, saved_write) in saved.replay_writes().items():
             own_value, write = current.get(cell, (None, None))
             # An import that repeats a later post's value may stay.
             is_kept = write in later_posts or (cell in posted and stored.get(cell, -1) == own_value)
+            # A retried row has the time of its first attempt, which may precede the backup's value.
+            is_kept = is_kept and write.order >= saved_write.order
             if own_value != value and not is_kept:
                 restored[cell, None] = value
         self.history[-1] += [restored, restore_id]
