@@ -311,3 +311,24 @@ def test_command_at_a_stopped_site_holds_no_write_transaction(site, monkeypatch)
     """If it were suspended in one, the site could not start."""
     monkeypatch.delattr("splitcast.storage.environment.Environment.begin_write")
     assert "180 readings deleted" in invoke_command("delete", site, "--detectors", "a", "--yes")
+
+
+@pytest.mark.parametrize(("last_flow", "change_count"), [(1, 1), (2, 2)])
+def test_only_equal_readings_complete_an_interrupted_import(
+    site, tmp_path, monkeypatch, last_flow, change_count
+):
+    def import_flows(flow):
+        rows = ["2024-04-01T08:00Z,a,1", "2024-04-01T08:01Z,a,1", f"2024-04-09T08:00Z,a,{flow}"]
+        (path := tmp_path / "a.csv").write_text("\n".join(["timestamp,detector_id,flow", *rows]))
+        invoke_command("import", site, path)
+
+    def apply_and_fail(writer, operation):
+        apply_operation(writer, operation)
+        raise InputError("interrupted")
+
+    apply_operation = ReadingWriter.apply_operation
+    with monkeypatch.context() as patch, pytest.raises(InputError, match="interrupted"):
+        patch.setattr(ReadingWriter, "apply_operation", apply_and_fail)
+        import_flows(1)
+    import_flows(last_flow)
+    assert invoke_command("changes", site).count("a.csv") == change_count

@@ -56,8 +56,9 @@ class ReadingEditor:
         contents: Iterable[ReadingBlock | ReadingParts],
         description: str,
         overwrite: bool = True,
+        digest: str = "",
     ) -> None:
-        operations = self.planner.plan_import(contents, description, overwrite)
+        operations = self.planner.plan_import(contents, description, overwrite, digest)
         result = self.run_operations(operations, dry_run=False)
         click.echo(f"Stored: {self.describe_change(result)}", err=True)
         if result.kept:

@@ -78,8 +78,10 @@ class ChangePlanner:
         contents: Iterable[ReadingBlock | ReadingParts],
         description: str,
         overwrite: bool = True,
+        digest: str = "",
     ) -> Iterator[Operation]:
-        return self._assign_change(self._split_import(contents, description), overwrite)
+        """`digest` is `compute_content_digest(contents)`, which needs a pass of its own."""
+        return self._assign_change(self._split_import(contents, description), overwrite, digest)
 
     def _split_import(
         self, contents: Iterable[ReadingBlock | ReadingParts], description: str
@@ -218,6 +220,14 @@ class ChangePlanner:
                 for index in records.list_indexes(prefix, start, end)
             }
         return [(number * self._span_s, (number + 1) * self._span_s) for number in sorted(numbers)]
+
+
+def compute_content_digest(contents: Iterable[ReadingBlock | ReadingParts]) -> str:
+    digest = xxhash.xxh3_128()
+    for content in contents:
+        parts = ReadingParts(0, content) if isinstance(content, ReadingBlock) else content
+        digest.update(encode_operation(StoreReadings(time=0, block=EMPTY_BLOCK, parts=(parts,))))
+    return digest.hexdigest()
 
 
 def create_change_id() -> str:
