@@ -6,6 +6,7 @@ from msgspec import msgpack
 
 from splitcast.engine.checkpoint import Checkpoint, Provenance, SavedState
 from splitcast.engine.report import build_status
+from splitcast.region.manifest import RegionParameters
 from splitcast.site.neighbor_problems import list_neighbor_problems
 from tests.support.engine import FIRST, SECOND, START_WALL, EngineDriver
 
@@ -122,6 +123,18 @@ def test_late_site_readmits_a_flapping_neighbor_when_steady_or_reconnected(drive
 def test_origin_must_be_within_one_interval(driver):
     driver.deliver_live_embedding(FIRST, driver.step, START_WALL - 60)
     driver.deliver_live_embedding(SECOND, driver.step, START_WALL - 120)
+    driver.run_steps()
+    assert driver.get_forecast().missing_neighbors == (SECOND,)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CF15: its origin is too old")
+def test_embedding_of_the_last_step_is_used_if_a_step_exceeds_the_interval(monkeypatch):
+    def create_parameters(**fields):
+        return RegionParameters(**fields | {"step_period_s": 180})
+
+    monkeypatch.setattr("tests.support.engine.RegionParameters", create_parameters)
+    driver = EngineDriver().start_serving()
+    driver.deliver_live_embedding(FIRST, driver.step, driver.get_forecast().origin)
     driver.run_steps()
     assert driver.get_forecast().missing_neighbors == (SECOND,)
 

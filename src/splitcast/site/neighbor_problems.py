@@ -76,7 +76,8 @@ CAUSES = {
     "stale": Cause(
         "info",
         "sends no fresh embedding",
-        "ask its operator: it is paused, overloaded or unable to save steps, or the link is slow",
+        "ask its operator: it is paused, overloaded or unable to save steps, or the link is slow; "
+        "it also happens if the region's step period is near or above its interval",
     ),
 }
 
