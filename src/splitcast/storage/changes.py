@@ -78,8 +78,10 @@ class ChangePlanner:
         contents: Iterable[ReadingBlock | ReadingParts],
         description: str,
         overwrite: bool = True,
+        digest: str = "",
     ) -> Iterator[Operation]:
-        return self._assign_change(self._split_import(contents, description), overwrite)
+        """`digest` is `compute_content_digest(contents)`, which needs a pass of its own."""
+        return self._assign_change(self._split_import(contents, description), overwrite, digest)
 
     def _split_import(
         self, contents: Iterable[ReadingBlock | ReadingParts], description: str
@@ -149,8 +151,17 @@ class ChangePlanner:
             yield create_operation(time=time.time(), start=MIN_TIME, end=MIN_TIME)
             with self.store.open_records() as records:
                 change = records.read_change(change.change_id) or change
+        direction_counts = set()
         for start, end in self._list_change_spans(change):
             yield create_operation(time=time.time(), start=start, end=end)
+            with self.store.open_records() as records:
+                change = records.read_change(change.change_id) or change
+            direction_counts.add(change.direction_count)
+            if len(direction_counts) > 1:
+                raise InputError(
+                    f"an undo and a redo of change {change.change_id} ran at the same time, so it "
+                    "may be partly applied; repeat the command that should take effect"
+                )
 
     def plan_shift(self, first_stamp: int, saved_stamp: int) -> Iterator[Operation]:
         create_operation = partial(ShiftStamps, first_stamp=first_stamp, saved_stamp=saved_stamp)
@@ -209,6 +220,14 @@ class ChangePlanner:
                 for index in records.list_indexes(prefix, start, end)
             }
         return [(number * self._span_s, (number + 1) * self._span_s) for number in sorted(numbers)]
+
+
+def compute_content_digest(contents: Iterable[ReadingBlock | ReadingParts]) -> str:
+    digest = xxhash.xxh3_128()
+    for content in contents:
+        parts = ReadingParts(0, content) if isinstance(content, ReadingBlock) else content
+        digest.update(encode_operation(StoreReadings(time=0, block=EMPTY_BLOCK, parts=(parts,))))
+    return digest.hexdigest()
 
 
 def create_change_id() -> str:
