@@ -20,6 +20,7 @@ from splitcast.history.baselines import (
 )
 from splitcast.history.feed_health import Disruption, FeedHealth
 from splitcast.history.history import History
+from splitcast.history.screening.occupancy import STANDSTILL_OCCUPANCY
 from splitcast.region.manifest import Quantity
 
 BIN_WEIGHTS = np.array([1, 0.5, 0.25, 0.125], np.float32)  # newest first
@@ -101,7 +102,12 @@ def adjust_forecasts(
         lower = lower * shares * ~health.may_be_closed[:, None]
         speed = None if speed is None else speed * speed_factors
     if target == "occupancy":
-        values, lower, upper = np.minimum([values, lower, upper], get_full_occupancy(history))
+        full_value, end_times = get_full_occupancy(history), np.array([health.readings_end])
+        values, lower, upper = np.minimum([values, lower, upper], full_value)
+        if speed is not None:  # the model would take a standstill for an outage of the speeds
+            is_standstill = history.read_means(end_times) >= STANDSTILL_OCCUPANCY * full_value
+            is_standstill &= np.isnan(history.read_means(end_times, "speed"))
+            speed = np.where(is_standstill.T, np.float32(np.nan), speed)
     estimates = Estimates(values, lower, upper, values if target == "speed" else speed)
     overridden = [name for name, item in health.disruptions.items() if item.is_site_wide]
     return Adjusted(estimates, flags, overridden)

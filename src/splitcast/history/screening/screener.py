@@ -31,6 +31,7 @@ from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
 from splitcast.history.screening.closures import BLOCKED_OCCUPANCY, Traffic, find_closures
 from splitcast.history.screening.evidence import find_learned_factors
 from splitcast.history.screening.levels import DROP_QUANTILE
+from splitcast.history.screening.occupancy import find_queues
 from splitcast.history.screening.reference import (
     HOURS,
     REFERENCE_DAYS,
@@ -347,10 +348,15 @@ class Screener:
             is_spike &= ~is_exempt
             judged = values * ~is_exempt
         filled = fill_forward(values, is_present, state.last_values)
-        is_excess = rules.find_excess(judged, filled[:-1], hours, is_spike, state.is_excess)
         is_stuck, repeat_evidence = rules.sum_repeat_evidence(
             values, filled[:-1], hours, jumps, shares, state.repeat_evidence
         )
+        if self._target == "occupancy":
+            is_queue, is_standstill = self._find_queues(range(start, stop), state.reference)
+            is_spike &= ~is_queue
+            is_stuck &= ~is_standstill
+            judged = judged * ~is_queue
+        is_excess = rules.find_excess(judged, filled[:-1], hours, is_spike, state.is_excess)
         causes: Causes = np.zeros(values.shape, np.uint8)
         causes[is_spike] = Cause.SPIKE
         causes[is_excess] = Cause.EXCESS
@@ -428,6 +434,16 @@ class Screener:
             usable_counts=state.usable_counts + is_usable.sum(axis=0, dtype=np.int32),
             usable_totals=state.usable_totals + (np.fmax(values, 0) * is_usable).sum(axis=0),
             learned_factors=state.learned_factors,
+        )
+
+    def _find_queues(self, rows: range, reference: Reference) -> tuple[Booleans, Booleans]:
+        """Call it after _find_shifts, which screens the speeds."""
+        speeds = np.full((len(rows), self._width), np.nan, np.float32)
+        if self._has_speeds():
+            is_usable = self.speed_causes.read_rows(rows) < FIRST_SUSPECT
+            np.copyto(speeds, self._readings["speed"].read_rows(rows), where=is_usable)
+        return find_queues(
+            self._targets, speeds, rows, reference, self.nearby, self._grid.interval_s
         )
 
     def _estimate_due_counts(self, rows: Integers) -> Floats:

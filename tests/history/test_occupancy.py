@@ -1,0 +1,47 @@
+"""At an occupancy site, a high reading is a queue if the speed or a nearby detector agrees."""
+
+import numpy as np
+import pytest
+
+from tests.history.support import HOUR_S, NOON
+from tests.history.test_disruptions import Region
+
+
+def compute_masked_share(duration_s, detector_count, occupancy, speed_factor):
+    """Return that of the last hour, on a road whose usual occupancy is 2%."""
+    site, columns = Region("occupancy", mean=6).site, slice(detector_count)
+    block = site.generate_readings(duration_s, columns, speed=speed_factor)
+    noise = np.random.default_rng(0).normal(1, 0.05, (len(block.timestamps), detector_count))
+    block.values["occupancy"][:, columns] = occupancy * (noise if occupancy != 1 else 1)
+    site.history.add_readings(block)
+    end_times = NOON + duration_s - 300 * np.arange(12)
+    return np.isnan(site.history.read_means(end_times)[:, columns]).mean()
+
+
+@pytest.mark.parametrize(
+    ("detector_count", "occupancy", "speed_factor"), [(1, 0.7, 0.03), (3, 0.7, np.nan), (3, 1, 0)]
+)
+def test_queue_on_a_quiet_road_is_followed(detector_count, occupancy, speed_factor):
+    assert compute_masked_share(HOUR_S, detector_count, occupancy, speed_factor) == 0
+
+
+@pytest.mark.parametrize(
+    ("duration_s", "detector_count", "occupancy", "speed_factor"),
+    [(HOUR_S, 3, 0.7, 1), (HOUR_S, 1, 1, 0), (HOUR_S, 3, 2, np.nan), (8 * HOUR_S, 3, 1, 0)],
+)
+def test_high_occupancy_without_a_queue_is_masked(
+    duration_s, detector_count, occupancy, speed_factor
+):
+    assert compute_masked_share(duration_s, detector_count, occupancy, speed_factor) == 1
+
+
+def test_standstill_without_speeds_has_no_speed_forecast():
+    region = Region("occupancy")
+    block = region.site.generate_readings(HOUR_S, slice(3), flow=0, speed=0)
+    block.values["occupancy"][:, :3] = 1
+    region.site.history.add_readings(block)
+    region.site.now += HOUR_S
+    served = region.predict(uses_neighbor=False)
+    assert served.values[:3, 0].min() > 0.8
+    for values in (served.speed, served.congestion):
+        assert np.flatnonzero(np.isnan(values[:, 0])).tolist() == [0, 1, 2]
