@@ -674,3 +674,17 @@ def test_backup_keeps_a_file_that_is_created_while_it_runs(site, tmp_path, monke
     with pytest.raises(InputError, match="never overwrites"):
         create_backup(site, path)
     assert path.read_text() == "other"
+
+
+def test_newer_backup_finalizes_the_undone_import_that_an_older_one_revived(site, tmp_path):
+    run_plan(site, lambda planner: planner.plan_import([create_block([2], flow=7)], ""))
+    create_backup(site, tmp_path / "older.zip")
+    undo_last_change(site)
+    run_plan(site, lambda planner: planner.plan_finalization(planner.store.list_changes()[0], 0))
+    create_backup(site, tmp_path / "newer.zip")
+    corrupt_record(site, b"f")
+    restore_backup(tmp_path / "older.zip", site, accept_loss=True)
+    restore_backup(tmp_path / "newer.zip", site, overwrite=True)
+    assert read_flows(site / "state") == {0: 5, 1: 5}
+    with closing(ReadingStore(site / "state", 60)) as store:
+        assert store.list_changes() == []
