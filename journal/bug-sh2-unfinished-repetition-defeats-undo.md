@@ -8,4 +8,6 @@ Found by the independent tester `last-store`, a model.
   after any repetition.
 - **Cause:** a split post is a later write until all of it is stored.
 - **Attempt:** joining the change at once lost confirmed readings (SF1, SG5), which is worse.
+- **Why it failed:** the first operations of a repetition equal those of a corrected file, whose values an undo must keep (SF7). Without a key,
+  nothing shows whether the rest will come.
 - **Test:** `test_undo_removes_a_value_that_an_interrupted_post_has_repeated` in tests/storage/test_posts.py, which is expected to fail.

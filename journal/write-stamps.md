@@ -11,7 +11,7 @@ layers, and followed none of their rules. About twenty of the bugs ST1 to ST40 c
 - Each value, part and tombstone has a **stamp**: the operation's wall time, or the store's last stamp plus a step if that is higher. Its
   lowest bit says whether a post wrote it. Stamps are run-length encoded.
 - A chunk's readings are a function of its layers: in each cell, the highest stamp among the layers that are not undone. Parts are layers
-  too, and their sums are derived. A whole value that contradicts a complete sum adds a barrier, which invalidates the older parts.
+  too, and their sums are derived. The newest whole value invalidates the older parts if it contradicts their complete sum.
 - Tombstones stay after the undo period, and so does the final state of each change.
 - All operations and attempts of a request write with the stamp of the first.
 - A restore is the union of two stores' layers, sent as ordinary operations. One path serves an intact, rolled-back, new or salvaged store,
@@ -45,11 +45,22 @@ CPU time of one operation for 50 detectors and three quantities, from one run ea
 
 ## Parts across a restore
 
-A barrier is decided when a whole value is written, from the parts that the store has then. The union of two stores therefore lacks some, and
-three rules for adding them afterwards each failed in another case (ST47, SG1, SH4, SJ1, SJ2). A right design derives them from the union: for each
-whole value, sum both sides' parts with earlier stamps, and put a barrier at its stamp if that sum is complete and differs. That needs the parts as
-they were at that stamp, which a layer discards when one is replaced. Its test must compare with a second store that lost nothing. The model
-test copies the present rule, so it cannot find these faults.
+At first a barrier was stored when a whole value was written, from the parts that the store had then. A restore, an undo or a retry changes
+those parts afterwards, and three rules for adding the missing barriers each failed in another case (ST47, SG1, SH4, SJ1, SJ2, ST52).
+
+Now the barrier is derived whenever a chunk is computed: the newest whole value is compared with the parts as of its stamp. A layer therefore
+keeps a replaced part while it is the last one before some layer's whole value. Only deletions and format 2 store barriers.
+
+| Option | Why not |
+|---|---|
+| Every whole value invalidates all older parts | It needs no history, but a part could no longer correct an interval whose sum was posted too. |
+| Replay all whole values and parts | The history has no bound, and a store without parts would have to keep it for a later restore. |
+
+So an earlier correction is forgotten if the newest whole value agrees with the parts again. One decision is still stored: a retry that finds
+a later sum adds an exemption, because it must replace nothing that was written since (ST45).
+
+With 50 detectors, in three alternating runs on a loaded machine, a post of parts takes 2.0 to 2.6 ms (before: 2.7 to 3.3). If a whole value
+corrects every sum, a post takes 6.3 to 9.8 ms (before: 4.7 to 6.1).
 
 ## Checks
 
@@ -59,3 +70,10 @@ failed because of the model: three repetitions whose cell a later post of the sa
 
 It missed SE3 and SE4, so it now also splits and interrupts posts, corrects a growing file, corrupts records of each kind, and posts
 with a clock that is ahead. That found ST43, and faults in the first fixes of SE4, ST41 and ST42. `REGRESSION_SEEDS` keeps those seeds.
+
+Its rule for parts was a copy of the store's. It now replays the manual's rule over all writes, and 17 of its first 40 seeds fail on the stored
+barriers, some of them only because of the forgotten corrections. tests/storage/test_parts.py needs no rule: it compares with a second store that lost
+nothing, or never got the undone imports. Six of its 15 seeds fail on the stored barriers.
+
+Seed 974 once failed because random ids decided which record it corrupted (4 of 24 runs). If that was the record of an undone and finalized
+change, an older backup revived the change, and a newer one did not finalize it again. A later fix had removed that cause.
