@@ -609,3 +609,37 @@ def test_follower_that_was_upgraded_at_another_entry_takes_a_snapshot():
     while site.time < 8:
         site.run_next_event()
     assert (different.applier._legacy_index, different.applier.has_lost_stores) == (0, False)
+
+
+@pytest.mark.parametrize("is_abandoned", [False, True])
+@pytest.mark.parametrize("arrival_time", [5.15, 5.8])  # before and after the next heartbeat
+def test_proposal_from_before_a_cut_needs_its_client(monkeypatch, arrival_time, is_abandoned):
+    site, run_until, (trainer, cut, _) = start_site()
+    send_message, command = driver.Driver._send_message, b"delayed-1"
+
+    def delay_proposals(self, sender, recipient, message):
+        send_time = arrival_time if isinstance(message, Proposal) else self.time
+        self.call_at(send_time, partial(send_message, self, sender, recipient, message))
+
+    monkeypatch.setattr(driver.Driver, "_send_message", delay_proposals)
+    site.cut_ends |= {(trainer.name, cut.name): 5.1, (cut.name, trainer.name): 5.1}
+    cut.core.requests.add_request(
+        command.decode(), command, cut.read_clock(14), 5, lambda: is_abandoned and site.time > 5
+    )
+    site.run_core(cut, cut.core, None)
+    run_until(9)
+    assert trainer.disk.stores.commands.count(command) == (0 if is_abandoned else 1)
+
+
+@pytest.mark.parametrize("voter_count", [3, 5])
+@pytest.mark.parametrize("write_s", [1.0, 1.7, 3.0])
+def test_voters_with_slow_disks_elect_a_trainer(voter_count, write_s):
+    site = Simulator(Schedule(0, voter_count, 0, (), fault_end=99)).driver
+    while site.time < 4:
+        site.run_next_event()
+    site._draw_write_end = lambda _: site.time + write_s
+    site.find_leader().stop_server()
+    while not ((leader := site.find_leader()) and leader.ready.trainer_lease):
+        site.run_next_event()
+        site.checker.check_replicas(site.replicas.values(), site.time)
+        assert site.time < 5 + 10 * write_s

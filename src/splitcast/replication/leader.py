@@ -29,6 +29,7 @@ from splitcast.replication.timing import Timing
 
 MAX_BATCH_BYTES = 1 << 20
 MAX_COMMAND_BYTES = 16 << 20
+MAX_RESENT_BYTES = 1 << 16  # a larger proposal can itself delay the heartbeats on a slow link
 MAX_UNCOMMITTED_BYTES = 17 << 20  # a proposal that would exceed it waits at its replica
 WRITE_TEST_VALIDITY_S = 2.0  # of the entry by which voters show that they can write
 CONFIRMATION_DELAY_S = 0.001  # so that a heartbeat's time is later than what it confirms
@@ -41,6 +42,7 @@ class Progress:
     promised_at: float = -math.inf
     acknowledgment: Acknowledgment | None = None  # the newest
     received_at: float = -math.inf
+    resumed_at: float = -math.inf  # by its own clock, when it last renewed an expired promise
     matched_index: int = 0
     durable_index: int = 0
     needs_snapshot: bool = False
@@ -51,6 +53,15 @@ class Progress:
     @property
     def is_admitted(self) -> bool:
         return self.acknowledgment is not None and self.acknowledgment.is_admitted
+
+    def is_proposal_stale(self, proposal: Proposal, oldest_promise_time: float) -> bool:
+        """Return whether the follower's promise has expired since it sent `proposal`.
+
+        Its client may have sent a correction to another replica meanwhile. So the leader refuses
+        it, and the follower sends it again only if that client still waits.
+        """
+        is_late = self.promised_at < oldest_promise_time or proposal.sent_at < self.resumed_at
+        return is_late and len(proposal.command) <= MAX_RESENT_BYTES
 
 
 class Leader:
@@ -187,10 +198,12 @@ class Leader:
             return
         previous = progress.acknowledgment
         if previous and previous.incarnation != message.incarnation:
-            progress.sent_index = 0
+            progress.sent_index, progress.resumed_at = 0, -math.inf
         elif previous and message.sent_at < previous.sent_at:
             return
         progress.acknowledgment, progress.received_at = message, now
+        if progress.promised_at < now - self._timing.lease_s:
+            progress.resumed_at = message.sent_at
         progress.promised_at = max(progress.promised_at, message.append_sent_at)
         progress.matched_index = message.matched_entry[1]
         position = self._log.get_position(progress.matched_index)

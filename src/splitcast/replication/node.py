@@ -94,6 +94,8 @@ class Node:
         self.contact_times: dict[str, float] = {}  # of each replica's last message
         self._vote_time = -math.inf  # of the next vote request
         self._backoff_s = timing.mean_vote_period_s
+        self._election_timeout_s = timing.election_timeout_s
+        self._write_backoff = 0, -math.inf  # its epoch and its end; see `_may_campaign`
         self._step_time = -math.inf  # at which the log's newest step was made
         self._publication: Publication | None = None  # the last one with a valid lease
         self._renewal_time = -math.inf  # at which it last changed within a step
@@ -219,8 +221,11 @@ class Node:
             case Proposal() if is_current and self.leader:
                 progress = self.leader.followers.get(sender)
                 newest = progress.acknowledgment if progress else None
-                if newest and newest.incarnation == message.incarnation:
-                    self.route_proposal(message, now)
+                if progress and newest and newest.incarnation == message.incarnation:
+                    if progress.is_proposal_stale(message, now - self.timing.lease_s):
+                        self.leader.receive_proposal(message, is_accepting=False)
+                    else:
+                        self.route_proposal(message, now)
             case Handover() if is_current and message.incarnation == self.incarnation:
                 self._start_campaign(message.epoch + 1, now, message)
 
@@ -334,6 +339,7 @@ class Node:
             self.follower = Follower(sender, self.log, self.incarnation)
             self.log.vote = replace(self.log.vote, voted_for=sender)
             self._backoff_s = self.timing.mean_vote_period_s
+            self._election_timeout_s = self.timing.election_timeout_s
             if now < self._deferral_end:
                 self.health.slow_link_time, self._deferral_end = now, -math.inf
         self._make_promise(sender, now)
@@ -408,12 +414,11 @@ class Node:
                 # A split vote. The backoff grows until it outlasts the promises that it drew.
                 self._campaign = None
                 self._vote_time = now + self._random.uniform(0, self._backoff_s)
-                self._backoff_s = min(2 * self._backoff_s, self.timing.election_timeout_s)
+                self._backoff_s = min(2 * self._backoff_s, self._election_timeout_s)
 
     def _advance_election(self, now: float) -> None:
         timing, log = self.timing, self.log
-        if self._campaign and now - self._campaign.started_at > timing.election_timeout_s:
-            self._campaign = None
+        self._expire_campaign(now)
         if now < self._promise_expiry and not (self._campaign and self._campaign.handover):
             if self._vote_time < self._promise_expiry:
                 self._vote_time = self._promise_expiry + self._draw_vote_delay()
@@ -424,11 +429,36 @@ class Node:
                 self._vote_time = now + timing.election_timeout_s
                 request = VoteRequest(0, True, now, log.get_durable_position())
                 self.outbox += [(name, request) for name in log.group.members if name != self.name]
-            elif not (self._campaign or self._is_disk_stalled(now) or now < self._deferral_end):
+            elif not self._campaign and self._may_campaign(now):
                 self._campaign = Campaign(log.vote.epoch + 1, is_prevote=True, started_at=now)
             self._request_votes(now)
         if self._campaign and (self._campaign.is_prevote or log.is_vote_durable()):
             self._count_votes(self._campaign, now)
+
+    def _may_campaign(self, now: float) -> bool:
+        """A candidate is silent while it writes its vote, so slow voters must start far apart."""
+        if self._is_disk_stalled(now) or now < self._deferral_end:
+            return False
+        write_s = self.health.slow_write_s
+        if self.follower or not write_s:  # a follower's campaign is the first since its leader
+            return True
+        if (epoch := self.log.vote.epoch) != self._write_backoff[0]:
+            write_count = self._random.uniform(0, 2 * (len(self.log.group.list_voters()) - 1))
+            self._write_backoff = epoch, now + write_count * write_s
+        return now >= self._write_backoff[1]
+
+    def _expire_campaign(self, now: float) -> None:
+        """Either vote can take two writes. A voter's may be slower, so the timeout doubles."""
+        if (campaign := self._campaign) is None:
+            return
+        if campaign.is_prevote:
+            if now - campaign.started_at > self.timing.election_timeout_s:
+                self._campaign = None
+        elif now - campaign.started_at > self._election_timeout_s + 4 * self.health.slow_write_s:
+            self._campaign = None
+            self._election_timeout_s = min(
+                2 * self._election_timeout_s, self.timing.max_election_timeout_s
+            )
 
     def _start_campaign(self, epoch: int, now: float, handover: Handover | None = None) -> None:
         self._enter_epoch(epoch)
@@ -484,6 +514,7 @@ class Node:
     ) -> None:
         timing, log, handover = self.timing, self.log, campaign.handover
         self._campaign, self.has_caught_up = None, True
+        self._election_timeout_s = timing.election_timeout_s
         log.record_admission(self.name)
         is_recent = now - self._step_time < timing.max_forecast_age_s
         step = log.find_last_step() if is_recent else None

@@ -12,6 +12,7 @@ class Timing:
     drift_factor: float = 0.97
     mean_vote_period_s: float = 0.05
     election_timeout_s: float = 3.0  # includes two durable writes
+    max_election_timeout_s: float = 24.0  # to which it doubles while campaigns time out
     probe_period_s: float = 0.5  # at which a sender asks whether entries or proposals were lost
     switch_timeout_s: float = 0.01  # for the slowest follower, after the fastest has answered
     progress_timeout_s: float = 2.5  # a leader whose worker or disk stalls for longer hands over
