@@ -56,6 +56,8 @@ from splitcast.replication.messages import (
 )
 from splitcast.replication.timing import Timing
 
+MAX_VOTE_WRITE_COUNT = 4  # in sequence: the candidate's vote and a voter's, each after another write
+
 
 class Node:
     def __init__(
@@ -410,7 +412,10 @@ class Node:
         self.log.merge_admissions(vote.admissions, sender)
         if (campaign := self._campaign) and campaign.is_answered_by(vote):
             campaign.record_vote(sender, vote)
-            if not (vote.is_granted or campaign.is_prevote) and vote.epoch == campaign.epoch:
+            is_refused = not (vote.is_granted or campaign.is_prevote)
+            # Other voters may still be writing the votes that would elect this replica.
+            is_early = now - campaign.started_at < MAX_VOTE_WRITE_COUNT * self.health.slow_write_s
+            if is_refused and vote.epoch == campaign.epoch and not is_early:
                 # A split vote. The backoff grows until it outlasts the promises that it drew.
                 self._campaign = None
                 self._vote_time = now + self._random.uniform(0, self._backoff_s)
@@ -448,13 +453,14 @@ class Node:
         return now >= self._write_backoff[1]
 
     def _expire_campaign(self, now: float) -> None:
-        """Either vote can take two writes. A voter's may be slower, so the timeout doubles."""
+        """A voter's disk may be slower than this one, so the timeout doubles."""
         if (campaign := self._campaign) is None:
             return
+        write_s = MAX_VOTE_WRITE_COUNT * self.health.slow_write_s
         if campaign.is_prevote:
             if now - campaign.started_at > self.timing.election_timeout_s:
                 self._campaign = None
-        elif now - campaign.started_at > self._election_timeout_s + 4 * self.health.slow_write_s:
+        elif now - campaign.started_at > self._election_timeout_s + write_s:
             self._campaign = None
             self._election_timeout_s = min(
                 2 * self._election_timeout_s, self.timing.max_election_timeout_s
