@@ -3,6 +3,7 @@ import sys
 
 from prometheus_client.parser import text_string_to_metric_families
 
+from splitcast.replication.status import ReplicationStatus
 from tests.support.api import encode_request
 
 
@@ -30,6 +31,18 @@ def test_metrics_reflect_the_status_and_the_requests(api):
         ("http_connections",): 1,
     }
     assert {key: samples.get(key) for key in expected} == expected
+
+
+def test_epoch_metric_rises_after_the_first_replica_was_added(api):
+    values = []
+    for count in (1, 2):
+        api.backend.status.replication = ReplicationStatus(
+            name="r1", role="trainer", epoch=1_800_000_000 << 32 | count, bytes_sent=0, replicas={}
+        )
+        text = api.connect().send_request(encode_request("/metrics")).body.decode()
+        families = {family.name: family for family in text_string_to_metric_families(text)}
+        values.append(families["splitcast_replica_epoch"].samples[0].value)
+    assert values[0] < values[1]
 
 
 def test_server_does_not_import_prometheus_client():

@@ -23,6 +23,7 @@ from splitcast.site.replica.editing import ReadingWriter
 from splitcast.storage.changes import plan_post
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.commit_marker import open_version_marker
+from splitcast.storage.operations import decode_operation, encode_operation
 from splitcast.storage.readings import ReadingStore
 from tests.support.cluster import COMMAND, run_command, start_command, wait_until
 from tests.support.readings import START, create_block, create_flows, create_sites, get_cells
@@ -332,3 +333,22 @@ def test_only_equal_readings_complete_an_interrupted_import(
         import_flows(1)
     import_flows(last_flow)
     assert invoke_command("changes", site).count("a.csv") == change_count
+
+
+def test_large_screening_snapshot_is_restored_only_through_operations(site, tmp_path, monkeypatch):
+    monkeypatch.setattr("splitcast.storage.store_restore.MAX_SHARED_SCREENING_BYTES", 2)
+    (site / "state/screening.msgpack").write_bytes(b"saved")
+    invoke_command("backup", site, tmp_path / "backup.zip")
+    shutil.rmtree(site / "state/readings")
+    ReadingStore(site / "state", 60).close()
+    apply_operation = ReadingWriter.apply_operation
+    with closing(ReadingStore(tmp_path / "replica", 60)) as replica:
+
+        def replicate_operation(writer, operation):
+            replica.apply_operation(decode_operation(encode_operation(operation)))
+            return apply_operation(writer, operation)
+
+        monkeypatch.setattr(ReadingWriter, "apply_operation", replicate_operation)
+        invoke_command("restore", site, tmp_path / "backup.zip", "--readings-only")
+    for directory in (site / "state", tmp_path / "replica"):
+        assert [path.read_bytes() for path in directory.glob("screening-restored*")] == [b"saved"]

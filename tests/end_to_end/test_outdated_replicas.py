@@ -15,9 +15,11 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
+from splitcast.region.certificates import generate_peer_identity
 from splitcast.region.membership import read_card
 from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import read_settings
+from splitcast.site import fencing
 from splitcast.site.replica.editing import edit_settings, edit_site
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
@@ -100,6 +102,13 @@ def test_commands_at_a_replica_that_is_behind(site, tmp_path):
     run_command("region", "add", manifest_path, Path(outdated.directory) / "card.toml")
     assert "a6" in manifest_path.read_text().split('"')
     run_command("site", "join", outdated.directory, manifest_path, "--yes")
+    options = (
+        "--detectors",
+        "a6",
+        "--end",
+        datetime.fromtimestamp(TIMESTAMP + 3 * 86_400).isoformat(),
+    )
+    run_command("site", "plan", outdated.directory, "closure", *options)
 
     recover = "replica", "recover", outdated.directory, "--yes"
     site.kill_replicas(trainer)
@@ -315,7 +324,7 @@ def test_directory_of_a_removed_replica_changes_nothing(site, is_renamed):
     assert "was removed" in get_refusal("site", "rotate-token", removed.directory, "operator")
 
 
-def roll_back_to_a_site_without_replicas(site, tmp_path):
+def roll_back_to_a_site_without_replicas(site, tmp_path, is_rebooted=True):
     (first,) = site.replicas
     wait_until_mode(first, "joint")
     site.kill_replicas(first)
@@ -329,6 +338,8 @@ def roll_back_to_a_site_without_replicas(site, tmp_path):
     wait_until(lambda: get_json(site.neighbor, "/v1/status")["neighbors"]["a"]["step"] > step)
     site.kill_replicas(first)
     faults.restore_image(tmp_path / "image", Path(first.directory))
+    if is_rebooted:
+        fencing.get_mark_path(Path(first.directory)).unlink()
     return first
 
 
@@ -368,6 +379,25 @@ def test_image_from_before_the_first_replica_confirms_nothing_without_a_neighbor
         assert site.wait_for_exit(first) == 1
         run_command("replica", "recover", first.directory, "--yes", "--accept-loss")
         assert get_first_post_status(site, first) == 200  # although the notices continue
+
+
+def test_isolated_image_confirms_nothing_before_a_reboot(tmp_path):
+    with run_site(tmp_path, 1) as site:
+        first = roll_back_to_a_site_without_replicas(site, tmp_path, is_rebooted=False)
+        site.kill_replicas(site.neighbor, site.added)
+        assert get_first_post_status(site, first) != 200
+        assert site.wait_for_exit(first) == 1
+        run_command("replica", "recover", first.directory, "--yes", "--accept-loss")
+        assert get_first_post_status(site, first) == 200
+
+
+def test_image_with_a_former_peer_key_confirms_nothing(tmp_path):
+    with run_site(tmp_path, 1) as site:
+        first = roll_back_to_a_site_without_replicas(site, tmp_path)
+        site.kill_replicas(site.neighbor)
+        identity = generate_peer_identity().encode_pem()
+        (Path(site.added.directory) / "identity.pem").write_bytes(identity)
+        assert get_first_post_status(site, first) != 200
 
 
 @pytest.mark.xfail(

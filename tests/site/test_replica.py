@@ -367,3 +367,15 @@ def test_idle_replica_observes_its_worker_before_it_counts_as_stalled():
     ready.access_lease.expiry = 0
     ReplicaService._perform_ready(service, ready, 0)
     assert service.loop.call_later.call_args.args[0] < Timing.progress_timeout_s / 2
+
+
+def test_slow_plan_of_a_change_does_not_block_the_event_loop(trainer):
+    configuration, loop_ran = trainer.replica.configuration, threading.Event()
+    loop = configuration.service.loop
+
+    def plan_edits(_):
+        loop.call_soon_threadsafe(loop_ran.set)
+        assert loop_ran.wait(10)
+        return {}
+
+    asyncio.run_coroutine_threadsafe(configuration.commit_plan(plan_edits), loop).result()

@@ -114,7 +114,6 @@ def write_to_damaged_log(state_directory):
             store.write_log(Write(VoteRecord(), Base(), index, entries, 0, 0, None))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RP41: LMDB trusts its open pages")
 def test_damaged_page_of_an_open_log_does_not_end_the_process(tmp_path):
     context = multiprocessing.get_context("fork")
     process = context.Process(target=write_to_damaged_log, args=[tmp_path])

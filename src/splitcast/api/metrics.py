@@ -111,7 +111,8 @@ def _collect_neighbor_metrics(status: SiteStatus) -> Iterator[Metric]:
 def _collect_replica_metrics(status: ReplicationStatus) -> Iterator[Metric]:
     for name, documentation, value in [
         ("trainer", "1 if this replica is the trainer", status.role == "trainer"),
-        ("epoch", "Rises with every election", status.epoch),
+        # Without its upper 32 bits, with which a float would not resolve one election.
+        ("epoch", "Rises with every election since `replica recover`", status.epoch % (1 << 32)),
         ("bytes_sent_total", "Bytes sent to other replicas", status.bytes_sent),
     ]:
         yield _build_metric(f"replica_{name}", documentation, [], {(): value})

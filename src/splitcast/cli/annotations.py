@@ -1,5 +1,6 @@
 """`site confirm-level`, `site plan`, `site annotations` and `site remove-annotation`."""
 
+import dataclasses
 from contextlib import closing
 from functools import partial
 from pathlib import Path
@@ -82,6 +83,9 @@ def delete_annotation(directory: Path, annotation_id: str) -> None:
 
 def _add_annotation(directory: Path, detectors: str | None, **fields: Any) -> None:
     configuration = load_site_configuration(directory)
+    # A stopped replica's own manifest may lack a detector.
+    manifest = read_site(directory, load_site_configuration).manifest
+    configuration = dataclasses.replace(configuration, manifest=manifest)
     own_ids = configuration.manifest.sites[configuration.site_id].detectors
     fields["detectors"] = split_detector_ids(detectors, own_ids) if detectors else ()
     try:

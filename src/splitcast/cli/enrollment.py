@@ -24,6 +24,7 @@ from splitcast.region.certificates import is_missing_api_host
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.membership import CARD_FILE, SiteCard, read_card
+from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import (
     API_CERTIFICATE_FILE,
     compute_fingerprint,
@@ -117,6 +118,8 @@ def initialize_site(directory: Path, site_id: str, advertise_host: str, **option
 def update_site(directory: Path, detectors: Path | None, qualify_ids: bool, **address: Any) -> None:
     """Change the detectors or the address on the site's card."""
     changes = {name: value for name, value in address.items() if value is not None}
+    if changes and read_replica_settings(directory) is None:  # as after a restore
+        changes["replica_addresses"] = ()
     previous_card = read_site(directory, lambda files: read_card(files / CARD_FILE))
     if detectors:
         site_id = previous_card.site_id

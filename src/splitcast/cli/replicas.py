@@ -1,5 +1,6 @@
 """`splitcast replica`: add, remove, list and recover the replicas of a site."""
 
+import os
 import shlex
 import shutil
 import socket
@@ -85,25 +86,15 @@ def add_replica(
             port = first_port or base_port + 3
             _check_port(configuration.settings.peer_host, first_host, port)
             settings = ReplicaSettings(name=FIRST_REPLICA_NAME, host=first_host, port=port)
+            _plan_replica(name, host, base_port, {settings.name: (first_host, port)}, ())
+            new_directory.mkdir(parents=True, exist_ok=True)
+            if not os.access(new_directory, os.W_OK):
+                raise InputError(f"{new_directory} is not writable; choose another directory")
             convert_site(directory, settings)
     # Its reply follows the first election, and has the newest removals.
     status = send_when_started(directory, settings, ChangeConfiguration()).status
-    members, used_names = status.replicas, [*status.replicas, *status.removed]
-    numbers = [int(key[1:]) for key in used_names if key[0] == "r" and key[1:].isdecimal()]
-    fields = {
-        "name": name or f"r{max(numbers, default=1) + 1}",
-        "host": host,
-        "port": base_port + 2,
-    }
-    try:
-        added = msgspec.convert(fields, ReplicaSettings)
-    except msgspec.ValidationError as error:
-        raise InputError(f"--name must be up to 32 letters, digits, - and _: {error}") from error
-    if added.name in status.removed:
-        raise InputError(f"{added.name} is the name of a removed replica; choose another --name")
-    for key, other in members.items():
-        if key == added.name or (other.host, other.port) == (added.host, added.port):
-            raise InputError(f"replica {key} has this name or address; remove it first")
+    addresses = {key: (other.host, other.port) for key, other in status.replicas.items()}
+    added = _plan_replica(name, host, base_port, addresses, status.removed)
     copy_replica(directory, new_directory, added, peer_port=base_port, api_port=base_port + 1)
     write_api_identity(new_directory, [host])
     load_site_configuration(new_directory).record_parameters()
@@ -146,10 +137,11 @@ def remove_replica(directory: Path, name: str) -> None:
     if settings.name not in running:  # only a remaining voter can confirm the removal
         other = members[running[0]]
         settings = ReplicaSettings(name=running[0], host=other.host, port=other.port)
+    # The card comes first, since only an unfinished removal can be repeated.
+    is_card_changed = edit_site(directory, partial(_remove_address, name, members), settings)
     send_request(directory, settings, MemberChange(name, None))
-    is_card_changed = edit_site(directory, partial(_remove_address, name, members[name]), settings)
     click.echo(f"Removed {name}. Stop it and delete its directory, which holds keys and readings.")
-    if is_card_changed:
+    if is_card_changed or members[name].has_vote:
         click.echo(f"Send a remaining replica's {CARD_FILE} to the manifest's maintainer.")
 
 
@@ -195,6 +187,33 @@ def recover_site(directory: Path, yes: bool, accept_loss: bool) -> None:
     )
 
 
+def _plan_replica(
+    name: str | None,
+    host: str,
+    base_port: int,
+    addresses: dict[str, tuple[str, int]],
+    removed_names: tuple[str, ...],
+) -> ReplicaSettings:
+    """`addresses` are the members' replication addresses by name."""
+    used_names = [*addresses, *removed_names]
+    numbers = [int(key[1:]) for key in used_names if key[0] == "r" and key[1:].isdecimal()]
+    fields = {
+        "name": name or f"r{max(numbers, default=1) + 1}",
+        "host": host,
+        "port": base_port + 2,
+    }
+    try:
+        added = msgspec.convert(fields, ReplicaSettings)
+    except msgspec.ValidationError as error:
+        raise InputError(f"--name must be up to 32 letters, digits, - and _: {error}") from error
+    if added.name in removed_names:
+        raise InputError(f"{added.name} is the name of a removed replica; choose another --name")
+    for key, address in addresses.items():
+        if key == added.name or address == (added.host, added.port):
+            raise InputError(f"replica {key} has this name or address; remove it first")
+    return added
+
+
 def _can_commit(member: MemberStatus) -> bool:
     is_stalled = member.fault == "slow_disk" and (member.lag_entries or 0) > MAX_LAG_ENTRY_COUNT
     is_failed = member.fault in STORAGE_FAULTS or is_stalled
@@ -207,12 +226,18 @@ def _add_address(address: tuple[str, int], files: Path) -> None:
     update_card(files, replica_addresses=addresses[-MAX_REPLICA_ADDRESSES:])
 
 
-def _remove_address(name: str, member: MemberStatus, files: Path) -> bool:
+def _remove_address(name: str, members: dict[str, MemberStatus], files: Path) -> bool:
     """Return whether the card has changed. Its own address is the first replica's at the start."""
     card = read_card(files / CARD_FILE)
     addresses = [(card.host, card.peer_port), *card.replica_addresses]
     # `replica add` and `region create` put any later replica's peer port two below this one.
-    removed = addresses[0] if name == FIRST_REPLICA_NAME else (member.host, member.port - 2)
+    later_addresses = {
+        key: (member.host, member.port - 2)
+        for key, member in members.items()
+        if key != FIRST_REPLICA_NAME
+    }
+    first_address = None if addresses[0] in later_addresses.values() else addresses[0]
+    removed = later_addresses.get(name, first_address)
     (host, port), *others = [each for each in addresses if each != removed] or addresses
     update_card(files, host=host, peer_port=port, replica_addresses=tuple(others))
     return read_card(files / CARD_FILE) != card

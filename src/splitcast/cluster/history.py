@@ -13,10 +13,10 @@ from splitcast.region.membership import get_detector_owners
 from splitcast.region.readings import ReadingBlock, select_detectors
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.simulation.traffic import generate_site_readings
-from splitcast.site.replica.editing import can_write_directly
+from splitcast.site.replica.editing import ReadingWriter, can_write_directly
 from splitcast.storage.changes import create_change_id
 from splitcast.storage.chunks import split_block
-from splitcast.storage.lock import is_site_running
+from splitcast.storage.lock import is_site_running, lock_site_directory
 from splitcast.storage.mounts import require_mounted_state
 from splitcast.storage.operations import ImportReadings
 from splitcast.storage.readings import ReadingStore
@@ -65,9 +65,10 @@ def generate_site_history(site_directory: Path, end_time: int | None = None) -> 
     block = generate_site_readings(configuration.manifest, configuration.site_id, start, end)
     with closing(ReadingStore(configuration.state_directory, parameters.interval_s)) as store:
         if not (store.get_version() or is_site_running(site_directory)):
-            store.write_block(block, imported=False)
+            with lock_site_directory(site_directory):
+                store.write_block(block, imported=False)
             return
-        change_id = create_change_id()
+        change_id, writer = create_change_id(), ReadingWriter(site_directory, store)
         for part in split_block(block, store.get_transaction_span_s(len(block.detector_ids))):
             operation = ImportReadings(
                 time=time.time(),
@@ -77,7 +78,7 @@ def generate_site_history(site_directory: Path, end_time: int | None = None) -> 
                 imported=False,
                 overwrite=False,
             )
-            store.apply_operation(operation)
+            writer.apply_operation(operation)
 
 
 def generate_histories(

@@ -9,7 +9,7 @@ from msgspec import json
 from msgspec.structs import replace
 
 from splitcast.cluster.site_directory import update_card
-from splitcast.errors import InputError
+from splitcast.errors import InputError, StorageError
 from splitcast.region.certificates import generate_peer_identity
 from splitcast.region.files import PRIVATE_MODE, replace_file, sync_directory
 from splitcast.region.membership import CARD_FILE, read_card
@@ -30,9 +30,10 @@ from splitcast.region.site_configuration import (
     write_settings,
 )
 from splitcast.replication.applier import ApplyEntries
-from splitcast.replication.election import compute_recovery_epoch
+from splitcast.replication.election import GENERATION_SHIFT, compute_recovery_epoch
 from splitcast.replication.log import Base, Log, StoreMark, VoteRecord, build_first_base
 from splitcast.replication.messages import Group, Member, Standing
+from splitcast.site.fencing import NOTICE_FILE, save_notice
 from splitcast.site.loss_monitor import LOSS_FILE, Loss
 from splitcast.site.replica.configuration_files import read_unedited_origins, write_origins
 from splitcast.site.replica.control import find_running_replicas, is_port_in_use, list_members
@@ -44,6 +45,8 @@ from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.replica_log import ReplicaLogStore
+
+WRITE_TIMEOUT_S = 10.0
 
 
 def get_listen_host(host: str) -> str:
@@ -67,14 +70,22 @@ def convert_site(directory: Path, settings: ReplicaSettings) -> None:
     configuration = load_site_configuration(directory)
     state_directory = configuration.state_directory
     interval_s = configuration.manifest.parameters.interval_s
-    with (
-        closing(ReadingStore(state_directory, interval_s)) as readings,
-        closing(ReplicaLogStore(state_directory)) as log_store,
-    ):
-        # A restored site's store has the index of its former group.
-        empty_log = Log(VoteRecord(), Base(), [], 0, None)
-        _start_sole_group(log_store, settings, StoreMark(readings.get_applied_index()), empty_log)
-    _mark_as_replica(directory, settings)
+    with closing(ReadingStore(state_directory, interval_s)) as readings, ExitStack() as stack:
+        try:  # a write that began without the log must end before any replica copies the store
+            stack.enter_context(
+                lock_site_directory(readings.environment.directory, WRITE_TIMEOUT_S)
+            )
+        except StorageError as error:
+            raise InputError(
+                f"nothing was changed, because readings are being written in {directory}, as by a "
+                "suspended `site import`; repeat the command when that has ended"
+            ) from error
+        with closing(ReplicaLogStore(state_directory)) as log_store:
+            # A restored site's store has the index of its former group.
+            mark = StoreMark(readings.get_applied_index())
+            _start_sole_group(log_store, settings, mark, Log(VoteRecord(), Base(), [], 0, None))
+            save_notice(directory, log_store.load_log().vote.epoch >> GENERATION_SHIFT)
+        _mark_as_replica(directory, settings)
 
 
 def _mark_as_replica(directory: Path, settings: ReplicaSettings) -> None:
@@ -91,6 +102,7 @@ def copy_replica(
         raise InputError(f"{directory} is not empty; choose a new directory")
     (directory / STATE_DIRECTORY).mkdir(mode=0o700, parents=True)
     names = [*list_shared_files(source), REPLICATION_IDENTITY_FILE]
+    names += [path.name for path in source.glob(NOTICE_FILE)]
     for name in (*names, API_CERTIFICATE_FILE, API_KEY_FILE):
         path = find_api_key(source) if name == API_KEY_FILE else source / name
         replace_file(directory / name, path.read_bytes(), path.stat().st_mode & 0o777)

@@ -56,7 +56,8 @@ from splitcast.replication.messages import (
 )
 from splitcast.replication.timing import Timing
 
-MAX_VOTE_WRITE_COUNT = 4  # in sequence: the candidate's vote and a voter's, each after another write
+# In sequence: the candidate's vote and a voter's, each after another write.
+MAX_VOTE_WRITE_COUNT = 4
 
 
 class Node:

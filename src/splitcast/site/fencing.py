@@ -2,27 +2,34 @@
 
 The neighbors tell it so, by their record of the site's last trainer. So do the other replicas, by a
 notice in the TLS server name of a connection to its peer port. Both are signed with the site's key,
-so that nobody else can stop a site.
+so that nobody else can stop a site. Until a reboot, a mark in the machine's memory tells it too.
 """
 
+import hashlib
 import hmac
+import os
 import re
 import secrets
 import threading
 import time
 from collections import deque
+from contextlib import suppress
 from pathlib import Path
 
 from splitcast.engine.checkpoint import Checkpoint
 from splitcast.engine.recovery import LISTEN_DURATION_S, Recovery
 from splitcast.errors import OutdatedSiteError, ReplicaUnavailableError
 from splitcast.protocol.messages import PeerRecord
+from splitcast.region.files import replace_file
 from splitcast.region.replica_settings import record_replica_generation, update_legacy_time
 from splitcast.region.site_configuration import IDENTITY_FILE
 from splitcast.replication.election import GENERATION_SHIFT
+from splitcast.storage.witness import WITNESS_DIRECTORY
 from splitcast.transport.system_clock import read_monotonic
 
 SIGNATURE_BITS = 32
+NOTICE_FILE = ".first-notice"  # signed with the key that the site had before its first replica
+MAX_MARK_SIZE = 256
 NOTICE_PERIOD_S = 0.25
 NOTICE_TIMEOUT_S = 0.6
 NOTICE_PATTERN = re.compile(r"([0-9]{1,12})\.[0-9a-f]{32}\.invalid")
@@ -39,6 +46,16 @@ def create_notice(directory: Path, generation: int) -> str:
     return f"{generation}.{signature[:16].hex()}.invalid"
 
 
+def save_notice(directory: Path, generation: int) -> None:
+    replace_file(directory / NOTICE_FILE, create_notice(directory, generation).encode())
+
+
+def get_mark_path(directory: Path) -> Path:
+    """Return where a replica at the path `directory` leaves its notices, outside its disk."""
+    digest = hashlib.sha256(os.fsencode(directory.resolve())).hexdigest()[:32]
+    return WITNESS_DIRECTORY / f"splitcast-{os.geteuid()}-{digest}.notices"
+
+
 class Fence:
     """Holds the requests of a starting site until its neighbors have had time to answer."""
 
@@ -52,6 +69,15 @@ class Fence:
         self._deadline = read_monotonic() + LISTEN_DURATION_S
         self._has_listened = threading.Event()
         self._error: OutdatedSiteError | None = None
+
+    def check_mark(self) -> None:
+        """Raise OutdatedSiteError if a later replica of this site has run at this path."""
+        path, text = get_mark_path(self._directory), ""
+        with suppress(OSError):
+            if path.lstat().st_uid == os.geteuid():
+                text = path.read_text(errors="replace")
+        matches = NOTICE_PATTERN.finditer(text)
+        self.observe_notices(deque(x[0] for x in matches if int(x[1]) >= self._legacy_time))
 
     def observe_recovery(self, recovery: Recovery) -> None:
         """For a site without replicas. Raise OutdatedSiteError if it has had a later trainer."""

@@ -66,6 +66,8 @@ class Worker:
         self._fence = Fence(configuration.directory, self._runtime.engine.checkpoint)
         if is_replica:
             self._start_replica()
+        else:
+            self._fence.check_mark()
         self._publish_forecast()
 
     def answer_request(self, request: Request, configuration_number: int) -> bytes:

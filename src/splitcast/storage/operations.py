@@ -209,6 +209,8 @@ class MergeRecords(_Operation, frozen=True, kw_only=True):
     final_changes: list[FinalChange] = []
     requests: list[tuple[str, RequestRecord]] = []  # newest first
     layers: dict[int, bytes] = {}  # an encoded list of Layer by chunk index
+    screening_part: bytes = b""  # of a snapshot that exceeds one operation; `screening` is its last
+    screening_index: int = 0  # the number of earlier parts
 
 
 class RestoreValues(_Operation, frozen=True, kw_only=True):

@@ -81,8 +81,10 @@ class ReadingStore:
 
     def apply_operation(self, operation: Operation, log_index: int = 0) -> OperationResult:
         """Apply `operation` in one durable transaction, which also saves a nonzero `log_index`."""
-        if isinstance(operation, MergeRecords) and operation.screening:
-            self.write_restored_screening(operation.screening)
+        if isinstance(operation, MergeRecords) and (
+            operation.screening or operation.screening_part
+        ):
+            self._write_restored_screening(operation)
         with self.open_records(is_read_only=False) as records:
             state_machine = StateMachine(records)
             result = state_machine.apply_operation(operation)
@@ -104,10 +106,18 @@ class ReadingStore:
             self._summary = _Summary(commit_id, records.metadata, latest_timestamp, write)
         return result
 
-    def write_restored_screening(self, content: bytes) -> None:
+    def _write_restored_screening(self, operation: MergeRecords) -> None:
         path = self._directory.with_name(RESTORED_SCREENING_FILE)
+        indexes = range(operation.screening_index + 1)
+        *earlier_paths, part_path = [path.with_suffix(f".part{index}") for index in indexes]
         try:
-            replace_file(path, content, PRIVATE_MODE)
+            if not operation.screening:
+                replace_file(part_path, operation.screening_part, PRIVATE_MODE)
+            elif all(map(Path.exists, earlier_paths)):  # not in a repetition of the last part
+                content = b"".join([*map(Path.read_bytes, earlier_paths), operation.screening])
+                replace_file(path, content, PRIVATE_MODE)
+                for earlier_path in earlier_paths:
+                    earlier_path.unlink()
         except OSError as error:
             raise StorageError(f"cannot write {path}: {error}") from error
 

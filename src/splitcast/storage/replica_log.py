@@ -27,10 +27,11 @@ from splitcast.region.replica_settings import LOG_DIRECTORY
 from splitcast.replication.configuration import Configuration
 from splitcast.replication.log import Base, Log, StoreMark, VoteRecord, Write
 from splitcast.replication.messages import Entry, Standing
-from splitcast.storage.environment import Environment
+from splitcast.storage.environment import DATA_FILE, Environment
 from splitcast.storage.log_records import LogRecords, encode_key
 from splitcast.storage.logged_steps import StepWriter, read_steps
 from splitcast.storage.seal import read_seal
+from splitcast.storage.structure import read_meta_page, verify_pages
 from splitcast.storage.witness import Witness
 
 FORMAT_VERSION = 3
@@ -128,6 +129,7 @@ class ReplicaLogStore:
         kept_indexes = range(max(indexes.start, write.step_index), write.first_index)
         contents, self._contents = self._contents, None  # unknown after a failed commit
         with self._environment.begin_write() as transaction:
+            self._verify_pages()
             records = LogRecords(transaction, self._directory)
             if contents is None:
                 contents = _Contents({}, self._read_indexes(records), StepWriter(records))
@@ -163,6 +165,12 @@ class ReplicaLogStore:
                 with suppress(FileNotFoundError):
                     if path.lstat().st_uid == 0:
                         os.lchown(path, owner.st_uid, owner.st_gid)
+
+    def _verify_pages(self) -> None:
+        """LMDB would end the process at a page that has been damaged since the last write."""
+        self._environment.check_data_path()
+        with (self._directory / DATA_FILE).open("rb") as file:
+            verify_pages(file.fileno(), read_meta_page(file.fileno(), MAP_SIZE), value_limit=1)
 
     def _read_header(self, records: LogRecords) -> tuple[_Header, Base]:
         header = records.read_record(HEADER_KEY, _Header) or _Header(FORMAT_VERSION)

@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from splitcast.errors import CorruptStoreError, InputError
@@ -84,10 +85,12 @@ class StoreRestore:
         if restoration.is_unfinished():
             lacked_readings = (was_interrupted or result.merged.added) and not losses
             content = self._read_screening(store) if lacked_readings else b""
-            if len(content) > MAX_SHARED_SCREENING_BYTES:
-                store.write_restored_screening(content)
-                content = b""
-            writer(MergeRecords(time=time.time(), stamp=0, screening=content))
+            size = MAX_SHARED_SCREENING_BYTES
+            *parts, last = [content[x : x + size] for x in range(0, len(content) or 1, size)]
+            create_operation = partial(MergeRecords, time=time.time(), stamp=0)
+            for index, part in enumerate(parts):
+                writer(create_operation(screening_part=part, screening_index=index))
+            writer(create_operation(screening=last, screening_index=len(parts)))
         return result
 
     def _read_screening(self, store: ReadingStore) -> bytes:

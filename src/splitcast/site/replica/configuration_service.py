@@ -65,7 +65,7 @@ class ConfigurationService:
     ) -> Configuration:
         while True:
             current = await self.service.wait_for_configuration(ELECTION_TIMEOUT_S)
-            if not (edits := plan(current)):
+            if not (edits := await asyncio.to_thread(plan, current)):  # which can outlast a lease
                 return current
             change = Change(secrets.token_hex(12), current.version, edits)
             if await self.commit_change(change, is_abandoned):

@@ -42,7 +42,7 @@ from splitcast.site.replica.control import (
     send_request,
     send_when_started,
 )
-from splitcast.storage.lock import is_site_running, lock_site_directory
+from splitcast.storage.lock import is_site_running, lock_site_directory, lock_store
 from splitcast.storage.operations import Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.replica_log import read_log
@@ -167,8 +167,9 @@ class ReadingWriter:
 
     def apply_operation(self, operation: Operation) -> OperationResult:
         # Read for each operation, since a site can get its first replica during a long import.
-        if (replica := read_replica_settings(self._directory)) is None:
-            return self._store.apply_operation(operation)
+        with lock_store(self._directory / STATE_DIRECTORY / "readings"):  # see `convert_site`
+            if (replica := read_replica_settings(self._directory)) is None:
+                return self._store.apply_operation(operation)
         if not is_site_running(self._directory):
             with lock_site_directory(self._directory):
                 if _is_unstarted(_read_log(self._directory)):  # the others will copy this store

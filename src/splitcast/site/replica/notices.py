@@ -5,25 +5,49 @@ from contextlib import suppress
 from pathlib import Path
 
 from splitcast.errors import InputError
+from splitcast.region.files import PRIVATE_MODE, replace_file
 from splitcast.region.membership import CARD_FILE, read_card
 from splitcast.region.replica_settings import FIRST_REPLICA_NAME
 from splitcast.replication.election import GENERATION_SHIFT
 from splitcast.replication.node import Node
-from splitcast.site.fencing import NOTICE_PERIOD_S, create_notice
+from splitcast.site.fencing import (
+    NOTICE_FILE,
+    NOTICE_PATTERN,
+    NOTICE_PERIOD_S,
+    create_notice,
+    get_mark_path,
+)
 from splitcast.site.replica.links import ReplicaLinks
 from splitcast.transport.system_clock import read_monotonic
 
 
 async def send_notices(directory: Path, node: Node, links: ReplicaLinks) -> None:
     """Such an image listens on the first replica's peer port, but not on its replication port."""
-    name = FIRST_REPLICA_NAME
+    name, marked_generation = FIRST_REPLICA_NAME, 0
     while True:
         await asyncio.sleep(NOTICE_PERIOD_S)
         if not node.leader and node.is_promised(read_monotonic()):
             links.refusing_names.clear()  # a follower dials nobody
         generation = node.log.vote.epoch >> GENERATION_SHIFT  # 0 if it has always had replicas
+        if generation > marked_generation and node.name == name:
+            marked_generation = generation
+            await asyncio.to_thread(_write_mark, directory, generation)
         if generation and name in links.refusing_names and name in node.log.group.members:
             with suppress(InputError, OSError):
                 card = await asyncio.to_thread(read_card, directory / CARD_FILE)
-                notice = await asyncio.to_thread(create_notice, directory, generation)
-                await links.send_notice(name, card.peer_port, notice)
+                for notice in await asyncio.to_thread(_list_notices, directory, generation):
+                    await links.send_notice(name, card.peer_port, notice)
+
+
+def _list_notices(directory: Path, generation: int) -> set[str]:
+    """An image from before `site rotate-certificate` can verify only the saved one."""
+    notices = {create_notice(directory, generation)}
+    with suppress(FileNotFoundError):
+        notices.add((directory / NOTICE_FILE).read_text(errors="replace"))
+    return set(filter(NOTICE_PATTERN.fullmatch, notices))
+
+
+def _write_mark(directory: Path, generation: int) -> None:
+    with suppress(OSError):
+        content = " ".join(_list_notices(directory, generation)).encode()
+        replace_file(get_mark_path(directory), content, PRIVATE_MODE)

@@ -1,0 +1,89 @@
+"""`replica add` and `replica remove` beside other commands, and after failures."""
+
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from click.testing import CliRunner
+
+from splitcast.cli import replicas
+from splitcast.cluster import history, replica_directory
+from splitcast.cluster.site_directory import update_card
+from splitcast.errors import InputError
+from splitcast.region.membership import read_card
+from splitcast.region.replica_settings import ReplicaSettings, read_replica_settings
+from splitcast.replication.messages import MemberChange
+from splitcast.site.replica.editing import ReadingWriter
+from splitcast.storage.lock import is_site_running, lock_site_directory
+from splitcast.storage.readings import ReadingStore
+from tests.support.cluster import create_region, create_two_site_region, reserve_ports, run_command
+from tests.support.replicas import run_site, wait_for_roles
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return create_two_site_region(tmp_path) / "sites/a"
+
+
+def test_site_is_not_converted_during_a_direct_write(directory, monkeypatch):
+    monkeypatch.setattr(replica_directory, "WRITE_TIMEOUT_S", 0, raising=False)
+
+    def convert_site(_):
+        replica_directory.convert_site(directory, ReplicaSettings(name="r1", host="h", port=1))
+
+    writer = ReadingWriter(directory, SimpleNamespace(apply_operation=convert_site))
+    with pytest.raises(InputError, match="being written"):
+        writer.apply_operation(None)
+    assert read_replica_settings(directory) is None
+    convert_site(None)
+
+
+def test_replicas_cannot_start_while_their_history_is_written(tmp_path, monkeypatch):
+    region = create_region(tmp_path, "--replicas", 3, "--no-history", site_count=1)
+    directory, lock_states = region / "sites/s000", []
+    apply_operation = ReadingStore.apply_operation
+
+    def observe_lock(*arguments):
+        lock_states.append(is_site_running(directory))
+        return apply_operation(*arguments)
+
+    monkeypatch.setattr(ReadingStore, "apply_operation", observe_lock)
+    for _ in range(2):  # into an empty store, and into one with readings
+        history.generate_site_history(directory)
+    assert set(lock_states) == {True}
+
+
+@pytest.mark.parametrize(("name", "path"), [("a.b", "r2"), ("r1", "r2"), ("r2", "links.csv/r2")])
+def test_refused_first_addition_changes_nothing(directory, tmp_path, name, path):
+    options = "--host", "127.0.0.1", "--base-port", reserve_ports(4), "--name", name
+    with lock_site_directory(directory), lock_site_directory(directory / "state"):  # as if running
+        result = run_command("replica", "add", directory, tmp_path / path, *options, check=False)
+    assert result.returncode == 1
+    assert "earlier release" not in result.stderr
+    assert read_replica_settings(directory) is None
+
+
+@pytest.mark.parametrize("function_name", ["edit_site", "send_request"])
+def test_interrupted_removal_can_be_repeated(tmp_path, monkeypatch, function_name):
+    send_request = replicas.send_request
+
+    def interrupt_change(*arguments):
+        if function_name == "edit_site" or isinstance(arguments[-1], MemberChange):
+            raise KeyboardInterrupt
+        return send_request(*arguments)
+
+    monkeypatch.setattr(replicas, function_name, interrupt_change)
+    with run_site(tmp_path, 3) as site:
+        wait_for_roles(site.replicas)
+        directory = site.replicas[1].directory
+        expected = read_card(Path(directory, "card.toml")).replica_addresses
+        assert CliRunner().invoke(replicas.remove_replica, [directory, "r1"]).exit_code == 1
+        run_command("replica", "remove", directory, "r1")
+        card = read_card(Path(directory, "card.toml"))
+    assert ((card.host, card.peer_port), *card.replica_addresses) == expected
+
+
+def test_new_address_replaces_those_of_former_replicas(directory):
+    update_card(directory, replica_addresses=(("127.0.0.2", 7200),))
+    run_command("site", "update", directory, "--advertise-host", "127.0.0.1")
+    assert read_card(directory / "card.toml").replica_addresses == ()
