@@ -59,7 +59,7 @@ BROKEN_BUILDS = {
         "build_acknowledgment",
         "min(self._matched_index, log.durable_index)",
         "self._matched_index",
-        769,
+        871,
     ),
     "vote_without_admission": (
         election,
