@@ -290,3 +290,13 @@ def test_series_has_the_stored_readings_before_the_window(api, target, empty_mea
         list(point) for point in zip(times[5:66].tolist(), means, strict=True)
     ]
     assert get_json(api, query + "b", OPERATOR_TOKEN)["actual"] == []
+
+
+@pytest.mark.parametrize(
+    ("time_zone", "day", "hour"),
+    [("America/Santiago", "2023-09-03", 4), ("America/Havana", "2023-11-05", 4)],
+)
+def test_date_is_its_first_moment_if_midnight_is_skipped_or_repeated(api, time_zone, day, hour):
+    set_parameters(api.backend, time_zone=time_zone)
+    page = get_json(api, f"/v1/archive?start={day}")
+    assert page["missing_periods"][0][0] == f"{day}T{hour:02}:00:00Z"

@@ -20,7 +20,7 @@ MARKUP = '<b>"süd"</b> &amp; 100%,+#'
 def set_parameters(backend, **changes):
     """Move the site to Amsterdam, with an empty history."""
     manifest = backend.configuration.manifest
-    changes |= {"time_zone": "Europe/Amsterdam"}
+    changes = {"time_zone": "Europe/Amsterdam"} | changes
     parameters = msgspec.structs.replace(manifest.parameters, **changes)
     manifest = msgspec.structs.replace(manifest, parameters=parameters)
     backend.configuration = replace(backend.configuration, manifest=manifest)

@@ -1,6 +1,5 @@
 """GET /v1/archive, /v1/series and /v1/gain: what was forecast, and how good it was."""
 
-import re
 import time
 from collections.abc import Sequence
 from contextlib import closing
@@ -26,12 +25,12 @@ from splitcast.errors import InputError
 from splitcast.history.stored_actuals import read_actuals
 from splitcast.history.time_grid import HOUR_S
 from splitcast.ingest.timestamps import parse_timestamp
+from splitcast.region.local_time import DATE_PATTERN, parse_local_time
 from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN
 
 MAX_ORIGIN_COUNT = 1600
 MIN_SERIES_LIMIT_S = 26 * HOUR_S  # a day with a daylight-saving change, and the longest horizon
 MAX_PAGE_BYTES = 2_000_000
-DATE_PATTERN = re.compile(r"\d{4}-\d\d-\d\d")
 TIME_FORMAT = "ISO 8601, in the region's time zone unless it has an offset, or Unix seconds"
 INVALID_QUERY = {400: "The query is invalid"}
 
@@ -189,11 +188,12 @@ def _parse_range(call: Call, query: RangeQuery) -> tuple[int, int]:
 
 
 def _parse_time(call: Call, name: str, text: str) -> int:
-    time_zone = ZoneInfo(call.backend.configuration.manifest.parameters.time_zone)
-    moment = f"{text}T00:00" if DATE_PATTERN.fullmatch(text) else text
+    time_zone = call.backend.configuration.manifest.parameters.time_zone
     try:
-        return parse_timestamp(moment, time_zone, None)
-    except (ValueError, OverflowError) as error:
+        if DATE_PATTERN.fullmatch(text):
+            text = parse_local_time("date", text, time_zone).isoformat()
+        return parse_timestamp(text, ZoneInfo(time_zone), None)
+    except (InputError, ValueError, OverflowError) as error:
         raise InputError(f"invalid {name} {text!r:.100}: {error}") from error
 
 

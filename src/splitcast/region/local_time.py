@@ -1,9 +1,12 @@
 """Times that an operator types."""
 
-from datetime import datetime
+import re
+from datetime import UTC, datetime
 from zoneinfo import ZoneInfo
 
 from splitcast.errors import InputError
+
+DATE_PATTERN = re.compile(r"\d{4}-\d\d-\d\d")
 
 
 def parse_local_time(name: str, text: str, time_zone: str) -> datetime:
@@ -15,5 +18,7 @@ def parse_local_time(name: str, text: str, time_zone: str) -> datetime:
     if moment.tzinfo is None:
         moment = moment.replace(tzinfo=ZoneInfo(time_zone))
         if moment.utcoffset() != moment.replace(fold=1).utcoffset():
+            if DATE_PATTERN.fullmatch(text):
+                return moment.astimezone(UTC)  # fold=0 gives the first moment of that day
             raise InputError(f"{name} {text} is at a daylight-saving change; add the UTC offset")
     return moment
