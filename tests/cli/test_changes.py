@@ -10,22 +10,28 @@ from contextlib import closing
 import numpy as np
 import pytest
 from click.testing import CliRunner
+from msgspec import msgpack
 
 from splitcast.cli.changes import ReadingEditor
 from splitcast.cli.main import SITE_COMMANDS
+from splitcast.cluster.history import generate_site_history
 from splitcast.errors import InputError
 from splitcast.ingest.timestamps import format_timestamp
+from splitcast.region.manifest_file import MANIFEST_FILE
 from splitcast.region.readings import ReadingParts
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site.history_loader import create_history_loader
 from splitcast.site.loss_monitor import LossMonitor
 from splitcast.site.replica.editing import ReadingWriter
-from splitcast.storage.changes import plan_post
+from splitcast.storage.changes import ChangePlanner, plan_post
 from splitcast.storage.checkpoints import CheckpointStore
+from splitcast.storage.checksums import add_checksum
 from splitcast.storage.commit_marker import open_version_marker
+from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.operations import decode_operation, encode_operation
 from splitcast.storage.readings import ReadingStore
-from tests.support.cluster import COMMAND, run_command, start_command, wait_until
+from splitcast.storage.records import Metadata
+from tests.support.cluster import COMMAND, create_region, run_command, start_command, wait_until
 from tests.support.readings import START, create_block, create_flows, create_sites, get_cells
 
 WRONG_ZONE = ("--time-zone", "Europe/Amsterdam")
@@ -352,3 +358,33 @@ def test_large_screening_snapshot_is_restored_only_through_operations(site, tmp_
         invoke_command("restore", site, tmp_path / "backup.zip", "--readings-only")
     for directory in (site / "state", tmp_path / "replica"):
         assert [path.read_bytes() for path in directory.glob("screening-restored*")] == [b"saved"]
+
+
+def test_repeated_deletion_completes_its_change_although_nothing_remains(site):
+    with closing(ReadingStore(site / "state", 60)) as store:
+        store.write_block(create_block([9000], "b", flow=1), imported=True)
+        store.apply_operation(next(ChangePlanner(store, 2).plan_deletion(None, None, ("a",))))
+    assert "no reading changed" in invoke_command("delete", site, "--detectors", "a")
+    with closing(ReadingStore(site / "state", 60)) as store:
+        store.write_block(create_block([9000], "a", flow=1), imported=True)
+    invoke_command("delete", site, "--detectors", "a", "--yes")
+    assert invoke_command("changes", site).count("delete:") == 2
+
+
+def test_import_stops_if_the_ids_are_qualified_before_its_consent(site, tmp_path, monkeypatch):
+    def qualify_ids(*_):
+        path = site / MANIFEST_FILE
+        path.write_text(path.read_text().replace('"a"', '"north/a"'))
+
+    monkeypatch.setattr("splitcast.cli.readings.require_consent", qualify_ids)
+    with pytest.raises(InputError, match="repeat"):
+        invoke_command("import", site, tmp_path / "history.csv", *WRONG_ZONE)
+    assert invoke_command("changes", site).count("import:") == 1
+
+
+def test_generated_history_converts_no_store_of_a_running_earlier_release(tmp_path):
+    site = next((create_region(tmp_path / "region") / "sites").iterdir())
+    with closing(ReadingStore(site / "state", 60)) as store, store.open_records(False) as records:
+        records.transaction.put(b"m", add_checksum(msgpack.encode(Metadata(2, 60, version=0))))
+    with lock_site_directory(site), pytest.raises(InputError, match="earlier release"):
+        generate_site_history(site)

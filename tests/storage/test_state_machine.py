@@ -470,3 +470,11 @@ def test_undo_fails_if_a_redo_overtakes_it(store):
         run_operations(store.apply_operation, operations)
     revert_change(store, change_id)
     assert read_cells(store) == {}
+
+
+def test_resumed_import_has_only_its_own_consent(store):
+    planner, block = ChangePlanner(store, MANY_DETECTORS), create_block(range(99), flow=2)
+    store.apply_operation(next(planner.plan_import([block], "f", overwrite=True)))
+    post_block(store, create_block([0, 98], flow=7))
+    assert run_operations(store.apply_operation, planner.plan_import([block], "f", False)).kept == 2
+    assert read_cells(store) == get_cells(block) | {(0, "a"): 7, (98, "a"): 7}

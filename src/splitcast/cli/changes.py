@@ -15,6 +15,7 @@ from splitcast.errors import InputError
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.detector_ids import split_detector_ids
 from splitcast.region.local_time import parse_local_time
+from splitcast.region.manifest_file import MANIFEST_FILE
 from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.region.site_configuration import SiteConfiguration, load_site_configuration
 from splitcast.site.replica.editing import ReadingWriter, update_replica_stores
@@ -37,9 +38,26 @@ class ReadingEditor:
         self.store = store
         self.detector_ids = configuration.manifest.sites[configuration.site_id].detectors
         self.planner = ChangePlanner(store, len(self.detector_ids))
-        self.writer = writer
+        self._writer = writer
+        self._manifest_data = b""
         self._aliases = configuration.detector_aliases
         self._directory = configuration.directory
+
+    def writer(self, operation: Operation) -> OperationResult:
+        self._require_same_aliases()
+        result = self._writer(operation)
+        self._require_same_aliases()
+        return result
+
+    def _require_same_aliases(self) -> None:
+        """A value under a former id would be hidden by an older one under the qualified id."""
+        if (data := (self._directory / MANIFEST_FILE).read_bytes()) != self._manifest_data:
+            self._manifest_data = data
+            aliases = load_site_configuration(self._directory).detector_aliases
+            if not aliases.keys().isdisjoint(self.detector_ids):
+                raise InputError(
+                    "the detector ids were qualified while this command ran; repeat it"
+                )
 
     def run_operations(self, operations: Iterable[Operation], dry_run: bool) -> OperationResult:
         writer = self.store.preview_operation if dry_run else self.writer
@@ -198,6 +216,10 @@ def delete_readings(
         if counts.pending_intervals:
             click.echo(f"It covers the parts of {counts.pending_intervals:,} incomplete readings.")
         deleted_count = counts.deleted + counts.pending_intervals
+        if not (dry_run or deleted_count):
+            editor.run_operations(
+                editor.planner.plan_deletion_end(first, last, detector_ids), False
+            )
         if dry_run or not deleted_count:
             click.echo(f"{'Dry run' if dry_run else 'Done'}: {describe_counts(counts)}.")
             return

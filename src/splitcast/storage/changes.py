@@ -37,7 +37,6 @@ MAX_LIVE_READING_AGE_S = 7 * 86_400  # older posted readings count as imported a
 MIN_TIME = -(1 << 62)
 MAX_DESCRIPTION_LENGTH = 200
 CHANGE_ID_SIZE = 4  # bytes
-OVERWRITE_SUFFIX = "-overwrite"  # of Change.resume_key
 
 OperationWriter = Callable[[Operation], OperationResult]
 
@@ -116,30 +115,35 @@ class ChangePlanner:
         )
         return self._assign_change(operations, arguments=f"{start} {end}")
 
+    def plan_deletion_end(
+        self, start: int | None, end: int | None, detector_ids: tuple[str, ...] | None
+    ) -> Iterator[Operation]:
+        """Complete an interrupted deletion that has nothing left to delete, if there is one."""
+        first = next(self.plan_deletion(start, end, detector_ids), None)
+        change_ids = {change.change_id for change in self.store.list_changes()}
+        if isinstance(first, DeleteReadings) and first.change_id in change_ids:
+            yield replace(first, end=first.start, resume_key="")
+
     def _assign_change(
         self,
         operations: Iterator[ImportReadings | DeleteReadings],
         overwrite: bool = True,
         arguments: str = "",
     ) -> Iterator[Operation]:
-        """Resume the unfinished change with the same first operation and `arguments`, if any.
-
-        Its consent to overwrite still holds, since the remaining rows alone may not ask for one.
-        """
+        """Resume the unfinished change with the same first operation and `arguments`, if any."""
         if (operation := next(operations, None)) is None:
             return
-        change_id = create_change_id()
+        change_id, resumed_stamp = create_change_id(), 0
         digest = xxhash.xxh3_128_hexdigest(encode_operation(operation) + arguments.encode())
         for change in self.store.list_changes():
             is_expiring = change.is_past_undo_period(time.time() + 86_400)
-            if change.resume_key.startswith(digest) and not (change.reversal_stamp or is_expiring):
-                change_id = change.change_id
-                overwrite |= change.resume_key.endswith(OVERWRITE_SUFFIX)
+            if change.resume_key == digest and not (change.reversal_stamp or is_expiring):
+                change_id, resumed_stamp = change.change_id, change.stamp
         while operation:
             following = next(operations, None)
             if isinstance(operation, ImportReadings):
-                operation = replace(operation, overwrite=overwrite)
-            key = digest + OVERWRITE_SUFFIX * overwrite if following else ""
+                operation = replace(operation, overwrite=overwrite, resumed_stamp=resumed_stamp)
+            key = digest if following else ""
             yield replace(operation, time=time.time(), change_id=change_id, resume_key=key)
             operation = following
 

@@ -146,6 +146,7 @@ class ImportReadings(_Operation, frozen=True, kw_only=True):
     parts: tuple[ReadingParts, ...] = ()
     imported: bool = True  # exempt from retention
     overwrite: bool = True  # if false, readings that have another value stay
+    resumed_stamp: int = 0  # up to which an earlier run has written the change
     resume_key: str = ""  # see Change
 
 

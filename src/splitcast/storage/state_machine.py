@@ -37,6 +37,7 @@ from splitcast.storage.restore_selection import (
 from splitcast.storage.selection import (
     remove_overwriting_cells,
     remove_overwriting_parts,
+    remove_own_cells,
     remove_repeated_cells,
 )
 from splitcast.storage.stamps import (
@@ -149,7 +150,7 @@ class StateMachine:
         for index, new_layers in self._split_operation(operation, stamp).items():
             write = ChunkWrite(self._records, index, operation.aliases)
             if not operation.overwrite:
-                others = [item for item in write.layers if item.change_id != operation.change_id]
+                others = remove_own_cells(write.layers, operation)
                 new_layers, conflict_count = remove_overwriting_cells(
                     new_layers, others, self._records.interval_s
                 )

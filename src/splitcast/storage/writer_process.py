@@ -37,7 +37,7 @@ class WriterProcess:
         if not is_site_running(state_directory.parent):
             self._keep_loss_evidence(state_directory.parent)
         elif self._process is None:
-            self._require_current_release(state_directory.parent)
+            require_current_release(self._store, state_directory.parent)
         if self._process is None:
             arguments = str(state_directory), str(self._store.interval_s)
             self._store.environment.check_data_path()  # the child must not create another store
@@ -68,19 +68,20 @@ class WriterProcess:
                 marker.write_id(version + 1)
                 os.utime(marker.path, (status.st_atime, status.st_mtime))  # the time of the loss
 
-    def _require_current_release(self, directory: Path) -> None:
-        """A write converts the store, which an earlier release then cannot read."""
-        with self._store.open_records() as records:
-            is_converted = records.metadata.format_version == FORMAT_VERSION
-        if not (is_converted or is_release_announced(self._store.environment.directory.parent)):
-            raise InputError(
-                f"nothing was changed, because the site in {directory} runs an earlier release or "
-                "is still starting; repeat the command once it runs this release"
-            )
-
     def close(self) -> None:
         if self._process:
             self._process.communicate()
+
+
+def require_current_release(store: ReadingStore, directory: Path) -> None:
+    """A write converts the store, which an earlier release then cannot read."""
+    with store.open_records() as records:
+        is_converted = records.metadata.format_version == FORMAT_VERSION
+    if not (is_converted or is_release_announced(store.environment.directory.parent)):
+        raise InputError(
+            f"nothing was changed, because the site in {directory} runs an earlier release or "
+            "is still starting; repeat the command once it runs this release"
+        )
 
 
 def _serve_operations(state_directory: Path, interval_s: int) -> None:
