@@ -60,7 +60,7 @@ class ReadingEditor:
                 )
 
     def run_operations(self, operations: Iterable[Operation], dry_run: bool) -> OperationResult:
-        writer = self.store.preview_operation if dry_run else self.writer
+        writer: OperationWriter = self.store.preview_operation if dry_run else self.writer
         writer = add_aliases(writer, self._aliases)
         with create_progress() as progress:
             description = "Counting" if dry_run else "Storing"

@@ -8,15 +8,19 @@ import os
 import pickle
 import subprocess
 import sys
+import time
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from splitcast.errors import InputError, SplitcastError, StorageError
+from splitcast.region.site_configuration import REPLICA_FILE
 from splitcast.storage.commit_marker import open_version_marker
-from splitcast.storage.lock import is_release_announced, is_site_running
+from splitcast.storage.lock import POLL_PERIOD_S, is_release_announced, is_site_running
 from splitcast.storage.operations import Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
-from splitcast.storage.records import FORMAT_VERSION
+from splitcast.storage.records import FORMAT_VERSION, METADATA_KEY
+
+START_TIMEOUT_S = 20
 
 
 class WriterProcess:
@@ -76,7 +80,16 @@ class WriterProcess:
 def require_current_release(store: ReadingStore, directory: Path) -> None:
     """A write converts the store, which an earlier release then cannot read."""
     with store.open_records() as records:
-        is_converted = records.metadata.format_version == FORMAT_VERSION
+        # A command holds the site's lock itself while it writes to a replica's empty store.
+        is_empty = not (records.has_key(METADATA_KEY) or (directory / REPLICA_FILE).exists())
+        is_converted = records.metadata.format_version == FORMAT_VERSION and not is_empty
+    deadline = time.monotonic() + START_TIMEOUT_S * is_empty  # a first import may follow the start
+    while time.monotonic() < deadline:
+        if is_release_announced(store.environment.directory.parent) or not is_site_running(
+            directory
+        ):
+            return
+        time.sleep(POLL_PERIOD_S)
     if not (is_converted or is_release_announced(store.environment.directory.parent)):
         raise InputError(
             f"nothing was changed, because the site in {directory} runs an earlier release or "
