@@ -146,6 +146,7 @@ class ImportReadings(_Operation, frozen=True, kw_only=True):
     parts: tuple[ReadingParts, ...] = ()
     imported: bool = True  # exempt from retention
     overwrite: bool = True  # if false, readings that have another value stay
+    resumed_stamp: int = 0  # up to which an earlier run has written the change
     resume_key: str = ""  # see Change
 
 
@@ -209,6 +210,8 @@ class MergeRecords(_Operation, frozen=True, kw_only=True):
     final_changes: list[FinalChange] = []
     requests: list[tuple[str, RequestRecord]] = []  # newest first
     layers: dict[int, bytes] = {}  # an encoded list of Layer by chunk index
+    screening_part: bytes = b""  # of a snapshot that exceeds one operation; `screening` is its last
+    screening_index: int = 0  # the number of earlier parts
 
 
 class RestoreValues(_Operation, frozen=True, kw_only=True):
