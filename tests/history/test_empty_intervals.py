@@ -56,3 +56,14 @@ def test_one_empty_interval_of_a_whole_speed_site_is_no_closure():
     site = Region("speed").site
     site.feed(300, speed=0, flow=0)
     assert site.history.get_detector_flags(site.now) == {}
+
+
+@pytest.mark.parametrize("factor", [0.01, 100])
+def test_wrong_unit_of_occupancies_with_frequent_zeros_is_masked(factor):
+    times, ids = np.arange(NOON - 4 * DAY_S, NOON, 60), tuple("abcdefghijklmnop")
+    generator, shape = np.random.default_rng(0), (len(times), len(ids))
+    values = np.float32(generator.poisson(1.15, shape) * generator.normal(0.002, 2e-4, shape))
+    values[-60:] *= factor
+    history = History(create_parameters(target="occupancy", interval_s=60), ids)
+    history.add_readings(ReadingBlock(times, ids, {"occupancy": values}))
+    assert history.get_detector_flags(NOON) == {"implausible": list(ids)}

@@ -1,13 +1,15 @@
-"""Finds queues at an occupancy site. On a quiet road, their readings would look like a fault."""
+"""Readings of an occupancy site that only look like faults: queues, and a quiet road's zeros."""
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers
+from splitcast.history.arrays import Booleans, Floats, Integers, average_present, compute_quantiles
 from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.ring import Ring
 from splitcast.history.screening.reference import Reference
+from splitcast.history.screening.shifts import MIN_DETECTORS
 from splitcast.history.screening.speeds import MAX_SHARED_QUEUE_S, QUEUE_OCCUPANCY
 
+MAX_ZERO_RATE = 0.3  # of a site's occupancies; above it, most of a row may be 0 by chance
 STANDSTILL_OCCUPANCY = 0.95  # as a fraction; only such a queue repeats one value
 
 
@@ -35,3 +37,22 @@ def find_queues(
         low_counts = np.cumsum(earlier < QUEUE_OCCUPANCY, axis=0)
         is_queue |= is_shared & (low_counts[age_limit:] > low_counts[:-age_limit])
     return is_queue, is_queue & (fractions >= STANDSTILL_OCCUPANCY)
+
+
+def replace_routine_zeros(
+    values: Floats, typical: Floats, reference: Reference, hours: Integers
+) -> tuple[Floats, Floats]:
+    """Return values and typical [row, D] for measuring the site's level at hours [row].
+
+    In an hour with over MAX_ZERO_RATE, a zero takes the level of the row's other readings, up to
+    its typical value. With under MIN_DETECTORS others, typical is 0, so the row has no level.
+    """
+    zero_rates = average_present(np.where(reference.typical > 0, reference.zero_rate, np.nan).T)
+    is_quiet = zero_rates[hours, None] > MAX_ZERO_RATE
+    if not is_quiet.any():
+        return values, typical
+    ratios = values / np.where((values > 0) & (typical > 0), typical, np.float32(np.nan))
+    (levels,) = compute_quantiles(ratios.T, (0.5,))
+    is_routine = is_quiet & (values == 0) & (typical > 0)
+    has_level = ~is_quiet | ((ratios > 0).sum(axis=1, keepdims=True) >= MIN_DETECTORS)
+    return np.where(is_routine, typical * np.fmin(levels[:, None], 1), values), typical * has_level

@@ -12,7 +12,6 @@ from splitcast.history.arrays import (
     Booleans,
     Floats,
     Integers,
-    average_present,
     compute_quantiles,
     fill_forward,
 )
@@ -31,7 +30,7 @@ from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
 from splitcast.history.screening.closures import BLOCKED_OCCUPANCY, Traffic, find_closures
 from splitcast.history.screening.evidence import find_learned_factors
 from splitcast.history.screening.levels import DROP_QUANTILE
-from splitcast.history.screening.occupancy import find_queues
+from splitcast.history.screening.occupancy import find_queues, replace_routine_zeros
 from splitcast.history.screening.reference import (
     HOURS,
     REFERENCE_DAYS,
@@ -54,7 +53,6 @@ CHECKPOINT_ROWS = 16  # a reading that is later than this is screened from the s
 BLOCK_SIZE = 1 << 17  # readings that are screened at once, so that temporaries stay in the cache
 EVENT_SHARE = 0.1  # of the typical traffic, to which a declared event may reduce a road
 EVENT_CEILING_FACTOR = 2.0  # times the site's highest ceiling, which a declared event may reach
-MAX_ZERO_RATE = 0.3  # of a site's occupancies; above it, most of a row may be 0 by chance
 MIN_TRAFFIC_READINGS = 3  # masked as too high within an hour; zeros between them are no closure
 MIN_DECLARED_SHARE = 1 / 3  # of the detectors, for a declared event to explain a shift
 
@@ -484,10 +482,12 @@ class Screener:
         reference, speed_level = state.reference, state.speed_level
         assert self._rules is not None
         hours = np.arange(start, rows.stop) % self._rows_per_day * HOURS // self._rows_per_day
+        if self._target == "occupancy":
+            values, typical = self._read_targets(reference, rows)
         inputs = ShiftInputs(
             rows,
             values,
-            self._exclude_quiet_hours(reference, rows, typical),
+            typical,
             partial(self._read_targets, reference),
             state.last_values,
             self._rules.highest,
@@ -526,15 +526,10 @@ class Screener:
         if self._target == "speed":
             values[find_empty_intervals(self._readings, span)] = np.nan
         typical = interpolate_typical(reference, self._convert_to_hours(rows))
-        return values, self._exclude_quiet_hours(reference, span, typical)
-
-    def _exclude_quiet_hours(self, reference: Reference, rows: range, typical: Floats) -> Floats:
-        """Return typical, with 0 in the rows where occupancies are too often 0 to have a level."""
         if self._target != "occupancy":
-            return typical
-        hours = self._convert_to_hours(np.arange(rows.start, rows.stop)).astype(np.int64)
-        zero_rates = average_present(np.where(reference.typical > 0, reference.zero_rate, np.nan).T)
-        return np.asarray(typical * ~(zero_rates[hours, None] > MAX_ZERO_RATE))
+            return values, typical
+        hours = self._convert_to_hours(rows).astype(np.int64)
+        return replace_routine_zeros(values, typical, reference, hours)
 
     def _read_free_speeds(self, reference: Reference, rows: range) -> tuple[Floats, Floats]:
         """Return the speeds beside another target, and the free-flow speeds."""
