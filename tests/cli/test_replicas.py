@@ -1,5 +1,6 @@
 """`replica add` and `replica remove` beside other commands, and after failures."""
 
+import shutil
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -16,7 +17,14 @@ from splitcast.replication.messages import MemberChange
 from splitcast.site.replica.editing import ReadingWriter
 from splitcast.storage.lock import is_site_running, lock_site_directory
 from splitcast.storage.readings import ReadingStore
-from tests.support.cluster import create_region, create_two_site_region, reserve_ports, run_command
+from tests.support.cluster import (
+    create_region,
+    create_two_site_region,
+    reserve_ports,
+    run_command,
+    wait_until,
+    wait_until_mode,
+)
 from tests.support.replicas import run_site, wait_for_roles
 
 
@@ -87,3 +95,17 @@ def test_new_address_replaces_those_of_former_replicas(directory):
     update_card(directory, replica_addresses=(("127.0.0.2", 7200),))
     run_command("site", "update", directory, "--advertise-host", "127.0.0.1")
     assert read_card(directory / "card.toml").replica_addresses == ()
+
+
+def test_forced_recovery_of_a_replica_without_a_log_names_the_missing_step(tmp_path):
+    with run_site(tmp_path, 3) as site:
+        first = wait_for_roles(site.replicas)[0]
+        site.kill_replicas(site.neighbor, *site.replicas)
+        wait_until(lambda: not is_site_running(Path(first.directory)))
+        shutil.rmtree(Path(first.directory, "state"))
+        arguments = "site", "force-recovery", first.directory
+        assert "replica recover" in run_command(*arguments, check=False).stderr
+        run_command("replica", "recover", first.directory, "--yes", "--accept-loss")
+        run_command(*arguments)
+        site.start_replicas(first)
+        wait_until_mode(first, "local_only")

@@ -184,3 +184,18 @@ def test_revision_of_another_file_is_ignored(site):
     (edited / "second.toml").write_bytes((edited / "first.toml").read_bytes())
     site.update_files()
     assert (other / "second.toml").read_text().endswith("first = 1\n")
+
+
+def test_revocation_applies_after_a_crash_that_followed_the_addition(site, monkeypatch):
+    edited, tokens = site.directories[0], read_write_tokens(site)
+
+    def commit_and_crash(plan):
+        site.commit_plan(plan)
+        raise SystemExit
+
+    monkeypatch.setattr(site.replicas[0], "_commit_plan", commit_and_crash)
+    with pytest.raises(SystemExit):
+        change_tokens(site, edited, NEW_TOKEN, *tokens)
+    edit_settings(edited, write_tokens=tokens)
+    restart_site(site)
+    assert read_write_tokens(site) == tokens

@@ -8,7 +8,8 @@ import click
 from splitcast.cli.options import EXISTING_DIRECTORY
 from splitcast.cluster.process_title import COLOCATED_COUNT_VARIABLE
 from splitcast.engine.checkpoint import Provenance
-from splitcast.errors import CorruptStoreError
+from splitcast.errors import CorruptStoreError, InputError
+from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site.process import run_site_process
 from splitcast.storage.checkpoints import CheckpointStore
@@ -37,6 +38,15 @@ def force_recovery(site_directory: Path) -> None:
     """
     state_directory = load_site_configuration(site_directory).state_directory
     require_mounted_state(state_directory)
+    if read_replica_settings(site_directory):
+        from splitcast.storage.replica_log import read_log  # `site run` does not pay for it
+
+        if not read_log(state_directory).group.members:
+            raise InputError(
+                "nothing was changed, because this replica has no log; start it beside the others "
+                "or, if none has its state, first run `splitcast replica recover --yes "
+                "--accept-loss` on it"
+            )
     with lock_site_directory(site_directory), closing(CheckpointStore(state_directory)) as store:
         store.set_provenance(Provenance.SAVED)
     click.echo("The site will serve without waiting for a neighbor.")

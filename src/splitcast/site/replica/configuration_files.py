@@ -73,6 +73,7 @@ class Origin(Struct, frozen=True):
     history: dict[int, int] | None = None  # of that configuration; None before the first
     successor: "Origin | None" = None  # recorded before the file is written, which may then fail
     revision: str | None = None  # as the file states it
+    proposed_grants: frozenset[str] = frozenset()  # keys that a hand edit may have added since
 
     def select_base(self, values: Values, revision: str | None) -> "Origin":
         """Return the origin of a file with this content, so that no own write counts as an edit."""
@@ -242,10 +243,11 @@ class ConfigurationFiles:
             self.errors[name] = str(error)
         is_restored = content is None and name in (*documents.REQUIRED_FILES, *self._lost_names)
         is_changed = (edited, revision) != (origin.values, origin.revision)
-        if edited is not None and is_changed and not is_restored:
+        if edited is not None and (is_changed or origin.proposed_grants) and not is_restored:
             time.sleep(EDIT_DELAY_S)
             if self._read_content(name) != content:
                 return self._update_file(name, configuration)
+            origin = self._record_proposed_grants(name, origin, edited, revision)
 
             def plan_edits(current: Configuration) -> Edits:
                 edits, causes = self._rebase_file(name, origin, revision, edited or {}, current)
@@ -299,12 +301,24 @@ class ConfigurationFiles:
         self._checked[name] = new_content, items, new_revision
         return configuration
 
+    def _record_proposed_grants(
+        self, name: str, origin: Origin, edited: Values, revision: str | None
+    ) -> Origin:
+        """Their later deletion is a revocation, even if this process never learns of the commit."""
+        keys = {key for key in edited.keys() - origin.values.keys() if key.startswith(GRANT_PREFIX)}
+        if keys and revision in (origin.revision, CURRENT_REVISION):
+            origin = replace(origin, proposed_grants=origin.proposed_grants | keys)
+            with suppress(OSError):  # on a full disk, the edit's revocations must still apply
+                self._record_origin(name, origin)
+        return origin
+
     def _rebase_file(
         self, name: str, origin: Origin, text: str | None, edited: Values, current: Configuration
     ) -> tuple[Edits, list[str]]:
         """Return the edits of a file whose revision is `text`, and the causes of its conflicts."""
         edits, keys = rebase_edits(origin.values, origin.history, edited, current)
         values = documents.group_by_file(current.get_values()).get(name, {})
+        edits |= dict.fromkeys(origin.proposed_grants & (values.keys() - edited.keys()))
         if (revision := parse_revision(self._site_id, name, text)) is None:
             if text != CURRENT_REVISION and edited != values and self._has_copied_settings(current):
                 return {}, [f"{SETTINGS_FILE} lacks the current {REVISION_KEY}, as in an old copy"]
