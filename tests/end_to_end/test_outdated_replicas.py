@@ -395,9 +395,11 @@ def test_image_with_a_former_peer_key_confirms_nothing(tmp_path):
     with run_site(tmp_path, 1) as site:
         first = roll_back_to_a_site_without_replicas(site, tmp_path)
         site.kill_replicas(site.neighbor)
+        wait_until(lambda: get_role(site.added) == "unreachable")  # so it cannot reject the key
         identity = generate_peer_identity().encode_pem()
         (Path(site.added.directory) / "identity.pem").write_bytes(identity)
         assert get_first_post_status(site, first) != 200
+        assert site.wait_for_exit(first) == 1
 
 
 @pytest.mark.xfail(
