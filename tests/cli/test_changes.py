@@ -388,6 +388,7 @@ def test_generated_history_converts_no_store_of_a_running_earlier_release(
 ):
     monkeypatch.setattr("splitcast.storage.writer_process.START_TIMEOUT_S", 0.1)
     site = next((create_region(tmp_path / "region") / "sites").iterdir())
+    shutil.rmtree(site / "state/readings", ignore_errors=True)
     with closing(ReadingStore(site / "state", 60)) as store, store.open_records(False) as records:
         if not is_empty:
             records.transaction.put(b"m", add_checksum(msgpack.encode(Metadata(2, 60, version=0))))
