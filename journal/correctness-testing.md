@@ -18,20 +18,20 @@ All testers are models. Each bug has its own `bug-*.md`, whose prefix tells wher
 Every pass found new bugs, and many were regressions of the fixes before it. These areas have not converged:
 
 - **Old copies of a replica's files.** Their age is guessed from modification times and logs. RG1's file has a design without a guess.
-- **Parts of intervals across an import or a restore** (SJ1 to SJ3, ST50). [write-stamps.md](write-stamps.md) has a design. The store's
-  model test copies the rule for them, so it cannot find these bugs.
 - **Titles above a table.** Exact forms reduced the inputs with a wrong value in a corpus of 420 from 29 to 1 (0.5.0: 106). But about a dozen
   that were read are now refused, twelve valid checks became expected failures, and unknown spellings are still missed (IN23).
 - **Screening.** Its fixes trade against each other.
 
 No tester has read the last reverts in `ingest/titles.py`. The fixes of FW1, FW2, SZ1, SZ2, SZ4 and SV40 were read by someone else,
-but not attacked. The tests of OP6, OP11, OP12, ST47 to ST49, SF8 and the SG and SH fixes were not seen to fail without their fix.
+but not attacked.
+
+The tests of OP6, OP11, OP12, ST47 to ST49, SF8, SG1 to SG5, SH1 and SH3 to SH7 were only later run on the parent of each fix. All fail there
+(ST49's hangs). Those of OP12 and SG4 needed a stub for a function that their module imports.
 
 Leads that nobody has traced:
 
 - With 25% packet loss at the trainer, 46 of about 170 requests got 503 in 20 s.
-- The store's model test failed once with seed 974, and fails with 3 of 2,600 other seeds where its author judges the model wrong.
 - A screening snapshot over 15 MiB is restored only at the replica where the command runs.
-- `backup` and `export` fail on a read-only disk. A restored site's card keeps the addresses of dead replicas.
+- A restored site's card keeps the addresses of dead replicas.
 - Newest-first hourly rows may get the wrong pass of the repeated hour.
 - Never tried: a failed `site join` at a replica, and solving for a site's history with a copy of the network.

@@ -77,3 +77,5 @@ nothing, or never got the undone imports. Six of its 15 seeds fail on the stored
 
 Seed 974 once failed because random ids decided which record it corrupted (4 of 24 runs). If that was the record of an undone and finalized
 change, an older backup revived the change, and a newer one did not finalize it again. A later fix had removed that cause.
+Of the five failures among the seeds 7000 to 8999 at ca07318, three were ST50 (7438, 8008, 8225). In 7842 and 8384 the model was wrong: it counted a
+retried row as later than a backup's value, although its first attempt was earlier.

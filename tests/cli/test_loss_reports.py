@@ -93,3 +93,23 @@ def test_loss_remains_until_each_detector_is_sent_again(site, monkeypatch):
             store.write_block(create_block(range(2, 120), detector_id, flow=1), imported=False)
             monitor.check_stores(None)
         assert not monitor.loss
+
+
+@pytest.mark.parametrize("remedy", ["import", "restore"])
+def test_total_loss_remains_until_the_history_is_back(site, tmp_path, monkeypatch, remedy):
+    monkeypatch.setattr(time, "time", lambda get_time=time.time: get_time() + 60)
+    (path := tmp_path / "history.csv").write_text(invoke_command("export", site))
+    with open_monitor(site) as (monitor, _):
+        assert not monitor.loss
+    shutil.rmtree(site / "state/readings")
+    with open_monitor(site) as (monitor, store):
+        end = (monitor.loss.end - START) // 60
+        store.write_block(create_block(range(end - 1500, end), flow=1), imported=False)
+        monitor.check_stores(None)
+        assert monitor.loss
+    arguments = [path] if remedy == "import" else [tmp_path / "backup.zip", "--readings-only"]
+    invoke_command(remedy, site, *arguments)
+    with open_monitor(site) as (monitor, store):
+        store.write_block(create_block([end], flow=1), imported=False)
+        monitor.check_stores(None)
+        assert not monitor.loss

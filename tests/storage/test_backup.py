@@ -680,7 +680,7 @@ def test_newer_backup_finalizes_the_undone_import_that_an_older_one_revived(site
     run_plan(site, lambda planner: planner.plan_import([create_block([2], flow=7)], ""))
     create_backup(site, tmp_path / "older.zip")
     undo_last_change(site)
-    run_plan(site, lambda planner: planner.plan_finalization(planner.store.list_changes()[0], 0))
+    run_plan(site, lambda planner: planner.plan_retention(0, 4e9))
     create_backup(site, tmp_path / "newer.zip")
     corrupt_record(site, b"f")
     restore_backup(tmp_path / "older.zip", site, accept_loss=True)

@@ -115,6 +115,8 @@ class LossMonitor:
 
         That applies to each detector with a reading in or near the gap.
         """
+        if loss.first_missing is None and not self._has_history(loss):
+            return False
         interval_s = self._readings.interval_s
         end = loss.end // interval_s * interval_s
         start = loss.first_missing or end - 86_400
@@ -127,6 +129,15 @@ class LossMonitor:
                 detector_id = block.detector_ids[column]
                 counts[detector_id] = counts.get(detector_id, 0) + int(in_gap[column])
         return 0 < (end - start) // interval_s == min(counts.values(), default=0)
+
+    def _has_history(self, loss: Loss) -> bool:
+        """Return whether the store has a backup's content or an import."""
+        with self._readings.open_records() as records:
+            is_restored = records.metadata.history_id < (loss.end - 1) * 10**9
+            return is_restored or any(
+                change.kind == "import" and not change.is_undone
+                for change in records.list_changes()
+            )
 
 
 def read_loss(state_directory: Path) -> Loss | None:
