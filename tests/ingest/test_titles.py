@@ -236,7 +236,7 @@ def test_offset_without_a_leading_zero(zone, clock, offset):
         ("Notes,All times in UTC", "time_zone"),
         ("Remark,(Times shown are UTC)", "time_zone"),
         ("Time zone: BST", "time_zone"),
-        ("Heures en UTC", "time_zone"),
+        ("Remarque,Heures en UTC", "time_zone"),
         ("Eenheid: mvt/u", "flow_unit"),
         ("Note: Flow in veh/h", "flow_unit"),
         ("Flow in veh/h", "flow_unit"),
