@@ -31,7 +31,7 @@ from splitcast.storage.environment import DATA_FILE, Environment
 from splitcast.storage.log_records import LogRecords, encode_key
 from splitcast.storage.logged_steps import StepWriter, read_steps
 from splitcast.storage.seal import read_seal
-from splitcast.storage.structure import read_meta_page, verify_pages
+from splitcast.storage.structure import read_meta_page, verify_cached_pages
 from splitcast.storage.witness import Witness
 
 FORMAT_VERSION = 3
@@ -170,7 +170,7 @@ class ReplicaLogStore:
         """LMDB would end the process at a page that has been damaged since the last write."""
         self._environment.check_data_path()
         with (self._directory / DATA_FILE).open("rb") as file:
-            verify_pages(file.fileno(), read_meta_page(file.fileno(), MAP_SIZE), value_limit=1)
+            verify_cached_pages(file.fileno(), read_meta_page(file.fileno(), MAP_SIZE))
 
     def _read_header(self, records: LogRecords) -> tuple[_Header, Base]:
         header = records.read_record(HEADER_KEY, _Header) or _Header(FORMAT_VERSION)

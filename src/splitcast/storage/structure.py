@@ -4,6 +4,7 @@ LMDB can crash on a damaged page, miss keys behind it, or overwrite pages that a
 `lmdb.verify`, this check is fast enough for every start: see journal/store-integrity.md.
 """
 
+import mmap
 import os
 from contextlib import suppress
 from typing import Any, NamedTuple
@@ -92,7 +93,18 @@ def verify_pages(descriptor: int, meta: np.void, value_limit: int | None) -> Non
     Each large value costs one read, so only the headers of the last `value_limit` are checked.
     Those values are also loaded into the page cache, which LMDB would do one page at a time.
     """
-    pages = _PageReader(descriptor, int(meta["free"]["page_size"]))
+    _verify_trees(_PageReader(descriptor, int(meta["free"]["page_size"])), meta, value_limit)
+
+
+def verify_cached_pages(descriptor: int, meta: np.void) -> None:
+    """Like `verify_pages`, without a system call for each page, which would release the GIL."""
+    with mmap.mmap(descriptor, 0, access=mmap.ACCESS_READ) as mapping:
+        _verify_trees(
+            _MappedReader(descriptor, int(meta["free"]["page_size"]), mapping), meta, None
+        )
+
+
+def _verify_trees(pages: "_PageReader", meta: np.void, value_limit: int | None) -> None:
     free_numbers = _read_free_list(pages, meta["free"], int(meta["commit_id"]))
     if leaves := pages.read_tree(meta["main"]):
         is_large = leaves.nodes["flags"] == OVERFLOW_NODE
@@ -261,6 +273,21 @@ class _PageReader:
         problem = "is truncated or has an invalid page number"
         _require((numbers >= 0) & (numbers <= self._file_page_count - counts), problem)
         _require(counts.sum() <= self._file_page_count, problem)
+
+
+class _MappedReader(_PageReader):
+    def __init__(self, descriptor: int, page_size: int, mapping: mmap.mmap) -> None:
+        super().__init__(descriptor, page_size)
+        self._mapping = mapping
+
+    def prefetch_pages(self, numbers: Array, counts: Array) -> None:
+        self._check_range(numbers, counts)
+
+    def _read_pages(self, numbers: Array, size: int, padding: int = 0) -> bytes:
+        self._check_range(numbers, np.ones_like(numbers))
+        offsets = (numbers * self.page_size).tolist()
+        parts = [self._mapping[offset : offset + size] for offset in offsets]
+        return b"".join([*parts, bytes(padding)])
 
 
 def _gather_items(content: bytes, item_type: np.dtype[Any], offsets: Array) -> Array:
