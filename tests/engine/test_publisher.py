@@ -127,12 +127,26 @@ def test_origin_must_be_within_one_interval(driver):
     assert driver.get_forecast().missing_neighbors == (SECOND,)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CF15: its origin is too old")
-def test_embedding_of_the_last_step_is_used_if_a_step_exceeds_the_interval(monkeypatch):
+@pytest.fixture
+def long_step_period(monkeypatch):
     def create_parameters(**fields):
         return RegionParameters(**fields | {"step_period_s": 180})
 
     monkeypatch.setattr("tests.support.engine.RegionParameters", create_parameters)
+
+
+@pytest.mark.parametrize("may_be_removed", [False, True])
+def test_relayed_origin_outlasts_a_long_step(long_step_period, may_be_removed):
+    driver = EngineDriver(replay=True).start_serving()
+    driver.run_steps(20)
+    fields = {"origin_distance": 1, "origin_may_be_removed": may_be_removed}
+    driver.deliver_live_embedding(FIRST, driver.step, START_WALL - 300, **fields)
+    driver.run_steps()
+    assert driver.get_forecast().origin == START_WALL - 300
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CF15: its origin is too old")
+def test_embedding_of_the_last_step_is_used_if_a_step_exceeds_the_interval(long_step_period):
     driver = EngineDriver().start_serving()
     driver.deliver_live_embedding(FIRST, driver.step, driver.get_forecast().origin)
     driver.run_steps()

@@ -31,7 +31,7 @@ from splitcast.engine.neighbor import Neighbor
 from splitcast.engine.publisher import ForecastPublisher, Publication
 from splitcast.engine.receiver import FrameReceiver
 from splitcast.engine.recovery import Recovery
-from splitcast.engine.replay_origin import RELAY_TIMEOUT_S, Origin
+from splitcast.engine.replay_origin import MIN_RELAY_TIMEOUT_STEPS, RELAY_TIMEOUT_S, Origin
 from splitcast.engine.shedding import UpdateShedder
 from splitcast.engine.stash import Stash
 from splitcast.engine.trainer import SplitTrainer, TrainingStep
@@ -333,7 +333,8 @@ class Engine:
 
     def _expire_replay_origins(self, now: Instant) -> None:
         self.publisher.replay_origins.observe_own_time(self.publisher.get_own_origin())
-        if (limit := now.monotonic - RELAY_TIMEOUT_S) > self._start_time:
+        timeout_s = max(RELAY_TIMEOUT_S, MIN_RELAY_TIMEOUT_STEPS * self.clock.step_period_s)
+        if (limit := now.monotonic - timeout_s) > self._start_time:
             silent_ids = {key for key, item in self.neighbors.items() if item.arrival < limit}
             self.publisher.replay_origins.discard_relayed_origins(silent_ids)
 

@@ -13,6 +13,7 @@ from typing import NamedTuple
 MAX_DISTANCE = 64  # edges; twice the diameter of the reference region
 MAX_REMOVAL_COUNT = 2**15 - 1  # of a frame; from there on, any origin may have been removed
 RELAY_TIMEOUT_S = 30.0  # longer than a restart
+MIN_RELAY_TIMEOUT_STEPS = 10
 
 
 class Origin(NamedTuple):
