@@ -191,3 +191,14 @@ def test_typical_flow_follows_a_weekend_of_friday_and_saturday(weekday, expected
     rates = 20 + (peaks - 20) * np.sin(np.pi * times / DAY_S) ** 2
     add_flows(history, end + DAY_S // 2, np.random.default_rng(0).poisson(rates))
     assert_allclose(predict_typical(history, end + DAY_S // 2)[0, 0], expected, rtol=0.08)
+
+
+def test_distinct_weekday_with_one_recent_day_has_the_pooled_typical_value():
+    history = History(create_parameters(history_days=56, interval_s=3600), "a")
+    end = NOON + 3 * DAY_S  # a Sunday
+    times = np.arange(end - 56 * DAY_S, end, 3600)
+    rates = np.where((times - MONDAY) // DAY_S % 7 == 6, 500, 800)
+    flows = np.random.default_rng(0).poisson(rates).astype(np.float32)
+    flows[-29 * 24 : -13 * 24] = np.nan
+    add_flows(history, end, flows)
+    assert_allclose(predict_typical(history, end), 500, rtol=0.15)

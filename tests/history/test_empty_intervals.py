@@ -58,7 +58,7 @@ def test_one_empty_interval_of_a_whole_speed_site_is_no_closure():
     assert site.history.get_detector_flags(site.now) == {}
 
 
-@pytest.mark.parametrize("factor", [0.01, 100])
+@pytest.mark.parametrize("factor", [0, 0.01, 100])
 def test_wrong_unit_of_occupancies_with_frequent_zeros_is_masked(factor):
     times, ids = np.arange(NOON - 4 * DAY_S, NOON, 60), tuple("abcdefghijklmnop")
     generator, shape = np.random.default_rng(0), (len(times), len(ids))
@@ -67,3 +67,13 @@ def test_wrong_unit_of_occupancies_with_frequent_zeros_is_masked(factor):
     history = History(create_parameters(target="occupancy", interval_s=60), ids)
     history.add_readings(ReadingBlock(times, ids, {"occupancy": values}))
     assert history.get_detector_flags(NOON) == {"implausible": list(ids)}
+
+
+@pytest.mark.parametrize("earlier_value", [0, np.nan])
+def test_flows_show_a_closure_whatever_the_previous_day_had(earlier_value):
+    site = Region("speed", HOUR_S).site
+    block = site.generate_readings(DAY_S + HOUR_S)
+    for values in block.values.values():
+        values[0, :4], values[-1, :4] = earlier_value, 0
+    site.history.add_readings(block)
+    assert site.history.get_detector_flags(NOON + DAY_S + HOUR_S) == {"closed": list(site.ids[:4])}

@@ -27,7 +27,13 @@ def test_queue_on_a_quiet_road_is_followed(detector_count, occupancy, speed_fact
 
 @pytest.mark.parametrize(
     ("duration_s", "detector_count", "occupancy", "speed_factor"),
-    [(HOUR_S, 3, 0.7, 1), (HOUR_S, 1, 1, 0), (HOUR_S, 3, 2, np.nan), (8 * HOUR_S, 3, 1, 0)],
+    [
+        (HOUR_S, 3, 0.7, 1),
+        (HOUR_S, 1, 1, 0),
+        (HOUR_S, 3, 2, np.nan),
+        (8 * HOUR_S, 3, 1, 0),
+        (8 * HOUR_S, 1, 1, 0.03),
+    ],
 )
 def test_high_occupancy_without_a_queue_is_masked(
     duration_s, detector_count, occupancy, speed_factor
@@ -45,3 +51,11 @@ def test_standstill_without_speeds_has_no_speed_forecast():
     assert served.values[:3, 0].min() > 0.8
     for values in (served.speed, served.congestion):
         assert np.flatnonzero(np.isnan(values[:, 0])).tolist() == [0, 1, 2]
+
+
+def test_loop_that_has_been_stuck_for_hours_shows_no_queue_nearby():
+    site = Region("occupancy", mean=6).site
+    block = site.generate_readings(8 * HOUR_S, speed=np.nan)
+    block.values["occupancy"][:, 5] = block.values["occupancy"][-6:, 7] = 1
+    site.history.add_readings(block)
+    assert np.isnan(site.history.read_means(block.timestamps[-6:] + 300)[:, 7]).all()

@@ -455,16 +455,18 @@ def test_shift_includes_a_closed_majority_that_showed_it_after_a_gap():
 
 
 @pytest.mark.parametrize("gap_start_s", [2 * HOUR_S + 900, 4 * HOUR_S])
-@pytest.mark.parametrize(("gap_s", "count"), [(HOUR_S, 0), (300, 2)])
+@pytest.mark.parametrize(("gap_s", "count"), [(HOUR_S, 0), (300, 2), (HOUR_S, 2)])
 def test_shift_omits_a_majority_that_stayed_closed_between_declarations(gap_start_s, gap_s, count):
     road = Road(300)
     road.annotate("closure", slice(3, None), NOON, NOON + gap_start_s)
     road.annotate("closure", slice(3, None), NOON + gap_start_s + gap_s, NOON + 7 * HOUR_S + 300)
     flows = road.generate_flows(NOON, 7 * HOUR_S)
     flows[18:], flows[:, 3:] = np.rint(0.31 * flows[18:]), count
-    road.add_flows(NOON, flows)
+    for index in range(len(flows)):
+        road.add_flows(NOON + 300 * index, flows[index : index + 1])
     road.now += 7 * HOUR_S
     assert road.get_flags()["undecided"] == road.ids[:3]
+    assert np.isnan(road.read_all_means()[:84, 3:]).all()
 
 
 def test_shift_omits_a_majority_with_one_zero_between_two_declared_closures():

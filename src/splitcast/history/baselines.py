@@ -144,6 +144,8 @@ def predict_typical(history: History, origin: int) -> Floats:
         compute_typical, history, end_times, MAX_SERVED_BIN_SHARE, separates_weekdays=True
     )
     values = compute_values().T.copy()
+    if np.isnan(values).any():
+        replace_nan(values, compute_values(separates_weekdays=False).T)
     values = round_served_values(history, values, history.parameters.target)
     if history.parameters.target != "occupancy":
         return values

@@ -12,7 +12,7 @@ from splitcast.history.periods import compute_closed_shares, find_period_starts,
 from splitcast.history.reports import ScreeningReport, build_report
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import Cause, Causes
-from splitcast.history.screening.rules import UNKNOWN_NOISE
+from splitcast.history.screening.rules import STOPPED_FRACTION, UNKNOWN_NOISE
 from splitcast.history.screening.shifts import Shift
 from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.region.manifest import Quantity
@@ -198,7 +198,15 @@ class FeedHealth:
             interval_s = self._readings.grid.interval_s
             period_rows = math.ceil(STALE_AFTER_S / interval_s)
             first_row = max(shift.first_row, self._stop_row - self._readings.window_rows)
-            has_traffic = read_values(range(min(first_row, self._stop_row - 1), self._stop_row)) > 0
+            span = range(min(first_row, self._stop_row - 1), self._stop_row)
+            values, state = read_values(span), self._readings.screener.state
+            if state.reference and quantity == self._readings.target:
+                # A closed road still counts a few vehicles.
+                share = math.exp(min(state.level.recent_level, 0))
+                limits = STOPPED_FRACTION * share * state.reference.low
+                hours = np.arange(span.start, span.stop) * interval_s % DAY_S // HOUR_S
+                values[values < limits[hours]] = 0
+            has_traffic = values > 0
             period_starts = np.arange(0, len(has_traffic), period_rows)
             period_counts = np.logical_or.reduceat(has_traffic, period_starts).sum(axis=0)
             is_excluded &= (period_counts - 1) * period_rows * interval_s < MIN_SHIFT_DURATION_S

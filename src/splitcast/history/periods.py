@@ -71,3 +71,12 @@ def find_period_starts(periods: frozenset[Period], kind: Kind, row: int, width: 
         if period.kind == kind and period.first_row <= row < period.stop_row:
             np.minimum.at(first_rows, list(period.columns), period.first_row)
     return first_rows
+
+
+def find_newest_starts(periods: frozenset[Period], kind: Kind, row: int, width: int) -> Integers:
+    """Return [width]: the first row of the newest period of that kind up to row, or 0."""
+    first_rows = np.zeros(width, np.int64)
+    for period in periods:
+        if period.kind == kind and period.first_row <= row:
+            np.maximum.at(first_rows, list(period.columns), period.first_row)
+    return first_rows

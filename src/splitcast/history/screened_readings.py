@@ -11,7 +11,7 @@ from splitcast.history.arrays import (
     average_present,
     average_trailing_rows,
 )
-from splitcast.history.periods import Period, find_period_starts, mark_periods
+from splitcast.history.periods import Period, find_newest_starts, find_period_starts, mark_periods
 from splitcast.history.ring import NO_ROW, Ring
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
 from splitcast.history.screening.rules import ERROR_CODES
@@ -48,6 +48,7 @@ class ScreenedReadings:
         self._changed_row: int | None = None
         self._first_row = NO_ROW
         self._ongoing_rows = np.full(self._width, NO_ROW)
+        self._closure_rows = np.zeros(self._width, np.int64)  # before which a shift is hidden
         self._shift_rows = (
             NO_ROW,
             NO_ROW,
@@ -132,7 +133,12 @@ class ScreenedReadings:
         shift_rows = target_row, speed_row
         for row, previous_row in zip(shift_rows, self._shift_rows, strict=True):
             start = start if row == previous_row else min(start, row, previous_row)
-        self._shift_rows = shift_rows
+        closure_rows = np.zeros(self._width, np.int64)
+        if state.level.shift:
+            closure_rows = find_newest_starts(periods, "closure", latest_row, self._width)
+        if (closure_rows != self._closure_rows).any():
+            start = min(start, target_row, self._shift_rows[0])
+        self._shift_rows, self._closure_rows = shift_rows, closure_rows
         stop = latest_row + self.grid.rows_per_bin
         for ring in self.means.values():
             ring.advance_to(stop - 1)
@@ -189,7 +195,8 @@ class ScreenedReadings:
             # A declared closure says nothing about the traffic after its end.
             is_hidden |= mark_periods(self.screener.periods, "closure", rows, self._width)
         if self._shift_rows[0] < span.stop:
-            is_hidden &= (causes != Cause.SHIFTED) | (rows[:, None] < self._shift_rows[0])
+            first_rows = np.maximum(self._closure_rows, self._shift_rows[0])
+            is_hidden &= (causes != Cause.SHIFTED) | (rows[:, None] < first_rows)
         values = np.stack([self._readings[x].read_rows(span) for x in quantities], 1, dtype="f4")
         np.copyto(values, np.nan, where=is_hidden[:, None])
         if self.target == "speed" and "speed" in quantities:

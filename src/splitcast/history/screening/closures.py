@@ -6,11 +6,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Integers
+from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles
+from splitcast.history.ring import Ring
+from splitcast.history.screening.levels import DROP_QUANTILE
 from splitcast.region.manifest import Link
 
 MAX_NEARBY_DETECTORS = 16
 MAX_STOP_LAG_S = 1200
+DUE_DAYS, DUE_QUANTILE = 14, 0.2  # the quantile is a weekend's count, and ignores 3 closed days
 BLOCKED_OCCUPANCY = 0.5  # as a fraction: vehicles stand on the loop
 
 
@@ -68,3 +71,18 @@ def find_closures(traffic: Traffic, nearby: Integers) -> Booleans:
     required_counts = np.where(is_stopped, 1, np.maximum(2, flowing))
     is_closed[rows, columns] |= count_nearby(is_closed) >= required_counts
     return is_closed
+
+
+def estimate_due_counts(flows: Ring, rows: Integers, day_rows: int) -> Floats:
+    """Return [row, D]: the vehicles that were due where flows beside another target are 0."""
+    present, previous = flows.read_rows(rows - np.arange(2)[:, None])
+    is_empty = present == 0
+    # Zeros at the whole site are more often a brief failure of the feed.
+    is_empty[is_empty.sum(axis=1) >= DROP_QUANTILE * (present >= 0).sum(axis=1)] = False
+    counts = np.zeros(present.shape, np.float32)
+    if is_empty.any():
+        days = flows.read_rows(rows - day_rows * np.arange(1, DUE_DAYS + 1)[:, None])[:, is_empty]
+        (low,) = compute_quantiles(days.astype(np.float32), (DUE_QUANTILE,))
+        low[2 * (days >= 0).sum(axis=0) < DUE_DAYS] = 0
+        counts[is_empty] = np.fmax(low, np.minimum(previous[is_empty], days[0]))
+    return counts

@@ -2,7 +2,14 @@
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers, average_present, compute_quantiles
+from splitcast.history.arrays import (
+    Booleans,
+    Floats,
+    Integers,
+    average_present,
+    compute_quantiles,
+    sum_runs,
+)
 from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.ring import Ring
 from splitcast.history.screening.reference import Reference
@@ -10,6 +17,7 @@ from splitcast.history.screening.shifts import MIN_DETECTORS
 from splitcast.history.screening.speeds import MAX_SHARED_QUEUE_S, QUEUE_OCCUPANCY
 
 MAX_ZERO_RATE = 0.3  # of a site's occupancies; above it, most of a row may be 0 by chance
+MIN_RUN_PROBABILITY = 0.01  # of a detector's routine zeros
 STANDSTILL_OCCUPANCY = 0.95  # as a fraction; only such a queue repeats one value
 
 
@@ -23,36 +31,45 @@ def find_queues(
 ) -> tuple[Booleans, Booleans]:
     """Return [row, D] twice: the readings of a queue, and those of them where it stands still.
 
-    A high occupancy is a queue if the usable speeds [row, D] are low. Without a speed, a nearby
-    high one shows it, for MAX_SHARED_QUEUE_S.
+    A high occupancy is a queue if the usable speeds [row, D] are low or, without a speed, if a
+    nearby one is high too. One that has been high for MAX_SHARED_QUEUE_S is no evidence.
     """
     age_limit = MAX_SHARED_QUEUE_S // interval_s
     full_value = 100 if (reference.high > 1).any() else 1
-    fractions = occupancies.read_rows(rows) / full_value
-    is_dense = (fractions >= QUEUE_OCCUPANCY) & (fractions <= 1)
-    is_queue = is_dense & (speeds < CONGESTED_RATIO * reference.free_speed)
-    if (is_shared := is_dense & np.isnan(speeds)).any():
-        is_shared &= np.pad(is_dense, ((0, 0), (0, 1)))[:, nearby].any(axis=2)
-        earlier = occupancies.read_rows(range(rows.start - age_limit, rows.stop)) / full_value
-        low_counts = np.cumsum(earlier < QUEUE_OCCUPANCY, axis=0)
-        is_queue |= is_shared & (low_counts[age_limit:] > low_counts[:-age_limit])
+    extended = occupancies.read_rows(range(rows.start - age_limit, rows.stop)) / full_value
+    fractions = extended[age_limit:]
+    is_queue = (fractions >= QUEUE_OCCUPANCY) & (fractions <= 1)
+    if is_queue.any():
+        low_counts = np.cumsum(extended < QUEUE_OCCUPANCY, axis=0)
+        is_queue &= low_counts[age_limit:] > low_counts[:-age_limit]
+        is_shared = np.pad(is_queue, ((0, 0), (0, 1)))[:, nearby].any(axis=2) & np.isnan(speeds)
+        is_queue &= is_shared | (speeds < CONGESTED_RATIO * reference.free_speed)
     return is_queue, is_queue & (fractions >= STANDSTILL_OCCUPANCY)
 
 
 def replace_routine_zeros(
-    values: Floats, typical: Floats, reference: Reference, hours: Integers
+    values: Floats, earlier: Floats, typical: Floats, reference: Reference, hours: Integers
 ) -> tuple[Floats, Floats]:
     """Return values and typical [row, D] for measuring the site's level at hours [row].
 
-    In an hour with over MAX_ZERO_RATE, a zero takes the level of the row's other readings, up to
-    its typical value. With under MIN_DETECTORS others, typical is 0, so the row has no level.
+    earlier is the hour before values. In an hour with over MAX_ZERO_RATE, zeros are routine unless
+    most detectors have an improbable run of them. They take the level of the row's other readings,
+    up to the typical one. With under MIN_DETECTORS others, typical is 0, so the row has no level.
     """
     zero_rates = average_present(np.where(reference.typical > 0, reference.zero_rate, np.nan).T)
-    is_quiet = zero_rates[hours, None] > MAX_ZERO_RATE
+    is_quiet = zero_rates[hours] > MAX_ZERO_RATE
     if not is_quiet.any():
         return values, typical
+    extended = np.vstack([earlier, values])
+    zeros, hour_rows = (extended == 0).astype(np.int32), len(earlier)
+    lengths = sum_runs(zeros, extended > 0, np.zeros(1, np.int32))[hour_rows:]
+    totals = zeros.cumsum(axis=0)
+    lengths = np.minimum(lengths, totals[hour_rows:] - totals[:-hour_rows])
+    is_improbable = (reference.zero_rate[hours] ** lengths < MIN_RUN_PROBABILITY) & (values == 0)
+    is_quiet &= 2 * is_improbable.sum(axis=1) <= ((values >= 0) & (typical > 0)).sum(axis=1)
     ratios = values / np.where((values > 0) & (typical > 0), typical, np.float32(np.nan))
     (levels,) = compute_quantiles(ratios.T, (0.5,))
-    is_routine = is_quiet & (values == 0) & (typical > 0)
-    has_level = ~is_quiet | ((ratios > 0).sum(axis=1, keepdims=True) >= MIN_DETECTORS)
-    return np.where(is_routine, typical * np.fmin(levels[:, None], 1), values), typical * has_level
+    is_routine = is_quiet[:, None] & (values == 0) & (typical > 0)
+    has_level = ~is_quiet | ((ratios > 0).sum(axis=1) >= MIN_DETECTORS)
+    values = np.where(is_routine, typical * np.fmin(levels[:, None], 1), values)
+    return values, typical * has_level[:, None]

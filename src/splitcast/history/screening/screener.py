@@ -27,9 +27,13 @@ from splitcast.history.screening.carryover import (
     rewind_carryover,
 )
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause, Causes
-from splitcast.history.screening.closures import BLOCKED_OCCUPANCY, Traffic, find_closures
+from splitcast.history.screening.closures import (
+    BLOCKED_OCCUPANCY,
+    Traffic,
+    estimate_due_counts,
+    find_closures,
+)
 from splitcast.history.screening.evidence import find_learned_factors
-from splitcast.history.screening.levels import DROP_QUANTILE
 from splitcast.history.screening.occupancy import find_queues, replace_routine_zeros
 from splitcast.history.screening.reference import (
     HOURS,
@@ -375,8 +379,10 @@ class Screener:
             np.copyto(trusted, sent, where=is_planned[RECENT_ROWS:] & (sent > 0))
         if self._tolerances.is_count:
             due_counts = np.minimum(typical, filled[:-1])
+        elif flows := self._readings.get("flow"):
+            due_counts = estimate_due_counts(flows, rows, self._rows_per_day)
         else:
-            due_counts = self._estimate_due_counts(rows)
+            due_counts = np.zeros_like(values)
         is_stopped, zero_evidence = rules.sum_zero_evidence(
             trusted, due_counts, hours, shares, state.zero_evidence
         )
@@ -443,16 +449,6 @@ class Screener:
         return find_queues(
             self._targets, speeds, rows, reference, self.nearby, self._grid.interval_s
         )
-
-    def _estimate_due_counts(self, rows: Integers) -> Floats:
-        """Return [row, D]: the vehicles that were due where a flow beside the target is 0."""
-        if (flows := self._readings.get("flow")) is None:
-            return np.zeros((len(rows), self._width), np.float32)
-        counts = flows.read_rows(rows - np.array([[0], [1], [self._rows_per_day]]))
-        is_empty = counts[0] == 0
-        # Zeros at the whole site are more often a brief failure of the feed.
-        is_empty[is_empty.sum(axis=1) >= DROP_QUANTILE * (counts[0] >= 0).sum(axis=1)] = False
-        return np.asarray(np.minimum(counts[1], counts[2]) * is_empty, np.float32)
 
     def _count_high_readings(self, start: int, causes: Causes) -> Integers:
         """Return [row, D]: the spikes and excesses of the hour up to each row of causes."""
@@ -529,7 +525,10 @@ class Screener:
         if self._target != "occupancy":
             return values, typical
         hours = self._convert_to_hours(rows).astype(np.int64)
-        return replace_routine_zeros(values, typical, reference, hours)
+        earlier = self._targets.read_rows(
+            range(span.start - self._rows_per_day // HOURS, span.start)
+        )
+        return replace_routine_zeros(values, earlier, typical, reference, hours)
 
     def _read_free_speeds(self, reference: Reference, rows: range) -> tuple[Floats, Floats]:
         """Return the speeds beside another target, and the free-flow speeds."""
