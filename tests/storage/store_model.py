@@ -94,10 +94,13 @@ class Model:
         equal = takewhile(lambda item: item.value == write.value, reversed(own))
         return any(item.kind == "post" for item in equal)
 
-    def add_writes(self, order, kind, change_id, values):
+    def add_writes(self, order, kind, change_id, values, change_ids=None):
+        """`change_ids` has the keys of `values`, and replaces `change_id`."""
+        change_ids = change_ids or dict.fromkeys(values, change_id)
         current, parts = self.replay_writes(), self.get_parts()
         for (cell, offset_s), value in values.items():
-            self.writes.add(write := Write(order, kind, change_id, cell, offset_s, value))
+            write = Write(order, kind, change_ids[cell, offset_s], cell, offset_s, value)
+            self.writes.add(write)
             _, last = current.get(cell, (None, write))
             if last.order > order and last.offset_s is not None:
                 active = self.list_active_writes()
@@ -451,8 +454,7 @@ class Scenario:
             for key, value in values.items()
         }
         self.history[-1] += [change_ids]
-        for key, value in values.items():
-            model.add_writes(order, "post", change_ids[key], {key: value})
+        model.add_writes(order, "post", None, values, change_ids)
         return result
 
     def _create_values(self, offsets):
