@@ -6,5 +6,6 @@ Found by the independent tester `commands`, a model.
 
 - **Symptom:** `readings_lost` ended after the feed's backlog, while nine of ten days were absent.
 - **Cause:** the extent of such a loss is unknown, and only its last day was checked.
-- **Fix:** the store must also have a backup's content or an import. Nothing can show whether those are complete.
-- **Test:** `test_total_loss_remains_until_the_history_is_back` in tests/cli/test_loss_reports.py.
+- **Attempt:** also requiring a restore or an import accepted an old backup (SK3).
+- **Fix:** only the operator ends that report, by deleting its file.
+- **Test:** `test_backlog_of_the_feed_ends_no_loss_of_history` in tests/cli/test_loss_reports.py.

@@ -6,6 +6,7 @@ Found by the independent tester `commands`, a model.
 
 - **Symptom:** 19,800 of 28,800 wrong values remained.
 - **Cause:** the interrupted run and its repetition were two changes. So were those of a deletion.
-- **Fix:** until its last operation, a change has a digest of its command. An equal command completes that change.
-- **Cost:** an import makes one more pass over its parsed readings, and holds one more operation in memory.
-- **Test:** `test_repeated_command_completes_the_change_of_its_interrupted_run` in tests/storage/test_state_machine.py.
+- **Attempt:** letting the repetition complete the first run's change caused PA10, CM16, SK1 and SK2, missed SK8, and was undone.
+- **Fix:** a change is marked as unfinished until its last operation. The printed undo includes, and names, the unfinished changes with the same
+  description within its span. The tester's script takes only one id from it.
+- **Test:** `test_printed_undo_includes_the_interrupted_run` in tests/cli/test_changes.py.

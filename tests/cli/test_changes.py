@@ -320,27 +320,6 @@ def test_command_at_a_stopped_site_holds_no_write_transaction(site, monkeypatch)
     assert "180 readings deleted" in invoke_command("delete", site, "--detectors", "a", "--yes")
 
 
-@pytest.mark.parametrize(("last_flow", "change_count"), [(1, 1), (2, 2)])
-def test_only_equal_readings_complete_an_interrupted_import(
-    site, tmp_path, monkeypatch, last_flow, change_count
-):
-    def import_flows(flow):
-        rows = ["2024-04-01T08:00Z,a,1", "2024-04-01T08:01Z,a,1", f"2024-04-09T08:00Z,a,{flow}"]
-        (path := tmp_path / "a.csv").write_text("\n".join(["timestamp,detector_id,flow", *rows]))
-        invoke_command("import", site, path)
-
-    def apply_and_fail(writer, operation):
-        apply_operation(writer, operation)
-        raise InputError("interrupted")
-
-    apply_operation = ReadingWriter.apply_operation
-    with monkeypatch.context() as patch, pytest.raises(InputError, match="interrupted"):
-        patch.setattr(ReadingWriter, "apply_operation", apply_and_fail)
-        import_flows(1)
-    import_flows(last_flow)
-    assert invoke_command("changes", site).count("a.csv") == change_count
-
-
 def test_large_screening_snapshot_is_restored_only_through_operations(site, tmp_path, monkeypatch):
     monkeypatch.setattr("splitcast.storage.store_restore.MAX_SHARED_SCREENING_BYTES", 2)
     (site / "state/screening.msgpack").write_bytes(b"saved")
@@ -360,7 +339,7 @@ def test_large_screening_snapshot_is_restored_only_through_operations(site, tmp_
         assert [path.read_bytes() for path in directory.glob("screening-restored*")] == [b"saved"]
 
 
-def test_repeated_deletion_completes_its_change_although_nothing_remains(site):
+def test_later_deletion_joins_no_interrupted_one(site):
     with closing(ReadingStore(site / "state", 60)) as store:
         store.write_block(create_block([9000], "b", flow=1), imported=True)
         store.apply_operation(next(ChangePlanner(store, 2).plan_deletion(None, None, ("a",))))
@@ -394,3 +373,26 @@ def test_generated_history_converts_no_store_of_a_running_earlier_release(
             records.transaction.put(b"m", add_checksum(msgpack.encode(Metadata(2, 60, version=0))))
     with lock_site_directory(site), pytest.raises(InputError, match="earlier release"):
         generate_site_history(site)
+
+
+@pytest.mark.parametrize("command", ["import", "delete"])
+def test_printed_undo_includes_the_interrupted_run(site, tmp_path, monkeypatch, command):
+    def write_flows(flow):
+        rows = [f"2024-04-0{day}T08:0{minute}Z,a,{flow}" for day in (1, 9) for minute in (0, 1)]
+        path.write_text("\n".join(["timestamp,detector_id,flow", *rows]))
+
+    def apply_and_fail(writer, operation):
+        apply_operation(writer, operation)
+        raise InputError("interrupted")
+
+    path, apply_operation = tmp_path / "a.csv", ReadingWriter.apply_operation
+    write_flows(1), invoke_command("import", site, path), write_flows(2)
+    expected = export_readings(site)
+    arguments = [path, "--overwrite"] if command == "import" else ["--detectors", "a", "--yes"]
+    with monkeypatch.context() as patch, pytest.raises(InputError, match="interrupted"):
+        patch.setattr(ReadingWriter, "apply_operation", apply_and_fail)
+        invoke_command(command, site, *arguments)
+    undo = invoke_command(command, site, *arguments).split("`")[1].split()[2:]
+    assert len(undo) == 4  # two changes, so that each can be undone alone
+    invoke_command(*undo)
+    assert export_readings(site) == expected

@@ -3,6 +3,7 @@
 import shutil
 import time
 from contextlib import closing, contextmanager
+from types import SimpleNamespace
 
 import pytest
 
@@ -95,21 +96,25 @@ def test_loss_remains_until_each_detector_is_sent_again(site, monkeypatch):
         assert not monitor.loss
 
 
-@pytest.mark.parametrize("remedy", ["import", "restore"])
-def test_total_loss_remains_until_the_history_is_back(site, tmp_path, monkeypatch, remedy):
-    monkeypatch.setattr(time, "time", lambda get_time=time.time: get_time() + 60)
-    (path := tmp_path / "history.csv").write_text(invoke_command("export", site))
+@pytest.mark.parametrize("is_total", [False, True])
+def test_backlog_of_the_feed_ends_no_loss_of_history(site, tmp_path, monkeypatch, is_total):
+    monkeypatch.setattr(
+        "splitcast.site.loss_monitor.time", SimpleNamespace(time=lambda: START + 600)
+    )
     with open_monitor(site) as (monitor, _):
         assert not monitor.loss
+    shutil.copytree(site / "state/readings", tmp_path / "old")
+    (path := tmp_path / "a.csv").write_text("timestamp,detector_id,flow\n2024-03-01T08:00Z,a,1\n")
+    if not is_total:
+        invoke_command("import", site, path)
     shutil.rmtree(site / "state/readings")
+    if not is_total:
+        (tmp_path / "old").rename(site / "state/readings")
+    with open_monitor(site) as (monitor, _):
+        assert monitor.loss
+    if is_total:
+        invoke_command("import", site, path)
     with open_monitor(site) as (monitor, store):
-        end = (monitor.loss.end - START) // 60
-        store.write_block(create_block(range(end - 1500, end), flow=1), imported=False)
+        store.write_block(create_block(range(-1500, 10), flow=5), imported=False)
         monitor.check_stores(None)
         assert monitor.loss
-    arguments = [path] if remedy == "import" else [tmp_path / "backup.zip", "--readings-only"]
-    invoke_command(remedy, site, *arguments)
-    with open_monitor(site) as (monitor, store):
-        store.write_block(create_block([end], flow=1), imported=False)
-        monitor.check_stores(None)
-        assert not monitor.loss

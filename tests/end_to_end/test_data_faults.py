@@ -162,10 +162,7 @@ def test_lost_readings_are_reported_until_they_are_sent_again(cluster, site, tmp
         start = latest - 86_400 if name == "empty disk" else first_lost
         post_flows(cluster, range(start, int(time.time()), 60), 20)
         if name == "empty disk":
-            (history := tmp_path / "old.csv").write_text(
-                f"timestamp,detector_id,flow\n{START},a0,1"
-            )
-            run_command("site", "import", site, history)
+            (site / "state/lost-readings.json").unlink()  # nothing shows the extent of this loss
         wait_until(lambda: get_problem(cluster, "readings_lost") is None)
 
 

@@ -136,8 +136,13 @@ class Model:
                 self.reversals[change_id] = max(reversal, self.reversals.get(change_id, reversal))
         for change_id in other.final_ids - self.final_ids:
             self.reversals[change_id] = other.reversals.get(change_id, (0, False))
+        previous = self.replay_writes()
         self.late_writes |= other.late_writes
         self.writes |= other.writes
+        last_order = max((item.order for item in other.writes), default=0)
+        for cell, (_, write) in self.replay_writes().items():  # a backup replaces no later sum
+            if cell in previous and previous[cell][1].order > max(write.order, last_order):
+                self.late_writes.add((write, write))
 
 
 class Scenario:

@@ -688,3 +688,12 @@ def test_newer_backup_finalizes_the_undone_import_that_an_older_one_revived(site
     assert read_flows(site / "state") == {0: 5, 1: 5}
     with closing(ReadingStore(site / "state", 60)) as store:
         assert store.list_changes() == []
+
+
+def test_parts_of_the_backup_invalidate_no_later_sum(site, tmp_path):
+    post_parts(site, {0: 90, 30: 1})
+    backup_path = create_backup(site, tmp_path)[0]
+    shutil.rmtree(site / "state/readings")
+    post_parts(site, {0: 5}), write_flow(site, [2], 3), post_parts(site, {30: 6})
+    restore_backup(backup_path, site)
+    assert read_flows(site / "state")[2] == 11

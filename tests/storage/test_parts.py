@@ -3,6 +3,7 @@
 import random
 import time
 from contextlib import ExitStack, closing
+from functools import partial
 from itertools import count
 
 import numpy as np
@@ -10,10 +11,12 @@ import pytest
 
 from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.storage.changes import ChangePlanner, plan_post, run_operations
-from splitcast.storage.chunks import EMPTY_BLOCK
+from splitcast.storage.chunks import EMPTY_BLOCK, TOMBSTONE, create_chunk
+from splitcast.storage.layers import BARRIERS, Layer, compute_readings
 from splitcast.storage.operations import StoreReadings
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.restoration import Restoration
+from splitcast.storage.stamps import decode_chunk, set_stamp
 from tests.support.readings import START, create_block, create_flows, get_cells
 
 QUANTITIES = ("flow", "speed", "occupancy")
@@ -65,18 +68,32 @@ def read_values(store):
     return [get_cells(*store.read_blocks(), quantity=quantity) for quantity in QUANTITIES]
 
 
-def compare_further_posts(generator, store, reference):
+def read_stamps(store):
+    """Return the stamp of each reading, by quantity and cell."""
+    stamps = {}
+    with store.open_records() as records:
+        for block in map(decode_chunk, map(records.read_chunk, records.list_chunk_indexes())):
+            for quantity, array in block.stamps.items():
+                for (row, column), stamp in np.ndenumerate(array):
+                    minute = (block.timestamps[row] - START) / 60
+                    stamps[quantity, (minute, block.detector_ids[column])] = stamp
+    return stamps
+
+
+def compare_further_posts(generator, store, reference, ignored_cells=frozenset()):
     for _ in range(4):
-        assert read_values(store) == read_values(reference)
+        for actual, expected in zip(read_values(store), read_values(reference), strict=True):
+            assert {cell for cell, _ in actual.items() ^ expected.items()} <= ignored_cells
         content = create_content(generator)
         post_content(store, content), post_content(reference, content)
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_restored_store_equals_one_that_lost_nothing(create_store, seed):
+def test_restored_store_equals_one_that_lost_nothing(create_store, monkeypatch, seed):
     def write_contents(*stores):
         for _ in range(generator.randint(2, 6)):
             content = create_content(generator)
+            monkeypatch.setattr(time, "time", partial(float, time.time() + 1))
             write_content = generator.choice([post_content, post_content, import_content])
             for store in stores:
                 write_content(store, content)
@@ -85,13 +102,16 @@ def test_restored_store_equals_one_that_lost_nothing(create_store, seed):
     write_contents(reference)
     store = create_store(reference if seed % 2 else None)  # rolled back, or lost
     write_contents(reference)
-    backup, backup_time = create_store(reference), time.time()
+    backup, backup_time = create_store(reference), time.time() + 0.5
     write_contents(store, reference)
     if seed % 3 == 0:
         finalize_changes(store), finalize_changes(backup)
     planner = ChangePlanner(store, 1)
+    # A sum that only the store has completed stays.
+    own, other = read_stamps(store), read_stamps(reference)
+    later_cells = {key[1] for key, stamp in own.items() if stamp > other.get(key, 0) + 5e8}
     Restoration(planner, store.apply_operation, backup, backup_time, 0).merge_backup()
-    compare_further_posts(generator, store, reference)
+    compare_further_posts(generator, store, reference, later_cells)
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -132,3 +152,18 @@ def test_retried_whole_value_keeps_a_sum_that_has_a_later_part(create_store, flo
     store = create_store()
     post_part(0, 2), post_part(30, 2), post_rows([1]), post_part(0, flow), post_rows([0, 1])
     assert read_values(store)[0] == {(0, "a"): flow + 2, (1, "a"): 9}
+
+
+def test_stored_barrier_of_the_flow_leaves_the_weights_of_the_speed():
+    def create_layer(period_s, stamp, offsets, **values):
+        arrays = {key: np.float32(each)[:, None] for key, each in values.items()}
+        block = ReadingBlock(START + np.array(offsets), ("a",), arrays)
+        return Layer("", set_stamp(create_chunk(block), stamp), period_s=period_s)
+
+    layers = [
+        create_layer(30, 0, [0, 30], flow=[3, 1], speed=[120, 40]),
+        create_layer(BARRIERS, 1, [0], flow=[TOMBSTONE]),
+        create_layer(0, 5, [0], flow=[5], speed=[100]),
+        create_layer(30, 9, [0], flow=[3], speed=[40]),
+    ]
+    assert get_cells(compute_readings(layers, 60).get_block(), quantity="speed") == {(0, "a"): 40}

@@ -433,33 +433,6 @@ def test_undo_keeps_what_later_posts_of_a_growing_file_have_added(store):
     assert read_cells(store) == {(0, "a"): 1} | get_cells(create_block(range(1, 49), flow=9))
 
 
-@pytest.mark.parametrize("kind", ["import", "import that needs no further consent", "deletion"])
-def test_repeated_command_completes_the_change_of_its_interrupted_run(store, kind):
-    def plan_command(overwrite):
-        if kind == "deletion":
-            return planner.plan_deletion(None, None, ("a",))
-        return planner.plan_import([create_block(range(200), flow=2)], "f", overwrite)
-
-    post_block(store, create_block(range(10 if "consent" in kind else 200), flow=1))
-    expected, planner = read_cells(store), ChangePlanner(store, MANY_DETECTORS)
-    run_operations(store.apply_operation, list(plan_command(True))[:-1])
-    result = run_operations(store.apply_operation, plan_command("consent" not in kind))
-    further_id = run_operations(store.apply_operation, plan_command(True)).change_id
-    assert further_id != result.change_id and not result.kept
-    revert_change(store, further_id), revert_change(store, result.change_id)
-    assert read_cells(store) == expected
-
-
-@pytest.mark.parametrize(("flow", "is_undone"), [(3, False), (2, True)])
-def test_import_completes_no_change_of_other_values_or_an_undone_one(store, flow, is_undone):
-    planner = ChangePlanner(store, MANY_DETECTORS)
-    first = store.apply_operation(next(planner.plan_import([create_block(range(99), flow=2)], "f")))
-    if is_undone:
-        revert_change(store, first.change_id)
-    operations = planner.plan_import([create_block(range(99), flow=flow)], "f")
-    assert run_operations(store.apply_operation, operations).change_id != first.change_id
-
-
 def test_undo_fails_if_a_redo_overtakes_it(store):
     change_id = import_block(store, create_block(range(200), flow=1)).change_id
     planner = ChangePlanner(store, MANY_DETECTORS)
@@ -472,9 +445,18 @@ def test_undo_fails_if_a_redo_overtakes_it(store):
     assert read_cells(store) == {}
 
 
-def test_resumed_import_has_only_its_own_consent(store):
+def test_repeated_import_has_only_its_own_consent(store):
     planner, block = ChangePlanner(store, MANY_DETECTORS), create_block(range(99), flow=2)
     store.apply_operation(next(planner.plan_import([block], "f", overwrite=True)))
     post_block(store, create_block([0, 98], flow=7))
     assert run_operations(store.apply_operation, planner.plan_import([block], "f", False)).kept == 2
     assert read_cells(store) == get_cells(block) | {(0, "a"): 7, (98, "a"): 7}
+
+
+def test_import_fails_if_an_undo_overtakes_it(store):
+    operations = ChangePlanner(store, MANY_DETECTORS).plan_import(
+        [create_block(range(99), flow=1)], ""
+    )
+    revert_change(store, store.apply_operation(next(operations)).change_id)
+    with pytest.raises(InputError, match="redo"):
+        run_operations(store.apply_operation, operations)

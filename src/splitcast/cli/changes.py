@@ -74,16 +74,24 @@ class ReadingEditor:
         contents: Iterable[ReadingBlock | ReadingParts],
         description: str,
         overwrite: bool = True,
-        digest: str = "",
     ) -> None:
-        operations = self.planner.plan_import(contents, description, overwrite, digest)
+        operations = self.planner.plan_import(contents, description, overwrite)
         result = self.run_operations(operations, dry_run=False)
-        click.echo(f"Stored: {self.describe_change(result)}", err=True)
+        click.echo(f"Stored: {self.describe_new_change(result)}", err=True)
         if result.kept:
             raise InputError(
                 f"{result.kept:,} readings were not stored in full, because other values or parts "
                 "were written for them; to replace those, repeat the import with --overwrite"
             )
+
+    def describe_new_change(self, result: OperationResult) -> str:
+        if not (others := self.planner.list_unfinished_runs(change_id := result.change_id or "")):
+            return self.describe_change(result)
+        command = shlex.join(["site", "undo", str(self._directory), change_id, *others])
+        return (
+            f"{describe_counts(result)}. `splitcast {command}` reverses it, together with the "
+            f"unfinished earlier run {', '.join(others)}."
+        )
 
     def describe_change(self, result: OperationResult, reverse_command: str = "undo") -> str:
         if result.change_id is None:
@@ -148,7 +156,7 @@ def list_changes(directory: Path, as_json: bool, allow_outdated: bool) -> None:
         entries = msgspec.to_builtins(changes)
         for entry in entries:
             del entry["is_listed"], entry["is_complete"], entry["reversal_stamp"], entry["stamp"]
-            del entry["direction_count"], entry["resume_key"]
+            del entry["direction_count"], entry["is_unfinished"]
             for name in ("created_at", "updated_at", "start", "end"):
                 entry[name] = format_timestamp(entry[name])
         click.echo(msgspec.json.encode({"changes": entries}))
@@ -216,16 +224,12 @@ def delete_readings(
         if counts.pending_intervals:
             click.echo(f"It covers the parts of {counts.pending_intervals:,} incomplete readings.")
         deleted_count = counts.deleted + counts.pending_intervals
-        if not (dry_run or deleted_count):
-            editor.run_operations(
-                editor.planner.plan_deletion_end(first, last, detector_ids), False
-            )
         if dry_run or not deleted_count:
             click.echo(f"{'Dry run' if dry_run else 'Done'}: {describe_counts(counts)}.")
             return
         require_consent(f"delete {deleted_count:,} readings", "--yes", yes)
         operations = editor.planner.plan_deletion(first, last, detector_ids)
-        click.echo(f"Done: {editor.describe_change(editor.run_operations(operations, False))}")
+        click.echo(f"Done: {editor.describe_new_change(editor.run_operations(operations, False))}")
 
 
 def _revert_changes(

@@ -23,7 +23,6 @@ from splitcast.ingest.files import parse_files
 from splitcast.ingest.parser import create_site_parser
 from splitcast.ingest.report import ParsedReadings
 from splitcast.site.priority import yield_to_site
-from splitcast.storage.changes import compute_content_digest
 
 MAX_LISTED_NAMES = 10
 
@@ -95,9 +94,8 @@ def import_readings(
         require_consent(action, "--overwrite", overwrite)
     with open_editor(configuration) as editor:
         description = ", ".join(path.name for path in files)
-        digest = compute_content_digest(x for result in results for x in result.load_contents())
         contents = (content for result in results for content in result.load_contents())
-        editor.store_import(contents, description, overwrite or bool(overwritten_count), digest)
+        editor.store_import(contents, description, overwrite or bool(overwritten_count))
 
 
 def _format_report(result: ParsedReadings) -> str:

@@ -23,7 +23,7 @@ from splitcast.region.files import replace_file
 from splitcast.region.site_configuration import REPLICA_FILE
 from splitcast.storage.checkpoints import CheckpointStore, ReadingsMark
 from splitcast.storage.chunks import find_readings
-from splitcast.storage.commit_marker import open_version_marker
+from splitcast.storage.commit_marker import open_command_marker, open_version_marker
 from splitcast.storage.readings import ReadingStore
 
 LOSS_FILE = "lost-readings.json"
@@ -38,6 +38,7 @@ class Loss(msgspec.Struct, frozen=True):
     start: int
     end: int
     first_missing: int | None  # the interval after the newest reading; None if none was left
+    includes_command: bool = False  # such as an import, which may have written any period
 
 
 class LossMonitor:
@@ -61,7 +62,11 @@ class LossMonitor:
 
     def _check_version(self) -> None:
         """Save the finding before a step or a post overwrites its evidence."""
-        with closing(open_version_marker(self._path.parents[1])) as marker, suppress(OSError):
+        with (
+            closing(open_version_marker(self._path.parents[1])) as marker,
+            closing(open_command_marker(self._path.parents[1])) as commands,
+            suppress(OSError),
+        ):
             if (
                 self._mark.missing_version
                 or self._checked_version < self._mark.version
@@ -70,11 +75,13 @@ class LossMonitor:
                     and marker.path.stat().st_mtime > self._complete_until
                 )
             ):
-                self._add_loss(self._first_missing or 0, int(time.time()))
+                includes_command = self._checked_version < commands.read_id()
+                self._add_loss(self._first_missing or 0, int(time.time()), includes_command)
                 replace_file(self._path, msgspec.json.encode(self.loss))
                 self._saved_loss = self.loss
             marker.path.parent.mkdir(exist_ok=True)
             marker.write_id(self._checked_version)
+            commands.write_id(min(commands.read_id(), self._checked_version))
 
     def save_span(self, span: LostSpan | None) -> None:
         """Thread-safe. The next saved step erases the evidence for `span`."""
@@ -101,12 +108,13 @@ class LossMonitor:
         self._checked_version = version
         self._checkpoints.readings_mark = ReadingsMark(version, self._mark.restore_time)
 
-    def _add_loss(self, start: int, end: int) -> None:
+    def _add_loss(self, start: int, end: int, includes_command: bool = False) -> None:
         first_missing = self._first_missing
         if earlier := self.loss:
             start, end = min(start, earlier.start), max(end, earlier.end)
             first_missing = first_missing and earlier.first_missing
-        self.loss = Loss(start, end, first_missing)
+            includes_command |= earlier.includes_command
+        self.loss = Loss(start, end, first_missing, includes_command)
         span = {"start": format_timestamp(start), "end": format_timestamp(end)}
         logger.error("acknowledged readings are lost", extra=span)
 
@@ -115,11 +123,11 @@ class LossMonitor:
 
         That applies to each detector with a reading in or near the gap.
         """
-        if loss.first_missing is None and not self._has_history(loss):
+        if loss.first_missing is None or loss.includes_command:  # its extent is unknown
             return False
         interval_s = self._readings.interval_s
         end = loss.end // interval_s * interval_s
-        start = loss.first_missing or end - 86_400
+        start = loss.first_missing
         counts: dict[str, int] = {}
         first, last = start - max(MAX_FEED_DELAY_S, interval_s), end + MAX_FEED_DELAY_S
         for block in self._readings.read_blocks(first, end=last):
@@ -129,15 +137,6 @@ class LossMonitor:
                 detector_id = block.detector_ids[column]
                 counts[detector_id] = counts.get(detector_id, 0) + int(in_gap[column])
         return 0 < (end - start) // interval_s == min(counts.values(), default=0)
-
-    def _has_history(self, loss: Loss) -> bool:
-        """Return whether the store has a backup's content or an import."""
-        with self._readings.open_records() as records:
-            is_restored = records.metadata.history_id < (loss.end - 1) * 10**9
-            return is_restored or any(
-                change.kind == "import" and not change.is_undone
-                for change in records.list_changes()
-            )
 
 
 def read_loss(state_directory: Path) -> Loss | None:

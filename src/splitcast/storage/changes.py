@@ -9,7 +9,6 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
-import xxhash
 from msgspec.structs import replace
 
 from splitcast.errors import InputError
@@ -27,7 +26,6 @@ from splitcast.storage.operations import (
     RevertChange,
     ShiftStamps,
     StoreReadings,
-    encode_operation,
 )
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.records import CHUNK_PREFIX, CONTENT_PREFIXES, EXPIRY_PREFIX, LAYERS_PREFIX
@@ -77,16 +75,18 @@ class ChangePlanner:
         contents: Iterable[ReadingBlock | ReadingParts],
         description: str,
         overwrite: bool = True,
-        digest: str = "",
     ) -> Iterator[Operation]:
-        """`digest` is `compute_content_digest(contents)`, which needs a pass of its own."""
-        return self._assign_change(self._split_import(contents, description), overwrite, digest)
+        return self._assign_change(self._split_import(contents, description, overwrite))
 
     def _split_import(
-        self, contents: Iterable[ReadingBlock | ReadingParts], description: str
+        self, contents: Iterable[ReadingBlock | ReadingParts], description: str, overwrite: bool
     ) -> Iterator[ImportReadings]:
         create_operation = partial(
-            ImportReadings, time=0, change_id="", description=limit_text(description)
+            ImportReadings,
+            time=0,
+            change_id="",
+            description=limit_text(description),
+            overwrite=overwrite,
         )
         for content in contents:
             if isinstance(content, ReadingBlock):
@@ -113,39 +113,35 @@ class ChangePlanner:
             )
             for first, last in self._list_spans(start, end, *CONTENT_PREFIXES)
         )
-        return self._assign_change(operations, arguments=f"{start} {end}")
-
-    def plan_deletion_end(
-        self, start: int | None, end: int | None, detector_ids: tuple[str, ...] | None
-    ) -> Iterator[Operation]:
-        """Complete an interrupted deletion that has nothing left to delete, if there is one."""
-        first = next(self.plan_deletion(start, end, detector_ids), None)
-        change_ids = {change.change_id for change in self.store.list_changes()}
-        if isinstance(first, DeleteReadings) and first.change_id in change_ids:
-            yield replace(first, end=first.start, resume_key="")
+        return self._assign_change(operations)
 
     def _assign_change(
-        self,
-        operations: Iterator[ImportReadings | DeleteReadings],
-        overwrite: bool = True,
-        arguments: str = "",
+        self, operations: Iterator[ImportReadings | DeleteReadings]
     ) -> Iterator[Operation]:
-        """Resume the unfinished change with the same first operation and `arguments`, if any."""
-        if (operation := next(operations, None)) is None:
-            return
-        change_id, resumed_stamp = create_change_id(), 0
-        digest = xxhash.xxh3_128_hexdigest(encode_operation(operation) + arguments.encode())
-        for change in self.store.list_changes():
-            is_expiring = change.is_past_undo_period(time.time() + 86_400)
-            if change.resume_key == digest and not (change.reversal_stamp or is_expiring):
-                change_id, resumed_stamp = change.change_id, change.stamp
+        change_id, operation = create_change_id(), next(operations, None)
         while operation:
             following = next(operations, None)
-            if isinstance(operation, ImportReadings):
-                operation = replace(operation, overwrite=overwrite, resumed_stamp=resumed_stamp)
-            key = digest if following else ""
-            yield replace(operation, time=time.time(), change_id=change_id, resume_key=key)
+            yield replace(operation, time=time.time(), change_id=change_id, is_last=not following)
             operation = following
+        with self.store.open_records() as records:
+            change = records.read_change(change_id)
+        if change and change.reversal_stamp:
+            raise InputError(
+                f"change {change_id} was undone while it was written, so it may be partly applied; "
+                "pass it to `splitcast site undo` or `splitcast site redo`"
+            )
+
+    def list_unfinished_runs(self, change_id: str) -> list[str]:
+        """Return the interrupted changes with the same description, within that one's span."""
+        changes = {change.change_id: change for change in self.store.list_changes()}
+        own = changes.pop(change_id, None)
+        return [
+            key
+            for key, other in changes.items()
+            if own and other.is_unfinished and not other.is_undone
+            if (other.kind, other.description) == (own.kind, own.description)
+            if own.start <= other.start and other.end <= own.end
+        ]
 
     def plan_reversal(self, change: Change, is_undone: bool, stamp: int = 0) -> Iterator[Operation]:
         create_operation = partial(
@@ -224,14 +220,6 @@ class ChangePlanner:
                 for index in records.list_indexes(prefix, start, end)
             }
         return [(number * self._span_s, (number + 1) * self._span_s) for number in sorted(numbers)]
-
-
-def compute_content_digest(contents: Iterable[ReadingBlock | ReadingParts]) -> str:
-    digest = xxhash.xxh3_128()
-    for content in contents:
-        parts = ReadingParts(0, content) if isinstance(content, ReadingBlock) else content
-        digest.update(encode_operation(StoreReadings(time=0, block=EMPTY_BLOCK, parts=(parts,))))
-    return digest.hexdigest()
 
 
 def create_change_id() -> str:

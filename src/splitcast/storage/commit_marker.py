@@ -48,6 +48,11 @@ class CommitMarker:
             self._descriptor = None
 
 
+def open_command_marker(site_directory: Path) -> CommitMarker:
+    """Like `open_version_marker`, for the last version that a command wrote."""
+    return CommitMarker(site_directory / "marker", "commands.mdb")
+
+
 def open_version_marker(site_directory: Path) -> CommitMarker:
     """Return the marker of the reading store's version, which survives a rollback of state/.
 

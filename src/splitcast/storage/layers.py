@@ -119,12 +119,8 @@ def _compute_barriers(
     limits = wholes.align_cells(parts, interval_s).compute_newest_stamps() & ~POST_BIT
     if not any(((each != NO_STAMP) & (each < limits)).any() for each in parts.stamps.values()):
         return stored
-    minimum, versions = stored.align_cells(parts, interval_s), []
-    for content in _list_contents(layers, period_s):
-        block = decode_chunk(content).align_cells(parts)
-        masks = {key: stamps >= minimum.get_stamps(key) for key, stamps in block.stamps.items()}
-        versions.append(block.select_cells(masks))
-    corrections = find_corrections(versions, period_s, interval_s, wholes)
+    versions = [decode_chunk(each).align_cells(parts) for each in _list_contents(layers, period_s)]
+    corrections = find_corrections(versions, period_s, interval_s, wholes, stored)
     exemptions = [decode_chunk(x).align_cells(wholes) for x in _list_contents(layers, EXEMPTIONS)]
     masks = {}
     for key, stamps in corrections.stamps.items():

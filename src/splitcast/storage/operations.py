@@ -35,7 +35,7 @@ class Change(Struct, kw_only=True):
     reversal_stamp: int = 0  # of its last undo or redo
     stamp: int = 0  # of this record
     direction_count: int = 0  # of switches between undo and redo; odd after an undo's operation
-    resume_key: str = ""  # identifies an import or deletion until its last operation
+    is_unfinished: bool = False  # an import or deletion that lacks its last operation
 
     def mark_updated(self, now: float) -> None:
         """A restore compares updated_at, so it increases whatever the clock does."""
@@ -146,8 +146,7 @@ class ImportReadings(_Operation, frozen=True, kw_only=True):
     parts: tuple[ReadingParts, ...] = ()
     imported: bool = True  # exempt from retention
     overwrite: bool = True  # if false, readings that have another value stay
-    resumed_stamp: int = 0  # up to which an earlier run has written the change
-    resume_key: str = ""  # see Change
+    is_last: bool = True  # of its change
 
 
 class DeleteReadings(_Operation, frozen=True, kw_only=True):
@@ -156,7 +155,7 @@ class DeleteReadings(_Operation, frozen=True, kw_only=True):
     start: int
     end: int
     detector_ids: tuple[str, ...] | None = None  # None selects all
-    resume_key: str = ""  # see Change
+    is_last: bool = True  # of its change
 
 
 class RevertChange(_Operation, frozen=True, kw_only=True):

@@ -43,7 +43,11 @@ def sum_valid_parts(
 
 
 def find_corrections(
-    versions: Sequence[StampedBlock], period_s: int, interval_s: int, wholes: StampedBlock
+    versions: Sequence[StampedBlock],
+    period_s: int,
+    interval_s: int,
+    wholes: StampedBlock,
+    barriers: StampedBlock,
 ) -> StampedBlock:
     """Return the cells of `wholes` that differ from a complete sum of the parts as of their stamp.
 
@@ -52,10 +56,12 @@ def find_corrections(
     axes, masks = versions[0], {}
     for quantity, limits in wholes.align_cells(axes, interval_s).stamps.items():
         parts = StampedBlock(axes.timestamps, axes.detector_ids, {}, {})
+        minimum = barriers.align_cells(axes, interval_s).get_stamps(quantity)
         for version in versions:
             for key in _list_inputs(version, quantity):
                 stamps = version.stamps[key]
                 is_newer = (parts.get_stamps(key) < stamps) & (stamps <= limits | POST_BIT)
+                is_newer &= stamps >= minimum
                 parts.values[key] = np.where(is_newer, version.values[key], parts.get_values(key))
                 parts.stamps[key] = np.where(is_newer, stamps, parts.get_stamps(key))
         sums = sum_parts(ReadingParts(period_s, parts), interval_s)

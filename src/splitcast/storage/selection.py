@@ -15,7 +15,7 @@ from splitcast.storage.layers import (
     merge_contents,
     select_valid_cells,
 )
-from splitcast.storage.operations import ImportReadings, RequestRecord
+from splitcast.storage.operations import RequestRecord
 from splitcast.storage.stamps import (
     NO_STAMP,
     POST_BIT,
@@ -53,17 +53,6 @@ def remove_repeated_cells(
         return masks
 
     return select_layers(new_layers, compute_masks)
-
-
-def remove_own_cells(layers: Sequence[Layer], operation: ImportReadings) -> list[Layer]:
-    """Remove what this run of the import has written, which it may replace without consent."""
-
-    def compute_masks(block: StampedBlock, _: int) -> Masks:
-        return {key: each <= operation.resumed_stamp for key, each in block.stamps.items()}
-
-    others = [item for item in layers if item.change_id != operation.change_id]
-    own = [item for item in layers if item.change_id == operation.change_id]
-    return others + select_layers(own if operation.resumed_stamp else (), compute_masks)
 
 
 def remove_overwriting_cells(

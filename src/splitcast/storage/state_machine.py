@@ -30,6 +30,7 @@ from splitcast.storage.operations import (
 )
 from splitcast.storage.records import EXPIRY_PREFIX, LAYERS_PREFIX, Records
 from splitcast.storage.restore_selection import (
+    exempt_later_sums,
     remove_salvaged_cells,
     select_restored_cells,
     shift_concurrent_cells,
@@ -37,7 +38,6 @@ from splitcast.storage.restore_selection import (
 from splitcast.storage.selection import (
     remove_overwriting_cells,
     remove_overwriting_parts,
-    remove_own_cells,
     remove_repeated_cells,
 )
 from splitcast.storage.stamps import (
@@ -92,8 +92,8 @@ class StateMachine:
                 result = self._restore_values(operation)
         if isinstance(operation, ImportReadings | DeleteReadings):
             change = self._records.read_change(operation.change_id)
-            if change and change.resume_key != operation.resume_key:
-                self._records.write_change(replace(change, resume_key=operation.resume_key))
+            if change and change.is_unfinished == operation.is_last:
+                self._records.write_change(replace(change, is_unfinished=not operation.is_last))
         if result.overwritten or result.deleted:
             self._metadata.rewrite_version = self._metadata.version
         if operation.request_id:
@@ -150,7 +150,7 @@ class StateMachine:
         for index, new_layers in self._split_operation(operation, stamp).items():
             write = ChunkWrite(self._records, index, operation.aliases)
             if not operation.overwrite:
-                others = remove_own_cells(write.layers, operation)
+                others = [item for item in write.layers if item.change_id != operation.change_id]
                 new_layers, conflict_count = remove_overwriting_cells(
                     new_layers, others, self._records.interval_s
                 )
@@ -259,7 +259,9 @@ class StateMachine:
                 self._metadata.stamp = max(self._metadata.stamp, *stamps)
             layers = remove_salvaged_cells(layers, adopted, records.interval_s)
             sides = sorted((layers, adopted), key=find_legacy_stamp, reverse=True)
-            result += write.replace_layers(chain(*sides))
+            layers = list(chain(*sides))
+            layers += exempt_later_sums(layers, write.previous, operation.stamp, records.interval_s)
+            result += write.replace_layers(layers)
         return result
 
     def _shift_stamps(self, operation: ShiftStamps) -> OperationResult:

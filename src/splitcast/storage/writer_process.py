@@ -14,7 +14,7 @@ from pathlib import Path
 
 from splitcast.errors import InputError, SplitcastError, StorageError
 from splitcast.region.site_configuration import REPLICA_FILE
-from splitcast.storage.commit_marker import open_version_marker
+from splitcast.storage.commit_marker import open_command_marker, open_version_marker
 from splitcast.storage.lock import POLL_PERIOD_S, is_release_announced, is_site_running
 from splitcast.storage.operations import Operation, OperationResult
 from splitcast.storage.readings import ReadingStore
@@ -30,10 +30,12 @@ class WriterProcess:
 
     def apply_operation(self, operation: Operation) -> OperationResult:
         result = self._commit_operation(operation)
-        with closing(open_version_marker(self._store.environment.directory.parents[1])) as marker:
-            # Only the site creates the file, so that it can write it whoever runs the command.
-            if marker.path.exists() and marker.read_id() < (version := self._store.get_version()):
-                marker.write_id(version)
+        directory, version = self._store.environment.directory.parents[1], self._store.get_version()
+        for open_marker in (open_command_marker, open_version_marker):
+            with closing(open_marker(directory)) as marker:
+                # Only the site creates the file, so that it can write it whoever runs the command.
+                if marker.path.exists() and marker.read_id() < version:
+                    marker.write_id(version)
         return result
 
     def _commit_operation(self, operation: Operation) -> OperationResult:

@@ -1,0 +1,10 @@
+# SK2: a restore applies an earlier undo to a resumed import
+
+State: fixed
+
+Found by the independent tester `store-review`, a model.
+
+- **Symptom:** 168,480 readings were absent. A regression of CM9's first fix.
+- **Cause:** the import had joined a change that another backup has as undone.
+- **Fix:** that fix was undone. Each run is a change of its own.
+- **Test:** `test_printed_undo_includes_the_interrupted_run` in tests/cli/test_changes.py requires two changes.
