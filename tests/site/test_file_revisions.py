@@ -1,7 +1,9 @@
 """The revision in a shared file tells a hand edit from an old copy."""
 
 import codecs
+import errno
 import os
+from pathlib import Path
 
 import pytest
 from msgspec import UNSET
@@ -197,5 +199,55 @@ def test_revocation_applies_after_a_crash_that_followed_the_addition(site, monke
     with pytest.raises(SystemExit):
         change_tokens(site, edited, NEW_TOKEN, *tokens)
     edit_settings(edited, write_tokens=tokens)
+    restart_site(site)
+    assert read_write_tokens(site) == tokens
+
+
+def test_revision_waits_for_a_writer_that_has_the_file_open(site):
+    path = site.directories[0] / "annotations.toml"
+    with path.open("a") as file:
+        for annotation_id in "xyz":
+            print(ANNOTATION.format(annotation_id), file=file, flush=True)
+            site.update_files()
+    site.update_files()
+    assert [len(read_annotations(each)) for each in site.directories] == [3, 3]
+    assert "replica_revision" in path.read_text()
+
+
+def test_file_that_cannot_be_replaced_needs_no_revision(site, monkeypatch):
+    edited, replace_path, attempts = site.directories[0], Path.replace, []
+
+    def replace_unless_mounted(path, target):
+        if target == edited / "site.toml":
+            attempts.append(target)
+            raise OSError(errno.EBUSY, "Device or resource busy")
+        return replace_path(path, target)
+
+    monkeypatch.setattr(Path, "replace", replace_unless_mounted)
+    for tokens in ((NEW_TOKEN,), ()):
+        edit_settings(edited, write_tokens=tokens)
+        restart_site(site)
+        assert read_write_tokens(site) == tokens
+    assert len(attempts) == 2  # each one causes another update
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_edit_that_was_staged_in_a_shared_file_applies(site, is_restarted):
+    path, (token,) = site.directories[0] / "site.toml", read_write_tokens(site)
+    (staged_path := path.with_name("site.new.toml")).write_bytes(path.read_bytes())
+    site.update_files()
+    staged_path.write_text(staged_path.read_text().replace(token, NEW_TOKEN))
+    staged_path.rename(path)
+    if is_restarted:
+        site.restart_replicas()
+    site.update_files()
+    assert read_write_tokens(site) == (NEW_TOKEN,)
+    assert not (staged_path.exists() or site.list_rejected_files())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RH4: it equals an old copy")
+def test_master_copy_revokes_its_own_token_after_a_restart(site):
+    edited, tokens = site.directories[0], read_write_tokens(site)
+    (edited / "site.toml").write_bytes(change_tokens(site, edited, NEW_TOKEN, *tokens))
     restart_site(site)
     assert read_write_tokens(site) == tokens

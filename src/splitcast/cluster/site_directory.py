@@ -88,7 +88,7 @@ def write_api_identity(directory: Path, hosts: Iterable[str]) -> None:
 def update_card(directory: Path, **changes: Any) -> None:
     card = replace(read_card(directory / CARD_FILE), **changes)
     validate_site(card.site_id, card.build_entry())
-    revision = find_revision((directory / CARD_FILE).read_bytes())
+    revision = find_revision(CARD_FILE, (directory / CARD_FILE).read_bytes())
     replace_file(directory / CARD_FILE, replace_revision(CARD_FILE, toml.encode(card), revision))
 
 

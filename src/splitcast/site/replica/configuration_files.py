@@ -6,8 +6,10 @@ file names, and is proposed key by key as a compare-and-set. A file with a chang
 applied is kept as NAME.rejected, which is a problem until it is deleted.
 """
 
+import fcntl
 import logging
 import os
+import signal
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -110,7 +112,7 @@ def read_unedited_origins(directory: Path) -> dict[str, Origin]:
     origins = {}
     for name in documents.list_shared_files(directory):
         with suppress(InputError, OSError):
-            revision = find_revision((directory / name).read_bytes())
+            revision = find_revision(name, (directory / name).read_bytes())
             origins[name] = Origin(documents.read_values(directory, name), revision=revision)
     return origins
 
@@ -126,13 +128,15 @@ def swap_content(path: Path, expected: bytes | None, content: bytes | None) -> b
     if content is not None:
         mode = PUBLIC_MODE if path.name in (MANIFEST_FILE, CARD_FILE) else PRIVATE_MODE
         replace_file(staged_path, content, mode)
-    if _read_content(path) != expected:  # after the sync, during which an editor may have saved
+    try:
+        if _read_content(path) != expected:  # after the sync, during which an editor may have saved
+            return False
+        if content is None:
+            path.unlink(missing_ok=True)
+        else:
+            staged_path.replace(path)
+    finally:
         staged_path.unlink(missing_ok=True)
-        return False
-    if content is None:
-        path.unlink(missing_ok=True)
-    else:
-        staged_path.replace(path)
     sync_directory(path.parent)
     return True
 
@@ -152,6 +156,17 @@ def _read_content(path: Path) -> bytes | None:
         return path.read_bytes()
     except FileNotFoundError:
         return None
+
+
+def _may_have_writer(path: Path) -> bool:
+    """The kernel refuses a read lease on a file that is open for writing, or another user's."""
+    try:
+        with path.open("rb") as file:
+            fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # unlike SIGIO, ignored by default
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+    except OSError as error:  # any other means that the file system has no leases
+        return isinstance(error, BlockingIOError | PermissionError)
+    return False
 
 
 def _list_paths(directory: Path) -> set[Path]:
@@ -231,7 +246,7 @@ class ConfigurationFiles:
         """Return the configuration with the file's edits."""
         directory, origin = self._directory, self._origins.get(name, Origin())
         content, edited = self._read_content(name), None
-        revision = find_revision(content)
+        revision = find_revision(name, content)
         if content is None and origin.values and name not in self._lost_names:
             self._lost_names |= self._find_lost_names()
         conflicts: list[str] = []
@@ -280,26 +295,37 @@ class ConfigurationFiles:
             self.errors.pop(name, None)
         if name == SETTINGS_FILE and edited:
             self._settings = read_settings(directory)
-        new_origin, new_content = Origin(values, configuration.history, None, new_revision), content
-        if edited != values:
-            self._editor_revisions.pop(name, None)
-            found = origin if edited is None else Origin(edited, origin.history, None, revision)
-            new_content = documents.encode_file(name, values, self._settings) if values else None
-        else:
-            found = replace(new_origin, revision=revision)
+        new_origin = Origin(values, configuration.history, None, new_revision)
+        if edited == values:
             if revision and origin.history is not None:
                 self._editor_revisions.setdefault(name, set()).add(revision)
-        if edited == values and (directory / name).is_symlink():  # a write would replace the link
-            new_origin = found
-        elif new_content is not None and (edited != values or revision != new_revision):
-            new_content = replace_revision(name, new_content, new_revision)
-        if new_content != content:
-            self._origins[name] = found
-            if not self._swap_file(name, content, new_content, new_origin):
+            self._record_origin(name, replace(new_origin, revision=revision))
+            if content is not None and revision != new_revision:
+                if _may_have_writer(directory / name):  # which would continue in an unlinked file
+                    self._checked.pop(name, None)
+                    return configuration
+                content = self._write_revision(name, content, new_origin)
+        else:
+            self._editor_revisions.pop(name, None)
+            if edited is not None:
+                self._origins[name] = Origin(edited, origin.history, None, revision)
+            previous, content = content, None
+            if values:
+                encoded = documents.encode_file(name, values, self._settings)
+                content = replace_revision(name, encoded, new_revision)
+            if not self._swap_file(name, previous, content, new_origin):
                 return self._update_file(name, configuration)
-        self._record_origin(name, new_origin)
-        self._checked[name] = new_content, items, new_revision
+        self._checked[name] = content, items, new_revision
         return configuration
+
+    def _write_revision(self, name: str, content: bytes, origin: Origin) -> bytes:
+        """Return the new content. A link, or a file that cannot be replaced, keeps `content`."""
+        new_content = replace_revision(name, content, origin.revision)
+        with suppress(OSError):
+            is_link = (self._directory / name).is_symlink()
+            if not is_link and self._swap_file(name, content, new_content, origin):
+                return new_content
+        return content
 
     def _record_proposed_grants(
         self, name: str, origin: Origin, edited: Values, revision: str | None
@@ -320,7 +346,8 @@ class ConfigurationFiles:
         values = documents.group_by_file(current.get_values()).get(name, {})
         edits |= dict.fromkeys(origin.proposed_grants & (values.keys() - edited.keys()))
         if (revision := parse_revision(self._site_id, name, text)) is None:
-            if text != CURRENT_REVISION and edited != values and self._has_copied_settings(current):
+            is_unverified = text != CURRENT_REVISION and edited != values
+            if is_unverified and self._has_copied_settings(current, name):
                 return {}, [f"{SETTINGS_FILE} lacks the current {REVISION_KEY}, as in an old copy"]
         elif text != origin.revision:
             deleted_keys = (edited.keys() - values.keys()) & current.items.keys()
@@ -329,15 +356,18 @@ class ConfigurationFiles:
                 edits, keys = rebase_copy(revision, compute_edits(values, edited), current)
         return edits, list(map(documents.describe_key, keys))
 
-    def _has_copied_settings(self, current: Configuration) -> bool:
+    def _has_copied_settings(self, current: Configuration, name: str = "") -> bool:
         """Return whether site.toml has neither the recorded revision nor that of `current`.
 
         The files without a revision, and the absence of files, then count as parts of that copy.
         """
         try:
-            revision = find_revision((self._directory / SETTINGS_FILE).read_bytes())
+            content = (self._directory / SETTINGS_FILE).read_bytes()
         except OSError:
             return False
+        if name and parse_revision(self._site_id, name, find_revision(name, content)):
+            return False  # the file `name` has been renamed to site.toml
+        revision = find_revision(SETTINGS_FILE, content)
         origin = self._origins.get(SETTINGS_FILE, Origin())
         recorded = CURRENT_REVISION, origin.revision, (origin.successor or origin).revision
         return revision not in recorded and revision != build_revision(

@@ -208,6 +208,6 @@ def list_local_problems(
         message = f"changes that are not applied are kept at replica {name}: {', '.join(names)}"
         remedy = (
             "repeat the changes that should hold in the current files, keeping their "
-            "replica_revision line, and delete those files"
+            'replica_revision line ("current" in a generated file), and delete those files'
         )
         yield Problem("replica_change_rejected", "warning", message, remedy, name)

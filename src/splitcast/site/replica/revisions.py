@@ -24,9 +24,9 @@ from splitcast.replication.configuration import (
 REVISION_KEY = "replica_revision"
 CURRENT_REVISION = "current"  # with which an operator declares a file to be an edit
 
-_LINE_PATTERN = re.compile(
-    rf"""^[ \t#]*{REVISION_KEY}[ \t]*=[ \t]*["']([\w.-]*)["'].*\n?""".encode(), re.MULTILINE
-)
+_ASSIGNMENT = rf"""[ \t]*{REVISION_KEY}[ \t]*=[ \t]*["']([\w.-]*)["'].*\n?""".encode()
+_KEY_PATTERN = re.compile(b"^" + _ASSIGNMENT, re.MULTILINE)
+_COMMENT_PATTERN = re.compile(rb"^[ \t]*#" + _ASSIGNMENT, re.MULTILINE)
 _REVISION_PATTERN = re.compile(r"(\d{1,20})\.(\d{1,20})-(\w+)-(\w*)-([\w.]*)")
 
 
@@ -63,8 +63,9 @@ def parse_revision(site_id: str, name: str, text: str | None) -> Revision | None
     return Revision((int(match[1]), int(match[2])), match[3], match[4], tuple(match[5].split(".")))
 
 
-def find_revision(content: bytes | None) -> str | None:
-    match = _LINE_PATTERN.search((content or b"").removeprefix(codecs.BOM_UTF8))
+def find_revision(name: str, content: bytes | None) -> str | None:
+    pattern = _KEY_PATTERN if name == SETTINGS_FILE else _COMMENT_PATTERN
+    match = pattern.search((content or b"").removeprefix(codecs.BOM_UTF8))
     return match[1].decode() if match else None
 
 
@@ -73,7 +74,10 @@ def replace_revision(name: str, content: bytes, revision: str | None) -> bytes:
     mark = codecs.BOM_UTF8 if content.startswith(codecs.BOM_UTF8) else b""
     prefix = "" if name == SETTINGS_FILE else "# "
     line = f'{prefix}{REVISION_KEY} = "{revision}"  # keep this line\n' if revision else ""
-    return mark + line.encode() + _LINE_PATTERN.sub(b"", content.removeprefix(mark))
+    content = _COMMENT_PATTERN.sub(b"", content.removeprefix(mark))
+    if name == SETTINGS_FILE:  # its copy under another name keeps the key
+        content = _KEY_PATTERN.sub(b"", content)
+    return mark + line.encode() + content
 
 
 def rebase_copy(
