@@ -94,10 +94,13 @@ class Model:
         equal = takewhile(lambda item: item.value == write.value, reversed(own))
         return any(item.kind == "post" for item in equal)
 
-    def add_writes(self, order, kind, change_id, values):
+    def add_writes(self, order, kind, change_id, values, change_ids=None):
+        """`change_ids` has the keys of `values`, and replaces `change_id`."""
+        change_ids = change_ids or dict.fromkeys(values, change_id)
         current, parts = self.replay_writes(), self.get_parts()
         for (cell, offset_s), value in values.items():
-            self.writes.add(write := Write(order, kind, change_id, cell, offset_s, value))
+            write = Write(order, kind, change_ids[cell, offset_s], cell, offset_s, value)
+            self.writes.add(write)
             _, last = current.get(cell, (None, write))
             if last.order > order and last.offset_s is not None:
                 active = self.list_active_writes()
@@ -133,8 +136,13 @@ class Model:
                 self.reversals[change_id] = max(reversal, self.reversals.get(change_id, reversal))
         for change_id in other.final_ids - self.final_ids:
             self.reversals[change_id] = other.reversals.get(change_id, (0, False))
+        previous = self.replay_writes()
         self.late_writes |= other.late_writes
         self.writes |= other.writes
+        last_order = max((item.order for item in other.writes), default=0)
+        for cell, (_, write) in self.replay_writes().items():  # a backup replaces no later sum
+            if cell in previous and previous[cell][1].order > max(write.order, last_order):
+                self.late_writes.add((write, write))
 
 
 class Scenario:
@@ -451,8 +459,7 @@ class Scenario:
             for key, value in values.items()
         }
         self.history[-1] += [change_ids]
-        for key, value in values.items():
-            model.add_writes(order, "post", change_ids[key], {key: value})
+        model.add_writes(order, "post", None, values, change_ids)
         return result
 
     def _create_values(self, offsets):
