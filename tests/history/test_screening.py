@@ -455,7 +455,7 @@ def test_shift_includes_a_closed_majority_that_showed_it_after_a_gap():
 
 
 @pytest.mark.parametrize("gap_start_s", [2 * HOUR_S + 900, 4 * HOUR_S])
-@pytest.mark.parametrize(("gap_s", "count"), [(HOUR_S, 0), (300, 2), (HOUR_S, 2)])
+@pytest.mark.parametrize(("gap_s", "count"), [(HOUR_S, 0), (300, 2), (HOUR_S, 2), (HOUR_S, 6)])
 def test_shift_omits_a_majority_that_stayed_closed_between_declarations(gap_start_s, gap_s, count):
     road = Road(300)
     road.annotate("closure", slice(3, None), NOON, NOON + gap_start_s)
@@ -478,3 +478,10 @@ def test_shift_omits_a_majority_with_one_zero_between_two_declared_closures():
     road.add_flows(NOON, flows)
     road.now += 6 * HOUR_S
     assert road.get_flags()["undecided"] == road.ids[:3]
+
+
+def test_closure_hides_no_readings_of_a_shift_of_several_days():
+    road = Road(300)
+    road.annotate("closure", [3], NOON + 2 * DAY_S, NOON + 2 * DAY_S + HOUR_S)
+    road.feed(3 * DAY_S, factor=0.13)
+    assert not np.isnan(road.history.read_means(np.array([NOON + DAY_S]))).any()

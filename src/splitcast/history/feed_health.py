@@ -12,7 +12,7 @@ from splitcast.history.periods import compute_closed_shares, find_period_starts,
 from splitcast.history.reports import ScreeningReport, build_report
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import Cause, Causes
-from splitcast.history.screening.rules import STOPPED_FRACTION, UNKNOWN_NOISE
+from splitcast.history.screening.rules import UNKNOWN_NOISE
 from splitcast.history.screening.shifts import Shift
 from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.region.manifest import Quantity
@@ -21,6 +21,7 @@ STALE_AFTER_S = 900
 WARM_UP_DAYS = 1.5
 MIN_CONSTANT_ROWS = 16
 MIN_SHIFT_DURATION_S = 1800  # for which a majority that is now silent must have shown a shift
+MIN_TRAFFIC_SHARE = 1 / 3  # of a detector's low reference at the shift's level, to show it
 UNDECIDED_ZEROS_S = (
     6 * HOUR_S
 )  # after which an undeclared stop of one detector counts as its failure
@@ -203,7 +204,7 @@ class FeedHealth:
             if state.reference and quantity == self._readings.target:
                 # A closed road still counts a few vehicles.
                 share = math.exp(min(state.level.recent_level, 0))
-                limits = STOPPED_FRACTION * share * state.reference.low
+                limits = MIN_TRAFFIC_SHARE * share * state.reference.low
                 hours = np.arange(span.start, span.stop) * interval_s % DAY_S // HOUR_S
                 values[values < limits[hours]] = 0
             has_traffic = values > 0

@@ -48,7 +48,7 @@ class ScreenedReadings:
         self._changed_row: int | None = None
         self._first_row = NO_ROW
         self._ongoing_rows = np.full(self._width, NO_ROW)
-        self._closure_rows = np.zeros(self._width, np.int64)  # before which a shift is hidden
+        self._closure_rows = np.zeros(self._width, np.int64)  # a new shift is hidden before them
         self._shift_rows = (
             NO_ROW,
             NO_ROW,
@@ -134,7 +134,7 @@ class ScreenedReadings:
         for row, previous_row in zip(shift_rows, self._shift_rows, strict=True):
             start = start if row == previous_row else min(start, row, previous_row)
         closure_rows = np.zeros(self._width, np.int64)
-        if state.level.shift:
+        if state.level.shift and latest_row - target_row < self._rows_per_day:
             closure_rows = find_newest_starts(periods, "closure", latest_row, self._width)
         if (closure_rows != self._closure_rows).any():
             start = min(start, target_row, self._shift_rows[0])
