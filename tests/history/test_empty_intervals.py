@@ -77,3 +77,24 @@ def test_flows_show_a_closure_whatever_the_previous_day_had(earlier_value):
         values[0, :4], values[-1, :4] = earlier_value, 0
     site.history.add_readings(block)
     assert site.history.get_detector_flags(NOON + DAY_S + HOUR_S) == {"closed": list(site.ids[:4])}
+
+
+@pytest.mark.parametrize("has_codes", [False, True])
+def test_error_codes_or_an_earlier_surge_hide_no_closure(has_codes):
+    road = Road(mean=4)
+    road.feed(600, slice(4), factor=1 if has_codes else 20)
+    for _ in range(3):
+        road.feed(60, slice(4), value=255 * has_codes)
+        road.feed(600, slice(4), value=0)
+    assert road.get_flags()["closed"] == road.ids[:4]
+
+
+def test_empty_intervals_in_a_drop_of_all_flows_close_no_road_of_a_speed_site():
+    site = Region("speed").site
+    block = site.generate_readings(2 * HOUR_S, flow=0.007)
+    block.values["flow"][0] += 1
+    block.values["speed"] *= block.values["flow"] > 0
+    for index in range(len(block.timestamps)):
+        values = {key: item[[index]] for key, item in block.values.items()}
+        site.history.add_readings(ReadingBlock(block.timestamps[[index]], site.ids, values))
+        assert "closed" not in site.history.get_detector_flags(NOON + 300 * (index + 1))

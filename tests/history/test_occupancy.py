@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.history.support import HOUR_S, NOON
+from tests.history.support import DAY_S, HOUR_S, NOON
 from tests.history.test_disruptions import Region
 
 
@@ -59,3 +59,13 @@ def test_loop_that_has_been_stuck_for_hours_shows_no_queue_nearby():
     block.values["occupancy"][:, 5] = block.values["occupancy"][-6:, 7] = 1
     site.history.add_readings(block)
     assert np.isnan(site.history.read_means(block.timestamps[-6:] + 300)[:, 7]).all()
+
+
+def test_long_queue_whose_readings_vary_is_followed():
+    assert compute_masked_share(8 * HOUR_S, 3, 0.7, 0.03) == 0
+
+
+def test_adjacent_detectors_in_a_wrong_scale_are_no_daily_queue():
+    site = Region("occupancy", mean=12).site
+    site.feed(3 * DAY_S - 4 * HOUR_S, columns=slice(3), occupancy=20, speed=np.nan)
+    assert np.isnan(site.history.read_means(np.array([site.now]))[0, :3]).all()

@@ -80,9 +80,12 @@ def estimate_due_counts(flows: Ring, rows: Integers, day_rows: int) -> Floats:
     # Zeros at the whole site are more often a brief failure of the feed.
     is_empty[is_empty.sum(axis=1) >= DROP_QUANTILE * (present >= 0).sum(axis=1)] = False
     counts = np.zeros(present.shape, np.float32)
-    if is_empty.any():
-        days = flows.read_rows(rows - day_rows * np.arange(1, DUE_DAYS + 1)[:, None])[:, is_empty]
+    if (is_used := is_empty.any(axis=1)).any():
+        days = flows.read_rows(rows[is_used] - day_rows * np.arange(1, DUE_DAYS + 1)[:, None])
         (low,) = compute_quantiles(days.astype(np.float32), (DUE_QUANTILE,))
-        low[2 * (days >= 0).sum(axis=0) < DUE_DAYS] = 0
-        counts[is_empty] = np.fmax(low, np.minimum(previous[is_empty], days[0]))
-    return counts
+        low[(2 * (days >= 0).sum(axis=0) < DUE_DAYS) | (low == 0)] = np.nan
+        ratios = np.where(is_empty, np.nan, present)[is_used] / low
+        (shares,) = compute_quantiles(ratios.T, (0.5,))  # of low, that the other detectors count
+        low *= np.minimum(shares, 1)[:, None]
+        counts[is_used] = np.fmax(low, np.minimum(previous[is_used], days[0]))
+    return np.asarray(counts * is_empty)

@@ -45,7 +45,12 @@ from splitcast.history.screening.reference import (
     interpolate_typical,
     summarize_day,
 )
-from splitcast.history.screening.rules import RECENT_ROWS, STOPPED_EVIDENCE, DetectorRules
+from splitcast.history.screening.rules import (
+    ERROR_CODES,
+    RECENT_ROWS,
+    STOPPED_EVIDENCE,
+    DetectorRules,
+)
 from splitcast.history.screening.shifts import LevelState, ShiftFinder, ShiftInputs, ShiftMasks
 from splitcast.history.screening.snapshot import Day, Snapshot
 from splitcast.history.screening.speeds import find_empty_intervals, find_speed_faults
@@ -405,7 +410,8 @@ class Screener:
             )
             is_closed = find_closures(traffic, self.nearby)
             if is_closed.any():
-                is_closed &= self._count_high_readings(start, causes) < MIN_TRAFFIC_READINGS
+                high_counts = self._count_high_readings(start, causes, all_stop_times)
+                is_closed &= high_counts < MIN_TRAFFIC_READINGS
             if is_planned is not None:  # a declared closure replaces a detected one while it lasts
                 is_closed &= ~is_planned[RECENT_ROWS:]
             causes[is_stopped & (trusted == 0)] = Cause.DEAD
@@ -450,12 +456,22 @@ class Screener:
             self._targets, speeds, rows, reference, self.nearby, self._grid.interval_s
         )
 
-    def _count_high_readings(self, start: int, causes: Causes) -> Integers:
-        """Return [row, D]: the spikes and excesses of the hour up to each row of causes."""
-        hour_rows = self._rows_per_day // HOURS
+    def _count_high_readings(self, start: int, causes: Causes, stop_times: Integers) -> Integers:
+        """Return [row, D]: the spikes and excesses between zeros, in the hour up to each row.
+
+        Those follow a zero or stop_times [row, D], and are no error codes.
+        """
+        hour_rows, stop = self._rows_per_day // HOURS, start + len(causes)
         causes = np.vstack([self.causes.read_rows(range(start - hour_rows, start)), causes])
-        totals = np.cumsum((causes == Cause.SPIKE) | (causes == Cause.EXCESS), axis=0)
-        return np.asarray(totals[hour_rows:] - totals[:-hour_rows])
+        values = self._targets.read_rows(range(start - hour_rows - 1, stop))
+        is_high = (causes == Cause.SPIKE) | (causes == Cause.EXCESS)
+        is_high &= ~np.isin(values[1:], ERROR_CODES)
+        totals, after_zeros = is_high.cumsum(axis=0), (is_high & (values[:-1] == 0)).cumsum(axis=0)
+        stop_indices = stop_times // self._grid.interval_s - (start - hour_rows)
+        indices = np.arange(stop - start)[:, None]
+        first_indices = stop_indices.clip(indices, indices + hour_rows)
+        counts = totals[hour_rows:] - np.take_along_axis(totals, first_indices, axis=0)
+        return np.asarray(np.maximum(counts, after_zeros[hour_rows:] - after_zeros[:-hour_rows]))
 
     def _find_shifts(
         self,
