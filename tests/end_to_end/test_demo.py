@@ -67,7 +67,7 @@ def fetch_forecast(authorization, url):
 
 
 def test_demo_stays_beside_its_port_and_stops_after_its_duration(tmp_path):
-    port = reserve_ports(3)
+    port = reserve_ports(3, allow_time_wait=False)
     with start_demo(tmp_path, "--sites", 1, "--duration", 0.5, "--port", port) as (_, output_path):
         wait_until(lambda: re.search(r"Site +Mode .*KB/s", output_path.read_text()))
     map_url, _, _, forecast_url = read_links(output_path)

@@ -47,19 +47,21 @@ def wait_until(predicate, timeout_s=60.0, description=None):
         time.sleep(0.05)
 
 
-def reserve_ports(port_count):
+def reserve_ports(port_count, allow_time_wait=True):
     """Return the first of `port_count` consecutive free ports.
 
     The port before them stays bound until `release_ports`, which excludes other test processes.
+    A program that binds without SO_REUSEADDR needs `allow_time_wait=False`.
     """
     assert port_count < PORT_BLOCK_SIZE
     for first_port in random.SystemRandom().sample(PORT_BLOCKS, len(PORT_BLOCKS)):
         with ExitStack() as stack:
+            listeners = [stack.enter_context(socket.socket()) for _ in range(port_count + 1)]
             try:
-                listeners = [
-                    stack.enter_context(socket.create_server(("127.0.0.1", first_port + offset)))
-                    for offset in range(port_count + 1)
-                ]
+                for port, listener in enumerate(listeners, first_port):
+                    listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, allow_time_wait)
+                    listener.bind(("127.0.0.1", port))
+                    listener.listen()
             except OSError:
                 continue
             _port_reservations.append(listeners[0].detach())
