@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from splitcast.region.site_configuration import load_site_configuration
+from splitcast.storage import backup
 from tests.support.cluster import (
     create_two_site_region,
     get_json,
@@ -129,6 +130,23 @@ def test_block_does_not_wait_for_a_paused_server(cluster, site):
 def test_restored_site_rejects_an_edit_before_its_first_start(site, tmp_path):
     run_command("site", "backup", site.directory, tmp_path / "backup.zip")
     run_command("site", "restore", tmp_path / "copy", tmp_path / "backup.zip")
+    path = tmp_path / "copy/region.toml"
+    path.write_text(path.read_text().replace('"UTC"', '"Asia/Tokyo"'))
+    assert load_site_configuration(path.parent).manifest.parameters.time_zone == "UTC"
+
+
+def test_interrupted_restore_leaves_no_site_without_recorded_parameters(
+    site, tmp_path, monkeypatch
+):
+    def interrupt_after_settings(path, *arguments, replace_file=backup.replace_file):
+        replace_file(path, *arguments)
+        if path == tmp_path / "copy/site.toml":
+            raise KeyboardInterrupt
+
+    run_command("site", "backup", site.directory, tmp_path / "backup.zip")
+    monkeypatch.setattr(backup, "replace_file", interrupt_after_settings)
+    with pytest.raises(KeyboardInterrupt):
+        backup.restore_backup(backup_path=tmp_path / "backup.zip", site_directory=tmp_path / "copy")
     path = tmp_path / "copy/region.toml"
     path.write_text(path.read_text().replace('"UTC"', '"Asia/Tokyo"'))
     assert load_site_configuration(path.parent).manifest.parameters.time_zone == "UTC"

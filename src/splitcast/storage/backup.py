@@ -32,6 +32,7 @@ from splitcast.region.site_configuration import (
     STATE_DIRECTORY,
     SiteConfiguration,
     load_site_configuration,
+    read_recorded_parameters,
     read_settings,
     reset_access,
     write_settings,
@@ -225,11 +226,12 @@ def restore_backup(
             (staging / SCREENING_MEMBER).rename(site_directory / SCREENING_MEMBER)
         if SETTINGS_FILE in result.restored_files:  # before that file, which ends the restore
             start_generation(site_directory)
+        if MANIFEST_FILE in result.restored_files and not read_recorded_parameters(site_directory):
+            staged = load_site_configuration(staging)
+            dataclasses.replace(staged, directory=site_directory).record_parameters()
         for name in sorted(result.restored_files, key=lambda name: name == SETTINGS_FILE):
             mode = result.index.members[name].mode & 0o666
             replace_file(site_directory / name, (staging / name).read_bytes(), mode)
-        if MANIFEST_FILE in result.restored_files:
-            load_site_configuration(site_directory).record_parameters()
         if result.weights_path and SETTINGS_FILE not in result.restored_files:
             with lock_site_files(site_directory):
                 _set_weights_source(site_directory, result.weights_path)
