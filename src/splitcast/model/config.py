@@ -52,7 +52,7 @@ _RANGES: dict[str, tuple[float, float]] = {
     **dict.fromkeys(("low_count", "updates_per_data_day", "max_feed_factor"), (0, 1e6)),
     **dict.fromkeys(("full_budget_days", "annealing_updates"), (1, 1e6)),
     "average_interval": (1, math.inf),
-    "learning_rate": (0, 0.1),
+    "learning_rate": (0, 0.03),
     "congestion_weight": (0, 1000),
     "average_decay": (0, 1),
     "level_count": (8, 1e9),
