@@ -375,10 +375,12 @@ def test_generated_history_converts_no_store_of_a_running_earlier_release(
         generate_site_history(site)
 
 
-@pytest.mark.parametrize("command", ["import", "delete"])
-def test_printed_undo_includes_the_interrupted_run(site, tmp_path, monkeypatch, command):
+@pytest.mark.parametrize(
+    ("command", "days"), [("import", [1]), ("import", [1, 9]), ("delete", [1])]
+)
+def test_printed_undo_includes_the_interrupted_run(site, tmp_path, monkeypatch, command, days):
     def write_flows(flow):
-        rows = [f"2024-04-0{day}T08:0{minute}Z,a,{flow}" for day in (1, 9) for minute in (0, 1)]
+        rows = [f"2024-04-0{day}T08:0{minute}Z,a,{flow}" for day in days for minute in (0, 1)]
         path.write_text("\n".join(["timestamp,detector_id,flow", *rows]))
 
     def apply_and_fail(writer, operation):

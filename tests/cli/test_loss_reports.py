@@ -118,3 +118,45 @@ def test_backlog_of_the_feed_ends_no_loss_of_history(site, tmp_path, monkeypatch
         store.write_block(create_block(range(-1500, 10), flow=5), imported=False)
         monitor.check_stores(None)
         assert monitor.loss
+
+
+def test_import_before_the_first_start_hides_no_total_loss(site, tmp_path):
+    with open_monitor(site) as (monitor, _):
+        assert not monitor.loss
+    shutil.rmtree(site / "state")
+    (path := tmp_path / "a.csv").write_text(
+        f"timestamp,detector_id,flow\n{int(time.time()) // 60 * 60 - 60},a,1\n"
+    )
+    invoke_command("import", site, path)
+    with open_monitor(site) as (monitor, _):
+        assert monitor.loss and monitor.loss.first_missing is None
+
+
+POSTED_HISTORY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="SK11: no marker has the period of a post"
+)
+
+
+@pytest.mark.parametrize("is_posted", [False, pytest.param(True, marks=POSTED_HISTORY)])
+def test_later_import_and_backlog_end_no_loss_of_history(site, tmp_path, monkeypatch, is_posted):
+    def import_days(*days):
+        rows = [f"2024-03-0{day}T08:0{minute}Z,a,1" for day in days for minute in (0, 1)]
+        (path := tmp_path / "a.csv").write_text("\n".join(["timestamp,detector_id,flow", *rows]))
+        invoke_command("import", site, path)
+
+    monkeypatch.setattr(
+        "splitcast.site.loss_monitor.time", SimpleNamespace(time=lambda: START + 600)
+    )
+    shutil.copytree(site / "state/readings", tmp_path / "old")
+    if is_posted:
+        write_flow(site, [-5000], 1)
+    with open_monitor(site):
+        pass
+    if not is_posted:
+        import_days(1)
+    shutil.rmtree(site / "state/readings"), (tmp_path / "old").rename(site / "state/readings")
+    import_days(3, 5)
+    with open_monitor(site) as (monitor, store):
+        store.write_block(create_block(range(10), flow=5), imported=False)
+        monitor.check_stores(None)
+        assert monitor.loss

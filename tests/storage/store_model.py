@@ -97,16 +97,12 @@ class Model:
     def add_writes(self, order, kind, change_id, values, change_ids=None):
         """`change_ids` has the keys of `values`, and replaces `change_id`."""
         change_ids = change_ids or dict.fromkeys(values, change_id)
-        current, parts = self.replay_writes(), self.get_parts()
-        for (cell, offset_s), value in values.items():
-            write = Write(order, kind, change_ids[cell, offset_s], cell, offset_s, value)
-            self.writes.add(write)
-            _, last = current.get(cell, (None, write))
-            if last.order > order and last.offset_s is not None:
-                active = self.list_active_writes()
-                wholes = [item for item in active if (item.cell, item.offset_s) == (cell, None)]
-                oldest = min(part.order for part in parts[cell].values())
-                self.late_writes |= {(write, item) for item in wholes[-1:] if oldest < item.order}
+        previous = self.replay_writes()
+        added = {Write(order, kind, change_ids[key], *key, value) for key, value in values.items()}
+        self.writes |= added
+        for cell, (_, last) in self.replay_writes().items():
+            if cell in previous and previous[cell][1].order > last.order:
+                self.late_writes |= {(write, last) for write in added if write.cell == cell}
 
     def find_repeated_change(self, key, value, order, post_ids):
         """Return the one of `post_ids` whose current value a post repeats, or None."""
@@ -141,7 +137,7 @@ class Model:
         self.writes |= other.writes
         last_order = max((item.order for item in other.writes), default=0)
         for cell, (_, write) in self.replay_writes().items():  # a backup replaces no later sum
-            if cell in previous and previous[cell][1].order > max(write.order, last_order):
+            if cell in previous and previous[cell][1].order > write.order > last_order:
                 self.late_writes.add((write, write))
 
 
@@ -320,8 +316,15 @@ class Scenario:
         try:
             restore_backup(path, self._site, overwrite)
         except InputError:
-            is_replaced = not before.items() <= self._model.get_values().items()
-            assert (fault == "rollback" or (fault == "loss" and is_replaced)) and not overwrite
+            assert fault in ("rollback", "loss") and not overwrite, self.history
+            if fault == "loss":  # only a sum of both sides' parts may need consent
+                changed, parts = (
+                    before.items() - self._model.get_values().items(),
+                    self._model.get_parts(),
+                )
+                assert changed, self.history
+                for cell, _ in changed:
+                    assert {part in saved.writes for part in parts[cell].values()} == {False, True}
             assert self._read_values() == before
             restore_backup(path, self._site, overwrite := True)
         assert overwrite or before.items() <= self._model.get_values().items(), self.history

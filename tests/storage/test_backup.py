@@ -697,3 +697,23 @@ def test_parts_of_the_backup_invalidate_no_later_sum(site, tmp_path):
     post_parts(site, {0: 5}), write_flow(site, [2], 3), post_parts(site, {30: 6})
     restore_backup(backup_path, site)
     assert read_flows(site / "state")[2] == 11
+
+
+def test_repeated_part_in_an_older_copy_replaces_no_correction_of_the_backup(site, tmp_path):
+    post_parts(site, {0: 90, 30: 1})
+    old_site = shutil.copytree(site, tmp_path / "old")
+    write_flow(site, [2], 3)
+    backup_path = create_backup(site, tmp_path)[0]
+    post_parts(old_site, {30: 1})
+    restore_backup(backup_path, old_site, overwrite=True)
+    assert read_flows(old_site / "state")[2] == 3
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="ST55: it needs --overwrite")
+def test_restore_completes_a_pending_correction_without_consent(site, tmp_path):
+    post_parts(site, {0: 90, 30: 1})
+    backup_path = create_backup(site, tmp_path)[0]
+    shutil.rmtree(site / "state/readings")
+    write_flow(site, [2], 91), post_parts(site, {0: 4})
+    restore_backup(backup_path, site)
+    assert read_flows(site / "state")[2] == 5

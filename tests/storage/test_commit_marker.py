@@ -39,7 +39,7 @@ def test_commands_report_a_lost_commit_and_keep_the_file(tmp_path):
         CliRunner().invoke(back_up_site, [str(site), str(tmp_path)]).exception,
     ]
     for output in outputs:
-        assert "readings is corrupt: data.mdb has 1 of 2 confirmed commits" in str(output)
+        assert "readings is corrupt: data.mdb has 1 of 3 confirmed commits" in str(output)
     assert data_path.read_bytes() == data
 
 

@@ -13,6 +13,7 @@ from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.storage.changes import ChangePlanner, plan_post, run_operations
 from splitcast.storage.chunks import EMPTY_BLOCK, TOMBSTONE, create_chunk
 from splitcast.storage.layers import BARRIERS, Layer, compute_readings
+from splitcast.storage.migration import LegacyParts, convert_chunk, convert_parts
 from splitcast.storage.operations import StoreReadings
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.restoration import Restoration
@@ -107,10 +108,19 @@ def test_restored_store_equals_one_that_lost_nothing(create_store, monkeypatch, 
     if seed % 3 == 0:
         finalize_changes(store), finalize_changes(backup)
     planner = ChangePlanner(store, 1)
-    # A sum that only the store has completed stays.
+    # A sum that only the store has completed, around its own whole value, stays.
     own, other = read_stamps(store), read_stamps(reference)
-    later_cells = {key[1] for key, stamp in own.items() if stamp > other.get(key, 0) + 5e8}
+    later_keys = {
+        key for key, stamp in own.items() if stamp - 5e8 > other.get(key, 0) > backup_time * 1e9
+    }
     Restoration(planner, store.apply_operation, backup, backup_time, 0).merge_backup()
+    restored = read_stamps(store)
+    later_keys = {key for key in later_keys if restored[key] | 1 == own[key] | 1}
+    later_cells = {cell for _, cell in later_keys}
+    for quantity, actual, expected in zip(
+        QUANTITIES, read_values(store), read_values(reference), strict=True
+    ):
+        assert {(quantity, cell) for cell, _ in actual.items() ^ expected.items()} <= later_keys
     compare_further_posts(generator, store, reference, later_cells)
 
 
@@ -167,3 +177,65 @@ def test_stored_barrier_of_the_flow_leaves_the_weights_of_the_speed():
         create_layer(30, 9, [0], flow=[3], speed=[40]),
     ]
     assert get_cells(compute_readings(layers, 60).get_block(), quantity="speed") == {(0, "a"): 40}
+
+
+def test_retry_revives_no_speed_that_a_later_import_has_invalidated(create_store):
+    def create_parts(*speeds):
+        values = {"flow": np.float32([[2], [2]]), "speed": np.float32(speeds)[:, None]}
+        return ReadingParts(30, ReadingBlock(START + np.array([0, 30]), ("a",), values))
+
+    def post_rows(minutes):
+        block = create_block(minutes, flow=4, speed=80)
+        store.apply_operation(StoreReadings(time=START, block=block, request_id="key"))
+
+    post_content(store := create_store(), create_parts(120, 120))
+    post_rows([1])
+    import_content(store, create_block([0], flow=4, speed=40))
+    import_content(store, create_parts(np.nan, 40))
+    post_rows([0, 1])
+    assert read_values(store)[1][0, "a"] == 40
+
+
+def test_corrected_parts_of_an_older_format_2_copy_invalidate_no_later_ones():
+    def convert_copy(version, whole, first):
+        current = convert_chunk(create_chunk(create_block([0], flow=whole), version))
+        parts = LegacyParts(
+            0, create_chunk(create_flows({(START, "a"): first, (START + 30, "a"): 1}))
+        )
+        return [Layer("", current), *convert_parts(parts, 30, current, [], 60)]
+
+    later = set_stamp(create_chunk(create_flows({(START + 30, "a"): 5})), START * 10**9)
+    layers = [*convert_copy(2, 3, 2), Layer("", later, period_s=30), *convert_copy(1, 9, 1)]
+    assert get_cells(compute_readings(layers, 60).get_block()) == {(0, "a"): 7}
+
+
+def post_flow(store, offset_s, flow, hour=0, minute=0, request_id=""):
+    """The offset_s None selects a whole value."""
+    block = create_flows({(START + 60 * minute + (offset_s or 0), "a"): flow})
+    parts = () if offset_s is None else (ReadingParts(30, block),)
+    fields = {"time": START + 3600 * hour, "request_id": request_id, "parts": parts}
+    return store.apply_operation(StoreReadings(block=EMPTY_BLOCK if parts else block, **fields))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ST53: the replaced part is gone")
+def test_retried_whole_value_is_compared_with_the_parts_of_its_first_attempt(create_store):
+    store = create_store()
+    for offset_s, flow in (0, 3), (30, 2), (None, 9), (0, 0):
+        post_flow(store, offset_s, flow)
+    post_flow(store, None, 2, minute=1, request_id="key"), post_flow(store, 0, 4)
+    post_flow(store, None, 2, request_id="key")
+    assert read_values(store)[0][0, "a"] == 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ST54: it counts as a later write")
+def test_undo_removes_a_repeated_value_that_equals_the_sum_of_invalid_parts(create_store):
+    store = create_store()
+    for hour, (offset_s, flow) in enumerate([(None, 2), (0, 1), (30, 0), (None, 0), (30, 1)]):
+        post_flow(store, offset_s, flow, hour)
+    change_id = post_flow(store, None, 2, 5).change_id
+    post_flow(store, None, 2, 6)
+    planner = ChangePlanner(store, 1)
+    run_operations(
+        store.apply_operation, planner.plan_reversal(planner.find_change(change_id), True)
+    )
+    assert read_values(store)[0][0, "a"] == 0

@@ -72,9 +72,11 @@ class LossMonitor:
                 or self._checked_version < self._mark.version
                 or (
                     self._checked_version < marker.read_id()
-                    and marker.path.stat().st_mtime > self._complete_until
+                    and marker.path.stat().st_mtime > self._mark.restore_time
                 )
             ):
+                if self._checkpoints.load_provenance() is Provenance.LOST:
+                    self._first_missing = None  # a command may have written all that is there
                 includes_command = self._checked_version < commands.read_id()
                 self._add_loss(self._first_missing or 0, int(time.time()), includes_command)
                 replace_file(self._path, msgspec.json.encode(self.loss))

@@ -118,11 +118,16 @@ class ChangePlanner:
     def _assign_change(
         self, operations: Iterator[ImportReadings | DeleteReadings]
     ) -> Iterator[Operation]:
-        change_id, operation = create_change_id(), next(operations, None)
-        while operation:
-            following = next(operations, None)
-            yield replace(operation, time=time.time(), change_id=change_id, is_last=not following)
-            operation = following
+        change_id, operation = create_change_id(), None
+        for operation in operations:
+            yield replace(operation, time=time.time(), change_id=change_id, is_last=False)
+        # An operation outlasts the interruption of its command, so the last one writes nothing.
+        if isinstance(operation, ImportReadings):
+            yield replace(
+                operation, time=time.time(), change_id=change_id, block=EMPTY_BLOCK, parts=()
+            )
+        elif operation:
+            yield replace(operation, time=time.time(), change_id=change_id, end=operation.start)
         with self.store.open_records() as records:
             change = records.read_change(change_id)
         if change and change.reversal_stamp:

@@ -21,7 +21,7 @@ from splitcast.storage.layers import (
     combine_layers,
     compute_readings,
     compute_sums,
-    create_exemptions,
+    exempt_later_sums,
     find_valid_parts,
     rename_layers,
 )
@@ -32,7 +32,6 @@ from splitcast.storage.selection import split_repeated_cells
 from splitcast.storage.stamps import (
     decode_chunk,
     encode_chunk,
-    find_newest_stamp,
     rename_detectors,
     set_stamp,
 )
@@ -59,10 +58,8 @@ class ChunkWrite:
 
     def set_new_layers(self, new_layers: Sequence[Layer], stamp: int) -> None:
         interval_s, self.new_layers = self._records.interval_s, list(new_layers)
-        has_parts = any(layer.period_s > 0 for layer in self.layers)
-        if has_parts and self.previous and find_newest_stamp(self.previous) > stamp:
-            layers, marks = [*self.layers, *new_layers], mark_layers(new_layers, interval_s)
-            self.new_layers += create_exemptions(layers, self.previous, marks, stamp, interval_s)
+        layers = [*self.layers, *new_layers]
+        self.new_layers += exempt_later_sums(layers, self.previous, stamp, interval_s)
         self.merged = compute_readings([*self.layers, *self.new_layers], interval_s)
 
     def reopen_layers(self, change_id: str) -> None:

@@ -22,6 +22,7 @@ from splitcast.storage.stamps import (
     StampedBlock,
     decode_chunk,
     encode_chunk,
+    find_newest_stamp,
     merge_newest,
     remove_tombstones,
     rename_detectors,
@@ -133,23 +134,28 @@ def _compute_barriers(
     return stored
 
 
-def create_exemptions(
-    layers: Sequence[Layer], readings: Chunk, marks: ReadingBlock, stamp: int, interval_s: int
+def exempt_later_sums(
+    layers: Sequence[Layer],
+    previous: Chunk | None,
+    stamp: int,
+    interval_s: int,
+    is_restore: bool = False,
 ) -> list[Layer]:
-    """Keep a write with an old `stamp` from invalidating a part of a later sum in `readings`.
+    """Keep the writes up to `stamp` from invalidating a part of a later sum in `previous`.
 
-    `layers` include that write, and `marks` has its cells.
+    `layers` include those writes, which a retry or a restore adds. A backup's own whole values
+    were confirmed as corrections, so they get no exemption.
     """
-    current = decode_chunk(readings).align_cells(marks)
-    wholes = merge_contents(layers, WHOLE_INTERVALS).align_cells(marks)
-    parts: list[StampedBlock] = []
-    for period_s in _list_periods(layers):
-        layer = Layer("", merge_newest(_list_contents(layers, period_s)), period_s=period_s)
-        parts += align_parts(layer, marks, interval_s)
+    if not (previous and _list_periods(layers) and find_newest_stamp(previous) > stamp):
+        return []
+    wholes = merge_contents(layers, WHOLE_INTERVALS)
+    before, after = (
+        decode_chunk(each).align_cells(wholes)
+        for each in (previous, compute_readings(layers, interval_s))
+    )
     masks = {
-        key: find_readings(marks)
-        & (current.get_stamps(key) > np.maximum(stamps | POST_BIT, stamp))
-        & np.any([each.get_stamps(key) | POST_BIT < stamps for each in parts], axis=0)
+        key: (before.get_stamps(key) > np.maximum(after.get_stamps(key), stamp) | POST_BIT)
+        & ((stamps > stamp | POST_BIT) | (not is_restore))
         for key, stamps in wholes.stamps.items()
     }
     content = encode_chunk(wholes.select_cells(masks))

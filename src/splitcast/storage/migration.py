@@ -59,11 +59,11 @@ def convert_layers(
 def convert_parts(
     parts: LegacyParts, period_s: int, current: Chunk | None, layers: list[Layer], interval_s: int
 ) -> list[Layer]:
-    """Return the parts, and barriers for the complete ones whose sum is not the current value."""
+    """Return the parts, and barriers for the complete ones whose sum was removed."""
     layer = Layer("", set_stamp(parts.content, 0), period_s=period_s)
     sums = compute_sums([layer], interval_s)[period_s]
     stored = decode_chunk(current).align_cells(sums)
-    masks = {key: values != stored.get_values(key) for key, values in sums.values.items()}
+    masks = {key: np.isnan(stored.get_values(key)) for key in sums.values}
     for values in sums.values.values():
         values[np.isfinite(values)] = TOMBSTONE
     content = encode_chunk(sums.select_cells(masks))

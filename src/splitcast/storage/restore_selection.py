@@ -12,7 +12,6 @@ from splitcast.storage.layers import (
     Layer,
     align_parts,
     compute_readings,
-    create_exemptions,
     merge_contents,
 )
 from splitcast.storage.migration import MAX_LEGACY_STAMP, find_legacy_stamp
@@ -109,19 +108,6 @@ def shift_concurrent_cells(
         content = encode_chunk(block, layer.content.imported)
         shifted.append(replace(layer, content=content or layer.content))
     return shifted
-
-
-def exempt_later_sums(
-    layers: list[Layer], previous: Chunk | None, saved_stamp: int, interval_s: int
-) -> list[Layer]:
-    """Like a retry, the backup's parts among `layers` invalidate no later sum of `previous`."""
-    if not (previous and any(layer.period_s > 0 for layer in layers)):
-        return []
-    stored = decode_chunk(previous)
-    merged = decode_chunk(compute_readings(layers, interval_s)).align_cells(stored)
-    masks = {key: each > merged.get_stamps(key) | POST_BIT for key, each in stored.stamps.items()}
-    marks = stored.select_cells(masks)
-    return create_exemptions(layers, previous, marks, saved_stamp | POST_BIT, interval_s)
 
 
 def select_restored_cells(

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from splitcast.storage.chunk_write import ChunkWrite, mark_layers, split_into_layers
 from splitcast.storage.chunks import Chunk, create_tombstones
-from splitcast.storage.layers import BARRIERS, Layer, can_expire, rename_layers
+from splitcast.storage.layers import BARRIERS, Layer, can_expire, exempt_later_sums, rename_layers
 from splitcast.storage.migration import find_legacy_stamp
 from splitcast.storage.operations import (
     LOST_CHANGE_DESCRIPTION,
@@ -30,7 +30,6 @@ from splitcast.storage.operations import (
 )
 from splitcast.storage.records import EXPIRY_PREFIX, LAYERS_PREFIX, Records
 from splitcast.storage.restore_selection import (
-    exempt_later_sums,
     remove_salvaged_cells,
     select_restored_cells,
     shift_concurrent_cells,
@@ -260,7 +259,9 @@ class StateMachine:
             layers = remove_salvaged_cells(layers, adopted, records.interval_s)
             sides = sorted((layers, adopted), key=find_legacy_stamp, reverse=True)
             layers = list(chain(*sides))
-            layers += exempt_later_sums(layers, write.previous, operation.stamp, records.interval_s)
+            layers += exempt_later_sums(
+                layers, write.previous, operation.stamp, records.interval_s, is_restore=True
+            )
             result += write.replace_layers(layers)
         return result
 
