@@ -10,4 +10,6 @@ Found by the independent tester `settings`, a model. It served 99.6 km/h for roa
 day. Zeros at 80% of the site still need 4 intervals, so that one failed interval of the feed closes nothing. So does a
 site without flows.
 
+**Cost.** One failed interval of zeros at adjacent busy detectors now closes them for that interval, as at a flow site.
+
 **Test.** tests/history/test_empty_intervals.py: `test_flows_beside_another_target_show_a_closure_in_one_hour`.

@@ -98,3 +98,26 @@ def test_empty_intervals_in_a_drop_of_all_flows_close_no_road_of_a_speed_site():
         values = {key: item[[index]] for key, item in block.values.items()}
         site.history.add_readings(ReadingBlock(block.timestamps[[index]], site.ids, values))
         assert "closed" not in site.history.get_detector_flags(NOON + 300 * (index + 1))
+
+
+def test_quiet_night_ends_no_wrong_unit_of_occupancies():
+    times, ids = np.arange(NOON - 10 * DAY_S, NOON, 60), tuple("abcdefghijklmnop")
+    rates = np.interp(np.abs(times % DAY_S / HOUR_S - 12), [4, 8], [15, 0.8])
+    generator, shape = np.random.default_rng(0), (len(times), len(ids))
+    values = generator.poisson(rates[:, None], shape) * generator.normal(0.003, 3e-4, shape)
+    values[-26 * 60 :] *= 11
+    history = History(create_parameters(target="occupancy", interval_s=60), ids)
+    history.add_readings(ReadingBlock(times, ids, {"occupancy": np.float32(values)}))
+    assert np.isnan(history.read_means(times[-25 * 60 :])).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FV9: noise hides a step of about 10")
+def test_tenfold_occupancies_from_a_quiet_night_on_are_masked():
+    times, ids = np.arange(NOON - 14 * DAY_S, NOON, 60), tuple("abcdefghijklmnop")
+    rates = np.interp(np.abs(times % DAY_S / HOUR_S - 12), [4, 8], [15, 0.1])
+    generator, shape = np.random.default_rng(0), (len(times), len(ids))
+    values = generator.poisson(rates[:, None], shape) * generator.normal(0.005, 5e-4, shape)
+    values[-11 * 60 :] *= 10
+    history = History(create_parameters(target="occupancy", interval_s=60), ids)
+    history.add_readings(ReadingBlock(times, ids, {"occupancy": np.float32(values)}))
+    assert history.get_detector_flags(NOON) == {"implausible": list(ids)}

@@ -485,3 +485,12 @@ def test_closure_hides_no_readings_of_a_shift_of_several_days():
     road.annotate("closure", [3], NOON + 2 * DAY_S, NOON + 2 * DAY_S + HOUR_S)
     road.feed(3 * DAY_S, factor=0.13)
     assert not np.isnan(road.history.read_means(np.array([NOON + DAY_S]))).any()
+
+
+@pytest.mark.parametrize("age_s", [900, 4 * HOUR_S])
+def test_shift_is_followed_through_a_brief_closure_of_the_whole_site(age_s):
+    road = Road(300)
+    road.annotate("closure", slice(None), NOON + age_s, NOON + age_s + 900)
+    road.feed(age_s + 600, factor=0.31)
+    expected = 0.31 * road.generate_flows(road.now, 900).mean()
+    assert road.adjust_constant(500).values[:, 0].mean() == pytest.approx(expected, rel=0.15)

@@ -135,7 +135,10 @@ class ScreenedReadings:
             start = start if row == previous_row else min(start, row, previous_row)
         closure_rows = np.zeros(self._width, np.int64)
         if state.level.shift and latest_row - target_row < self._rows_per_day:
+            # Only detectors that were closed when the others began the shift may not belong to it.
+            was_closed = mark_periods(periods, "closure", np.array(target_row), self._width)
             closure_rows = find_newest_starts(periods, "closure", latest_row, self._width)
+            closure_rows *= was_closed
         if (closure_rows != self._closure_rows).any():
             start = min(start, target_row, self._shift_rows[0])
         self._shift_rows, self._closure_rows = shift_rows, closure_rows

@@ -58,7 +58,8 @@ def replace_routine_zeros(
 
     earlier is the hour before values. In an hour with over MAX_ZERO_RATE, zeros are routine unless
     most detectors have an improbable run of them. They take the level of the row's other readings,
-    up to the typical one. With under MIN_DETECTORS others, typical is 0, so the row has no level.
+    up to the typical one. typical is 0, so the row has no level, with under MIN_DETECTORS others,
+    or if it is mostly 0 although its mean is above the typical one.
     """
     zero_rates = average_present(np.where(reference.typical > 0, reference.zero_rate, np.nan).T)
     is_quiet = zero_rates[hours] > MAX_ZERO_RATE
@@ -74,6 +75,8 @@ def replace_routine_zeros(
     ratios = values / np.where((values > 0) & (typical > 0), typical, np.float32(np.nan))
     (levels,) = compute_quantiles(ratios.T, (0.5,))
     is_routine = is_quiet[:, None] & (values == 0) & (typical > 0)
-    has_level = ~is_quiet | ((ratios > 0).sum(axis=1) >= MIN_DETECTORS)
+    counts, zero_counts = (ratios > 0).sum(axis=1), is_routine.sum(axis=1)
+    hides_rise = (zero_counts >= counts) & (np.nansum(ratios, axis=1) > counts + zero_counts)
+    has_level = ~is_quiet | ((counts >= MIN_DETECTORS) & ~hides_rise)
     values = np.where(is_routine, typical * np.fmin(levels[:, None], 1), values)
     return values, typical * has_level[:, None]
