@@ -4,14 +4,21 @@ import codecs
 import errno
 import os
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec import UNSET
 
 from splitcast.region.annotations import read_annotations
 from splitcast.region.site_configuration import read_settings
-from splitcast.replication.configuration import MAX_DELETED_ITEM_COUNT
+from splitcast.replication.configuration import (
+    MAX_DELETED_ITEM_COUNT,
+    Change,
+    Configuration,
+    apply_change,
+)
 from splitcast.site.replica import configuration_files
+from splitcast.site.replica.documents import read_values
 from tests.support.shared_files import ANNOTATION, Site, create_directories, edit_settings
 
 NEW_TOKEN = "new-token-" * 4
@@ -251,3 +258,46 @@ def test_master_copy_revokes_its_own_token_after_a_restart(site):
     (edited / "site.toml").write_bytes(change_tokens(site, edited, NEW_TOKEN, *tokens))
     restart_site(site)
     assert read_write_tokens(site) == tokens
+
+
+def test_copy_from_the_replicas_before_a_restore_revives_no_token(site):
+    copied = site.directories[0]
+    content = change_tokens(site, copied, NEW_TOKEN)
+    first_change = Change("initial", (0, 0), site.configuration.get_values())
+    site.configuration = apply_change(Configuration(), first_change, (2, 1))
+    restart_site(site)
+    (copied / "site.toml").write_bytes(content)
+    restart_site(site)
+    assert read_write_tokens(site) == (NEW_TOKEN,)
+
+
+def test_content_that_follows_a_truncation_applies(site):
+    edited, other = (directory / "annotations.toml" for directory in site.directories)
+    other.write_text(ANNOTATION.format("x"))
+    site.update_files()
+    text = edited.read_text() + ANNOTATION.format("y")
+    with edited.open("w") as file:
+        site.update_files()
+        file.write(text)
+    site.update_files()
+    assert [item.id for item in read_annotations(other.parent)] == ["x", "y"]
+    assert not site.list_rejected_files()
+
+
+def test_settings_of_another_user_get_a_revision(site, monkeypatch):
+    monkeypatch.setattr(configuration_files.fcntl, "fcntl", Mock(side_effect=PermissionError))
+    copied = site.directories[0]
+    (copied / "site.toml").write_bytes(change_tokens(site, copied, NEW_TOKEN))
+    restart_site(site)
+    assert read_write_tokens(site) == (NEW_TOKEN,)
+
+
+def test_revocation_in_an_old_copy_leaves_no_gap_in_the_ranks(site):
+    copied, other = site.directories
+    change_tokens(site, other, "second-token-" * 2, *read_write_tokens(site))
+    content = change_tokens(site, other, NEW_TOKEN, *read_write_tokens(site))
+    (copied / "site.toml").write_bytes(content)
+    edit_settings(copied, write_tokens=("second-token-" * 2,))
+    restart_site(site)
+    assert read_write_tokens(site) == (NEW_TOKEN, "second-token-" * 2)
+    assert read_values(other, "site.toml").items() <= site.configuration.get_values().items()

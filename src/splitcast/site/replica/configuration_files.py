@@ -164,8 +164,10 @@ def _may_have_writer(path: Path) -> bool:
         with path.open("rb") as file:
             fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # unlike SIGIO, ignored by default
             fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+    except PermissionError:  # with an outdated revision, site.toml could revive a token
+        return path.name != SETTINGS_FILE
     except OSError as error:  # any other means that the file system has no leases
-        return isinstance(error, BlockingIOError | PermissionError)
+        return isinstance(error, BlockingIOError)
     return False
 
 
@@ -270,7 +272,8 @@ class ConfigurationFiles:
                     key: cause for key in edits if (cause := self._find_error(key, edits[key]))
                 }
                 conflicts[:] = *causes, *invalid.values()
-                return {key: value for key, value in edits.items() if key not in invalid}
+                edits = {key: value for key, value in edits.items() if key not in invalid}
+                return documents.renumber_tokens(current.get_values(), edits)
 
             configuration = self._commit_plan(plan_edits)
         if (
@@ -297,8 +300,8 @@ class ConfigurationFiles:
             self._settings = read_settings(directory)
         new_origin = Origin(values, configuration.history, None, new_revision)
         if edited == values:
-            if revision and origin.history is not None:
-                self._editor_revisions.setdefault(name, set()).add(revision)
+            if (edited_revision := revision or origin.revision) and origin.history is not None:
+                self._editor_revisions.setdefault(name, set()).add(edited_revision)
             self._record_origin(name, replace(new_origin, revision=revision))
             if content is not None and revision != new_revision:
                 if _may_have_writer(directory / name):  # which would continue in an unlinked file

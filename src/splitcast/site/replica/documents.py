@@ -37,7 +37,7 @@ from splitcast.region.site_configuration import (
     SiteSettings,
     read_settings,
 )
-from splitcast.replication.configuration import BLOCK_PREFIX, GRANT_PREFIX, Values
+from splitcast.replication.configuration import BLOCK_PREFIX, GRANT_PREFIX, Edits, Values
 from splitcast.site.replica.revisions import REVISION_KEY, replace_revision
 from splitcast.transport.identity import TlsIdentity
 
@@ -145,6 +145,16 @@ def join_settings(values: Values, local_settings: SiteSettings) -> SiteSettings:
         fingerprint, _, neighbor_id = key.partition("/")
         approved.setdefault(neighbor_id, []).append(fingerprint)
     return msgspec.convert(fields, SiteSettings)
+
+
+def renumber_tokens(values: Values, edits: Edits) -> Edits:
+    """Return `edits` of `values` with consecutive ranks of tokens, as a written file has them."""
+    merged, ranks = values | edits, Edits()
+    for name in TOKEN_SETTINGS:
+        prefix = f"{GRANT_PREFIX}{name}/"
+        tokens = sorted((int(x), key) for key, x in merged.items() if x and key.startswith(prefix))
+        ranks |= {key: json.encode(rank) for rank, (old, key) in enumerate(tokens) if old != rank}
+    return edits | ranks
 
 
 def describe_key(key: str) -> str:

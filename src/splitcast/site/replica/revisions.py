@@ -89,8 +89,9 @@ def rebase_copy(
     removal of a grant that the file had always applies.
     """
     deletions = [item.position for item in current.items.values() if item.value is None]
-    # The record of an older deletion may have been dropped.
-    absent = Item(None, min(deletions) if len(deletions) >= MAX_DELETED_ITEM_COUNT else (0, 0))
+    # No deletion is recorded from before the group's first epoch, or beyond the newest ones.
+    is_complete = len(deletions) < MAX_DELETED_ITEM_COUNT
+    absent = Item(None, (min(current.history, default=0), 0) if is_complete else min(deletions))
     edits = {
         key: value
         for key, value in differences.items()
