@@ -643,3 +643,13 @@ def test_voters_with_slow_disks_elect_a_trainer(voter_count, write_s):
         site.run_next_event()
         site.checker.check_replicas(site.replicas.values(), site.time)
         assert site.time < 5 + 10 * write_s
+
+
+@pytest.mark.parametrize("stall_end", [6.5, 7.5, 8, 9, 12])
+def test_election_follows_the_end_of_a_single_stall(stall_end):
+    site, run_until, (trainer, *others) = start_site()
+    for each in others:
+        each.stall_end = stall_end
+    trainer.stop_server()
+    run_until(stall_end + 1.5)
+    assert site.find_leader() in others

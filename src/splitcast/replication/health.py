@@ -56,7 +56,8 @@ class Health:
         self.has_disk_error = False  # the last write of the log or of a store failed
         self.needs_repair = False  # a store is corrupt, lost or older than the log
         self.write_time = math.inf  # at which the log write in progress began
-        self.slow_write_s = 0.0  # the duration of the last log write, if it was slow; capped
+        self.slow_write_s = 0.0  # the shorter of the last two log writes, if both were slow
+        self._last_write_s = 0.0
         self.apply_time = math.inf  # like write_time, for the entries that the worker is applying
         self.file_update_time = math.inf  # likewise for a committed change of the shared files
         self._timeout_s = timing.progress_timeout_s
@@ -80,10 +81,12 @@ class Health:
         self._starvation_time = now
 
     def end_write(self, now: float) -> None:
-        self.slow_write_s = 0.0
-        if now - self.write_time > SLOW_WRITE_S:
+        write_s = now - self.write_time
+        if write_s > SLOW_WRITE_S:
             self._slow_write_time = now
-            self.slow_write_s = min(now - self.write_time, self._timeout_s)
+        lasting_s = min(write_s, self._last_write_s, self._timeout_s)
+        self.slow_write_s = lasting_s if lasting_s > SLOW_WRITE_S else 0.0
+        self._last_write_s = write_s
         self.write_time = math.inf
 
     def get_stall_time(self) -> float:
