@@ -19,6 +19,11 @@ What remains: the trainer can be cut off between that answer and the arrival of 
 the previous origin until its first step. The step is right. Renewing only with a committed step would end that, but
 would freeze the origin while all disks are full.
 
+Another attempt was not kept: a successor withheld an inherited forecast whose origin precedes the current interval. That needs
+no message, but applies to every failover in the first seconds of an interval, where the bug needs one within a round trip. The
+serving gap rose from 0.12-0.18 s to 0.19-0.30 s. With a restarting worker at the successor it rose from 0.2 s to 1.1 s, with 503s,
+since serving then waits for a worker.
+
 Test: `tests/site/test_replica.py::test_step_of_a_wrong_wall_clock_does_not_enter_the_log` and
 `tests/replication/test_simulator.py::test_successor_serves_the_newest_forecast_of_the_last_step`,
 `test_successor_serves_no_step_that_is_older_than_a_renewal`, and the expected failure

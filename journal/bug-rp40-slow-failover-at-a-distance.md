@@ -12,5 +12,9 @@ the first 0.8 s. 8 kills then left 1.3 to 2.2 s.
 
 What remains: after the lease, a successor needs five round trips, and up to four more for new connections.
 
+With the present lease, no protocol reaches a second. If the trainer dies just after it has revoked the read leases, the voters' promises
+bind them for 0.8 s. A vote and a commit then take two round trips: 1.04 s. A lease of 0.35 s was tried in the simulator. It left at most
+0.92 s at 120 ms, but at 240 ms a site without any fault had 20 epochs in 26 s, and did not serve. One of 0.5 s left up to 1.04 s.
+
 Test: `tests/replication/test_simulator.py::test_distant_followers_do_not_split_the_votes`, and the expected failure
 `test_distant_replicas_serve_again_within_a_second`.

@@ -20,11 +20,13 @@ A site without neighbors stayed split for good. So a replica whose connection th
 sends a signed notice to that machine's peer port, four times a second, as a TLS server name. It needs no majority.
 Cost: a restarted site holds its posts and queries for 0.6 s.
 
-What remains: an image that neither a neighbor nor a replica reaches confirms posts until one does. After a reboot no
-fix is possible. Its disk, its memory and its messages equal those of a site that never got replicas and reboots during
-an outage, which must keep working (P8). Without a reboot, a mark in `/dev/shm` could tell; that was not built. There is
-no notice once the first replica is removed, and an image with a key from before `rotate-certificate` cannot verify one.
-The posts stay on its disk.
+The first replica also leaves its notices in `/dev/shm`, under its directory's path. So an image at that path is stopped without any
+message, until the machine reboots. PA7 covers a later key rotation.
+
+What remains: after a reboot, an image that neither a neighbor nor a replica reaches confirms posts until one does. No fix is
+possible. Its disk, its memory and its messages equal those of a site that never got replicas and reboots during an outage, which
+must keep working (P8). There is also no notice once the first replica is removed. The posts stay on its disk.
 
 Test: `tests/end_to_end/test_outdated_replicas.py::test_image_from_before_the_first_replica_confirms_nothing`, its
-variant `_without_a_neighbor`, the expected failure `_in_isolation`, and `tests/replication/test_node.py`.
+variant `_without_a_neighbor`, `test_isolated_image_confirms_nothing_before_a_reboot`, the expected failure `_in_isolation`,
+ and `tests/replication/test_node.py`.

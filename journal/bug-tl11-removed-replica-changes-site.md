@@ -16,4 +16,7 @@ the key.
 No check of the request can help: with another replica's `replica.toml`, the removed directory equals an old copy of
 that replica, which must rejoin and run commands. A secret for each replica would lock out every copy from before it.
 
+No further attempt was made. A new key at each removal would lock out every replica that is down at that time, which is the usual
+time of a removal. And the directory would still hold the peer key and the operator tokens, which must be rotated anyway.
+
 Test: `tests/end_to_end/test_outdated_replicas.py::test_directory_of_a_removed_replica_changes_nothing`.

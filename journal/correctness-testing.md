@@ -17,7 +17,7 @@ All testers are models. Each bug has its own `bug-*.md`, whose prefix tells wher
 
 Every pass found new bugs, and many were regressions of the fixes before it. These areas have not converged:
 
-- **Old copies of a replica's files.** Their age is guessed from modification times and logs. RG1's file has a design without a guess.
+- **Old copies of a replica's files.** [Revisions](file-revisions.md) have replaced the guesses, but their first test found RH1 to RH8.
 - **Titles above a table.** Exact forms reduced the inputs with a wrong value in a corpus of 420 from 29 to 1 (0.5.0: 106). But about a dozen
   that were read are now refused, twelve valid checks became expected failures, and unknown spellings are still missed (IN23).
 - **Screening.** Its fixes trade against each other.
@@ -28,10 +28,10 @@ but not attacked.
 The tests of OP6, OP11, OP12, ST47 to ST49, SF8, SG1 to SG5, SH1 and SH3 to SH7 were only later run on the parent of each fix. All fail there
 (ST49's hangs). Those of OP12 and SG4 needed a stub for a function that their module imports.
 
+Two leads showed no bug. With 25% packet loss at the trainer, it handed over after 5.5 to 22 s in three runs. In one, a follower answered
+503 for 4 s before that, as it must without a lease. A `site join` without a majority failed, and changed nothing.
+
 Leads that nobody has traced:
 
-- With 25% packet loss at the trainer, 46 of about 170 requests got 503 in 20 s.
-- A screening snapshot over 15 MiB is restored only at the replica where the command runs.
-- A restored site's card keeps the addresses of dead replicas.
 - Newest-first hourly rows may get the wrong pass of the repeated hour.
-- Never tried: a failed `site join` at a replica, and solving for a site's history with a copy of the network.
+- Never tried: solving for a site's history with a copy of the network.

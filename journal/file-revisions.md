@@ -33,11 +33,12 @@ The last 2,000 deletions are remembered. A copy from before all of them can add 
 - An editor's second save equals a copy from before its first save. It applies while the process runs, unless the file has changed
   otherwise, or a revoked token would return. After a restart it is an old copy.
 - Any other file without a line, beside a current `site.toml`, equals a newly written one, and applies.
-- Before the first start of 0.6.0, and in a symbolic link, an old copy equals an edit, and applies as in 0.5.0.
+- Before the first start of 0.6.0, and in a symbolic link or a mounted file, an old copy equals an edit, and applies as in 0.5.0.
 
 ## Costs and checks
 
-A hand edit is followed by a write of the file, which keeps its other lines but resets its mode. The content is compared just before the
+A hand edit is followed by a write of the file, which keeps its other lines but resets its mode. So does the first start. RH1 to RH8 were
+faults and gaps of this design, most of them of that write. The content is compared just before the
 rename, so that an edit during the sync is not lost.
 
 `tests/site/test_file_revision_model.py` mixes edits, commands, old copies of any files with any times, restarts and an upgrade. All 12 of its

@@ -614,6 +614,16 @@ def test_follower_that_was_upgraded_at_another_entry_takes_a_snapshot():
 @pytest.mark.parametrize("is_abandoned", [False, True])
 @pytest.mark.parametrize("arrival_time", [5.15, 5.8])  # before and after the next heartbeat
 def test_proposal_from_before_a_cut_needs_its_client(monkeypatch, arrival_time, is_abandoned):
+    check_delayed_proposal(monkeypatch, arrival_time, is_abandoned)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PA5: a large one is never refused")
+def test_large_proposal_from_before_a_cut_needs_its_client(monkeypatch):
+    monkeypatch.setattr(leader, "MAX_RESENT_BYTES", 1)
+    check_delayed_proposal(monkeypatch, 5.15, is_abandoned=True)
+
+
+def check_delayed_proposal(monkeypatch, arrival_time, is_abandoned):
     site, run_until, (trainer, cut, _) = start_site()
     send_message, command = driver.Driver._send_message, b"delayed-1"
 

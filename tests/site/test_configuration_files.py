@@ -2,6 +2,7 @@
 
 import math
 import re
+import signal
 from contextlib import closing, suppress
 from types import SimpleNamespace
 from unittest.mock import ANY
@@ -9,7 +10,7 @@ from unittest.mock import ANY
 import pytest
 from msgspec.structs import replace
 
-from splitcast.region.annotations import read_annotations
+from splitcast.region.annotations import decode_annotations, encode_annotations, read_annotations
 from splitcast.region.certificates import generate_peer_identity, read_certificate
 from splitcast.region.manifest_file import read_manifest
 from splitcast.region.site_configuration import (
@@ -259,3 +260,21 @@ def test_card_and_key_of_another_site_are_not_shared(site, tmp_path):
         (site.directories[0] / name).write_bytes((tmp_path / "sites/b" / name).read_bytes())
     site.update_files()
     assert [(site.directories[1] / name).read_bytes() for name in names] == contents
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="CF14: each change rewrites the file")
+def test_large_annotations_are_encoded_within_two_seconds():
+    (annotation,) = decode_annotations(ANNOTATION.format("event").encode())
+    detector_ids = tuple(f"detector-{index}" for index in range(5000))
+    annotations = [replace(annotation, id=str(x), detectors=detector_ids) for x in range(1000)]
+
+    def raise_timeout(*_):
+        raise TimeoutError
+
+    previous_handler = signal.signal(signal.SIGVTALRM, raise_timeout)
+    signal.setitimer(signal.ITIMER_VIRTUAL, 2)
+    try:
+        decode_annotations(encode_annotations(annotations))
+    finally:
+        signal.setitimer(signal.ITIMER_VIRTUAL, 0)
+        signal.signal(signal.SIGVTALRM, previous_handler)
