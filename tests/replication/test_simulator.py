@@ -614,6 +614,16 @@ def test_follower_that_was_upgraded_at_another_entry_takes_a_snapshot():
 @pytest.mark.parametrize("is_abandoned", [False, True])
 @pytest.mark.parametrize("arrival_time", [5.15, 5.8])  # before and after the next heartbeat
 def test_proposal_from_before_a_cut_needs_its_client(monkeypatch, arrival_time, is_abandoned):
+    check_delayed_proposal(monkeypatch, arrival_time, is_abandoned)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PA5: a large one is never refused")
+def test_large_proposal_from_before_a_cut_needs_its_client(monkeypatch):
+    monkeypatch.setattr(leader, "MAX_RESENT_BYTES", 1)
+    check_delayed_proposal(monkeypatch, 5.15, is_abandoned=True)
+
+
+def check_delayed_proposal(monkeypatch, arrival_time, is_abandoned):
     site, run_until, (trainer, cut, _) = start_site()
     send_message, command = driver.Driver._send_message, b"delayed-1"
 
@@ -643,3 +653,13 @@ def test_voters_with_slow_disks_elect_a_trainer(voter_count, write_s):
         site.run_next_event()
         site.checker.check_replicas(site.replicas.values(), site.time)
         assert site.time < 5 + 10 * write_s
+
+
+@pytest.mark.parametrize("stall_end", [6.5, 7.5, 8, 9, 12])
+def test_election_follows_the_end_of_a_single_stall(stall_end):
+    site, run_until, (trainer, *others) = start_site()
+    for each in others:
+        each.stall_end = stall_end
+    trainer.stop_server()
+    run_until(stall_end + 1.5)
+    assert site.find_leader() in others
