@@ -12,7 +12,7 @@ or annotation whose client has reset the connection, has closed it over 0.1 s af
 fall between that look and the proposal. Only a post's first operation is checked, since the others have its stamp. A site without replicas orders
 its posts by arrival.
 
-The first look now uses the 0.1 s too, since it had missed server pauses of under 2 s. Both count from the kernel's time of the last data. Counting
+A replica's first look now uses the 0.1 s too, since it had missed server pauses of under 2 s. Both count from the kernel's time of the last data. Counting
 from the server's own times still lost 9 and then 5 corrections in the following runs.
 
 Six feeds with timeouts of 0.2 to 1.5 s corrected each post at another replica, in runs of 70 s with random pauses:
@@ -22,7 +22,7 @@ Six feeds with timeouts of 0.2 to 1.5 s corrected each post at another replica, 
 | Workers | 53 of 76 | 0 of 69 |
 | Servers | 14 of 70 | 0 of 227 |
 
-**Limit.** A proposal that has been sent cannot be recalled, such as one in the socket of a briefly paused trainer. And after a server's pause of under 2 s, a request whose last bytes or TLS
+**Limit.** A proposal that has been sent cannot be recalled, such as one in the socket of a briefly paused trainer. And after a server's pause of under 0.2 s (SW2), a request whose last bytes or TLS
 `close_notify` arrive with the FIN looks like a new one of a client that half-closes ([ST30](bug-st30-late-post-at-another-replica.md)).
 
 **Cost.** One `getsockopt` per look. A replica no longer stores a post whose parsing has outlasted its timeout.

@@ -123,12 +123,12 @@ def test_requests_that_clients_abandoned_during_a_pause_are_not_answered(api):
     [(True, 1.1, 503), (False, 1.1, 200), (True, 0, 200)],
 )
 def test_post_that_its_client_abandoned_during_a_pause_is_not_stored(
-    api, monkeypatch, is_closed, pause_s, expected_status
+    start_api, monkeypatch, is_closed, pause_s, expected_status
 ):
     if not pause_s:
         monkeypatch.setattr("splitcast.api.handshake_queue.MIN_ABANDONED_AGE_MS", 60_000)
         monkeypatch.setattr("splitcast.api.stall_detector.MIN_STALL_S", 60)
-    client = api.connect()
+    client = (api := start_api(https=False)).connect()
     assert client.send_request(encode_request()).status == 200
     with api.pause_loop():
         client.socket.sendall(encode_post())
@@ -139,9 +139,29 @@ def test_post_that_its_client_abandoned_during_a_pause_is_not_stored(
     assert api.backend.store_call_count == (expected_status == 200)
 
 
+@pytest.fixture
+def replicated_backend(monkeypatch):
+    monkeypatch.setattr("tests.support.api.FakeBackend.has_replicas", lambda _: True)
+
+
+def test_replica_drops_an_abandoned_post_whose_end_arrives_after_a_short_pause(
+    replicated_backend, api
+):
+    client, post = api.connect(), encode_post()
+    assert client.send_request(encode_request()).status == 200
+    client.socket.sendall(post[:-1])
+    assert api.send_request(encode_request()).status == 200
+    with api.pause_loop():
+        time.sleep(0.25)
+        client.socket.sendall(post[-1:])
+        client.socket.shutdown(socket.SHUT_WR)
+    assert client.read_response().status == 503
+    assert api.backend.store_call_count == 0
+
+
 @pytest.mark.parametrize("is_new_connection", [False, True])
 def test_post_that_timed_out_during_a_short_pause_is_not_stored(
-    api, monkeypatch, is_new_connection
+    replicated_backend, api, monkeypatch, is_new_connection
 ):
     monkeypatch.setattr("splitcast.api.handshake_queue.MIN_ABANDONED_AGE_MS", 60_000)
     client = api.connect()
@@ -170,11 +190,11 @@ def test_timeout_of_a_running_post_counts_from_its_arrival_in_the_kernel(api, mo
     wait_until(lambda: request.is_abandoned() is True)
 
 
-def test_half_closed_client_may_pipeline_slow_posts(api, monkeypatch):
+def test_half_closed_client_may_pipeline_slow_posts(replicated_backend, start_api, monkeypatch):
     monkeypatch.setattr("splitcast.api.handshake_queue.MIN_ABANDONED_AGE_MS", 60_000)
     monkeypatch.setattr("splitcast.api.handshake_queue.MAX_HALF_CLOSE_DELAY_S", 1)
     monkeypatch.setattr("splitcast.api.stall_detector.MIN_STALL_S", 60)
-    client = api.connect()
+    client = (api := start_api(https=False)).connect()
     api.backend.disk_ready.clear()
     client.socket.sendall(3 * encode_post(), socket.MSG_MORE)  # in one segment with the FIN
     client.socket.shutdown(socket.SHUT_WR)

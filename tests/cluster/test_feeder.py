@@ -140,6 +140,16 @@ def test_future_rows_are_sent_again_and_9999_is_no_error_code(start_site, feeder
     assert keys[0] and keys == keys[:1] * 2
 
 
+def test_batch_with_more_rejections_than_a_reply_names_is_stored_once(start_site, feeder):
+    backend, site = start_site()
+    ids = ["a", *(f"unknown{index}" for index in range(250))]
+    feeder._post_readings(
+        site, [{"timestamp": START, "detector_id": key, "flow": 7} for key in ids]
+    )
+    assert backend.store_call_count == 1
+    assert list_acknowledged_flows(feeder) == [7]
+
+
 def test_acknowledgments_omit_exactly_the_rejected_rows(start_site, feeder, caplog):
     backend, site = start_site()
     source = create_source([-1 if index % 10 else index for index in range(100)])

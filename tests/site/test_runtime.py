@@ -14,6 +14,7 @@ from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site.history_loader import HistoryLoader
 from splitcast.site.neighbor_problems import list_neighbor_problems
 from splitcast.site.worker import Worker
+from splitcast.site.worker_backend import WorkerBackend
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.readings import ReadingStore
 from splitcast.transport.network import PeerNetwork
@@ -69,6 +70,23 @@ def test_first_forecast_is_logged_once(configurations, caplog):
         runtimes = [open_runtime(stack, configuration) for configuration in configurations]
         run_until(runtimes, lambda: all(each.get_status().mode == "joint" for each in runtimes))
     assert caplog.messages.count("serving forecasts") == len(runtimes)
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_posts_keep_the_ids_of_the_served_history(configurations, is_renamed):
+    running = configurations[0]
+    site_id, sites = running.site_id, running.manifest.sites
+    ids = sites[site_id].detectors
+    ids = tuple(f"{site_id}/{key}" for key in ids) if is_renamed else (*ids, "added")
+    manifest = replace(
+        running.manifest, sites=sites | {site_id: replace(sites[site_id], detectors=ids)}
+    )
+    backend = WorkerBackend.__new__(WorkerBackend)
+    backend.configuration = running
+    backend.server_configuration = edited = dataclasses.replace(running, manifest=manifest)
+    assert backend.post_configuration.manifest is (running if is_renamed else edited).manifest
+    backend.configuration = edited
+    assert backend.post_configuration is edited
 
 
 def test_fallback_changes_in_place(configurations, runtimes):

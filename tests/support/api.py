@@ -189,6 +189,9 @@ class FakeBackend:
     def get_origin(self):
         return self.status.origin
 
+    def has_replicas(self):
+        return False
+
     def is_catching_up(self):
         return False
 

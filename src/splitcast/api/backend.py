@@ -51,6 +51,9 @@ class ServingBackend(Protocol):
     def wait_for_access(self) -> asyncio.Future[None] | None:
         """Like `wait_for_forecast`, for requests that arrive without current access settings."""
 
+    def has_replicas(self) -> bool:
+        """Return whether another server can accept the site's posts too."""
+
     def is_catching_up(self) -> bool:
         """Return whether a restart of the next replica must wait for this one."""
 
@@ -71,7 +74,10 @@ class SiteBackend(Protocol):
     """The worker's. Several threads call the methods."""
 
     recent_rows: RecentRows
-    post_configuration: SiteConfiguration  # the server's, even while its history is still loading
+
+    @property
+    def post_configuration(self) -> SiteConfiguration:
+        """The server's configuration, even while its history is still loading."""
 
     @property
     def configuration(self) -> SiteConfiguration:

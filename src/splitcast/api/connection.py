@@ -206,7 +206,8 @@ class HttpConnection(asyncio.Protocol):
         client_socket, now = self._transport.get_extra_info("socket"), read_monotonic()
         # A pipelined request waits only from the previous response on.
         self._wait_start_time = max(self._wait_start_time, now - read_input_age_s(client_socket))
-        request.has_waited |= has_client_timed_out(client_socket, now - self._wait_start_time)
+        if self._router.stalls.has_replicas():
+            request.has_waited |= has_client_timed_out(client_socket, now - self._wait_start_time)
         if is_rejected := is_abandoned(client_socket, request.has_waited):
             self._write_response(encode_error_response(AbandonedRequestError()), request)
         return is_rejected

@@ -57,7 +57,7 @@ class Router:
         self._queues["ingest"].link_queue(self._queues["bulk"])
         self.streams = StreamHub(backend)
         self._forecasts = ForecastService(backend, partial(self._verify_token, "read"))
-        self.stalls = StallDetector()
+        self.stalls = StallDetector(backend.has_replicas)
         self.head_cache = HeadCache(backend, self._forecasts, counters)
         self.endpoints = self._forecasts.build_endpoints()
         self.endpoints += [*WORKER_ENDPOINTS, *build_site_endpoints(backend, counters)]

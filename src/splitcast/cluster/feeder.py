@@ -141,7 +141,8 @@ class Feeder:
         unit = self.parameters.unit if self.parameters.target == "occupancy" else "fraction"
         path += "" if unit == UNSPECIFIED_UNIT else f"&occupancy_unit={unit}"
         delay_s = RETRY_DELAY_S
-        # A reply names only some rejected rows, so repeat until every one of them is known.
+        stored_count = None
+        # A reply names only some rejected rows, so dry runs follow until all of them are known.
         while readings:
             body = {"readings": list(map(_escape_error_codes, readings))}
             # A site knows a repetition by its key and body, and lets it replace no correction.
@@ -157,7 +158,9 @@ class Feeder:
             if rejections:
                 cause = rejections[min(rejections)]
                 logger.warning("site %s rejected %d rows: %s", site.site_id, len(rejections), cause)
-            if not reply["accepted"]:
+            if stored_count is None:
+                stored_count, path = reply["accepted"], f"{path}&dry_run=true"
+            if not stored_count or reply["accepted"] != stored_count:
                 return
             if len(rejections) == reply["rejected_count"]:
                 break

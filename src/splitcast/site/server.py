@@ -99,6 +99,9 @@ class SiteServer(ServerInterface):
     def wait_for_access(self) -> asyncio.Future[None] | None:
         return self.replica.wait_for_access() if self.replica else None
 
+    def has_replicas(self) -> bool:
+        return self.replica is not None
+
     def is_catching_up(self) -> bool:
         return self.replica is not None and not self.replica.has_caught_up()
 

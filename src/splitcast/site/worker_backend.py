@@ -1,5 +1,6 @@
 """The worker's side of the API: forwarded requests, and all of its changes of the readings."""
 
+import dataclasses
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
@@ -50,7 +51,7 @@ class WorkerBackend:
         runtime: SiteRuntime,
         readings: ReadingStore,
     ) -> None:
-        self.configuration = self.post_configuration = configuration
+        self.configuration = self.server_configuration = configuration
         self._channel, self._runtime, self._readings = channel, runtime, readings
         self.training: Training | None = None
         self.write_lock = threading.Lock()  # no local write is in progress when replication starts
@@ -62,6 +63,16 @@ class WorkerBackend:
         announce_release(configuration.state_directory)
         self._version_marker = open_version_marker(configuration.directory)
         self._post_writer = PostWriter(self.apply_operation, readings.interval_s)
+
+    @property
+    def post_configuration(self) -> SiteConfiguration:
+        """The served history would ignore a reading under the new id of a renamed detector."""
+        running, newest = self.configuration, self.server_configuration
+        if newest.detector_aliases.keys().isdisjoint(
+            running.manifest.sites[running.site_id].detectors
+        ):
+            return newest
+        return dataclasses.replace(newest, manifest=running.manifest)
 
     def answer_request(self, request: Request) -> bytes:
         if self.training and request.method in (b"GET", b"HEAD"):
