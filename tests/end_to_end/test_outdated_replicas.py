@@ -434,3 +434,10 @@ def test_site_that_runs_an_earlier_release_gets_no_replica(tmp_path):
         result = run_command("replica", "add", directory, tmp_path / "r2", *options, check=False)
     assert read_replica_settings(directory) is None
     assert "earlier release" in result.stderr
+
+
+def test_trainer_with_an_invalid_peer_key_hands_over(site):
+    trainer, followers = wait_for_roles(site.replicas)
+    (Path(trainer.directory) / "identity.pem").write_text("invalid")
+    wait_until(lambda: "trainer" in map(get_role, followers), timeout_s=30)
+    wait_until_mode(followers[0], "joint")
