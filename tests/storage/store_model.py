@@ -419,7 +419,11 @@ class Scenario:
         for write in own:
             key = write.cell, write.offset_s
             if change_id := others.find_repeated_change(key, write.value, order, post_ids):
-                model.writes ^= {write, write._replace(change_id=change_id)}
+                model.writes ^= {write, joined := write._replace(change_id=change_id)}
+                model.late_writes = {
+                    tuple(joined if item == write else item for item in pair)
+                    for pair in model.late_writes
+                }
         return result
 
     def _apply_post(self, operation, values):
