@@ -663,3 +663,20 @@ def test_election_follows_the_end_of_a_single_stall(stall_end):
     trainer.stop_server()
     run_until(stall_end + 1.5)
     assert site.find_leader() in others
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RP51: it delays the heartbeats")
+def test_large_post_on_slow_uplinks_causes_no_serving_gap(monkeypatch):
+    site, run_until, (trainer, *_) = start_site()
+    queue_ends, send_message = Counter(), driver.Driver._send_message
+
+    def send_through_queue(self, sender, recipient, message):
+        byte_count = sum(len(entry.command) for entry in getattr(message, "entries", []))
+        queue_ends[sender] = max(queue_ends[sender], self.time) + byte_count / 750_000
+        self.call_at(queue_ends[sender], partial(send_message, self, sender, recipient, message))
+
+    monkeypatch.setattr(driver.Driver, "_send_message", send_through_queue)
+    command = "x" * 1_000_000
+    trainer.core.requests.add_request(command, command.encode(), trainer.read_clock(14), 2)
+    run_until(15)
+    assert site.checker.max_serving_gap_s < 1
