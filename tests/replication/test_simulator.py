@@ -676,7 +676,7 @@ def test_large_post_on_slow_uplinks_causes_no_serving_gap(monkeypatch):
         self.call_at(queue_ends[sender], partial(send_message, self, sender, recipient, message))
 
     monkeypatch.setattr(driver.Driver, "_send_message", send_through_queue)
-    command = "x" * 1_000_000
+    command = "x" * 3_600_000  # 900,000 readings
     trainer.core.requests.add_request(command, command.encode(), trainer.read_clock(14), 2)
     run_until(15)
     assert site.checker.max_serving_gap_s < 1
