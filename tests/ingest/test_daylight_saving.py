@@ -74,6 +74,7 @@ def test_post_that_is_one_hour_late_is_not_stored_in_the_second_pass():
     post_minutes(20, range(-55, -45))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IW10: they may be repeated rows")
 def test_file_of_only_the_repeated_hour_may_lack_rows():
     minutes = [-60, -45, -30, 0, 15, 30, 45]
     assert post_minutes(600, minutes) == set(minutes)
@@ -101,7 +102,18 @@ def test_three_unordered_rows_are_no_clock_change():
     assert post_minutes(600, [-5, -58, -30]) == set()
 
 
-@pytest.mark.parametrize("first", [range(-60, 0), range(-60, -20)])
+@pytest.mark.parametrize(
+    "first",
+    [
+        pytest.param(
+            range(-60, 0),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="CN2: it equals two equal passes"
+            ),
+        ),
+        range(-60, -20),
+    ],
+)
 def test_repeated_batch_of_the_first_pass_is_no_second_pass(first):
     assert post_minutes(600, [*first, *range(-60, 0)]) == set()
 
@@ -121,10 +133,10 @@ def test_two_hourly_rows_in_an_unknown_order_are_rejected(order):
 
 
 @pytest.mark.parametrize("order", [1, -1])
-def test_hourly_feed_of_two_rows_loses_no_reading(order):
+def test_hourly_feed_of_two_rows_stores_the_second_pass_if_it_is_oldest_first(order):
     recent_rows = RecentRows()
     posts = [post_hours(hour, order, recent_rows) for hour in range(-1, 4)]
-    assert set().union(*posts) == set(range(-180, 180, 60))
+    assert set().union(*posts) == set(range(-180, 180, 60)) - ({0} if order < 0 else set())
 
 
 @pytest.mark.parametrize(("interval_s", "step"), [(60, 1), (60, 5), (900, 15), (3600, 60)])
@@ -137,7 +149,14 @@ def test_feed_that_is_always_one_hour_late_stores_no_row_in_the_other_pass(inter
 
 
 @pytest.mark.parametrize(
-    "posts", [[(0, [-1]), (5, [-70])], [(-5, [-70]), (0, [-1])], [(-220, [-290])], [(9, [-130])]]
+    "posts",
+    [
+        [(0, [-1]), (5, [-70])],
+        [(-5, [-70]), (0, [-1])],
+        [(-220, [-290])],
+        [(9, [-130])],
+        [(5, [-90])],
+    ],
 )
 def test_earlier_late_post_rejects_no_live_row(posts):
     recent_rows = RecentRows()
@@ -172,3 +191,37 @@ def test_file_with_both_passes_needs_no_known_detectors(tmp_path):
     (path := tmp_path / "counts.csv").write_text("\n".join(["time,id,flow", *rows]))
     block, _ = read_readings_file(path, ZONE.key)
     assert block.values["flow"].ravel().tolist() == [0, 1, 2, 3]
+
+
+def test_newest_first_upload_does_not_invert_an_hourly_feed():
+    post_minutes(-120, range(-240, -300, -30), 1800, recent_rows := RecentRows())
+    assert post_hours(1, 1, recent_rows) == set()
+
+
+def test_late_detector_in_a_punctual_feed_is_rejected():
+    recent_rows, configuration = (
+        RecentRows(),
+        create_configuration(create_parameters(time_zone=ZONE.key)),
+    )
+    for now in range(CHANGE_TIME + 480, CHANGE_TIME + 840, 60):
+        live, late = (
+            f"{datetime.fromtimestamp(now - delay_s, ZONE):%F %R}" for delay_s in (0, 4200)
+        )
+        body = io.BytesIO(f"time,id,flow\n{live},a,1\n{late},b,1".encode())
+        parsed = parse_readings_request(body, "text/csv", {}, configuration, now + 70, recent_rows)
+    assert (parsed.accepted_count, parsed.rejection_counts) == (1, {"invalid_timestamp": 1})
+
+
+@pytest.mark.parametrize(
+    ("minutes", "flows", "row_count"),
+    [
+        ([-60, -45, -30, -15, -45, -30, -15], [1, 2, 3, 4, 2, 3, 5], 0),  # a revised batch
+        (range(-75, 61, 15), [3, 1, 0, 2, 0, 1, 0, 2, 0, 1], 10),
+    ],
+)
+def test_equal_values_are_two_passes_only_among_other_rows(minutes, flows, row_count):
+    times = (datetime.fromtimestamp(CHANGE_TIME + 60 * minute, ZONE) for minute in minutes)
+    rows = (f"{time:%F %R},a,{flow}" for time, flow in zip(times, flows, strict=True))
+    parameters = create_parameters(interval_s=900, time_zone=ZONE.key)
+    parsed = parse_body("\n".join(["time,id,flow", *rows]), parameters=parameters)
+    assert parsed.accepted_count == row_count

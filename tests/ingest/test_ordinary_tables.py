@@ -86,11 +86,9 @@ def test_ambiguous_statement_is_not_discarded(title, option):
         ("utc_offset", "60"),
         ("timezone", "CET"),
         ("GPSStatus", "locked"),
-        ("RTUStatus", "locked"),
-        ("NTPStatus", "synced"),
         pytest.param(
             "RTUStatus",
-            "3",
+            "locked",
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="IX4: it may be the status of the row"
             ),

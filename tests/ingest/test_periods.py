@@ -325,3 +325,10 @@ def test_whole_interval_supersedes_the_part_of_an_earlier_file(tmp_path):
         path.write_text(f"time,id,flow,period_s\n{START + row[0]},a,{row[1]},{row[2]}\n")
     results = parse_paths(paths)
     assert get_cells(*(result.merge_blocks() for result in results)) == {(0, "a"): 90}
+
+
+def test_days_of_finer_rows_are_summed_whatever_the_flows_before_them():
+    assert (
+        parse_seconds([*range(0, 18000, 900), *range(18000, 198000, 300)], 900).rejection_counts
+        == {}
+    )

@@ -11,7 +11,6 @@ from splitcast.ingest.samples import QUANTITIES, Samples
 UNDETERMINED = -1
 MIN_LIVE_DELAY_S, MAX_LIVE_DELAY_S = -60, 1800  # from the end of a reading to its arrival
 MAX_SERIES_GAP_S = 900  # unless the period is longer; a longer gap may hide the clock change
-MIN_REPEATED_VALUE_COUNT = 3  # distinct values; two passes may have fewer in common by chance
 
 
 class RepeatedRows(NamedTuple):
@@ -23,6 +22,7 @@ class RepeatedRows(NamedTuple):
     # [pass, sample]: to the detector's last row before the hour, or to its first row after it.
     distances_s: NDArray[np.float64]
     may_be_late: NDArray[np.bool_]  # by earlier requests, so the arrival proves no second pass
+    was_oldest_first: NDArray[np.bool_]  # in the detector's previous request
 
     def select_rows(self, indexes: NDArray[np.intp]) -> "RepeatedRows":
         return RepeatedRows._make(array[..., indexes] for array in self)
@@ -40,12 +40,12 @@ class RepeatedRows(NamedTuple):
 
 
 def assign_passes(
-    rows: RepeatedRows, direction: int, feed_direction: int, has_duplicates: Callable[[], bool]
+    rows: RepeatedRows, direction: int, has_duplicates: Callable[[], bool]
 ) -> NDArray[np.int8]:
     """Return 0, 1 or UNDETERMINED for each sample, from the order of rows or else their arrival.
 
     The other rows of the input are oldest first if `direction` is positive, and newest first if it
-    is negative. `feed_direction` is the same for the earlier requests.
+    is negative.
     """
     samples = rows.samples
     passes = np.full(len(samples), UNDETERMINED, np.int8)
@@ -59,7 +59,9 @@ def assign_passes(
         indexes = group[::-1] if sign < 0 else group
         selected = rows.select_rows(indexes)
         if not (sign and (restart := _find_restart(selected))):
-            passes[indexes] = _assign_by_arrival(selected, 1 if sign else feed_direction)
+            passes[indexes] = _assign_by_arrival(
+                selected, bool(sign or selected.was_oldest_first[0])
+            )
             continue
         first, second = np.split(values[indexes], [restart])
         if not (np.array_equal(first, second) and has_duplicates()):
@@ -80,11 +82,7 @@ def _find_restart(rows: RepeatedRows) -> int:
     if len(restarts) != 1:
         return 0
     restart, is_live = int(restarts[0]), rows.find_live_rows()[1]
-    shift_s, values = rows.get_shift_s(), rows.stack_values()
-    _, firsts, seconds = np.intersect1d(times[:restart], times[restart:], return_indices=True)
-    is_equal = (values[firsts] == values[restart + seconds]).all(axis=1)
-    if is_equal.all() and len(np.unique(values[firsts], axis=0)) >= MIN_REPEATED_VALUE_COUNT:
-        return 0  # a repetition of one pass
+    shift_s = rows.get_shift_s()
     max_gap_s = max(MAX_SERIES_GAP_S, rows.periods_s[restart])
     distances_s = rows.distances_s[[0, 1], [0, -1]]
     gap_s = times[restart] + shift_s - times[restart - 1]
@@ -95,13 +93,10 @@ def _find_restart(rows: RepeatedRows) -> int:
         return restart
     # Where rows are missing, each pass must have a third of the others. Fewer are corrections.
     is_balanced = len(times) <= 3 * restart <= 2 * len(times)
-    covers_both_passes = (
-        times[-1] + max_gap_s - times[0] >= shift_s >= 2 * gap_s and not is_equal.all()
-    )
-    return restart if is_balanced and (covers_both_passes or np.isfinite(distances_s).any()) else 0
+    return restart if is_balanced and np.isfinite(distances_s).any() else 0
 
 
-def _assign_by_arrival(rows: RepeatedRows, direction: int) -> NDArray[np.int8]:
+def _assign_by_arrival(rows: RepeatedRows, is_ascending: bool) -> NDArray[np.int8]:
     """Return the passes of one detector's live rows. Among older rows, they may be late ones."""
     is_live, steps = rows.find_live_rows(), np.diff(rows.samples["timestamp"])
     is_live[1] &= ~rows.may_be_late
@@ -111,8 +106,8 @@ def _assign_by_arrival(rows: RepeatedRows, direction: int) -> NDArray[np.int8]:
         if passes.all() and rows.periods_s[0] >= rows.get_shift_s() and (values != values[0]).any():
             # Hourly rows with one local time may be both passes, and only the newest is live.
             passes[:] = UNDETERMINED
-            if direction:
-                passes[-1 if direction > 0 else 0] = 1
+            if is_ascending:
+                passes[-1] = 1
         return passes
     passes = np.where(is_live[0], 0, UNDETERMINED).astype(np.int8)
     if is_live[0, -1] and (steps > 0).all():

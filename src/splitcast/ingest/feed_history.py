@@ -11,39 +11,37 @@ from splitcast.ingest.samples import Samples
 MIN_LATE_DELAY_S = HOUR_S - 60  # from this delay on, a row of the first pass is live in the second
 MAX_LATE_DELAY_S = 2 * HOUR_S  # rows that are later still are live in neither pass
 MAX_HISTORY_AGE_S = 2 * HOUR_S  # from a detector's newest row to an ambiguous one
+MIN_LATE_REQUEST_COUNT = 2  # in sequence; a single one may be a retry after an outage
 
 
 class FeedHistory:
-    """The order of the rows, and the delay of each detector. Hold RecentRows.lock to record."""
+    """The order and the delay of each detector's rows. Hold RecentRows.lock to record."""
 
     def __init__(self) -> None:
-        self._directions: frozenset[int] = frozenset()
         self._detector_ids: Sequence[str] | None = None
-        self._newest_rows = np.zeros((2, 0), np.int64)  # [end and delay at arrival; detector]
+        # [end of the newest row, late requests in sequence, order of the last one; detector]
+        self._states = np.zeros((3, 0), np.int64)
 
     def record_samples(
         self, samples: Samples, detector_ids: Sequence[str], direction: int, now: float
     ) -> None:
-        """Remember accepted `samples`. Their whole span counts for each of their detectors."""
-        self._directions |= {(direction > 0) - (direction < 0)}
+        """Remember accepted `samples`, which are oldest first if `direction` is positive."""
         if detector_ids != self._detector_ids:
-            self._newest_rows = np.zeros((2, len(detector_ids)), np.int64)
+            self._states = np.zeros((3, len(detector_ids)), np.int64)
             self._detector_ids = detector_ids
-        end = int((samples["timestamp"] + samples["period_s"]).max())
-        (ends, delays_s), detectors = self._newest_rows, samples["detector"]
-        detectors = detectors[ends[detectors] < end]
-        ends[detectors], delays_s[detectors] = end, now - end
+        ends, late_counts, directions = self._states
+        previous_ends = ends.copy()
+        np.maximum.at(ends, samples["detector"], samples["timestamp"] + samples["period_s"])
+        detectors = np.flatnonzero(ends > previous_ends)
+        delays_s = now - ends[detectors]
+        is_late = (delays_s >= MIN_LATE_DELAY_S) & (delays_s < MAX_LATE_DELAY_S)
+        late_counts[detectors] = (late_counts[detectors] + 1) * is_late
+        directions[detectors] = direction
 
-    def get_direction(self) -> int:
-        """Return 1 if all requests were oldest first, -1 if all were newest first, or else 0."""
-        return sum(self._directions)
-
-    def find_late_rows(self, samples: Samples, detector_ids: Sequence[str]) -> NDArray[np.bool_]:
-        """Return whether the previous rows of each sample's detector arrived an hour late."""
+    def classify_feeds(self, samples: Samples, detector_ids: Sequence[str]) -> NDArray[np.bool_]:
+        """Return [an hour late and oldest first; sample] for its detector's previous requests."""
         if detector_ids != self._detector_ids:
-            return np.zeros(len(samples), np.bool_)
-        ends, delays_s = self._newest_rows[:, samples["detector"]]
+            return np.zeros((2, len(samples)), np.bool_)
+        ends, late_counts, directions = self._states[:, samples["detector"]]
         is_recent = samples["timestamp"] - ends <= MAX_HISTORY_AGE_S
-        return np.asarray(
-            is_recent & (delays_s >= MIN_LATE_DELAY_S) & (delays_s < MAX_LATE_DELAY_S)
-        )
+        return np.asarray(is_recent & [late_counts >= MIN_LATE_REQUEST_COUNT, directions > 0])

@@ -16,6 +16,7 @@ LONG_CLUSTER_ROW_COUNT = 8  # misaligned rows that are parts unless the flows sh
 # At either end of a series, this many intervals are parts unless the flows are also level in the
 # intervals nearest to the change, where a trend cannot hide a drop.
 LASTING_INTERVAL_COUNT, NEAREST_INTERVAL_COUNT = 8, 2
+PERMANENT_INTERVAL_COUNT = 96  # at either end, these are parts whatever their flows
 MIN_LOG_RATIO = 4.0  # of the likelihoods of the two interpretations
 
 Keys = NDArray[np.int64]  # ascending; each encodes a detector and the number of an interval
@@ -72,7 +73,8 @@ def classify_clusters(intervals: Intervals) -> tuple[Keys, Keys]:
         (is_enclosed & is_level) | is_few | ~is_dense,
     )
     is_lasting = ~is_enclosed & (interval_counts >= LASTING_INTERVAL_COUNT)
-    is_lasting &= compare_edges(NEAREST_INTERVAL_COUNT) > -MIN_LOG_RATIO / 2
+    may_drop = compare_edges(NEAREST_INTERVAL_COUNT) > -MIN_LOG_RATIO / 2
+    is_lasting &= may_drop | (interval_counts >= PERMANENT_INTERVAL_COUNT)
     has_parts = is_summed & (is_reduced | (is_long & ~is_level) | is_lasting)
     is_ambiguous = (has_before | has_after) & ~is_extra & ~has_parts
     clusters = firsts.searchsorted(np.arange(len(keys)), "right") - 1

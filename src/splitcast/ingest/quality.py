@@ -15,9 +15,7 @@ FALSE_TEXTS = frozenset(["0", "false", "f", "no", "n"])
 VALID_TEXTS = frozenset(["ok", "good", "valid", "normal"])
 INVALID_PATTERN = re.compile("bad|invalid|error|faulty?|failed|imputed|missing|offline|suspect")
 SHARE_COLUMN = f"{columns.OBSERVED_COLUMN}|{columns.COVERAGE_COLUMN}"
-EQUIPMENT_PATTERN = re.compile(
-    "(gps|gnss|ntp|ptp|rtc|gsm|gprs|umts|lte|sim|vpn|lan|wan|wlan|tcp|ups|psu|rtu|plc|modem)_status"
-)
+EQUIPMENT_PATTERN = re.compile("(gps|gnss|gsm|gprs|lte|vpn|ups|modem)_status")
 HEALTHY_EQUIPMENT_TEXTS = frozenset(
     ["locked", "fix", "synced", "connected", "online", "up", "mains"]
 )

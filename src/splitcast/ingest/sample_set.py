@@ -254,11 +254,9 @@ class SampleSet:
         ends = np.array([samples["timestamp"], second_times]) + periods * (not self.is_end_time)
         distances = self._measure_distances(samples, second_times)
         history = history or FeedHistory()
-        may_be_late = history.find_late_rows(samples, context.detectors.known_ids)
-        rows = RepeatedRows(samples, periods, context.now - ends, distances, may_be_late)
-        passes = assign_passes(
-            rows, self.direction, history.get_direction(), cache(self._has_duplicates)
-        )
+        feed_masks = history.classify_feeds(samples, context.detectors.known_ids)
+        rows = RepeatedRows(samples, periods, context.now - ends, distances, *feed_masks)
+        passes = assign_passes(rows, self.direction, cache(self._has_duplicates))
         passes[context.now - second_times < MIN_LIVE_DELAY_S] = 0  # the second has not begun
         for start in self.time_parser.repeated_hour_starts:
             # In a table with each time of day once, 02:00 ends the period before the repeated

@@ -16,7 +16,12 @@ from splitcast.ingest.sample_set import ReadContext
 from splitcast.ingest.time_zones import is_seasonal_name
 from splitcast.ingest.title_dates import find_title_dates
 from splitcast.ingest.title_zones import find_title_zones
-from splitcast.ingest.titles import MAX_STATEMENT_LINE_LENGTH, UNIT_KEY, TitleUnit, find_title_units
+from splitcast.ingest.titles import (
+    MAX_STATEMENT_LINE_LENGTH,
+    UNIT_KEY,
+    TitleUnit,
+    find_title_units,
+)
 from splitcast.region.table import Table, clean_labels, normalize_column_name
 
 TIME_CELL_PATTERN = re.compile(r"^\d|\d,?\s{1,3}\d\d?:\d\d|, \d{4}$")
@@ -67,20 +72,18 @@ class Sections:
     def apply_notes(self) -> None:
         """Treat the statements of lines that no header follows, such as a footer, as mentions."""
         layout, description = self._layout, self._context.description
-        later_lines: deque[str] = deque(maxlen=2)
         while self._title_lines:
             line = self._title_lines.pop()
-            zones, units = self._parse_note("" if self.error else line, "\n".join(later_lines))
-            later_lines.appendleft(line[:MAX_STATEMENT_LINE_LENGTH])
+            zones, units = self._parse_note("" if self.error else line)
             if not description.time_zone:
                 layout.time.zone_mentions.update(dict.fromkeys(zones, line))
             for quantity, unit, *_ in units:
                 if not getattr(description, f"{quantity}_unit"):
                     layout.facts.unit_mentions.setdefault(quantity, {})[unit.unit] = line
 
-    def _parse_note(self, line: str, later_text: str = "") -> tuple[list[str], list[TitleUnit]]:
+    def _parse_note(self, line: str) -> tuple[list[str], list[TitleUnit]]:
         line = line[: MAX_STATEMENT_LINE_LENGTH + 1]
-        units = find_title_units(line, allows_labels=False, later_text=later_text)
+        units = find_title_units(line, allows_labels=False)
         has_key = UNIT_NOTE_PATTERN.fullmatch(line)
         units = [item for item in units if item.is_statement or has_key]
         stated, mentions = find_title_zones(line, self._context.default_time_zone)

@@ -66,7 +66,9 @@ def find_date_columns(header: Header) -> TimeColumns:
         return TimeColumns(dates=dates)
     start = header.description.start
     for text in [start] if start else [" ".join(header.cells), header.title]:
-        if date := find_table_date(text):
+        if (date := find_table_date(text)) and date == (
+            start or date
+        ):  # start has no time or offset
             return TimeColumns(stated_date=date)
     raise InputError(
         f"{header.source} has a column per time of day but no date; name its column with "

@@ -13,17 +13,11 @@ EXPORT_PATTERN = re.compile(
     re.IGNORECASE,
 )
 MAX_LABEL_WORD_COUNT = 8
-# These patterns match the label of a date: the lower-case words of the last cell before it.
-COUNTING_VERB = (
-    r"counted|recorded|collected|measured|surveyed|observed|sampled|captured|logged|monitored"
-    r"|conducted|performed|started|dated|selected|requested|covered|combined|classified"
-    r"|gezählt|gemessen|erfasst|erhoben"
-)
+# This matches the label of a date: the lower-case words of the last cell before it.
 OTHER_EVENT_PATTERN = re.compile(
-    # Any other participle, as in "Calibrated on" and "Approved by JS"
-    rf"\b(?!(?:{COUNTING_VERB}|limited|united)\b)"
-    r"(?:(?:\w{4,}(?<![df]r)(?<!e)ed|\w+iert|ge\w+t(?= am)|sent|built|written)"
-    r"(?: by(?: \w+){1,2})?"
+    r"\b(?:(?:(?:re)?calibrated|serviced|inspected|approved|checked|reviewed|published|opened"
+    r"|commissioned|repaired|replaced|revised|certified|configured|processed|submitted|uploaded"
+    r"|sent|built|written|kalibriert|geprüft|gewartet)(?: by(?: \w+){1,2})?"
     r"|calibration|maintenance|inspection|service|repair|firmware|version|revision|rev|release"
     r"|expir\w+|due|invoice|order|approval|publication|delivery|since|valid (?:until|to|from)"
     r"|kalibrierung|wartung|inbetriebnahme|seit)(?: (?:on|at|am|date))?$"

@@ -11,7 +11,7 @@ OTHER_NAMES: dict[Quantity, str] = {
     "flow": r"vol|anzahl|verkehrs(?:stärken?|mengen?)|zählwerte|d[ée]bits?|intensi\w{2,6}|flusso",
     "speed": r"spd|velocity|(?:durchschnitts)?geschwindigkeit(?:en)?|vitesses?|velocidad(?:es?)?"
     r"|velocit[àa]|snelhe(?:id|den)|hastighe[dt]|prędkość",
-    "occupancy": r"occ|belegung(?:sgrad)?|taux d.occupation|ocupaci[óo]n|bezettingsgraad",
+    "occupancy": r"(?<=avg )occ|belegung(?:sgrad)?|taux d.occupation|ocupaci[óo]n|bezettingsgraad",
 }
 NAMES = {name: f"(?:{pattern}|{OTHER_NAMES[name]})" for name, pattern in titles.SUBJECTS.items()}
 QUALIFIER = (
@@ -19,12 +19,13 @@ QUALIFIER = (
     r"|\d{1,2}[- ]?min(?:ute)?|data|report|summary|table|values|export|mittlere|gemiddelde"
     r"|moyens?|moyennes?|m[ée]dias?)\.?"
 )
+LOCATION = rf"(?:{titles.LOCATION}|(?:site|station|detector) \d{{1,9}})"
 # "Avg Speed", "Report type: Volume" and "Main Street - Occupancy by detector"
 HEADING_PATTERN = re.compile(
-    rf"(?:(?:measure|metric|quantity|(?:report|data) type)\W+|{titles.LOCATION}(?: -|[:,])? ?)?"
+    rf"(?:(?:measure|metric|quantity|(?:report|data) type)\W+|{LOCATION}(?: -|[:,])? ?)?"
     rf"(?:{QUALIFIER} ){{0,3}}(?:{'|'.join(NAMES.values())})"
     rf"(?: {QUALIFIER}){{0,2}}"
-    rf"(?:$| - | (?:by|for|per) | (?:at|on) {titles.LOCATION}$"
+    rf"(?:$| - | (?:by|for|per) | (?:at|on) {LOCATION}$"
     rf"|(?: [ei]n)? ?{titles.ANY_UNIT}$"
     rf"|[ ,](?:{titles.DATE}|{titles.MONTH} \d{{4}}))",
     re.IGNORECASE,
@@ -38,17 +39,12 @@ def find_other_quantity(title: str, quantity: Quantity) -> Quantity | None:
     text = "\n".join(lines).lower()
     named = {name for name, words in titles.SUBJECTS.items() if re.search(rf"\b({words})\b", text)}
     headings, units = _list_headings(lines, quantity in named), titles.find_title_units(title)
-    # Under "Volume report", "Speed units: km/h" is a setting. Any survey may be called a count.
-    is_declared = _find_quantities(re.sub(r"(?i)counts?", "", " ".join(headings))) == {quantity}
-    others = {
-        item.quantity
-        for item in units
-        if item.is_statement and not (is_declared and SETTING_PATTERN.match(item.line))
-    }
+    others = {item.quantity for item in units if item.is_statement}
     if headings and quantity not in (nearest := _find_quantities(headings[-1])):
         others |= nearest
     if quantity not in named:
         others |= {item.quantity for item in units} & named
+        others |= _find_quantities(" ".join(headings)) - {quantity}
     return min(others, default=None)
 
 
@@ -69,4 +65,4 @@ def _list_headings(lines: list[str], omits_labels: bool) -> list[str]:
 
 def _has_value(heading: re.Match[str], next_line: str) -> bool:
     has_number = re.search(r":[ ,]?\d+$", heading.string) or re.fullmatch(titles.NUMBER, next_line)
-    return bool(has_number) or heading[0].endswith(" - ")
+    return bool(has_number) or heading[0].endswith((" - ", " for "))

@@ -43,8 +43,6 @@ EXPORT_TIME_PATTERN = re.compile(
     r"(?:(?:exported|printed|generated|created|downloaded|updated|modified|extracted|retrieved"
     r"|erstellt|stand)"
     r"(?: by(?: \w{1,30}){1,2})?"
-    # Without a time of day, a report's date may be that of its rows.
-    rf"|report (?:time|date)(?={SEPARATOR}(?:{titles.DATE})[ ,T](?!0?0:00|12:00(?::00)? ?am)\d\d?:)"
     r"|(?:export|print|download|creation|run)[ _](?:time(?: ?stamp)?|date)"
     r"|time of (?:export|download))"
     rf"(?:[ _](?:on|at|am))?(?: \({NAME}\){SEPARATOR}{INSTANT}"
@@ -123,7 +121,7 @@ class TitleZones(NamedTuple):
 
 def find_title_zones(title: str, local_zone_name: str, first_time: str = "") -> TitleZones:
     """The zone of a range applies if the range begins with `first_time`, that of the first row."""
-    zones, lines = TitleZones([], {}), titles.split_captions(titles.split_title_lines(title))
+    zones, lines = TitleZones([], {}), titles.split_title_lines(title)
     for line, next_line in pairwise([*lines, ""]):
         match = LOCAL_LINE_PATTERN.fullmatch(line)
         if match and not NEGATIVE_ANSWER_PATTERN.fullmatch(next_line):
@@ -136,8 +134,6 @@ def find_title_zones(title: str, local_zone_name: str, first_time: str = "") -> 
             text = EXPORT_TIME_PATTERN.sub("export", line)
             if (match := RANGE_PATTERN.fullmatch(line)) and _is_same_time(match[2], first_time):
                 text = f"tz {match[1]}"
-            elif line.lower().startswith(("report date", "report time")):
-                text = line if _is_same_time(line, first_time) else text
             for match in STATEMENT_PATTERN.finditer(f"tz {line}" if is_bare else text):
                 try:
                     if not (zone := time_zones.parse_time_zone(match["zone"])):

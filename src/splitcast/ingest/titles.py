@@ -7,7 +7,6 @@ that a form lacks causes an error. Only a unit in an unknown spelling is missed
 """
 
 import re
-from collections.abc import Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -37,15 +36,8 @@ ROAD_TYPE = (
 ROAD_NUMBER = r"(?-i:(?:[ABDEMN]|(?:I|US|SR)-)\d{1,4})"
 LOCATION = (
     r"(?:(?:(?!(?:see|not?|for|to|from|peak|max\w*|design|limit)\b)(?-i:[A-Z])[\w']{0,20} ){1,3}"
-    rf"{ROAD_TYPE}|{ROAD_NUMBER}|(?:site|station|detector) \d{{1,9}})"
+    rf"{ROAD_TYPE}|{ROAD_NUMBER})"
     r"(?: (?:north|south|east|west)bound)?"
-)
-# What a table covers or is. A statement after it is about the whole table.
-CAPTION_PATTERN = re.compile(
-    rf"^((?:{LOCATION}|(?:comma|tab|semicolon)[- ](?:delimited|separated))(?: -|:)?"
-    r"|(?:(?:traffic|capacity|speed|volume|count|data) ){1,2}(?:data|export|study|survey|report)"
-    r"(?: -|:)) (?=(?:all |traffic |vehicle )?(?:flow|volume|count|speed|times|time ?zone))",
-    re.IGNORECASE,
 )
 
 PER = r" ?(?:/|per ) ?"
@@ -67,7 +59,8 @@ UNIT_HINTS: dict[Quantity, str] = {
     "occupancy": r"(?:occ|belegung)[^%\d]{0,30}?(?:%|‰|per ?cent[ages]*|pct|fractions?)",
     "flow": r"vp[hmd](?:pl)?|veh\W{0,2}hr?"
     rf"|(?:(?!{DATE_WORD} ?/)[a-z]{{1,12}}\.?|(?<!\w)[1#]) ?/ ?(?:(?-i:h)|{HOUR})"
-    rf"|(?:v[eéo]\w{{1,8}}|mvt|vtg|ktj|kjt|ajon|poj|fordon)\.? ?/ ?(?:{AMBIGUOUS_HOUR})"
+    r"|(?<!\d)(?<!\d )(?:v[eé][hií]\w{0,6}|voz|voertuigen|mvt|vtg|ktj|kjt|ajon|poj|fordon)"
+    rf"\.? ?/ ?(?:{AMBIGUOUS_HOUR})"
     r"|(?<=[(\[])(?-i:h)-1(?=[)\]])|^(?:d[ée]bits? horaires?|stundenwerte|uurintensiteit(?:en)?"
     r"|intensidad(?:es)? horarias?)(?=$| - \D)"
     r"|(?-i:(?:[A-Z]{2,4}|[A-Z][a-z][a-z])/H)(?! (?:st|av))|(?:v[eé]h|kfz|fz|fahrzeug)"
@@ -94,8 +87,7 @@ STATEMENT_PATTERN = re.compile(
     rf"|{CELL_START}(?:(?P<key>{SUBJECT} units?{SEPARATOR})"
     # "Unit: mph", "Values in mph", "Speed (mph)" and "mph", which must begin their line
     rf"|(?P<generic>(?:units?|einheit){SEPARATOR}|(?:alle? )?(?:values|data|werte){PREDICATE} in )"
-    rf"|{SUBJECT}(?: (?:on |at |for )?{LOCATION}(?= ))?(?: in |{SEPARATOR})?|{ROAD_NUMBER} (?=v)|))"
-    rf"(?P<unit>{UNIT}){CELL_END}",
+    rf"|{SUBJECT}(?: in |{SEPARATOR})?|))(?P<unit>{UNIT}){CELL_END}",
     re.IGNORECASE,
 )
 MINUTES_PATTERN = re.compile(r"(?i)^(?:v[eé]h|kfz|fz|fahrzeug)\D*(\d+)[- ]?(?:min\w*|mn)$")
@@ -165,32 +157,13 @@ def split_title_lines(title: str) -> list[str]:
     return list(filter(None, lines))
 
 
-def split_captions(lines: list[str], later_lines: Sequence[str] = ()) -> list[str]:
-    """Return `lines`, with "Main Street flows in veh/h" as "Main Street" and "flows in veh/h".
-
-    A line above numbers is not split, since it may head a summary. `later_lines` follow `lines`.
-    """
-    parts, all_lines = [], [*lines, *later_lines]
-    for index, line in enumerate(lines):
-        below = (EXTENT_PATTERN.sub("", text) for text in all_lines[index + 1 : index + 3])
-        match = CAPTION_PATTERN.match(line)
-        if match and not any(map(NUMBER_CELL_PATTERN.search, below)):
-            parts += [match[1], line[match.end() :]]
-        else:
-            parts.append(line)
-    return parts
-
-
-def find_title_units(
-    title: str, allows_labels: bool = True, later_text: str = ""
-) -> list[TitleUnit]:
+def find_title_units(title: str, allows_labels: bool = True) -> list[TitleUnit]:
     """Return each unit of the title that is not that of a figure.
 
     Without `allows_labels`, "Speed (mph)" is no statement, since it may head a summary.
-    `later_text` has the lines that follow the title.
     """
     units = []
-    lines = split_captions(split_title_lines(title), split_title_lines(later_text))
+    lines = split_title_lines(title)
     texts = [_remove_figures(*pair) for pair in pairwise([*lines, ""])]
     for line, (text, next_text) in zip(lines, pairwise([*texts, ""]), strict=True):
         text = CONJUNCTION_PATTERN.sub(r"\1,", WORD_GAP_PATTERN.sub(" ", text))
