@@ -6,7 +6,6 @@ Found by the independent tester `serving-review`, a model: a delay of 6.9 s. A r
 
 **Cause.** Posts were stored under the new ids, which the served history does not know.
 
-**Fix.** While a manifest that renames a detector is not applied, posts are parsed with the running one, as before. A detector that the same
-manifest adds is unknown until then.
+**Fix.** A history also knows each of its detectors by the qualified id. Parsing posts with the running manifest was tried first, and undone (SW5).
 
-**Test.** `test_posts_keep_the_ids_of_the_served_history`.
+**Test.** `test_served_history_accepts_readings_under_the_qualified_ids_of_a_new_manifest`.

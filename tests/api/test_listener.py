@@ -190,6 +190,19 @@ def test_timeout_of_a_running_post_counts_from_its_arrival_in_the_kernel(api, mo
     wait_until(lambda: request.is_abandoned() is True)
 
 
+def test_pipelined_post_of_a_client_that_has_timed_out_is_not_stored(replicated_backend, api):
+    client = api.connect()
+    api.backend.disk_ready.clear()
+    client.socket.sendall(2 * encode_post())
+    wait_until(lambda: api.backend.store_call_count)
+    time.sleep(0.2)  # the client's timeout
+    client.socket.shutdown(socket.SHUT_WR)
+    assert api.send_request(encode_request()).status == 200  # the FIN has then arrived
+    api.backend.disk_ready.set()
+    assert [client.read_response().status for _ in range(2)] == [200, 503]
+    assert api.backend.store_call_count == 1
+
+
 def test_half_closed_client_may_pipeline_slow_posts(replicated_backend, start_api, monkeypatch):
     monkeypatch.setattr("splitcast.api.handshake_queue.MIN_ABANDONED_AGE_MS", 60_000)
     monkeypatch.setattr("splitcast.api.handshake_queue.MAX_HALF_CLOSE_DELAY_S", 1)

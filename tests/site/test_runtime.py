@@ -6,15 +6,16 @@ from contextlib import ExitStack, closing
 from datetime import UTC, datetime, timedelta
 from unittest.mock import MagicMock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from splitcast.errors import InputError, StorageError
+from splitcast.region.readings import ReadingBlock
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site.history_loader import HistoryLoader
 from splitcast.site.neighbor_problems import list_neighbor_problems
 from splitcast.site.worker import Worker
-from splitcast.site.worker_backend import WorkerBackend
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.readings import ReadingStore
 from splitcast.transport.network import PeerNetwork
@@ -72,21 +73,14 @@ def test_first_forecast_is_logged_once(configurations, caplog):
     assert caplog.messages.count("serving forecasts") == len(runtimes)
 
 
-@pytest.mark.parametrize("is_renamed", [False, True])
-def test_posts_keep_the_ids_of_the_served_history(configurations, is_renamed):
-    running = configurations[0]
-    site_id, sites = running.site_id, running.manifest.sites
-    ids = sites[site_id].detectors
-    ids = tuple(f"{site_id}/{key}" for key in ids) if is_renamed else (*ids, "added")
-    manifest = replace(
-        running.manifest, sites=sites | {site_id: replace(sites[site_id], detectors=ids)}
-    )
-    backend = WorkerBackend.__new__(WorkerBackend)
-    backend.configuration = running
-    backend.server_configuration = edited = dataclasses.replace(running, manifest=manifest)
-    assert backend.post_configuration.manifest is (running if is_renamed else edited).manifest
-    backend.configuration = edited
-    assert backend.post_configuration is edited
+def test_served_history_accepts_readings_under_the_qualified_ids_of_a_new_manifest(tmp_path):
+    configuration = create_configurations(tmp_path)[0]
+    with ExitStack() as stack:
+        history = open_runtime(stack, configuration).loader.history
+        ids = (f"{configuration.site_id}/{history.detector_ids[0]}",)
+        timestamp = (history.latest_timestamp or 1704067200) + history.parameters.interval_s
+        history.add_readings(ReadingBlock(np.array([timestamp]), ids, {"flow": np.float32([[7]])}))
+        assert history.latest_timestamp == timestamp
 
 
 def test_fallback_changes_in_place(configurations, runtimes):

@@ -37,6 +37,7 @@ class HttpConnection(asyncio.Protocol):
     __slots__ = (
         "_counters",
         "_descriptor",
+        "_has_timed_out",
         "_head",
         "_input",
         "_is_closing",
@@ -59,6 +60,7 @@ class HttpConnection(asyncio.Protocol):
         self.last_request_time = read_monotonic()
         self.is_authenticated = False
         self._wait_start_time = -inf  # since when the client has awaited the response to a change
+        self._has_timed_out = False  # so the client has given up its pipelined changes too
         self._uses_tls = False
         self._router = router
         self._counters = router.counters
@@ -207,19 +209,22 @@ class HttpConnection(asyncio.Protocol):
         # A pipelined request waits only from the previous response on.
         self._wait_start_time = max(self._wait_start_time, now - read_input_age_s(client_socket))
         if self._router.stalls.has_replicas():
-            request.has_waited |= has_client_timed_out(client_socket, now - self._wait_start_time)
+            request.has_waited |= self._has_timed_out or self._has_client_timed_out()
         if is_rejected := is_abandoned(client_socket, request.has_waited):
             self._write_response(encode_error_response(AbandonedRequestError()), request)
         return is_rejected
 
     def _is_job_abandoned(self, response: asyncio.Future[bytes]) -> bool:
-        if response.done() or self._transport.is_closing():
-            return True
+        return response.done() or self._transport.is_closing() or self._has_client_timed_out()
+
+    def _has_client_timed_out(self) -> bool:
         client_socket = self._transport.get_extra_info("socket")
         return has_client_timed_out(client_socket, read_monotonic() - self._wait_start_time)
 
     def _finish_job(self, request: Request, future: asyncio.Future[bytes]) -> None:
         if not (self._transport.is_closing() or future.cancelled()):
+            if request.method in (b"POST", b"DELETE") and self._router.stalls.has_replicas():
+                self._has_timed_out |= self._has_client_timed_out()
             self._write_response(future.result(), request)
             self._resume_processing()
 

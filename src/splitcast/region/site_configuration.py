@@ -115,6 +115,16 @@ class SiteConfiguration:
     def detector_aliases(self) -> dict[str, str]:
         return build_aliases(self.manifest.sites[self.site_id].detectors, self.site_id)
 
+    @cached_property
+    def history_aliases(self) -> dict[str, str]:
+        """Also map SITE_ID/ID to ID, since posts get qualified ids before the history does."""
+        own_ids = self.manifest.sites[self.site_id].detectors
+        aliases = {f"{self.site_id}/{key}": key for key in own_ids}
+        known_ids = {key for site in self.manifest.sites.values() for key in site.detectors}
+        return {
+            key: aliases[key] for key in aliases if key not in known_ids
+        } | self.detector_aliases
+
     @property
     def state_directory(self) -> Path:
         return self.directory / STATE_DIRECTORY

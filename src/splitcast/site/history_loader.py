@@ -110,7 +110,7 @@ def create_history_loader(configuration: SiteConfiguration, store: ReadingStore)
     def create_history() -> History:
         detector_ids = manifest.sites[configuration.site_id].detectors
         history = History(
-            manifest.parameters, detector_ids, manifest.links, configuration.detector_aliases
+            manifest.parameters, detector_ids, manifest.links, configuration.history_aliases
         )
         ScreeningFile(configuration.state_directory, store).restore_history(history)
         load_annotations(history, configuration)

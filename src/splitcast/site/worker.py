@@ -76,7 +76,7 @@ class Worker:
             self._fence.wait_for_neighbors()
         with self._post_configuration_lock:
             if configuration_number > self._post_configuration_number:
-                self._post_configuration_number, self._backend.server_configuration = (
+                self._post_configuration_number, self._backend.post_configuration = (
                     self._channel.call_method(ServerInterface.get_post_configuration)
                 )
         return self._backend.answer_request(request)

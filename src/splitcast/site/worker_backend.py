@@ -1,6 +1,5 @@
 """The worker's side of the API: forwarded requests, and all of its changes of the readings."""
 
-import dataclasses
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
@@ -36,8 +35,8 @@ if TYPE_CHECKING:
 
 LOAD_TIMEOUT_S = 1.0
 MAX_SHORT_POST_BYTES = 32_768  # parsed within a few milliseconds
-# Of this thread's request, until its first write. Its other writes have the stamp of that one.
 FILE_LOCK_TIMEOUT_S = 2  # later posts wait meanwhile
+# Of this thread's request, until its first write. Its other writes have the stamp of that one.
 _JOB_ID = ContextVar("job_id", default=0)
 
 
@@ -51,7 +50,7 @@ class WorkerBackend:
         runtime: SiteRuntime,
         readings: ReadingStore,
     ) -> None:
-        self.configuration = self.server_configuration = configuration
+        self.configuration = self.post_configuration = configuration
         self._channel, self._runtime, self._readings = channel, runtime, readings
         self.training: Training | None = None
         self.write_lock = threading.Lock()  # no local write is in progress when replication starts
@@ -63,16 +62,6 @@ class WorkerBackend:
         announce_release(configuration.state_directory)
         self._version_marker = open_version_marker(configuration.directory)
         self._post_writer = PostWriter(self.apply_operation, readings.interval_s)
-
-    @property
-    def post_configuration(self) -> SiteConfiguration:
-        """The served history would ignore a reading under the new id of a renamed detector."""
-        running, newest = self.configuration, self.server_configuration
-        if newest.detector_aliases.keys().isdisjoint(
-            running.manifest.sites[running.site_id].detectors
-        ):
-            return newest
-        return dataclasses.replace(newest, manifest=running.manifest)
 
     def answer_request(self, request: Request) -> bytes:
         if self.training and request.method in (b"GET", b"HEAD"):
@@ -87,7 +76,7 @@ class WorkerBackend:
 
     def read_blocks(self, start: int, end: int) -> Iterator[ReadingBlock]:
         for block in self._readings.read_blocks(start, end=end):
-            yield resolve_aliases(block, self.configuration.detector_aliases)
+            yield resolve_aliases(block, self.configuration.history_aliases)
 
     def get_origin(self) -> int:
         return self._runtime.engine.serving_publisher.get_origin(time.time())
