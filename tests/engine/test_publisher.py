@@ -238,6 +238,16 @@ def test_removal_of_an_origin_is_announced_also_after_a_restart(cause):
     assert (frame.origin_removal_count, frame.origin_may_be_removed) == (1, True)
 
 
+@pytest.mark.parametrize(
+    ("provenance", "expected"),
+    [(Provenance.SAVED, 0), (Provenance.RESTORED, 4), (Provenance.LOST, 4)],
+)
+def test_start_without_the_last_checkpoint_counts_as_a_removal(provenance, expected):
+    driver = EngineDriver(SavedState(provenance), replay=True)
+    driver.deliver_frame(FIRST, origin_removal_count=3)
+    assert driver.start_serving().run_steps()[FIRST].origin_removal_count == expected
+
+
 def test_replay_origin_outlasts_a_stopped_relay():
     driver = EngineDriver(replay=True).start_serving()
     driver.deliver_live_embedding(FIRST, driver.step, START_WALL - 300, origin_distance=1)

@@ -242,6 +242,8 @@ class Engine:
         if not self.recovery.is_complete and self.recovery.try_complete(now, len(self.neighbors)):
             self._last_slot = self.checkpoint.step  # a slot with only heartbeats can still be run
             self._resume_saved_step(now)
+            if self.parameters.replay and self.recovery.lacks_steps():
+                self._count_unknown_removal()
         if self.options.follows_wall_clock and self.recovery.is_complete:
             self.clock.slew_toward(self.recovery.get_nominal_time(now), now.monotonic)
         step = self.clock.get_step(now.monotonic, self._phase)
@@ -330,6 +332,15 @@ class Engine:
         """Return the step periods since the step was due."""
         lateness_s = max(now.monotonic - self._due_time, 0.0) if self.options.sheds_updates else 0.0
         return lateness_s / self.clock.step_period_s
+
+    def _count_unknown_removal(self) -> None:
+        """Without its last checkpoint, the site cannot tell whether it has lost a reading."""
+        origins, frames = (
+            self.publisher.replay_origins,
+            (item.frame for item in self.neighbors.values()),
+        )
+        counts = [origins.removal_count, *(frame.origin_removal_count for frame in frames if frame)]
+        origins.observe_removals(max(counts) + 1)
 
     def _expire_replay_origins(self, now: Instant) -> None:
         self.publisher.replay_origins.observe_own_time(self.publisher.get_own_origin())

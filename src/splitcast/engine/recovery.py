@@ -120,7 +120,7 @@ class Recovery:
         if not self._has_serving_answer and self._needs_neighbor():
             return False
         self._awaits_wall_clock = (
-            self._lacks_steps()
+            self.lacks_steps()
             and not self._neighbors
             and now.wall < max(self._saved_wall_time, self._created_at)
         )
@@ -169,7 +169,7 @@ class Recovery:
 
     def _needs_neighbor(self) -> bool:
         """A site without neighbors has only its wall clock to catch up with."""
-        return self._lacks_steps() and bool(self._neighbors)
+        return self.lacks_steps() and bool(self._neighbors)
 
-    def _lacks_steps(self) -> bool:
+    def lacks_steps(self) -> bool:
         return self._provenance in (Provenance.LOST, Provenance.RESTORED)

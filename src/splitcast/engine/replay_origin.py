@@ -47,13 +47,13 @@ class ReplayOrigins:
         self.origins = tuple(item for item in origins if item.neighbor_id in neighbor_ids)
         self.removal_count = removal_count
         if any(item.neighbor_id and item not in self.origins for item in origins):
-            self._observe_removals(removal_count + 1)
+            self.observe_removals(removal_count + 1)
 
     def replace_origin(self, origin: Origin, removal_count: int) -> None:
         """`removal_count` is that of the sender of `origin`."""
-        self._observe_removals(removal_count)
+        self.observe_removals(removal_count)
         if any(item.is_withdrawn_by(origin) for item in self.origins):
-            self._observe_removals(self.removal_count + 1)
+            self.observe_removals(self.removal_count + 1)
         if removal_count < self.removal_count or removal_count == MAX_REMOVAL_COUNT:
             origin = origin._replace(may_be_removed=True)
         others = tuple(item for item in self.origins if item.neighbor_id != origin.neighbor_id)
@@ -62,7 +62,7 @@ class ReplayOrigins:
     def observe_own_time(self, own_time: int) -> None:
         """Without this, a site whose neighbors are all silent would keep an echo of its reading."""
         if own_time < self.own_time == self.select_origin(self.own_time).time:
-            self._observe_removals(self.removal_count + 1)
+            self.observe_removals(self.removal_count + 1)
         self.own_time = own_time
 
     def discard_relayed_origins(self, silent_ids: Container[object]) -> None:
@@ -76,7 +76,7 @@ class ReplayOrigins:
     def select_origin(self, own_time: int) -> Origin:
         return max((Origin(own_time), *self.origins), key=lambda item: (item.time, -item.distance))
 
-    def _observe_removals(self, removal_count: int) -> None:
+    def observe_removals(self, removal_count: int) -> None:
         if removal_count > self.removal_count:
             self.removal_count = min(removal_count, MAX_REMOVAL_COUNT)
             self.origins = tuple(item._replace(may_be_removed=True) for item in self.origins)
