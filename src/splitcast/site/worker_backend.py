@@ -35,8 +35,8 @@ if TYPE_CHECKING:
 
 LOAD_TIMEOUT_S = 1.0
 MAX_SHORT_POST_BYTES = 32_768  # parsed within a few milliseconds
-# Of this thread's request, until its first write. Its other writes have the stamp of that one.
 FILE_LOCK_TIMEOUT_S = 2  # later posts wait meanwhile
+# Of this thread's request, until its first write. Its other writes have the stamp of that one.
 _JOB_ID = ContextVar("job_id", default=0)
 
 
@@ -76,7 +76,7 @@ class WorkerBackend:
 
     def read_blocks(self, start: int, end: int) -> Iterator[ReadingBlock]:
         for block in self._readings.read_blocks(start, end=end):
-            yield resolve_aliases(block, self.configuration.detector_aliases)
+            yield resolve_aliases(block, self.configuration.history_aliases)
 
     def get_origin(self) -> int:
         return self._runtime.engine.serving_publisher.get_origin(time.time())
