@@ -7,12 +7,12 @@ State: partly fixed
 
 **Cause.** The only date of a title applies unless a word for an export precedes it.
 
-**Fix.** A date does not apply if its label is a past participle other than a verb of counting, or a noun such as
-`service` or `version` (`ingest/title_dates.py`). The table is refused, and `--start` gives its date.
+**Fix.** A date does not apply directly after a listed word such as `calibrated`, `service` or `version`
+(`ingest/title_dates.py`). The table is refused, and `--start` gives its date.
 
 **Open.** Any other label, such as the Finnish `Kalibrointi 2024-01-20`, has the form of a site's name before the table's
 date. No rule can tell them apart without knowing the word, and refusing both would stop files that 0.5.0 read correctly.
 
-**Cost.** A table whose own date follows another participle, as in `Aggregated 2024-03-14`, needs `--start`.
+**Failed attempt.** Counting every past participle refused names such as `Ringsted` (IT11).
 
 **Test.** `tests/ingest/test_titles.py::test_unrelated_date_is_not_that_of_a_daily_table`, which has the expected failure.

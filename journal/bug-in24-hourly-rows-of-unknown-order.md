@@ -7,10 +7,10 @@ first, stored the first pass's value in the second, with no rejection.
 
 **Cause.** Two equal times show no order. Both rows counted as live in the second pass, and the last one won.
 
-**Fix.** Only the newest of them is live. The order is that of all earlier requests since the site's start
-(`ingest/feed_history.py`). If there were none, or both orders, both rows are rejected.
+**Fix.** The last row is the second pass only if the detector's previous request was oldest first
+(`ingest/feed_history.py`). Otherwise both rows are rejected.
 
-**Cost.** In that last case, an oldest-first feed, or a row followed by its correction, loses the second pass as a counted
-rejection. It has the bytes of the newest-first post.
+**Cost.** An oldest-first feed whose previous request had one row, or a row followed by its correction, loses the second
+pass as a counted rejection, unlike in 0.5.0. It has the bytes of the newest-first feed (IT3).
 
 **Tests.** `tests/ingest/test_daylight_saving.py` (`test_two_hourly_rows_*`, `test_hourly_feed_of_two_rows_*`).

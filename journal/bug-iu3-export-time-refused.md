@@ -1,15 +1,15 @@
 # IU3: Two forms of an export time refuse the file
 
-State: fixed
+State: partly fixed
 
 **Found by** the independent tester `last-ingest`, a model. The footer `Export timestamp: ... UTC` and the title
 `Report date: ... 10:00 UTC` need `--time-zone`, unlike in 0.5.0.
 
 **Cause.** Neither is an exact form of an export time (title-statements.md).
 
-**Fix.** Both are forms of an export time. A report date must have a time of day, which is neither midnight nor that of
-the first row.
+**Fix.** `Export timestamp` is a form of an export time.
 
-**Failed attempt.** Accepting any `Report date` dropped a real zone (IV3).
+**Failed attempts.** Accepting any `Report date` dropped a real zone (IV3). So did accepting those with another time than
+the first row (IT9). It needs `--time-zone`, and is an expected failure of the test.
 
 **Test.** `tests/ingest/test_titles.py::test_remark_that_resembles_a_statement_needs_no_option`

@@ -1,14 +1,13 @@
 # IV8: `Speed units: km/h` refuses a wide table of volumes
 
-State: fixed
+State: open, attempt failed
 
 **Found by** the independent tester `ingest-third`, a model. The error advised `--quantity speed`.
 
 **Cause.** IW9's fix let any statement overrule a named flow.
 
-**Fix.** That form is a setting if the title has a heading of flows, such as `Volume report`, and none of another
-quantity. The word `count` does not suffice, since any survey may be called a count.
+**Failed attempt.** An exception for that form stored speeds as flows (IU1), and was undone. `--flow-unit` settles it.
 
-**Failed attempt.** An exception wherever the title named a flow stored speeds as flows (IU1).
+A second exception, only under a heading such as `Volume report`, did the same (IT2), and was undone.
 
-**Test.** `tests/ingest/test_titles.py::test_remark_that_resembles_a_statement_needs_no_option`
+**Test.** The expected failure `tests/ingest/test_titles.py::test_remark_that_resembles_a_statement_needs_no_option`.

@@ -14,12 +14,12 @@ with an ambiguous remark is read if that is a road type, and otherwise refused.
 A line of a quoted cell is a hidden row only if it has a time. Later headers are compared by the columns that are
 read; one that renames the value column, which 0.5.0 also read as flows, rejects its rows.
 
-The status of a receiver, clock, link, controller or power supply, such as `GPSStatus` or `RTUStatus`, is valid with a
-word such as `locked` or `online` (IW3).
+The status of a receiver, modem or power supply, such as `GPSStatus`, is valid with a word such as `locked` (IW3).
 
-**Failed attempt.** Exempting every status after an acronym also ignored `VDSStatus=error` (IY3).
+**Failed attempt.** Exempting every status after an acronym also ignored `VDSStatus=error` (IY3). A longer list of
+equipment stored the zeros of `SIMStatus=locked` (IT13).
 
-**Open.** Another status, or another value, needs `ignore_columns`. No fix is possible: `RTUStatus=3` may mean a healthy
-cabinet or a failed one, and the two files are identical.
+**Open.** Another unrelated status needs `ignore_columns`. No fix is possible: `RTUStatus=locked` may describe a cabinet
+or a hung counter, and the two files are identical.
 
 **Tests.** `tests/ingest/test_ordinary_tables.py`.

@@ -33,8 +33,8 @@ level flows, or with rates or speeds only, is rejected. Such an input's samples 
 
 Eight or more such intervals at an end of a series were at first always summed. Now they are rejected if the flows are
 level both in six and in two intervals on each side of the change. Of 620 random inputs with extra rows at an end, daily
-profiles and in part 15% of the rows missing, 195 have a wrong value (343 before, 283 in 0.5.0). Of 693 with parts there, 1
-more is rejected. With six intervals alone it was 6, since a trend hides the drop.
+profiles and in part 15% of the rows missing, 242 have a wrong value (343 before, 283 in 0.5.0). Of 693 with parts there, no
+more are rejected. From 96 intervals on they are always summed (IT12).
 
 **Remainder.** Eight or more evenly spaced extra rows are still summed if the flows are too low or variable to tell. Such
 an input equals a change of period at night, where most changes are made, and rejecting it would lose whole files (IW4).

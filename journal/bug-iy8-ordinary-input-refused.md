@@ -13,9 +13,11 @@ a measurement's name may end in a unit.
 With the exact forms of title-statements.md, `Traffic counts (West)`, `Flows in veh/h, 2026`, `Speeds in mph, 30 mph
 limit` and a later `Mean speed (km/h) 51.2 SD 4.1` are read. So are the zone cells `+530` and `-400`.
 
-A statement also applies after a caption, which is a road, a site or a name such as `Capacity study:`, unless numbers
-follow in the next two lines. A figure's number may be in the cell below it. The zone of a query's range applies if the
-first row has the range's start. `Converted from UTC to local time` means local time.
+A figure's number may be in the cell below it. The zone of a query's range applies if the first row has the range's
+start. `Converted from UTC to local time` means local time.
+
+**Failed attempt.** Applying a statement after a road, a site or a name such as `Capacity study:` gave one detector's unit
+to all (IT1), and was undone. `Main Street flows in veh/h` needs `--flow-unit`.
 
 **Open.** A zone or unit in any other form needs the option that the error names, if it would change a reading. `Export
 from SCOOT UTC` has no fix: UTC may be the zone or Urban Traffic Control. Nor has `Highway Capacity Survey (veh/h)`, whose

@@ -26,7 +26,8 @@ IW2), and took names such as `ADT` for zones (IW5).
 |---|---|---|---|
 | 0.5.0 | 422 | 8 | 232 |
 | The first exact forms | 341 | 194 | 127 |
-| With captions, names and headings | 530 | 132 | 0 |
+| With captions, which were undone (IT1) | 530 | 132 | 0 |
+| With names and headings | 501 | 161 | 0 |
 
 **Cost.** Free text needs an option (IY8), since only a word list tells `Ramp flows in veh/h` from `Multiply by 4 for flows
 in veh/h`. A mention such as `GMT` in London passes in winter and needs the option in summer.

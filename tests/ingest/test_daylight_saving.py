@@ -156,6 +156,12 @@ def test_feed_that_is_always_one_hour_late_stores_no_row_in_the_other_pass(inter
         [(-220, [-290])],
         [(9, [-130])],
         [(5, [-90])],
+        pytest.param(
+            [(5, [-90]), (5, [-89])],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="IT4: it equals a late feed"
+            ),
+        ),
     ],
 )
 def test_earlier_late_post_rejects_no_live_row(posts):
@@ -225,3 +231,9 @@ def test_equal_values_are_two_passes_only_among_other_rows(minutes, flows, row_c
     parameters = create_parameters(interval_s=900, time_zone=ZONE.key)
     parsed = parse_body("\n".join(["time,id,flow", *rows]), parameters=parameters)
     assert parsed.accepted_count == row_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IT3: nothing shows the order")
+def test_one_row_feed_may_send_both_passes_together():
+    post_minutes(-60, [-120], 3600, recent_rows := RecentRows())
+    assert 0 in post_hours(1, 1, recent_rows)
