@@ -415,7 +415,7 @@ class Scenario:
             if write.order == order and write.change_id in open_ids
             if operation.start // 1920 <= CHUNKS[write.cell[0]] <= (operation.end - 1) // 1920
         }
-        others = Model(model.writes - own, model.reversals)
+        others = Model(model.writes - own, model.reversals, late_writes=model.late_writes)
         for write in own:
             key = write.cell, write.offset_s
             if change_id := others.find_repeated_change(key, write.value, order, post_ids):
