@@ -79,3 +79,6 @@ Seed 974 once failed because random ids decided which record it corrupted (4 of 
 change, an older backup revived the change, and a newer one did not finalize it again. A later fix had removed that cause.
 Of the five failures among the seeds 7000 to 8999 at ca07318, three were ST50 (7438, 8008, 8225). In 7842 and 8384 the model was wrong: it counted a
 retried row as later than a backup's value, although its first attempt was earlier.
+
+About one new seed in 700 still fails. The traced ones are ST46 (21190, 21777, 50137), ST53 (dense 30967, and 50913 with a retried part) and ST54
+(21627, dense 30341). In 50714, the model lets a deletion cover a cell in which nothing was stored, and the store does not.

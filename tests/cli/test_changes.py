@@ -346,7 +346,7 @@ def test_later_deletion_joins_no_interrupted_one(site):
     assert "no reading changed" in invoke_command("delete", site, "--detectors", "a")
     with closing(ReadingStore(site / "state", 60)) as store:
         store.write_block(create_block([9000], "a", flow=1), imported=True)
-    invoke_command("delete", site, "--detectors", "a", "--yes")
+    assert "unfinished" not in invoke_command("delete", site, "--detectors", "a", "--yes")
     assert invoke_command("changes", site).count("delete:") == 2
 
 
@@ -376,7 +376,18 @@ def test_generated_history_converts_no_store_of_a_running_earlier_release(
 
 
 @pytest.mark.parametrize(
-    ("command", "days"), [("import", [1]), ("import", [1, 9]), ("delete", [1])]
+    ("command", "days"),
+    [
+        ("import", [1]),
+        ("import", [1, 9]),
+        pytest.param(
+            "delete",
+            [1],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="CM9: only imports are named"
+            ),
+        ),
+    ],
 )
 def test_printed_undo_includes_the_interrupted_run(site, tmp_path, monkeypatch, command, days):
     def write_flows(flow):

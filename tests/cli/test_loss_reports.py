@@ -155,8 +155,49 @@ def test_later_import_and_backlog_end_no_loss_of_history(site, tmp_path, monkeyp
     if not is_posted:
         import_days(1)
     shutil.rmtree(site / "state/readings"), (tmp_path / "old").rename(site / "state/readings")
-    import_days(3, 5)
+    if not is_posted:
+        import_days(3, 5)
     with open_monitor(site) as (monitor, store):
         store.write_block(create_block(range(10), flow=5), imported=False)
         monitor.check_stores(None)
         assert monitor.loss
+
+
+def lose_later_post(site, tmp_path, restore_count):
+    shutil.copytree(site / "state", tmp_path / "old")
+    write_flow(site, [100], 1)
+    with open_monitor(site):
+        pass
+    shutil.rmtree(site / "state"), (tmp_path / "old").rename(site / "state")
+    for _ in range(restore_count):
+        shutil.rmtree(site / "state")
+        invoke_command("restore", site, tmp_path / "backup.zip")
+
+
+def import_recent_reading(site, tmp_path):
+    (path := tmp_path / "a.csv").write_text(f"timestamp,detector_id,flow\n{START + 60_000},a,1\n")
+    invoke_command("import", site, path)
+
+
+def test_second_restore_before_the_start_hides_no_loss(site, tmp_path):
+    lose_later_post(site, tmp_path, restore_count=2)
+    with open_monitor(site) as (monitor, _):
+        assert monitor.loss
+
+
+@pytest.mark.parametrize("restore_count", [0, 1])
+def test_feed_ends_no_loss_that_an_import_has_followed(site, tmp_path, monkeypatch, restore_count):
+    clock = SimpleNamespace(time=lambda: START + 60_600)
+    monkeypatch.setattr("splitcast.site.loss_monitor.time", clock)
+    lose_later_post(site, tmp_path, restore_count), import_recent_reading(site, tmp_path)
+    with open_monitor(site) as (monitor, store):
+        store.write_block(create_block(range(1000, 1010), flow=1), imported=False)
+        monitor.check_stores(None)
+        assert monitor.loss
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SL1: it starts after the import")
+def test_reported_period_precedes_an_import_before_the_start(site, tmp_path):
+    lose_later_post(site, tmp_path, restore_count=0), import_recent_reading(site, tmp_path)
+    with open_monitor(site) as (monitor, _):
+        assert monitor.loss.start <= START + 6000

@@ -717,3 +717,14 @@ def test_restore_completes_a_pending_correction_without_consent(site, tmp_path):
     write_flow(site, [2], 91), post_parts(site, {0: 4})
     restore_backup(backup_path, site)
     assert read_flows(site / "state")[2] == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SL4: the store's own sum stays")
+def test_correction_that_an_older_copy_got_again_invalidates_its_part(site, tmp_path):
+    post_parts(site, {0: 90})
+    old_site = shutil.copytree(site, tmp_path / "old")
+    post_parts(site, {30: 1}), write_flow(site, [2], 3)
+    backup_path = create_backup(site, tmp_path)[0]
+    write_flow(old_site, [2], 3), post_parts(old_site, {30: 1})
+    restore_backup(backup_path, old_site, overwrite=True)
+    assert read_flows(old_site / "state")[2] == 3

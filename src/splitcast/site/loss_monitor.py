@@ -77,7 +77,9 @@ class LossMonitor:
             ):
                 if self._checkpoints.load_provenance() is Provenance.LOST:
                     self._first_missing = None  # a command may have written all that is there
-                includes_command = self._checked_version < commands.read_id()
+                includes_command = self._checked_version < commands.read_id() or bool(
+                    self._mark.missing_version and self._checked_version > self._mark.version
+                )
                 self._add_loss(self._first_missing or 0, int(time.time()), includes_command)
                 replace_file(self._path, msgspec.json.encode(self.loss))
                 self._saved_loss = self.loss
@@ -161,5 +163,6 @@ def list_loss_problems(loss: Loss | None) -> Iterator[Problem]:
             )
             first = format_timestamp(min(loss.start, loss.first_missing))
             remedy = f"send the readings from {first} to {end} again, and repeat any import"
+            remedy += "; check `splitcast site export` for earlier gaps" * loss.includes_command
         remedy += f"; if this problem remains afterwards, delete state/{LOSS_FILE}"
         yield Problem("readings_lost", "critical", message, remedy)

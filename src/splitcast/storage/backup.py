@@ -218,7 +218,8 @@ def restore_backup(
             destination.rename(create_archive() / destination.name)
             sync_directory(create_archive())
         checkpoints.directory.rename(destination)
-        open_version_marker(site_directory).path.unlink(missing_ok=True)
+        if not checkpoints.readings_mark.missing_version:
+            open_version_marker(site_directory).path.unlink(missing_ok=True)
         if (staging / SCREENING_MEMBER).exists() and (
             not (site_directory / SCREENING_MEMBER).exists()
         ):

@@ -137,13 +137,13 @@ class ChangePlanner:
             )
 
     def list_unfinished_runs(self, change_id: str) -> list[str]:
-        """Return the interrupted changes with the same description, within that one's span."""
+        """Return the interrupted imports with the same description, within that one's span."""
         changes = {change.change_id: change for change in self.store.list_changes()}
         own = changes.pop(change_id, None)
         return [
             key
             for key, other in changes.items()
-            if own and other.is_unfinished and not other.is_undone
+            if own and own.kind == "import" and other.is_unfinished and not other.is_undone
             if (other.kind, other.description) == (own.kind, own.description)
             if own.start <= other.start and other.end <= own.end
         ]

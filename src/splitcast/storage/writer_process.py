@@ -68,9 +68,14 @@ class WriterProcess:
 
     def _keep_loss_evidence(self, directory: Path) -> None:
         """A store behind the site's marker stays so. An operation adds at most 1 version."""
+        known_version = open_version_marker(directory).read_id()
         for open_marker in (open_command_marker, open_version_marker):
             with closing(open_marker(directory)) as marker:
-                if (version := marker.read_id()) > self._store.get_version():
+                if (
+                    marker.path.exists()
+                    and (version := max(marker.read_id(), known_version))
+                    > self._store.get_version()
+                ):
                     status = marker.path.stat()
                     marker.write_id(version + 1)
                     os.utime(marker.path, (status.st_atime, status.st_mtime))  # that of the loss
