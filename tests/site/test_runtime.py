@@ -6,10 +6,12 @@ from contextlib import ExitStack, closing
 from datetime import UTC, datetime, timedelta
 from unittest.mock import MagicMock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from splitcast.errors import InputError, StorageError
+from splitcast.region.readings import ReadingBlock
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site.history_loader import HistoryLoader
 from splitcast.site.neighbor_problems import list_neighbor_problems
@@ -69,6 +71,16 @@ def test_first_forecast_is_logged_once(configurations, caplog):
         runtimes = [open_runtime(stack, configuration) for configuration in configurations]
         run_until(runtimes, lambda: all(each.get_status().mode == "joint" for each in runtimes))
     assert caplog.messages.count("serving forecasts") == len(runtimes)
+
+
+def test_served_history_accepts_readings_under_the_qualified_ids_of_a_new_manifest(tmp_path):
+    configuration = create_configurations(tmp_path)[0]
+    with ExitStack() as stack:
+        history = open_runtime(stack, configuration).loader.history
+        ids = (f"{configuration.site_id}/{history.detector_ids[0]}",)
+        timestamp = (history.latest_timestamp or 1704067200) + history.parameters.interval_s
+        history.add_readings(ReadingBlock(np.array([timestamp]), ids, {"flow": np.float32([[7]])}))
+        assert history.latest_timestamp == timestamp
 
 
 def test_fallback_changes_in_place(configurations, runtimes):
