@@ -56,8 +56,8 @@ keeps a replaced part while it is the last one before some layer's whole value. 
 | Every whole value invalidates all older parts | It needs no history, but a part could no longer correct an interval whose sum was posted too. |
 | Replay all whole values and parts | The history has no bound, and a store without parts would have to keep it for a later restore. |
 
-So an earlier correction is forgotten if the newest whole value agrees with the parts again. One decision is still stored: a retry or restore that finds
-a later sum adds an exemption, because it must replace nothing that was written since (ST45, SK5).
+So an earlier correction is forgotten if the newest whole value agrees with the parts again. One decision is still stored: a retry that finds
+a later sum adds an exemption, because it must replace nothing that was written since (ST45).
 
 With 50 detectors, in three alternating runs on a loaded machine, a post of parts takes 2.0 to 2.6 ms (before: 2.7 to 3.3). If a whole value
 corrects every sum, a post takes 6.3 to 9.8 ms (before: 4.7 to 6.1).
@@ -73,7 +73,7 @@ with a clock that is ahead. That found ST43, and faults in the first fixes of SE
 
 Its rule for parts was a copy of the store's. It now replays the manual's rule over all writes, and 17 of its first 40 seeds fail on the stored
 barriers, some of them only because of the forgotten corrections. tests/storage/test_parts.py needs no rule: it compares with a second store that lost
-nothing, or never got the undone imports, except for such later sums. Six of its 15 seeds failed on the stored barriers.
+nothing, or never got the undone imports. Six of its 15 seeds failed on the stored barriers.
 
 Seed 974 once failed because random ids decided which record it corrupted (4 of 24 runs). If that was the record of an undone and finalized
 change, an older backup revived the change, and a newer one did not finalize it again. A later fix had removed that cause.

@@ -132,13 +132,8 @@ class Model:
                 self.reversals[change_id] = max(reversal, self.reversals.get(change_id, reversal))
         for change_id in other.final_ids - self.final_ids:
             self.reversals[change_id] = other.reversals.get(change_id, (0, False))
-        previous = self.replay_writes()
         self.late_writes |= other.late_writes
         self.writes |= other.writes
-        last_order = max((item.order for item in other.writes), default=0)
-        for cell, (_, write) in self.replay_writes().items():  # a backup replaces no later sum
-            if cell in previous and previous[cell][1].order > write.order > last_order:
-                self.late_writes.add((write, write))
 
 
 class Scenario:
@@ -317,14 +312,17 @@ class Scenario:
             restore_backup(path, self._site, overwrite)
         except InputError:
             assert fault in ("rollback", "loss") and not overwrite, self.history
-            if fault == "loss":  # only a sum of both sides' parts may need consent
-                changed, parts = (
-                    before.items() - self._model.get_values().items(),
-                    self._model.get_parts(),
-                )
+            if fault == "loss":  # only an interval with parts of both sides may need consent
+                changed = before.items() - self._model.get_values().items()
+                parts = [
+                    item for item in self._model.list_active_writes() if item.offset_s is not None
+                ]
                 assert changed, self.history
                 for cell, _ in changed:
-                    assert {part in saved.writes for part in parts[cell].values()} == {False, True}
+                    assert {item in saved.writes for item in parts if item.cell == cell} == {
+                        False,
+                        True,
+                    }
             assert self._read_values() == before
             restore_backup(path, self._site, overwrite := True)
         assert overwrite or before.items() <= self._model.get_values().items(), self.history

@@ -690,6 +690,7 @@ def test_newer_backup_finalizes_the_undone_import_that_an_older_one_revived(site
         assert store.list_changes() == []
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="SK5: it needs --overwrite")
 def test_parts_of_the_backup_invalidate_no_later_sum(site, tmp_path):
     post_parts(site, {0: 90, 30: 1})
     backup_path = create_backup(site, tmp_path)[0]
@@ -719,7 +720,6 @@ def test_restore_completes_a_pending_correction_without_consent(site, tmp_path):
     assert read_flows(site / "state")[2] == 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SL4: the store's own sum stays")
 def test_correction_that_an_older_copy_got_again_invalidates_its_part(site, tmp_path):
     post_parts(site, {0: 90})
     old_site = shutil.copytree(site, tmp_path / "old")

@@ -17,7 +17,7 @@ from splitcast.storage.migration import LegacyParts, convert_chunk, convert_part
 from splitcast.storage.operations import StoreReadings
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.restoration import Restoration
-from splitcast.storage.stamps import decode_chunk, set_stamp
+from splitcast.storage.stamps import set_stamp
 from tests.support.readings import START, create_block, create_flows, get_cells
 
 QUANTITIES = ("flow", "speed", "occupancy")
@@ -69,22 +69,9 @@ def read_values(store):
     return [get_cells(*store.read_blocks(), quantity=quantity) for quantity in QUANTITIES]
 
 
-def read_stamps(store):
-    """Return the stamp of each reading, by quantity and cell."""
-    stamps = {}
-    with store.open_records() as records:
-        for block in map(decode_chunk, map(records.read_chunk, records.list_chunk_indexes())):
-            for quantity, array in block.stamps.items():
-                for (row, column), stamp in np.ndenumerate(array):
-                    minute = (block.timestamps[row] - START) / 60
-                    stamps[quantity, (minute, block.detector_ids[column])] = stamp
-    return stamps
-
-
-def compare_further_posts(generator, store, reference, ignored_cells=frozenset()):
+def compare_further_posts(generator, store, reference):
     for _ in range(4):
-        for actual, expected in zip(read_values(store), read_values(reference), strict=True):
-            assert {cell for cell, _ in actual.items() ^ expected.items()} <= ignored_cells
+        assert read_values(store) == read_values(reference)
         content = create_content(generator)
         post_content(store, content), post_content(reference, content)
 
@@ -108,20 +95,8 @@ def test_restored_store_equals_one_that_lost_nothing(create_store, monkeypatch, 
     if seed % 3 == 0:
         finalize_changes(store), finalize_changes(backup)
     planner = ChangePlanner(store, 1)
-    # A sum that only the store has completed, around its own whole value, stays.
-    own, other = read_stamps(store), read_stamps(reference)
-    later_keys = {
-        key for key, stamp in own.items() if stamp - 5e8 > other.get(key, 0) > backup_time * 1e9
-    }
     Restoration(planner, store.apply_operation, backup, backup_time, 0).merge_backup()
-    restored = read_stamps(store)
-    later_keys = {key for key in later_keys if restored[key] | 1 == own[key] | 1}
-    later_cells = {cell for _, cell in later_keys}
-    for quantity, actual, expected in zip(
-        QUANTITIES, read_values(store), read_values(reference), strict=True
-    ):
-        assert {(quantity, cell) for cell, _ in actual.items() ^ expected.items()} <= later_keys
-    compare_further_posts(generator, store, reference, later_cells)
+    compare_further_posts(generator, store, reference)
 
 
 @pytest.mark.parametrize("seed", range(5))

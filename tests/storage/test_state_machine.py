@@ -460,3 +460,12 @@ def test_import_fails_if_an_undo_overtakes_it(store):
     revert_change(store, store.apply_operation(next(operations)).change_id)
     with pytest.raises(InputError, match="redo"):
         run_operations(store.apply_operation, operations)
+
+
+def test_undo_covers_an_import_that_ends_after_its_change_was_read(store):
+    planner = ChangePlanner(store, MANY_DETECTORS)
+    operations = planner.plan_import([create_block(range(99), flow=1)], "")
+    change = planner.find_change(store.apply_operation(next(operations)).change_id)
+    run_operations(store.apply_operation, operations)
+    run_operations(store.apply_operation, planner.plan_reversal(change, True))
+    assert read_cells(store) == {}

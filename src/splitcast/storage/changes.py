@@ -152,7 +152,7 @@ class ChangePlanner:
         create_operation = partial(
             RevertChange, change_id=change.change_id, is_undone=is_undone, stamp=stamp
         )
-        if change.kind == "post":  # posts may extend its span until the first operation
+        if change.kind == "post" or change.is_unfinished:  # it may grow until the first operation
             yield create_operation(time=time.time(), start=MIN_TIME, end=MIN_TIME)
             with self.store.open_records() as records:
                 change = records.read_change(change.change_id) or change

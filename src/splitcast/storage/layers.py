@@ -135,17 +135,9 @@ def _compute_barriers(
 
 
 def exempt_later_sums(
-    layers: Sequence[Layer],
-    previous: Chunk | None,
-    stamp: int,
-    interval_s: int,
-    is_restore: bool = False,
+    layers: Sequence[Layer], previous: Chunk | None, stamp: int, interval_s: int
 ) -> list[Layer]:
-    """Keep the writes up to `stamp` from invalidating a part of a later sum in `previous`.
-
-    `layers` include those writes, which a retry or a restore adds. A backup's own whole values
-    were confirmed as corrections, so they get no exemption.
-    """
+    """Keep a retry with `stamp`, which is in `layers`, from replacing a later sum in `previous`."""
     if not (previous and _list_periods(layers) and find_newest_stamp(previous) > stamp):
         return []
     wholes = merge_contents(layers, WHOLE_INTERVALS)
@@ -154,9 +146,8 @@ def exempt_later_sums(
         for each in (previous, compute_readings(layers, interval_s))
     )
     masks = {
-        key: (before.get_stamps(key) > np.maximum(after.get_stamps(key), stamp) | POST_BIT)
-        & ((stamps > stamp | POST_BIT) | (not is_restore))
-        for key, stamps in wholes.stamps.items()
+        key: before.get_stamps(key) > np.maximum(after.get_stamps(key), stamp) | POST_BIT
+        for key in wholes.stamps
     }
     content = encode_chunk(wholes.select_cells(masks))
     return [Layer("", content, period_s=EXEMPTIONS)] if content else []

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from splitcast.storage.chunk_write import ChunkWrite, mark_layers, split_into_layers
 from splitcast.storage.chunks import Chunk, create_tombstones
-from splitcast.storage.layers import BARRIERS, Layer, can_expire, exempt_later_sums, rename_layers
+from splitcast.storage.layers import BARRIERS, Layer, can_expire, rename_layers
 from splitcast.storage.migration import find_legacy_stamp
 from splitcast.storage.operations import (
     LOST_CHANGE_DESCRIPTION,
@@ -258,11 +258,7 @@ class StateMachine:
                 self._metadata.stamp = max(self._metadata.stamp, *stamps)
             layers = remove_salvaged_cells(layers, adopted, records.interval_s)
             sides = sorted((layers, adopted), key=find_legacy_stamp, reverse=True)
-            layers = list(chain(*sides))
-            layers += exempt_later_sums(
-                layers, write.previous, operation.stamp, records.interval_s, is_restore=True
-            )
-            result += write.replace_layers(layers)
+            result += write.replace_layers(chain(*sides))
         return result
 
     def _shift_stamps(self, operation: ShiftStamps) -> OperationResult:
