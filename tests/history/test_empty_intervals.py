@@ -89,9 +89,10 @@ def test_error_codes_or_an_earlier_surge_hide_no_closure(has_codes):
     assert road.get_flags()["closed"] == road.ids[:4]
 
 
-def test_empty_intervals_in_a_drop_of_all_flows_close_no_road_of_a_speed_site():
+@pytest.mark.parametrize("columns", [slice(None), slice(4)])
+def test_empty_intervals_in_a_drop_of_all_flows_close_no_road_of_a_speed_site(columns):
     site = Region("speed").site
-    block = site.generate_readings(2 * HOUR_S, flow=0.007)
+    block = site.generate_readings(2 * HOUR_S, columns, flow=0.007)
     block.values["flow"][0] += 1
     block.values["speed"] *= block.values["flow"] > 0
     for index in range(len(block.timestamps)):

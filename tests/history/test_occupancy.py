@@ -69,3 +69,17 @@ def test_adjacent_detectors_in_a_wrong_scale_are_no_daily_queue():
     site = Region("occupancy", mean=12).site
     site.feed(3 * DAY_S - 4 * HOUR_S, columns=slice(3), occupancy=20, speed=np.nan)
     assert np.isnan(site.history.read_means(np.array([site.now]))[0, :3]).all()
+
+
+def test_varying_high_occupancy_with_a_low_speed_is_masked_from_the_next_day_on():
+    assert compute_masked_share(DAY_S, 1, 0.7, 0.03) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FU1: a long queue counts as excess")
+def test_queue_on_the_day_after_a_long_queue_is_followed():
+    site = Region("occupancy", mean=6).site
+    block = site.generate_readings(DAY_S + HOUR_S, speed=np.nan)
+    queue = np.random.default_rng(0).normal(0.7, 0.03, (48, 3))
+    block.values["occupancy"][[*range(36), *range(-12, 0)], :3] = queue
+    site.history.add_readings(block)
+    assert (site.history.read_means(block.timestamps[-1:]) >= 0).all()

@@ -75,7 +75,7 @@ def find_closures(traffic: Traffic, nearby: Integers) -> Booleans:
 
 def estimate_due_counts(flows: Ring, rows: Integers, day_rows: int) -> Floats:
     """Return [row, D]: the vehicles that were due where flows beside another target are 0."""
-    present, previous = flows.read_rows(rows - np.arange(2)[:, None])
+    present, previous, earlier = flows.read_rows(rows - np.arange(3)[:, None])
     is_empty = present == 0
     # Zeros at the whole site are more often a brief failure of the feed.
     is_empty[is_empty.sum(axis=1) >= DROP_QUANTILE * (present >= 0).sum(axis=1)] = False
@@ -86,6 +86,6 @@ def estimate_due_counts(flows: Ring, rows: Integers, day_rows: int) -> Floats:
         low[(2 * (days >= 0).sum(axis=0) < DUE_DAYS) | (low == 0)] = np.nan
         ratios = np.where(is_empty, np.nan, present)[is_used] / low
         (shares,) = compute_quantiles(ratios.T, (0.5,))  # of low, that the other detectors count
-        low *= np.minimum(shares, 1)[:, None]
+        low = np.minimum(low * np.minimum(shares, 1)[:, None], np.fmax(previous, earlier)[is_used])
         counts[is_used] = np.fmax(low, np.minimum(previous[is_used], days[0]))
     return np.asarray(counts * is_empty)

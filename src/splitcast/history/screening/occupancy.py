@@ -32,19 +32,18 @@ def find_queues(
     """Return [row, D] twice: the readings of a queue, and those of them where it stands still.
 
     A high occupancy is a queue if the usable speeds [row, D] are low or, without a speed, if a
-    nearby one is high too and neither was excessive on the last days. After MAX_SHARED_QUEUE_S,
-    only a varying one with a low speed is.
+    nearby one is high too. After MAX_SHARED_QUEUE_S, only a varying one with a low speed is.
+    A detector that was excessive on the last days shows none.
     """
     age_limit = MAX_SHARED_QUEUE_S // interval_s
     full_value = 100 if (reference.high > 1).any() else 1
     extended = occupancies.read_rows(range(rows.start - age_limit, rows.stop)) / full_value
     fractions = extended[age_limit:]
-    is_queue = (fractions >= QUEUE_OCCUPANCY) & (fractions <= 1)
+    is_queue = (fractions >= QUEUE_OCCUPANCY) & (fractions <= 1) & ~reference.was_excessive
     if is_queue.any():
         low_counts = np.cumsum(extended < QUEUE_OCCUPANCY, axis=0)
         is_recent = is_queue & (low_counts[age_limit:] > low_counts[:-age_limit])
-        is_new = is_recent & ~reference.was_excessive
-        is_shared = is_new & np.pad(is_new, ((0, 0), (0, 1)))[:, nearby].any(axis=2)
+        is_shared = is_recent & np.pad(is_recent, ((0, 0), (0, 1)))[:, nearby].any(axis=2)
         is_varying = np.abs(fractions - extended[age_limit - 1 : -1]) > 0
         is_slow = (speeds < CONGESTED_RATIO * reference.free_speed) & (is_recent | is_varying)
         is_queue &= is_slow | (is_shared & np.isnan(speeds))
