@@ -9,4 +9,4 @@ Cause, not traced: The entries probably fill the uplink's queue, so that heartbe
 
 Fix: None. It would need a limit on the rate of the bulk connection.
 
-Test: `tests/replication/test_simulator.py::test_large_post_on_slow_uplinks_causes_no_serving_gap`, which models that queue, and is expected to fail.
+Test: `tests/replication/test_simulator.py::test_large_post_on_slow_uplinks_causes_no_election`, which models that queue, and is expected to fail.

@@ -195,6 +195,8 @@ def test_only_voter_exits_if_a_store_is_missing(tmp_path):
         voter, (removed,) = wait_for_roles(site.replicas)
         run_command("replica", "remove", voter.directory, get_name(removed))
         confirm_reading(voter, 41)
+        # Until the log records a flush, it has every step, and the store is not missed.
+        wait_until(lambda: read_log(Path(voter.directory) / "state").mark.step)
         stop_replicas(site, voter)
         for store, survivor in (("checkpoints", "this one"), ("readings", "a serving one")):
             shutil.rmtree(Path(voter.directory) / "state" / store)
@@ -436,8 +438,12 @@ def test_site_that_runs_an_earlier_release_gets_no_replica(tmp_path):
     assert "earlier release" in result.stderr
 
 
-def test_trainer_with_an_invalid_peer_key_hands_over(site):
+def test_running_trainer_outlasts_invalid_peer_keys(site):
     trainer, followers = wait_for_roles(site.replicas)
-    (Path(trainer.directory) / "identity.pem").write_text("invalid")
-    wait_until(lambda: "trainer" in map(get_role, followers), timeout_s=30)
+    for replica in (trainer, *followers):
+        (Path(replica.directory) / "identity.pem").write_text("invalid")
+        wait_for_problem(replica, "replica_files_differ", replica)
+    step = get_json(trainer, "/v1/status")["step"]
+    wait_until(lambda: get_json(trainer, "/v1/status")["step"] > step + 6)
+    wait_until(lambda: "replica_stalled" not in list_problem_codes(trainer))
     wait_until_mode(followers[0], "joint")

@@ -666,8 +666,8 @@ def test_election_follows_the_end_of_a_single_stall(stall_end):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="RP51: it delays the heartbeats")
-def test_large_post_on_slow_uplinks_causes_no_serving_gap(monkeypatch):
-    site, run_until, (trainer, *_) = start_site()
+def test_large_post_on_slow_uplinks_causes_no_election(monkeypatch):
+    _, run_until, (trainer, *_) = start_site()
     queue_ends, send_message = Counter(), driver.Driver._send_message
 
     def send_through_queue(self, sender, recipient, message):
@@ -678,5 +678,6 @@ def test_large_post_on_slow_uplinks_causes_no_serving_gap(monkeypatch):
     monkeypatch.setattr(driver.Driver, "_send_message", send_through_queue)
     command = "x" * 3_600_000  # 900,000 readings
     trainer.core.requests.add_request(command, command.encode(), trainer.read_clock(14), 2)
+    epoch = trainer.core.node.log.vote.epoch
     run_until(15)
-    assert site.checker.max_serving_gap_s < 1
+    assert trainer.core.node.log.vote.epoch == epoch

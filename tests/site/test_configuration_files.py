@@ -5,7 +5,7 @@ import re
 import signal
 from contextlib import closing, suppress
 from types import SimpleNamespace
-from unittest.mock import ANY
+from unittest.mock import ANY, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -20,6 +20,7 @@ from splitcast.region.site_configuration import (
 from splitcast.site.configuration_loader import ConfigurationLoader
 from splitcast.site.replica import configuration_files
 from splitcast.site.replica.migration import migrate_files
+from splitcast.site.replica.training import Training
 from splitcast.storage.replica_log import ReplicaLogStore
 from tests.support.shared_files import ANNOTATION, Site, create_directories, edit_settings
 
@@ -278,3 +279,10 @@ def test_large_annotations_are_encoded_within_two_seconds():
     finally:
         signal.setitimer(signal.ITIMER_VIRTUAL, 0)
         signal.signal(signal.SIGVTALRM, previous_handler)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RP50: only weights are checked")
+def test_elected_replica_reports_that_it_cannot_train_with_an_invalid_key(site):
+    configuration, channel = load_site_configuration(site.directories[0]), Mock()
+    (configuration.directory / "identity.pem").write_text("invalid")
+    assert not Training(channel, Mock(), Mock(), Mock(), Mock())._can_start_engine(configuration)

@@ -301,3 +301,62 @@ def test_revocation_in_an_old_copy_leaves_no_gap_in_the_ranks(site):
     restart_site(site)
     assert read_write_tokens(site) == (NEW_TOKEN, "second-token-" * 2)
     assert read_values(other, "site.toml").items() <= site.configuration.get_values().items()
+
+
+def test_slow_redirection_of_an_earlier_revision_deletes_nothing(site):
+    edited, other = (directory / "annotations.toml" for directory in site.directories)
+    other.write_text(ANNOTATION.format("x"))
+    site.update_files()
+    text = edited.read_text() + ANNOTATION.format("y")
+    other.write_text(other.read_text() + ANNOTATION.format("z"))
+    site.update_files()
+    with edited.open("w") as file:
+        site.update_files()
+        file.write(text)
+    site.update_files()
+    assert [item.id for item in read_annotations(other.parent)] == ["x", "y", "z"]
+
+
+def test_first_part_of_an_earlier_revision_revokes_nothing(site):
+    copied, other = site.directories
+    content = change_tokens(site, other, NEW_TOKEN, *read_write_tokens(site))
+    offset = content.index(b"[approved_fingerprints")
+    with (copied / "site.toml").open("wb", buffering=0) as file:
+        file.write(content[:offset])
+        site.update_files()
+        file.write(content[offset:])
+    site.update_files()
+    assert read_settings(other).approved_fingerprints
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RJ2: a link gets no revision")
+def test_old_copy_in_a_symbolic_link_revives_no_token(site, tmp_path):
+    path = site.directories[0] / "site.toml"
+    path.symlink_to(path.rename(tmp_path / "linked"))
+    text, (token,) = path.read_text(), read_write_tokens(site)
+    for content in (text.replace(token, NEW_TOKEN), text):
+        path.write_text(content)
+        restart_site(site)
+    assert read_write_tokens(site) == (NEW_TOKEN,)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RJ3: the copy loses its revision")
+def test_staged_annotations_keep_a_newer_closure(site):
+    edited, other = (directory / "annotations.toml" for directory in site.directories)
+    other.write_text(ANNOTATION.format("x"))
+    site.update_files()
+    (staged_path := edited.with_name("annotations.new.toml")).write_text(edited.read_text())
+    other.write_text(other.read_text() + ANNOTATION.format("y"))
+    site.update_files()
+    staged_path.rename(edited)
+    site.update_files()
+    assert len(read_annotations(other.parent)) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RJ4: it gets no revision")
+def test_old_annotations_of_another_user_keep_a_newer_closure(site, monkeypatch):
+    monkeypatch.setattr(configuration_files.fcntl, "fcntl", Mock(side_effect=PermissionError))
+    for ids in ("x", "xy", "x"):
+        (site.directories[0] / "annotations.toml").write_text("".join(map(ANNOTATION.format, ids)))
+        restart_site(site)
+    assert len(read_annotations(site.directories[1])) == 2

@@ -67,7 +67,7 @@ class Health:
         self.isolation_time = math.inf  # since which this trainer has reached no neighbor
         self.isolated_handover_time = -math.inf  # at which it last handed over for that
         self.start_failure_time = -math.inf  # at which its worker last failed to load the weights
-        self.lacks_weights = False  # that the committed settings name, or a valid peer key
+        self.lacks_weights = False  # that the committed settings name
         self.corruption_time = -math.inf  # at which a store was last known to be corrupt
 
     def observe_worker(self, time: float) -> None:

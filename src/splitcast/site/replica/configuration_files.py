@@ -61,6 +61,7 @@ ORIGINS_VERSION = 3
 REJECTED_SUFFIX = ".rejected"
 STAGED_FILE = ".shared-file.staged"
 EDIT_DELAY_S = 0.2  # for which an edited file must not change, since editors write in several steps
+WRITER_TIMEOUT_S = 60.0  # after which a file counts as complete, although it is still open
 DELETION_DELAY_S = 1.0  # in which no other file may vanish, as under `rm -r`
 
 Plan = Callable[[Configuration], Edits]
@@ -171,6 +172,12 @@ def _may_have_writer(path: Path) -> bool:
     return False
 
 
+def _is_being_written(path: Path) -> bool:
+    if not path.exists() or os.geteuid() not in (0, path.stat().st_uid):
+        return False
+    return abs(time.time() - path.stat().st_ctime) < WRITER_TIMEOUT_S and _may_have_writer(path)
+
+
 def _list_paths(directory: Path) -> set[Path]:
     return {Path(parent, name) for parent, _, names in os.walk(directory) for name in names}
 
@@ -264,6 +271,8 @@ class ConfigurationFiles:
             time.sleep(EDIT_DELAY_S)
             if self._read_content(name) != content:
                 return self._update_file(name, configuration)
+            if revision != origin.revision and _is_being_written(directory / name):
+                return configuration  # its missing rest would count as deleted
             origin = self._record_proposed_grants(name, origin, edited, revision)
 
             def plan_edits(current: Configuration) -> Edits:

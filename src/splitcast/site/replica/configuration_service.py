@@ -12,7 +12,7 @@ from msgspec import json
 
 from splitcast.engine.model_settings import parse_model_settings
 from splitcast.errors import InputError, ReplicaUnavailableError, SplitcastError
-from splitcast.region.site_configuration import IDENTITY_FILE, SiteConfiguration
+from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.replication.configuration import Change, Configuration, Edits, compute_edits
 from splitcast.site.replica import documents
 from splitcast.site.replica.configuration_files import REJECTED_SUFFIX, ConfigurationFiles, Plan
@@ -121,7 +121,7 @@ class ConfigurationService:
             parse_model_settings(json.decode(model), self._directory)
         except InputError:
             return True
-        return IDENTITY_FILE in self.files.errors  # without which no engine starts either
+        return False
 
     def _finish_update(self, has_failed: bool) -> None:
         is_current = self.has_current_files
