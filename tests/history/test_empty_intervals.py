@@ -122,3 +122,12 @@ def test_tenfold_occupancies_from_a_quiet_night_on_are_masked():
     history = History(create_parameters(target="occupancy", interval_s=60), ids)
     history.add_readings(ReadingBlock(times, ids, {"occupancy": np.float32(values)}))
     assert history.get_detector_flags(NOON) == {"implausible": list(ids)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FU6: spikes look like a wrong unit")
+def test_spikes_that_are_no_error_codes_hide_no_closure():
+    road = Road(mean=4)
+    for _ in range(4):
+        road.feed(60, slice(4), value=254)
+        road.feed(600, slice(4), value=0)
+    assert road.get_flags().get("closed") == road.ids[:4]
