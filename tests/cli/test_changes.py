@@ -384,7 +384,7 @@ def test_generated_history_converts_no_store_of_a_running_earlier_release(
             "delete",
             [1],
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="CM9: only imports are named"
+                strict=True, raises=AssertionError, reason="CM9, SL6: only imports are named"
             ),
         ),
     ],

@@ -14,7 +14,7 @@ TABLE = "time,id,flow,speed / @ 09:00,a,360,50"
 DAILY_TABLE, DAILY_FLOWS = "id,09:00,09:15 / a,1,2", {(0, "a"): 1, (15, "a"): 2}
 UNCHANGED, IN_UTC, PER_HOUR, IN_MPH = (0, 360, 50), (60, 360, 50), (0, 90, 50), (0, 360, 80)
 QUALIFIER_XFAIL = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="IT8: the scope is not noticed"
+    strict=True, raises=pytest.fail.Exception, reason="IN25, IT8: the scope is not noticed"
 )
 REMARK_XFAIL = pytest.mark.xfail(
     strict=True, raises=InputError, reason="IV8, IU3: it may be a statement"

@@ -78,7 +78,7 @@ def test_hello_round_trips_and_carries_the_version():
     data = encode_hello(hello)
     assert decode_hello(data) == hello
     assert decode_hello(data[:-1]) is None
-    with pytest.raises(VersionError, match="version 1 and this site version 4"):
+    with pytest.raises(VersionError, match="version 1 and this site version 5"):
         decode_hello(b"\x01" + bytes(9))  # the shorter record of release 0.3.0
 
 
@@ -88,3 +88,8 @@ def test_edge_digest_covers_only_shared_parameters():
     assert compute_edge_digest(replace(parameters, holidays=("2027-01-01",))) == digest
     for change in ({"seed": 2}, {"interval_s": 300}, {"step_period_s": 1.0}, {"replay": True}):
         assert compute_edge_digest(replace(parameters, **change)) != digest
+
+
+def test_hello_of_the_format_with_a_shorter_header_names_its_version():
+    with pytest.raises(ProtocolError, match="wire format version 4"):
+        decode_hello(bytes([4]))

@@ -8,7 +8,7 @@ import struct
 from splitcast.protocol.messages import BATCH_SIZE, EMBEDDING_SIZE
 from verification.harness.tls_stream import StreamError
 
-WIRE_VERSION = 4
+WIRE_VERSION = 5
 # Version, digest, frame interval, incarnation, epoch, refused incarnation, layout digest, two
 # manifest revisions; then the receiver's epoch, incarnation, saved step and its wall time.
 HELLO_SIZE = struct.calcsize("<BQBQQQQIIQQQq")

@@ -15,7 +15,7 @@ from msgspec.structs import astuple, replace
 
 from splitcast.region.manifest import RegionParameters
 
-WIRE_VERSION = 4
+WIRE_VERSION = 5
 BATCH_SIZE = 2
 LIVE_ROW_COUNT = 2  # the target, then speed; a sender without speeds omits the second
 EMBEDDING_SIZE = 96 + LIVE_ROW_COUNT  # the last values flag which of those quantities a row holds
