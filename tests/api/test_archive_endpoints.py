@@ -300,3 +300,13 @@ def test_date_is_its_first_moment_if_midnight_is_skipped_or_repeated(api, time_z
     set_parameters(api.backend, time_zone=time_zone)
     page = get_json(api, f"/v1/archive?start={day}")
     assert page["missing_periods"][0][0] == f"{day}T{hour:02}:00:00Z"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FU5: only the window is screened")
+def test_series_omits_a_spike_before_the_window(api):
+    times = np.arange(5) * 60 + ORIGIN - 30 * 86400
+    flows = np.float32([4, 4, 4095, 4, 4])[:, None]
+    api.backend.read_blocks = lambda start, end: [ReadingBlock(times, ("a",), {"flow": flows})]
+    end = int(times[-1]) + 60
+    series = get_json(api, f"/v1/series?detector=a&start={end}&end={end + 1}", OPERATOR_TOKEN)
+    assert series["actual"] == [[end, 4]]
