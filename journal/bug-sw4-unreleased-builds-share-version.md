@@ -10,3 +10,5 @@ Both serve local-only forecasts until both have upgraded.
 **Fix.** It is 5.
 
 **Test.** `test_hello_of_the_format_with_a_shorter_header_names_its_version`.
+
+The script still reports a bug: it also requires joint forecasts across two wire formats, which no upgrade offers.

@@ -29,5 +29,11 @@ CPUs waited 68 to 203 s per run, against 12 s in the third.
 Memory, the start and the handover from a hung worker cost more. The rest overlaps. Nothing was tuned. The costs in availability,
 disk and accuracy are in the files of their bugs.
 
-The fixes after 2cf0886 were not benchmarked this way. They add 2 bytes to a frame, and hold a restarted site's posts for 0.6 s (RP6). In a
+The fixes after 2cf0886 were not benchmarked this way. They add 4 bytes to a frame, and hold a restarted site's posts for 0.6 s (RP6). In a
 new detector's first 3 hours, the error of speeds rises by 3 to 8%, and that of occupancies by 18% (FC32).
+
+The fixes after 2ea76d5 were timed against it on a shared machine:
+
+- A post at a replica with a full log takes 21 to 24 ms instead of 15 to 16, because each write verifies the log's pages (RP41).
+- A feed that corrects every sum of parts by a whole value takes 6 to 10 ms of CPU per post instead of 5 to 6 (SJ1).
+- In a new detector's first 3 hours, the error rises by a further 2 to 16% at low counts (FZ7).

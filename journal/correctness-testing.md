@@ -14,16 +14,17 @@ All testers are models. Each bug has its own `bug-*.md`, whose prefix tells wher
 | Five, `*-second` | The fixes since 2cf0886 | SF, RE, SY, IW, FZ |
 | Three, `*-third` | The fixes of those finds | SG, RF, IV |
 | Four, `last-*`, and `closing-store` | The fixes of those | SH, SJ, RG, SZ, IU, FW |
+| `pairs`, `settings`, `commands` | 2ea76d5, which has all of the above | PA, CF, CM |
+| Five, `*-review` | The fixes since 2ea76d5 | SK, RH, SW, IT, FV |
+| Three, `*-last`, and `closing-review` | The fixes of those finds | SL, RJ, FU, CZ |
 
 Every pass found new bugs, and many were regressions of the fixes before it. These areas have not converged:
 
-- **Old copies of a replica's files.** [Revisions](file-revisions.md) have replaced the guesses, but their first test found RH1 to RH8.
-- **Titles above a table.** Exact forms reduced the inputs with a wrong value in a corpus of 420 from 29 to 1 (0.5.0: 106). But about a dozen
-  that were read are now refused, twelve valid checks became expected failures, and unknown spellings are still missed (IN23).
-- **Screening.** Its fixes trade against each other.
-
-No tester has read the last reverts in `ingest/titles.py`. The fixes of FW1, FW2, SZ1, SZ2, SZ4 and SV40 were read by someone else,
-but not attacked.
+- **A replica's files.** [Revisions](file-revisions.md) have replaced the guesses of their age. Their tests found RH1 to RH8 and RJ1 to RJ5.
+- **Titles above a table, and the repeated hour.** Most attempts to accept more inputs stored wrong values, and were reverted. Of 494 hard
+  inputs, 422 are right and 17 wrong (2ea76d5: 417 and 19; 0.5.0: 322 and 140). Six valid checks are still expected failures.
+- **Screening, above all at occupancy sites.** Its fixes trade against each other: see CF17, FV7, FV9 and FU1 to FU4.
+- **Parts across retries and restores, and `readings_lost`.** The store's model test still copies the rules for repetitions.
 
 The tests of OP6, OP11, OP12, ST47 to ST49, SF8, SG1 to SG5, SH1 and SH3 to SH7 were only later run on the parent of each fix. All fail there
 (ST49's hangs). Those of OP12 and SG4 needed a stub for a function that their module imports.
@@ -31,7 +32,20 @@ The tests of OP6, OP11, OP12, ST47 to ST49, SF8, SG1 to SG5, SH1 and SH3 to SH7 
 Two leads showed no bug. With 25% packet loss at the trainer, it handed over after 5.5 to 22 s in three runs. In one, a follower answered
 503 for 4 s before that, as it must without a lease. A `site join` without a majority failed, and changed nothing.
 
-Leads that nobody has traced:
+Gaps in the checks:
 
-- Newest-first hourly rows may get the wrong pass of the repeated hour.
-- Never tried: solving for a site's history with a copy of the network.
+- Not seen to fail without their fix: the tests of CF4, CF5, IT1, IT13, IT14 and of repeated proposals, and the final form of those of
+  RF4, RG1, RP44, OP10 and RE2.
+- CM10's tests check locks, not readings. Those of `test_returning_replica.py` could pass by timing, and
+  `test_refused_first_addition_changes_nothing` accepts a traceback. `compare_further_posts` never checks its last post.
+- `known_parser_bugs.py` contradicts R28 to R30, and has no replacement. The replacement of ks25 excuses a gap while training is shed.
+  SV23's test counts CPU time, not waits.
+- The screening benchmarks predate the fixes of FV9, FV12 and FU2 to FU4. `variants` and the shared samples predate the last reverts in `ingest/`.
+
+Leads, mostly from reading, that nobody has run:
+
+- SW6 may remain if the client timed out on a preceding GET, and SW7 after `force-recovery`.
+- With steps over 2 minutes, the alert on training misses stopped updates while steps continue (CF5).
+- A real queue that is over 2 hours old may be masked at midnight. FV4 may return if both flows before a closure are missing.
+- An election may drop `readings_lost`. A returning replica may refuse annotations of new detectors. A slow non-voter may delay a voter.
+- Hourly 80% intervals covered about 70% in one run. A first `replica add --base-port 65533` ended in a traceback.
