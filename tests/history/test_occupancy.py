@@ -83,3 +83,10 @@ def test_queue_on_the_day_after_a_long_queue_is_followed():
     block.values["occupancy"][[*range(36), *range(-12, 0)], :3] = queue
     site.history.add_readings(block)
     assert (site.history.read_means(block.timestamps[-1:]) >= 0).all()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="FU3, FU4: a fault's first day passes as a queue"
+)
+def test_varying_high_occupancy_of_one_detector_is_masked_on_its_first_day():
+    assert compute_masked_share(10 * HOUR_S, 1, 0.7, 0.03) == 1
