@@ -34,7 +34,9 @@ Two leads showed no bug. With 25% packet loss at the trainer, it handed over aft
 
 Gaps in the checks:
 
-- Not seen to fail without their fix: the tests of CF4, CF5, IT1, IT13, IT14 and of repeated proposals, and the final form of those of
+- LD3 and SW5 have no test. The fixes of SW5 to SW7, RJ1, RJ5, RJ6, SL4, SL5 and FU2 to FU4 were read, but not attacked.
+- `test_only_voter_exits_if_a_store_is_missing` hung once, and now waits for a flush first. That cause was found by reading, not reproduced.
+- Not seen to fail without their fix: the tests of PA3, FC35, RJ6, CF2, CF4, CF5, IT1, IT13, IT14 and of repeated proposals, and the final form of those of
   RF4, RG1, RP44, OP10 and RE2.
 - CM10's tests check locks, not readings. Those of `test_returning_replica.py` could pass by timing, and
   `test_refused_first_addition_changes_nothing` accepts a traceback. `compare_further_posts` never checks its last post.
@@ -47,5 +49,6 @@ Leads, mostly from reading, that nobody has run:
 - SW6 may remain if the client timed out on a preceding GET, and SW7 after `force-recovery`.
 - With steps over 2 minutes, the alert on training misses stopped updates while steps continue (CF5).
 - A real queue that is over 2 hours old may be masked at midnight. FV4 may return if both flows before a closure are missing.
+- A writer that keeps an old `site.toml` open may delay its revocation by 60 s.
 - An election may drop `readings_lost`. A returning replica may refuse annotations of new detectors. A slow non-voter may delay a voter.
 - Hourly 80% intervals covered about 70% in one run. A first `replica add --base-port 65533` ended in a traceback.

@@ -159,7 +159,7 @@ def test_feed_that_is_always_one_hour_late_stores_no_row_in_the_other_pass(inter
         pytest.param(
             [(5, [-90]), (5, [-89])],
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="IT4: it equals a late feed"
+                strict=True, raises=AssertionError, reason="IT4, CZ4: it equals a late feed"
             ),
         ),
     ],
@@ -237,3 +237,10 @@ def test_equal_values_are_two_passes_only_among_other_rows(minutes, flows, row_c
 def test_one_row_feed_may_send_both_passes_together():
     post_minutes(-60, [-120], 3600, recent_rows := RecentRows())
     assert 0 in post_hours(1, 1, recent_rows)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IT3: nothing shows the order")
+def test_newest_first_hourly_feed_loses_no_reading():
+    recent_rows = RecentRows()
+    posts = [post_hours(hour, -1, recent_rows) for hour in range(-1, 4)]
+    assert set().union(*posts) == set(range(-180, 180, 60))

@@ -418,3 +418,18 @@ def test_start_with_an_offset_dates_no_daily_table():
 )
 def test_qualified_statement_is_refused(text):
     assert describe_refusal(text, parameters=BERLIN)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CZ1: the heading is dropped")
+@pytest.mark.parametrize("title", ["Traffic counts / Speed data for Main Street", "Average Occ"])
+def test_wide_table_of_another_quantity_is_not_stored_as_flows(title):
+    assert describe_refusal(f"{title} / time,a / @ 08:00,88")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CZ2, CZ3: the rate is ignored")
+@pytest.mark.parametrize(
+    "text", [f"Intensiteit A12 mvt/u / {TABLE}", f"{TABLE} / Flows on Main Street in veh/h"]
+)
+def test_rate_after_a_road_is_applied_or_refused(text):
+    if not describe_refusal(text, parameters=BERLIN):
+        assert get_cells(parse_table(text, BERLIN).merge_blocks()) == {(0, "a"): 90}
