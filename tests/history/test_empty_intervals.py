@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from splitcast.history.adjustments import Estimates, adjust_forecasts
 from splitcast.history.history import History
 from splitcast.region.readings import ReadingBlock
 from tests.history.support import DAY_S, HOUR_S, NOON, Road, create_parameters
@@ -112,8 +113,8 @@ def test_quiet_night_ends_no_wrong_unit_of_occupancies():
     assert np.isnan(history.read_means(times[-25 * 60 :])).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FV9: noise hides a step of about 10")
-def test_tenfold_occupancies_from_a_quiet_night_on_are_masked():
+def create_tenfold_history():
+    """Return a site whose occupancies have been 10 times too high since 01:00."""
     times, ids = np.arange(NOON - 14 * DAY_S, NOON, 60), tuple("abcdefghijklmnop")
     rates = np.interp(np.abs(times % DAY_S / HOUR_S - 12), [4, 8], [15, 0.1])
     generator, shape = np.random.default_rng(0), (len(times), len(ids))
@@ -121,10 +122,39 @@ def test_tenfold_occupancies_from_a_quiet_night_on_are_masked():
     values[-11 * 60 :] *= 10
     history = History(create_parameters(target="occupancy", interval_s=60), ids)
     history.add_readings(ReadingBlock(times, ids, {"occupancy": np.float32(values)}))
-    assert history.get_detector_flags(NOON) == {"implausible": list(ids)}
+    return history
+
+
+def test_tenfold_occupancies_that_are_followed_are_undecided_and_covered():
+    history = create_tenfold_history()
+    model = Estimates(*np.full((3, 16, 3), 0.75, np.float32), None)
+    served = adjust_forecasts(history, NOON, model, is_shared=False)
+    assert served.detector_flags == {"undecided": list(history.detector_ids)}
+    assert not served.estimates.lower.any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FV9: noise hides a step of about 10")
+def test_tenfold_occupancies_from_a_quiet_night_on_are_masked():
+    history = create_tenfold_history()
+    assert history.get_detector_flags(NOON) == {"implausible": list(history.detector_ids)}
+
+
+def test_flows_show_a_closure_after_missing_readings():
+    site = Region("speed", HOUR_S).site
+    site.now += 2 * HOUR_S
+    site.feed(HOUR_S, columns=slice(4), speed=0, flow=0, occupancy=0)
+    assert site.history.get_detector_flags(site.now) == {"closed": list(site.ids[:4])}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="FU6: spikes look like a wrong unit")
+def test_spikes_in_a_quarter_of_the_intervals_hide_no_closure():
+    road = Road(interval_s=300, mean=4)
+    for _ in range(4):
+        road.feed(900, slice(4), value=0)
+        road.feed(300, slice(4), value=254)
+    assert road.get_flags().get("closed") == road.ids[:4]
+
+
 def test_spikes_that_are_no_error_codes_hide_no_closure():
     road = Road(mean=4)
     for _ in range(4):

@@ -7,14 +7,14 @@ from tests.history.support import DAY_S, HOUR_S, NOON
 from tests.history.test_disruptions import Region
 
 
-def compute_masked_share(duration_s, detector_count, occupancy, speed_factor):
+def compute_masked_share(duration_s, detector_count, occupancy, speed_factor, start=NOON):
     """Return that of the last hour, on a road whose usual occupancy is 2%."""
-    site, columns = Region("occupancy", mean=6).site, slice(detector_count)
+    site, columns = Region("occupancy", start=start, mean=6).site, slice(detector_count)
     block = site.generate_readings(duration_s, columns, speed=speed_factor)
     noise = np.random.default_rng(0).normal(1, 0.05, (len(block.timestamps), detector_count))
     block.values["occupancy"][:, columns] = occupancy * (noise if occupancy != 1 else 1)
     site.history.add_readings(block)
-    end_times = NOON + duration_s - 300 * np.arange(12)
+    end_times = start + duration_s - 300 * np.arange(12)
     return np.isnan(site.history.read_means(end_times)[:, columns]).mean()
 
 
@@ -75,7 +75,6 @@ def test_varying_high_occupancy_with_a_low_speed_is_masked_from_the_next_day_on(
     assert compute_masked_share(DAY_S, 1, 0.7, 0.03) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FU1: a long queue counts as excess")
 def test_queue_on_the_day_after_a_long_queue_is_followed():
     site = Region("occupancy", mean=6).site
     block = site.generate_readings(DAY_S + HOUR_S, speed=np.nan)
@@ -85,8 +84,32 @@ def test_queue_on_the_day_after_a_long_queue_is_followed():
     assert (site.history.read_means(block.timestamps[-1:]) >= 0).all()
 
 
+@pytest.mark.parametrize(("duration_s", "masked_share"), [(12 * HOUR_S, 0), (13 * HOUR_S, 1)])
+@pytest.mark.parametrize("start_s", [9 * HOUR_S, 13 * HOUR_S])
+def test_queue_is_followed_for_12_hours_at_any_time_of_day(start_s, duration_s, masked_share):
+    assert compute_masked_share(duration_s, 1, 0.7, 0.03, NOON + start_s) == masked_share
+
+
+@pytest.mark.parametrize(("mean", "occupancy"), [(6, 0.7), (60, 1)])
+def test_possible_fault_that_passes_as_a_queue_is_undecided_and_covered(mean, occupancy):
+    region = Region("occupancy", mean=mean)
+    site, block = region.site, region.site.generate_readings(HOUR_S, slice(1), speed=0.03)
+    usual = block.values["occupancy"][-1, 0].item()
+    block.values["occupancy"][:, 0] = occupancy
+    block.values["occupancy"][::2, 0] -= 0.01
+    site.history.add_readings(block)
+    site.now += HOUR_S
+    served = region.predict(uses_neighbor=False)
+    assert served.detector_flags == {"undecided": ["a0"]}
+    assert served.lower[0, 0] < usual < served.values[0, 0] / 2
+    assert served.lower[1:].min() > 0
+    assert site.history.find_flag_starts(site.now, {}) == {"undecided": {"a0": NOON}}
+    site.feed(300)
+    assert site.history.get_detector_flags(site.now) == {}
+
+
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="FU3, FU4: a fault's first day passes as a queue"
+    strict=True, raises=AssertionError, reason="FU3, FU4: a fault's first 12 hours pass as a queue"
 )
 def test_varying_high_occupancy_of_one_detector_is_masked_on_its_first_day():
     assert compute_masked_share(10 * HOUR_S, 1, 0.7, 0.03) == 1

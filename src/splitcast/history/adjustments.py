@@ -103,6 +103,7 @@ def adjust_forecasts(
         speed = None if speed is None else speed * speed_factors
     if target == "occupancy":
         full_value, end_times = get_full_occupancy(history), np.array([health.readings_end])
+        lower = lower * ~health.may_be_too_high[:, None]
         values, lower, upper = np.minimum([values, lower, upper], full_value)
         if speed is not None:  # the model would take a standstill for an outage of the speeds
             is_standstill = history.read_means(end_times) >= STANDSTILL_OCCUPANCY * full_value

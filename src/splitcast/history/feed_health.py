@@ -12,6 +12,7 @@ from splitcast.history.periods import compute_closed_shares, find_period_starts,
 from splitcast.history.reports import ScreeningReport, build_report
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import Cause, Causes
+from splitcast.history.screening.occupancy import find_undecided_columns
 from splitcast.history.screening.rules import UNKNOWN_NOISE
 from splitcast.history.screening.shifts import Shift
 from splitcast.history.time_grid import DAY_S, HOUR_S
@@ -64,11 +65,18 @@ class FeedHealth:
         is_dead = newest == Cause.DEAD
         stop_ages_s = origin - screener.state.stop_times
         self.may_be_closed: Booleans = is_dead & (stop_ages_s < UNDECIDED_ZEROS_S)
+        # [D] An occupancy is followed, although a fault would send the same.
+        self.may_be_too_high = np.zeros_like(is_dead)
+        if readings.target == "occupancy" and (reference := screener.state.reference):
+            hours = np.array(run_rows[::-1][:hour_rows]) * interval_s % DAY_S // HOUR_S
+            is_followed = is_present & (causes == Cause.NONE) & (newest == Cause.NONE)
+            followed = np.where(is_followed, values, np.float32(np.nan))
+            self.may_be_too_high = find_undecided_columns(followed, hours, reference)
         self._flags: dict[str, Booleans] = {
             "stale": is_present[: max(2, STALE_AFTER_S // interval_s)].sum(axis=0) == 0,
             "stuck": (newest == Cause.STUCK) | is_dead | is_constant,
             "implausible": (newest == Cause.EXCESS) | (newest == Cause.WRONG_SCALE),
-            "undecided": self.may_be_closed,
+            "undecided": self.may_be_closed | self.may_be_too_high,
             "closed": is_closed,
             "warming_up": observed_days < min(WARM_UP_DAYS, readings.window_days / 2),
             "no_readings": observed_days == 0,

@@ -9,7 +9,8 @@ import numpy as np
 
 from splitcast.history.screened_readings import ScreenedReadings
 from splitcast.history.screening.causes import FIRST_SUSPECT, Cause
-from splitcast.history.time_grid import DAY_S
+from splitcast.history.screening.occupancy import compute_undecided_limits
+from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.region.manifest import Quantity
 
 MIN_PERIOD_ROWS = 4  # rows with readings that prove a period
@@ -64,7 +65,8 @@ def find_flag_start(readings: ScreenedReadings, column: int, origin: int, flag: 
 
     Without one, it is the time of its oldest reading in the window, or None if it has none.
     For stale, any reading is normal, and otherwise one without a cause. For stuck it must also
-    differ from the newest one, since not every repetition is masked.
+    differ from the newest one, since not every repetition is masked. For undecided, an occupancy
+    must also be under its limit.
     """
     interval_s, window_stop = readings.grid.interval_s, readings.targets.latest_row + 1
     stop, row_count = min(origin // interval_s, window_stop), FIRST_SEARCH_ROWS
@@ -77,6 +79,10 @@ def find_flag_start(readings: ScreenedReadings, column: int, origin: int, flag: 
         is_normal = (values >= 0) & (values != stuck_value)
         if flag != "stale":
             is_normal &= readings.read_causes(start, stop, column) == Cause.NONE
+        reference = readings.screener.state.reference
+        if flag == "undecided" and readings.target == "occupancy" and reference:
+            hours = np.arange(start, stop) * interval_s % DAY_S // HOUR_S
+            is_normal &= ~(values >= compute_undecided_limits(reference)[hours, column, None])
         if is_normal.any():
             return (start + int(np.flatnonzero(is_normal)[-1]) + 1) * interval_s
         if (values >= 0).any():

@@ -38,7 +38,7 @@ class ScreeningMonitor:
                     history.set_annotations(self._annotations)
                     self._applied_version, self._annotation_error = version, None
                 except InputError as error:
-                    self._annotation_error = str(error)
+                    self._applied_version, self._annotation_error = None, str(error)
 
     def observe_history(self, origin: int) -> None:
         """Call it after changes and every few seconds, on a thread that may block."""

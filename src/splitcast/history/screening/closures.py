@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles
+from splitcast.history.arrays import Booleans, Floats, Integers, compute_quantiles, replace_nan
 from splitcast.history.ring import Ring
 from splitcast.history.screening.levels import DROP_QUANTILE
 from splitcast.region.manifest import Link
@@ -86,6 +86,7 @@ def estimate_due_counts(flows: Ring, rows: Integers, day_rows: int) -> Floats:
         low[(2 * (days >= 0).sum(axis=0) < DUE_DAYS) | (low == 0)] = np.nan
         ratios = np.where(is_empty, np.nan, present)[is_used] / low
         (shares,) = compute_quantiles(ratios.T, (0.5,))  # of low, that the other detectors count
-        low = np.minimum(low * np.minimum(shares, 1)[:, None], np.fmax(previous, earlier)[is_used])
+        recent = replace_nan(np.fmax(previous, earlier)[is_used], np.inf)
+        low = np.minimum(low * np.minimum(shares, 1)[:, None], recent)
         counts[is_used] = np.fmax(low, np.minimum(previous[is_used], days[0]))
     return np.asarray(counts * is_empty)

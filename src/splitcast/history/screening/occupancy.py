@@ -1,6 +1,7 @@
 """Readings of an occupancy site that only look like faults: queues, and a quiet road's zeros."""
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 from splitcast.history.arrays import (
     Booleans,
@@ -12,13 +13,21 @@ from splitcast.history.arrays import (
 )
 from splitcast.history.congestion import CONGESTED_RATIO
 from splitcast.history.ring import Ring
-from splitcast.history.screening.reference import Reference
+from splitcast.history.screening.reference import TOLERANCES, Reference
 from splitcast.history.screening.shifts import MIN_DETECTORS
-from splitcast.history.screening.speeds import MAX_SHARED_QUEUE_S, QUEUE_OCCUPANCY
+from splitcast.history.screening.speeds import (
+    MAX_DENSE_QUEUE_S,
+    MAX_SHARED_QUEUE_S,
+    QUEUE_OCCUPANCY,
+)
+from splitcast.history.time_grid import DAY_S, HOUR_S
 
 MAX_ZERO_RATE = 0.3  # of a site's occupancies; above it, most of a row may be 0 by chance
 MIN_RUN_PROBABILITY = 0.01  # of a detector's routine zeros
 STANDSTILL_OCCUPANCY = 0.95  # as a fraction; only such a queue repeats one value
+USUAL_PERIOD_S = 4 * HOUR_S  # a quiet road's mean is mostly noise in a shorter period
+MAX_USUAL_FACTOR = 2.0  # times the typical values
+MAX_SITE_FACTOR = 4.0  # times the typical values, in the last hour at most detectors
 
 
 def find_queues(
@@ -33,14 +42,18 @@ def find_queues(
 
     A high occupancy is a queue if the usable speeds [row, D] are low or, without a speed, if a
     nearby one is high too. After MAX_SHARED_QUEUE_S, only a varying one with a low speed is.
-    A detector that was excessive on the last days shows none.
+    Either needs usual readings within MAX_DENSE_QUEUE_S, which a failed detector does not send.
     """
     age_limit = MAX_SHARED_QUEUE_S // interval_s
-    full_value = 100 if (reference.high > 1).any() else 1
+    full_value = _get_full_value(reference)
     extended = occupancies.read_rows(range(rows.start - age_limit, rows.stop)) / full_value
     fractions = extended[age_limit:]
-    is_queue = (fractions >= QUEUE_OCCUPANCY) & (fractions <= 1) & ~reference.was_excessive
+    is_queue = (fractions >= QUEUE_OCCUPANCY) & (fractions <= 1)
     if is_queue.any():
+        for column in np.flatnonzero(is_queue.any(axis=0)).tolist():
+            is_queue[:, column] &= _find_usual_history(
+                occupancies, rows, column, reference, interval_s
+            )
         low_counts = np.cumsum(extended < QUEUE_OCCUPANCY, axis=0)
         is_recent = is_queue & (low_counts[age_limit:] > low_counts[:-age_limit])
         is_shared = is_recent & np.pad(is_recent, ((0, 0), (0, 1)))[:, nearby].any(axis=2)
@@ -48,6 +61,54 @@ def find_queues(
         is_slow = (speeds < CONGESTED_RATIO * reference.free_speed) & (is_recent | is_varying)
         is_queue &= is_slow | (is_shared & np.isnan(speeds))
     return is_queue, is_queue & (fractions >= STANDSTILL_OCCUPANCY)
+
+
+def _find_usual_history(
+    occupancies: Ring, rows: range, column: int, reference: Reference, interval_s: int
+) -> Booleans:
+    """Return [row]: a period of USUAL_PERIOD_S with a usual mean ended within MAX_DENSE_QUEUE_S.
+
+    A period in which most rows have no reading or no typical value counts as usual, unless the
+    detector was excessive on the last days.
+    """
+    period_rows, age_limit = USUAL_PERIOD_S // interval_s, MAX_DENSE_QUEUE_S // interval_s
+    span = np.arange(rows.start - age_limit - period_rows + 1, rows.stop - 1)
+    typical = reference.typical[span * interval_s % DAY_S // HOUR_S, column]
+    surpluses = occupancies.read_rows(span, column)[:, 0] - MAX_USUAL_FACTOR * typical
+    periods = sliding_window_view(surpluses, period_rows)
+    is_known = 2 * np.isfinite(periods).sum(axis=1) > period_rows
+    is_usual = np.where(is_known, np.nansum(periods, axis=1) <= 0, ~reference.was_excessive[column])
+    return np.asarray(sliding_window_view(is_usual, age_limit).any(axis=1))
+
+
+def find_undecided_columns(values: Floats, hours: Integers, reference: Reference) -> Booleans:
+    """Return [D]: the detectors whose followed occupancies may as well be a fault.
+
+    values [row, D] are those of the last hour at hours [row], newest first, and NaN unless they
+    have no cause. Either a detector's newest one passes only as a queue, or most detectors are
+    far above their typical values although noise has hidden the step of a shift.
+    """
+    is_present, typical = values >= 0, reference.typical[hours]
+    limits = compute_undecided_limits(reference)[hours]
+    is_undecided = (values >= limits)[is_present.argmax(axis=0), np.arange(values.shape[1])]
+    surpluses = values - MAX_SITE_FACTOR * np.where(typical > 0, typical, np.float32(np.nan))
+    is_known = np.isfinite(surpluses).any(axis=0)
+    high_count = (np.nansum(surpluses, axis=0) > 0).sum()
+    if high_count >= MIN_DETECTORS and 2 * high_count > is_known.sum():
+        is_undecided |= is_present.any(axis=0)
+    return np.asarray(is_undecided)
+
+
+def compute_undecided_limits(reference: Reference) -> Floats:
+    """Return [hour, D]: the occupancy from which only find_queues may keep a reading unmasked."""
+    full_value, typical = _get_full_value(reference), reference.typical
+    excess = np.fmin(TOLERANCES["occupancy"].level_factor * typical, reference.ceiling)
+    standstill = np.maximum(MAX_USUAL_FACTOR * typical, STANDSTILL_OCCUPANCY * full_value)
+    return np.asarray(np.fmin(np.maximum(excess, QUEUE_OCCUPANCY * full_value), standstill))
+
+
+def _get_full_value(reference: Reference) -> int:
+    return 100 if (reference.high > 1).any() else 1
 
 
 def replace_routine_zeros(

@@ -63,6 +63,7 @@ BLOCK_SIZE = 1 << 17  # readings that are screened at once, so that temporaries 
 EVENT_SHARE = 0.1  # of the typical traffic, to which a declared event may reduce a road
 EVENT_CEILING_FACTOR = 2.0  # times the site's highest ceiling, which a declared event may reach
 MIN_TRAFFIC_READINGS = 3  # masked as too high within an hour; zeros between them are no closure
+DUE_READINGS = (10, 30)  # above 0, so that a shortfall is no chance, at zero rates of 0 and 1
 MIN_DECLARED_SHARE = 1 / 3  # of the detectors, for a declared event to explain a shift
 
 
@@ -411,7 +412,11 @@ class Screener:
             is_closed = find_closures(traffic, self.nearby)
             if is_closed.any():
                 high_counts = self._count_high_readings(start, causes, all_stop_times)
-                is_closed &= high_counts < MIN_TRAFFIC_READINGS
+                is_traffic = high_counts >= MIN_TRAFFIC_READINGS
+                if is_traffic.any():
+                    zero_rates = state.reference.zero_rate[hours]
+                    is_traffic &= ~self._find_frequent_zeros(start, zero_rates)
+                is_closed &= ~is_traffic
             if is_planned is not None:  # a declared closure replaces a detected one while it lasts
                 is_closed &= ~is_planned[RECENT_ROWS:]
             causes[is_stopped & (trusted == 0)] = Cause.DEAD
@@ -472,6 +477,21 @@ class Screener:
         first_indices = stop_indices.clip(indices, indices + hour_rows)
         counts = totals[hour_rows:] - np.take_along_axis(totals, first_indices, axis=0)
         return np.asarray(np.maximum(counts, after_zeros[hour_rows:] - after_zeros[:-hour_rows]))
+
+    def _find_frequent_zeros(self, start: int, zero_rates: Floats) -> Booleans:
+        """Return [row, D]: the last rows have too many zeros for traffic in any scale.
+
+        Those are the rows in which the usual zero_rates [row, D] let chance leave well over
+        MIN_TRAFFIC_READINGS above 0, if they fit in an hour.
+        """
+        hour_rows = self._rows_per_day // HOURS
+        with np.errstate(divide="ignore"):
+            lengths = np.ceil(np.interp(zero_rates, (0, 1), DUE_READINGS) / (1 - zero_rates))
+        values = self._targets.read_rows(range(start - hour_rows, start + len(zero_rates)))
+        totals = (values == 0).cumsum(axis=0)
+        first_indices = np.arange(hour_rows, len(values))[:, None] - np.fmin(lengths, hour_rows)
+        counts = totals[hour_rows:] - np.take_along_axis(totals, first_indices.astype(int), axis=0)
+        return np.asarray((lengths <= hour_rows) & (lengths - counts < MIN_TRAFFIC_READINGS))
 
     def _find_shifts(
         self,
