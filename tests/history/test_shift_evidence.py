@@ -336,3 +336,64 @@ def test_readings_before_the_proof_of_a_wrong_unit_are_hidden_too():
     feed.flow[-4:] *= 2
     assert feed.compute_flags() == {"implausible": feed.ids}
     assert feed.compute_masked_share(NOON) == 1
+
+
+def create_busy_evening(drop_factor):
+    """Return a feed that rises gradually to twice its usual level, with a drop in between."""
+    feed = Feed(MONDAY, NOON + 2 * HOUR_S)
+    feed.flow *= np.interp(feed.times, [NOON - 6 * HOUR_S, NOON - 2 * HOUR_S], [1, 2])[:, None]
+    feed.flow[feed.select_rows(NOON - HOUR_S, NOON)] *= drop_factor
+    feed.flow = feed.flow.round()
+    return feed
+
+
+UNSEEN_DROP = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="FT1: a drop to near the typical level is no shift"
+)
+
+
+@pytest.mark.parametrize("drop_factor", [0, 0.1, 0.25, pytest.param(0.3, marks=UNSEEN_DROP)])
+def test_return_to_the_level_before_a_drop_is_no_shift(drop_factor):
+    feed = create_busy_evening(drop_factor)
+    assert feed.compute_flags() == {}
+    assert feed.compute_masked_share(NOON + 600) == 0  # the first readings may be spikes
+
+
+def test_wrong_unit_at_the_end_of_a_drop_is_masked():
+    feed = create_busy_evening(0.1)
+    feed.flow[feed.select_rows(NOON)] *= 3.7
+    assert feed.compute_masked_share(NOON) == 1
+
+
+@pytest.mark.parametrize("interval_s", [300, 900])
+def test_morning_rise_at_utc_midnight_is_no_shift(interval_s):
+    def compute_rates(times):
+        hours = (times + 6 * HOUR_S) % DAY_S / HOUR_S
+        return np.exp(
+            np.interp(hours, [4, 5.5, 6.1, 7, 18, 24], np.log([20, 40, 130, 300, 300, 20]))
+        )
+
+    midnight = NOON + DAY_S // 2
+    for end in range(midnight - 900, midnight + 1800, interval_s):
+        assert Feed(MONDAY, end, 16, compute_rates, interval_s=interval_s).compute_flags() == {}
+
+
+@pytest.mark.parametrize("day_count", [20, 30])
+@pytest.mark.parametrize("has_nights", [True, False])
+def test_long_drop_is_not_learned(day_count, has_nights):
+    end = NOON + day_count * DAY_S + 3 * HOUR_S
+    for feed_end, flags in ((end, {"undecided"}), (end + 2 * DAY_S, set())):
+        feed = Feed(MONDAY, feed_end, interval_s=900)
+        rows = feed.select_rows(NOON, end)
+        feed.flow[rows] = feed.generator.binomial(feed.flow[rows].astype(int), 0.15)
+        if not has_nights:
+            feed.flow[feed.times % DAY_S < 8 * HOUR_S] = np.nan
+        assert feed.compute_flags().keys() == flags
+    assert not feed.load_history().get_suspect_spans("d0", end + HOUR_S, feed_end)
+
+
+def test_nightly_drop_across_utc_midnight_is_learned():
+    feed = Feed(MONDAY, NOON + 21 * DAY_S + 11 * HOUR_S, interval_s=900)
+    rows = feed.select_rows(NOON) & ((feed.times + 4 * HOUR_S) % DAY_S < 8 * HOUR_S)
+    feed.flow[rows] = feed.generator.binomial(feed.flow[rows].astype(int), 0.15)
+    assert feed.compute_flags() == {}

@@ -2,6 +2,7 @@ import gzip
 from contextlib import closing
 from datetime import UTC, datetime
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -82,6 +83,19 @@ def test_new_history_gets_the_annotations_from_before_an_invalid_edit(tmp_path):
             monitor.observe_history(NOON)
         ScreeningFile(tmp_path / "state", store).restore_history(restarted)
     assert restarted.get_detector_flags(NOON)["closed"] == ["a"]
+
+
+def test_deleting_an_invalid_annotations_file_ends_its_problem(tmp_path):
+    history, path, codes = History(PARAMETERS, "ab"), tmp_path / ANNOTATIONS_FILE, []
+    status = SimpleNamespace(add_problems=lambda items: codes.append([x.code for x in items]))
+    with closing(ReadingStore(tmp_path / "state", PARAMETERS.interval_s)) as store:
+        monitor = ScreeningMonitor(tmp_path, ScreeningFile(tmp_path, store), lambda: history)
+        monitor.apply_annotations()
+        for change_file in (lambda: path.write_text("annotations = 1"), path.unlink):
+            change_file()
+            monitor.apply_annotations()
+            monitor.extend_status(status)
+    assert codes == [["annotations_rejected"], []]
 
 
 def test_damaged_file_of_a_former_version_is_ignored(tmp_path):

@@ -24,6 +24,8 @@ MIN_SUPPORTING_DAYS = 2  # of the same type; one may be a holiday
 MIN_FREE_FLOW_HOURS = 12  # fewer may all lie in a jam
 MAX_EXCESS_HOURS = 2  # nothing is learned from a day with more of them above the ceiling
 MAX_SHIFT_HOURS = 18
+# Of the logarithm of a site's typical count. A smaller trend is often the approach to an extreme.
+MIN_HOURLY_TREND, MAX_HOURLY_TREND = 0.2, 0.7
 
 
 class Tolerances(NamedTuple):
@@ -220,7 +222,7 @@ def build_reference(
     )
 
 
-def interpolate_typical(reference: Reference, hours: Floats) -> Floats:
+def interpolate_typical(reference: Reference, hours: Floats, is_count: bool) -> Floats:
     """Return [len(hours), D]: the typical value at fractional hours of the day."""
     # Not across midnight: the other end of this day may be of another day type than its neighbor.
     positions = np.clip(hours - 0.5, 0, HOURS - 1)
@@ -229,6 +231,15 @@ def interpolate_typical(reference: Reference, hours: Floats) -> Floats:
     values: Floats = before + (positions - earlier).astype(np.float32)[:, None] * (after - before)
     if np.isnan(reference.typical).any():
         replace_nan(values, reference.typical[hours.astype(np.int64)])
+    distances = np.abs(hours - 0.5 - positions).astype(np.float32)
+    if is_count and len(indices := np.flatnonzero(distances)):
+        # Midnight (UTC) may lie in the morning's rise, so the outer half hours continue a trend.
+        inner = reference.typical[earlier[indices].clip(1, HOURS - 2)]
+        is_known = (before[indices] >= 0) & (inner >= 0)
+        totals = [item.sum(axis=1, where=is_known) + 1e-6 for item in (before[indices], inner)]
+        trends = np.log(totals[0] / totals[1]).clip(-MAX_HOURLY_TREND, MAX_HOURLY_TREND)
+        trends *= np.abs(trends) > MIN_HOURLY_TREND
+        values[indices] *= np.exp(trends * distances[indices])[:, None]
     return values
 
 

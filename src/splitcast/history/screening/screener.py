@@ -37,6 +37,7 @@ from splitcast.history.screening.evidence import find_learned_factors
 from splitcast.history.screening.occupancy import find_queues, replace_routine_zeros
 from splitcast.history.screening.reference import (
     HOURS,
+    MAX_SHIFT_HOURS,
     REFERENCE_DAYS,
     TOLERANCES,
     Reference,
@@ -142,7 +143,8 @@ class Screener:
                 self._checkpoints[end] = state
             if end % day_rows == 0 and state.reference is not None:
                 rows = np.arange(end - day_rows, end)
-                summary = self._summarize_rows(rows, state.reference.ceiling)
+                has_lasting_drop = self._has_lasting_drop(end - day_rows, state)
+                summary = self._summarize_rows(rows, state.reference.ceiling, has_lasting_drop)
                 self._summaries[end // day_rows - 1] = summary
                 self.has_unsaved_days = True
             start = end
@@ -237,8 +239,22 @@ class Screener:
             digest.update(self._readings[quantity].read_rows(rows).data)
         return digest.intdigest()
 
-    def _summarize_rows(self, rows: Integers, ceiling: Floats) -> Floats:
+    def _has_lasting_drop(self, first_row: int, final_state: ScreeningState) -> bool:
+        """Return whether the day from first_row has a part of a unit-sized drop that may last.
+
+        One that begins on a day that began in another shift may recur daily, and does not count.
+        """
+        shift = final_state.level.shift
+        if earlier := self._checkpoints.get(first_row, self._empty_state).level.shift:
+            age_s = (first_row - earlier.first_row) * self._grid.interval_s
+            is_ongoing = shift is not None and shift.first_row == earlier.first_row
+            shift = earlier if is_ongoing or age_s > MAX_SHIFT_HOURS * HOUR_S else None
+        return shift is not None and shift.is_unit_sized and shift.get_offset() < 0
+
+    def _summarize_rows(self, rows: Integers, ceiling: Floats, has_lasting_drop: bool) -> Floats:
         values, causes = self._targets.read_rows(rows), self.causes.read_rows(rows)
+        if has_lasting_drop:  # the day would become the whole reference as the others expire
+            causes[causes == Cause.SHIFTED] = Cause.PLANNED
         speeds = np.full_like(values, np.nan)
         if self._has_speeds():
             is_learned = self.speed_causes.read_rows(rows) == Cause.NONE
@@ -302,10 +318,12 @@ class Screener:
         if state.reference is not None:
             # A change of the reference is no step of the readings.
             hour = row % self._rows_per_day * HOURS // self._rows_per_day
+            before, after = state.reference.typical[[hour - 1]], reference.typical[[hour]]
+            if self._tolerances.is_count and row % self._rows_per_day == 0:
+                before = interpolate_typical(state.reference, np.array([HOURS - 1e-6]), True)
+                after = interpolate_typical(reference, np.zeros(1), True)
             with np.errstate(invalid="ignore", divide="ignore"):
-                (ratio,) = compute_quantiles(
-                    (state.reference.typical[hour - 1] / reference.typical[hour])[:, None], (0.5,)
-                )
+                (ratio,) = compute_quantiles((before / after).T, (0.5,))
             if 0 < ratio[0] < np.inf:
                 change = math.log(ratio[0])
                 level = level._replace(
@@ -337,7 +355,7 @@ class Screener:
         values, rows = extended[RECENT_ROWS:], rows[RECENT_ROWS:]
         fractional_hours = self._convert_to_hours(rows)
         hours, is_present = fractional_hours.astype(np.int64), values >= 0
-        typical = interpolate_typical(state.reference, fractional_hours)
+        typical = interpolate_typical(state.reference, fractional_hours, self._tolerances.is_count)
         shifts, level, speed_level = self._find_shifts(
             range(start, stop), values, typical, is_event, state
         )
@@ -557,14 +575,14 @@ class Screener:
         values[mark_periods(self.periods, "closure", rows, self._width)] = np.nan
         if self._target == "speed":
             values[find_empty_intervals(self._readings, span)] = np.nan
-        typical = interpolate_typical(reference, self._convert_to_hours(rows))
+        hours = self._convert_to_hours(rows)
+        typical = interpolate_typical(reference, hours, self._tolerances.is_count)
         if self._target != "occupancy":
             return values, typical
-        hours = self._convert_to_hours(rows).astype(np.int64)
         earlier = self._targets.read_rows(
             range(span.start - self._rows_per_day // HOURS, span.start)
         )
-        return replace_routine_zeros(values, earlier, typical, reference, hours)
+        return replace_routine_zeros(values, earlier, typical, reference, hours.astype(np.int64))
 
     def _read_free_speeds(self, reference: Reference, rows: range) -> tuple[Floats, Floats]:
         """Return the speeds beside another target, and the free-flow speeds."""

@@ -51,7 +51,7 @@ EXTREME_STEP, EXTREME_RISE = math.log(20), math.log(8)
 class Shift(NamedTuple):
     first_row: int
     baseline: float  # the level before it
-    head_start: float = 0.0  # of a rise: how far the level already was above the baseline
+    head_start: float = 0.0  # how far the level before it was above the baseline
     row_count: int = 0
     level_total: float = 0.0
     is_unit_sized: bool = False  # as large as a wrong unit would make it
@@ -300,6 +300,9 @@ class ShiftFinder:
             is_further_step = sample.level > state.recent_level + self._unit_steps[1]
             is_further_step &= shift.get_offset() > 0 and not shift.is_wrong
             if is_further_step or self._has_ended(state, shift, sample):
+                if shift.get_offset() < 0 < sample.level - shift.baseline:
+                    # A return to the level before a drop is no rise.
+                    state = state._replace(recent_level=shift.baseline + shift.head_start)
                 # Without a reference, the step back would look like another shift.
                 shift, visible_row = None, NO_ROW
                 is_comparable &= sample.has_reference
@@ -386,7 +389,7 @@ class ShiftFinder:
             )
         )
         if is_rise or is_drop:
-            return Shift(sample.row, baseline, is_rise * max(before - baseline, 0))
+            return Shift(sample.row, baseline, max(before - baseline, 0))
         # Noise hides the step of a few vehicles, but not their common factor.
         is_high &= sample.has_reference and level > baseline + self._steps[1]
         is_low = sample.has_reference and level < baseline - self._steps[0]
@@ -403,12 +406,13 @@ class ShiftFinder:
         row_count, level_total = row_count + 1, level_total + sample.level
         offset, mean_offset = sample.level - baseline, level_total / row_count - baseline
         unit_step = self._unit_steps[mean_offset > 0]
+        prior_offset = head_start * (mean_offset > 0)
         min_size = (0.85 if mean_offset > 0 else 0.95) * unit_step
         is_unit_sized = shift.is_unit_sized and abs(mean_offset) >= min_size
         if (sample.row - first_row) * self._interval_s <= STEP_S:
-            is_unit_sized |= abs(offset) - head_start >= unit_step
+            is_unit_sized |= abs(offset) - prior_offset >= unit_step
         elif row_count <= 3 and abs(shift.get_offset()) > 0.8 * unit_step:  # it fell short by noise
-            is_unit_sized |= abs(mean_offset) - head_start >= unit_step
+            is_unit_sized |= abs(mean_offset) - prior_offset >= unit_step
         if row_count <= EXAMINED_ROWS and not is_rescaled:
             is_rescaled = self._is_rescaled(sample.row, offset)
             is_rescaled &= offset > 0 or shift.had_whole_counts
