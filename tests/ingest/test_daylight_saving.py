@@ -133,10 +133,10 @@ def test_two_hourly_rows_in_an_unknown_order_are_rejected(order):
 
 
 @pytest.mark.parametrize("order", [1, -1])
-def test_hourly_feed_of_two_rows_stores_the_second_pass_if_it_is_oldest_first(order):
+def test_hourly_feed_of_two_rows_loses_no_reading(order):
     recent_rows = RecentRows()
     posts = [post_hours(hour, order, recent_rows) for hour in range(-1, 4)]
-    assert set().union(*posts) == set(range(-180, 180, 60)) - ({0} if order < 0 else set())
+    assert set().union(*posts) == set(range(-180, 180, 60))
 
 
 @pytest.mark.parametrize(("interval_s", "step"), [(60, 1), (60, 5), (900, 15), (3600, 60)])
@@ -239,8 +239,8 @@ def test_one_row_feed_may_send_both_passes_together():
     assert 0 in post_hours(1, 1, recent_rows)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IT3: nothing shows the order")
-def test_newest_first_hourly_feed_loses_no_reading():
+def test_late_newest_first_uploads_do_not_invert_an_hourly_feed():
     recent_rows = RecentRows()
-    posts = [post_hours(hour, -1, recent_rows) for hour in range(-1, 4)]
-    assert set().union(*posts) == set(range(-180, 180, 60))
+    for minute in (-180, -120):
+        post_minutes(-10, [minute, minute - 60], 3600, recent_rows)
+    assert post_hours(1, 1, recent_rows) == set()

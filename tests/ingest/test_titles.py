@@ -13,14 +13,8 @@ BERLIN = create_parameters(interval_s=900, time_zone="Europe/Berlin")
 TABLE = "time,id,flow,speed / @ 09:00,a,360,50"
 DAILY_TABLE, DAILY_FLOWS = "id,09:00,09:15 / a,1,2", {(0, "a"): 1, (15, "a"): 2}
 UNCHANGED, IN_UTC, PER_HOUR, IN_MPH = (0, 360, 50), (60, 360, 50), (0, 90, 50), (0, 360, 80)
-QUALIFIER_XFAIL = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="IN25, IT8: the scope is not noticed"
-)
 REMARK_XFAIL = pytest.mark.xfail(
     strict=True, raises=InputError, reason="IV8, IU3: it may be a statement"
-)
-LABEL_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="IT10: other words follow the label"
 )
 OPTIONS = {"time_zone": "Europe/Berlin", "flow_unit": "veh/interval", "speed_unit": "km/h"}
 
@@ -110,9 +104,9 @@ def test_title_in_an_exact_form(title, expected):
         ("Ora legale", "time_zone"),
         ("Detector 102: speeds in mph", "speed_unit"),
         ("Report date: 14.03.2024 09:00 UTC", "time_zone"),
-        pytest.param("Times in UTC,False,Include totals,True", "time_zone", marks=QUALIFIER_XFAIL),
-        pytest.param("Times in UTC,Disabled", "time_zone", marks=QUALIFIER_XFAIL),
-        pytest.param("Speed (0.1 km/h)", "speed_unit", marks=QUALIFIER_XFAIL),
+        ("Times in UTC,False,Include totals,True", "time_zone"),
+        ("Times in UTC,Disabled", "time_zone"),
+        ("Speed (0.1 km/h)", "speed_unit"),
         ("Winterzeit: nein", "time_zone"),
         ("Times not in winter time", "time_zone"),
         ("Times in UTC,false", "time_zone"),
@@ -296,19 +290,19 @@ def test_ambiguous_zone_of_a_label_or_column_needs_the_option(text):
     [
         "Calibrated ",
         "Last service: ",
-        pytest.param("Calibrated: Sat ", marks=LABEL_XFAIL),
-        pytest.param("Firmware v2.1 ", marks=LABEL_XFAIL),
-        pytest.param(
-            "Site,Calibrated / 4,",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="IT10: the label is above"
-            ),
-        ),
+        "Calibrated: Sat ",
+        "Firmware v2.1 ",
+        "Site,Calibrated / 4,",
+        "Site,Exported / 4,",
+        "Calibrated: / ",
+        "Calibrated,Sat,",
+        "Calibrated in the workshop on ",
+        "Kalibrointi ",
         "Site 4,Opened,",
         "Inspected by JS on ",
         "Kalibriert am ",
         pytest.param(
-            "Kalibrointi ",
+            "Huolto ",
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="IN22: it equals the name of a site"
             ),
@@ -331,6 +325,11 @@ def test_unrelated_date_is_not_that_of_a_daily_table(label):
         "Vehicles detected on ",
         "Roadcount Limited ",
         "Calibrated,yes,Date,",
+        "Service Road Thu ",
+        "Calibrated counts ",
+        "Status,Checked / Date,",
+        "Traffic Data Service / ",
+        "Calibrated at site and counted on ",
     ],
 )
 def test_date_of_a_title_is_that_of_a_daily_table(label):
@@ -408,28 +407,59 @@ def test_start_with_an_offset_dates_no_daily_table():
     assert "--start YYYY-MM-DD" in describe_refusal(DAILY_TABLE, start=f"{DAY}T00:00+03:00")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IT8: the scope is not noticed")
 @pytest.mark.parametrize(
     "text",
     [
         f"Site,Times in UTC / Main,No / {TABLE}",
         f"{TABLE} / Speeds in 0.1 km/h",
+        f"Flows in veh/h / False / {TABLE}",
+        f"Speed (km/h divided by 10) / {TABLE}",
+        f"Counts in hundreds / {TABLE}",
+        f"{TABLE} / Volumes (x100)",
     ],
 )
 def test_qualified_statement_is_refused(text):
     assert describe_refusal(text, parameters=BERLIN)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CZ1: the heading is dropped")
-@pytest.mark.parametrize("title", ["Traffic counts / Speed data for Main Street", "Average Occ"])
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Traffic counts / Speed data for Main Street",
+        "Traffic counts / Occupancy - northbound",
+        "Traffic counts / Parameter: Speed",
+        "Average Occ",
+        "Springfield speed data",
+        "Snelheid A12",
+    ],
+)
 def test_wide_table_of_another_quantity_is_not_stored_as_flows(title):
     assert describe_refusal(f"{title} / time,a / @ 08:00,88")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CZ2, CZ3: the rate is ignored")
 @pytest.mark.parametrize(
     "text", [f"Intensiteit A12 mvt/u / {TABLE}", f"{TABLE} / Flows on Main Street in veh/h"]
 )
 def test_rate_after_a_road_is_applied_or_refused(text):
     if not describe_refusal(text, parameters=BERLIN):
         assert get_cells(parse_table(text, BERLIN).merge_blocks()) == {(0, "a"): 90}
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Speed limit: 30 mph",
+        "Speed camera site 12",
+        "High Speed Road",
+        "No speed data",
+        "Site,Speed / 12,50",
+        "Volume and speed survey",
+    ],
+)
+def test_other_meaning_of_speed_refuses_no_wide_table(title):
+    assert parse_table(f"{title} / time,a / @ 08:00,88").accepted_count == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CZ3: it equals a figure")
+def test_footer_with_a_number_before_its_unit_is_refused():
+    assert describe_refusal(f"{TABLE} / Telpunt 12 mvt/u", parameters=BERLIN)

@@ -23,6 +23,7 @@ class RepeatedRows(NamedTuple):
     distances_s: NDArray[np.float64]
     may_be_late: NDArray[np.bool_]  # by earlier requests, so the arrival proves no second pass
     was_oldest_first: NDArray[np.bool_]  # in the detector's previous request
+    was_newest_first: NDArray[np.bool_]  # in its previous live requests
 
     def select_rows(self, indexes: NDArray[np.intp]) -> "RepeatedRows":
         return RepeatedRows._make(array[..., indexes] for array in self)
@@ -56,11 +57,12 @@ def assign_passes(
     for group in np.split(order, np.flatnonzero(is_boundary) + 1):
         sign = np.sign(np.sign(np.diff(samples["timestamp"][group])).sum()) or np.sign(direction)
         sign = sign or _infer_direction(rows.select_rows(group))
-        indexes = group[::-1] if sign < 0 else group
+        is_reversed = not sign and len(group) == 2 and _has_reversed_hours(rows.select_rows(group))
+        indexes = group[::-1] if sign < 0 or is_reversed else group
         selected = rows.select_rows(indexes)
         if not (sign and (restart := _find_restart(selected))):
             passes[indexes] = _assign_by_arrival(
-                selected, bool(sign or selected.was_oldest_first[0])
+                selected, bool(sign or is_reversed or selected.was_oldest_first[0])
             )
             continue
         first, second = np.split(values[indexes], [restart])
@@ -73,6 +75,11 @@ def _infer_direction(rows: RepeatedRows) -> int:
     """Return 1 or -1 if only that order makes one detector's rows consecutive, or else 0."""
     steps, shift_s = np.diff(rows.samples["timestamp"]), rows.get_shift_s()
     return sum(sign for sign in (1, -1) if (sign * steps % shift_s == rows.periods_s[1:]).all())
+
+
+def _has_reversed_hours(rows: RepeatedRows) -> bool:
+    """Return whether one detector's rows are hourly, and come from a newest-first feed."""
+    return bool(rows.was_newest_first[0] and rows.periods_s[0] >= rows.get_shift_s())
 
 
 def _find_restart(rows: RepeatedRows) -> int:

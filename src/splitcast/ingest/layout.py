@@ -18,7 +18,7 @@ from splitcast.ingest.quality import QualityColumn, find_quality_columns
 from splitcast.ingest.samples import QUANTITIES, InputFacts
 from splitcast.ingest.source import format_option
 from splitcast.ingest.time_of_day_columns import find_time_of_day_columns
-from splitcast.ingest.title_quantities import find_other_quantity
+from splitcast.ingest.title_quantities import describe_other_quantity, find_other_quantity
 from splitcast.region.manifest import Quantity
 
 NO_CANDIDATE_PATTERN = re.compile(r"^lane_?\d|(^|_)(id|no|limit|date|time|type|class|unit)$")
@@ -265,8 +265,5 @@ def _find_title_unit(facts: InputFacts, header: Header, quantity: Quantity) -> l
     facts.unit_mentions[quantity] = {item.unit.unit: item.line for item in units}
     # Only the title says what the cells of a matrix hold.
     if facts.is_matrix and not units and (other := find_other_quantity(header.title, quantity)):
-        raise InputError(
-            f"{header.source}: the title states {other}, not {quantity}; set "
-            f"{format_option('quantity', other)}, or else {format_option(f'{quantity}_unit')}"
-        )
+        raise InputError(describe_other_quantity(header.source, other, quantity))
     return next((item.unit for item in units if item.is_statement), labels.StatedUnit())

@@ -9,28 +9,30 @@ from zoneinfo import ZoneInfo
 
 from splitcast.errors import InputError
 from splitcast.ingest.columns import END_NAME_PATTERN, MAX_LABEL_LENGTH, match_roles
+from splitcast.ingest.footers import find_footer_quantity, find_footer_units, find_footer_zones
 from splitcast.ingest.header_row import is_other_header
 from splitcast.ingest.labels import SYMBOL_WORDS
 from splitcast.ingest.layout import Layout
 from splitcast.ingest.sample_set import ReadContext
 from splitcast.ingest.time_zones import is_seasonal_name
 from splitcast.ingest.title_dates import find_title_dates
+from splitcast.ingest.title_quantities import (
+    describe_other_quantity,
+    find_later_quantity,
+    names_quantity,
+)
 from splitcast.ingest.title_zones import find_title_zones
 from splitcast.ingest.titles import (
     MAX_STATEMENT_LINE_LENGTH,
-    UNIT_KEY,
     TitleUnit,
+    describe_mention,
     find_title_units,
 )
+from splitcast.region.manifest import Quantity
 from splitcast.region.table import Table, clean_labels, normalize_column_name
 
 TIME_CELL_PATTERN = re.compile(r"^\d|\d,?\s{1,3}\d\d?:\d\d|, \d{4}$")
-TIME_SUBJECT_PATTERN = re.compile(
-    r"\b(times|time ?stamps?|time ?zone|tz|(uhr)?zeit(en|zone|angaben))\b|^time:"
-    r"|\b(heures|horas|tijden) [ei]n\b|^heure (tu|utc)\b|fuseau horaire|zona horaria|tijdzone",
-    re.IGNORECASE,
-)
-UNIT_NOTE_PATTERN = re.compile(rf"{UNIT_KEY}[^\s\d,;|]+[\s,;|]*", re.IGNORECASE)
+WORDS_PATTERN = re.compile(r"[^\W\d]{2} [^\W\d]{2}")  # as in "15-minute flows in veh/h"
 COUNT_UNIT_PATTERN = re.compile(r"(?im)\bunits?\W{1,4}(vehicles|veh|counts?)\W{0,200}$")
 MAX_TITLE_LINE_COUNT = 200
 MAX_REQUEST_LABEL_COUNT = 30_000  # cells of later titles and changed headers; each is slow to parse
@@ -57,7 +59,9 @@ class Sections:
         return [
             index
             for index, text in enumerate(times)
-            if text == label or not (text[:1].isdigit() or TIME_CELL_PATTERN.search(text))
+            if text == label
+            or not (text[:1].isdigit() or TIME_CELL_PATTERN.search(text))
+            or (":" not in text and WORDS_PATTERN.search(text))
         ]
 
     def is_header(self, row: list[str]) -> bool:
@@ -69,25 +73,45 @@ class Sections:
     def has_statement(self, row: list[str]) -> bool:
         return any(self._parse_note(self._table.delimiter.join(row)))
 
-    def apply_notes(self) -> None:
+    def apply_notes(self, next_line: str = "") -> None:
         """Treat the statements of lines that no header follows, such as a footer, as mentions."""
         layout, description = self._layout, self._context.description
         while self._title_lines:
             line = self._title_lines.pop()
-            zones, units = self._parse_note("" if self.error else line)
+            zones, units, other = self._parse_note("" if self.error else line, next_line)
+            if other:
+                raise InputError(describe_other_quantity(self._table.source, other, layout.target))
+            next_line = line
             if not description.time_zone:
                 layout.time.zone_mentions.update(dict.fromkeys(zones, line))
-            for quantity, unit, *_ in units:
-                if not getattr(description, f"{quantity}_unit"):
+            for quantity, unit, is_statement, _ in units:
+                option_name = f"{quantity}_unit"
+                if getattr(description, option_name) or quantity not in layout.facts.quantities:
+                    continue
+                if not unit.is_understood:
+                    raise InputError(describe_mention(self._table.source, line, option_name))
+                if is_statement or quantity not in layout.facts.units:
                     layout.facts.unit_mentions.setdefault(quantity, {})[unit.unit] = line
 
-    def _parse_note(self, line: str) -> tuple[list[str], list[TitleUnit]]:
-        line = line[: MAX_STATEMENT_LINE_LENGTH + 1]
-        units = find_title_units(line, allows_labels=False)
-        has_key = UNIT_NOTE_PATTERN.fullmatch(line)
-        units = [item for item in units if item.is_statement or has_key]
-        stated, mentions = find_title_zones(line, self._context.default_time_zone)
-        return list(mentions) if stated or TIME_SUBJECT_PATTERN.search(line) else [], units
+    def _parse_note(
+        self, line: str, next_line: str = ""
+    ) -> tuple[list[str], list[TitleUnit], Quantity | None]:
+        line, next_line = (text[: MAX_STATEMENT_LINE_LENGTH + 1] for text in (line, next_line))
+        zones = find_footer_zones(line, self._context.default_time_zone)
+        target = self._layout.target
+        other = None if self._is_quantity_known else find_footer_quantity(line, next_line, target)
+        return zones, find_footer_units(line, next_line), other
+
+    @cached_property
+    def _is_quantity_known(self) -> bool:
+        """Whether a label, the title or an option says what the cells hold."""
+        target = self._layout.target
+        return bool(
+            not self._is_matrix
+            or target in self._layout.facts.units
+            or getattr(self._context.description, f"{target}_unit")
+            or names_quantity(" ".join([self._table.title, *self._table.header]), target)
+        )
 
     @staticmethod
     def _clean_labels(row: list[str]) -> tuple[str, ...]:
@@ -103,7 +127,9 @@ class Sections:
             and TIME_CELL_PATTERN.search(row[index])
             and any(row[1:])
         ):
-            self.apply_notes()
+            if self._title_lines:
+                is_reading = all(row[key] for key in self.positions.values())
+                self.apply_notes("" if is_reading else self._table.delimiter.join(row))
             return None
         labels = self._clean_labels(row)
         if labels == self._header:
@@ -158,7 +184,15 @@ class Sections:
         dates = find_title_dates(title) if layout.time.stated_date else ()
         has_counts = layout.facts.unit_mentions.get("flow") and COUNT_UNIT_PATTERN.search(title)
         counts = [("flow", "veh/interval")] if has_counts else []
-        return {*units, *counts, *dates, *(map(str, stated) if description.time_zone else mentions)}
+        has_option = getattr(description, f"{layout.target}_unit")
+        other = self._is_matrix and not has_option and find_later_quantity(title, layout.target)
+        return {
+            *units,
+            *counts,
+            *dates,
+            *([other] if other else []),
+            *(map(str, stated) if description.time_zone else mentions),
+        }
 
     def start_section(self, header: Sequence[str], line_number: int) -> None:
         self._header_line_number = line_number
@@ -188,7 +222,7 @@ class Sections:
             later = self._parse_title("\n".join(self._title_lines))
             self._title_lines.clear()
             if later - self._first_statements:
-                problem = "states another unit, zone or date"
+                problem = "states another quantity, unit, zone or date"
         self.error = problem and (
             f"the table at line {line_number} {problem} than the first; make it a separate input"
         )

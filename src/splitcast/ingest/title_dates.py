@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator
+from itertools import pairwise
 
 from splitcast.ingest.titles import DATE
 from splitcast.region.table import DELIMITERS
@@ -13,14 +14,21 @@ EXPORT_PATTERN = re.compile(
     re.IGNORECASE,
 )
 MAX_LABEL_WORD_COUNT = 8
-# This matches the label of a date: the lower-case words of the last cell before it.
+# This matches the label of a date: the lower-case words of the cell that names it.
 OTHER_EVENT_PATTERN = re.compile(
-    r"\b(?:(?:(?:re)?calibrated|serviced|inspected|approved|checked|reviewed|published|opened"
+    r"\b(?:(?:(?:re|ge)?[ck]alibr\w+|serviced|inspected|approved|checked|reviewed|published|opened"
     r"|commissioned|repaired|replaced|revised|certified|configured|processed|submitted|uploaded"
-    r"|sent|built|written|kalibriert|geprüft|gewartet)(?: by(?: \w+){1,2})?"
-    r"|calibration|maintenance|inspection|service|repair|firmware|version|revision|rev|release"
+    r"|exported|printed|created|generated|downloaded|updated|installed"
+    r"|tested|verified|validated|audited|changed|sent|built|written|geprüft|gewartet)"
+    r"(?: (?:by|in|at|with)(?: (?!count|survey|record|measur|collect|data)\w+){1,4})?"
+    r"|maintenance|inspection|service|repair|firmware|version|revision|rev|release"
     r"|expir\w+|due|invoice|order|approval|publication|delivery|since|valid (?:until|to|from)"
-    r"|kalibrierung|wartung|inbetriebnahme|seit)(?: (?:on|at|am|date))?$"
+    r"|wartung|inbetriebnahme|seit)(?: was)?(?: (?:on|op|at|am|date|v))?$"
+)
+WEEKDAY_PATTERN = re.compile(
+    r"\b(?:(?:mon|tues?|wed(?:nes)?|thu(?:rs?)?|fri|sat(?:ur)?|sun)(?:day)?|mo|di|mi|do|fr|sa|so"
+    r"|(?:mon|diens|donners|frei|sams|sonn)tag|mittwoch)\W{0,3}$",
+    re.IGNORECASE,
 )
 
 
@@ -39,9 +47,24 @@ def find_table_date(title: str) -> str | None:
 
 def _iterate_dates(title: str) -> Iterator[tuple[str, str]]:
     """Yield the label and the text of each date that is not that of the export."""
-    for line in title.splitlines():
+    for above, line in pairwise(["", *title.splitlines()]):
         for before, date in zip(DATE_PATTERN.split(line), DATE_PATTERN.findall(line), strict=False):
             if not EXPORT_PATTERN.search(before) or re.search(r"\b(for|of) $", before):
-                cell = re.split(f"[{DELIMITERS}]", before.rstrip(f'{DELIMITERS}" '))[-1]
-                words = re.findall(r"[^\W\d_]+", cell.lower())
-                yield " ".join(words[-MAX_LABEL_WORD_COUNT:]), date
+                yield _find_label(before, above), date
+
+
+def _find_label(before: str, above: str) -> str:
+    """Return the words of the cell `before` a date, or of the cell `above` it in a table's row."""
+    cells, labels = (re.split(f"[{DELIMITERS}]", text) for text in (before, above))
+    text = WEEKDAY_PATTERN.sub("", before).rstrip(f'{DELIMITERS}" ')
+    label = _join_words(re.split(f"[{DELIMITERS}]", text)[-1])
+    is_own_cell = not _join_words(cells[-1]) and not re.search("dat(?:e|um)|day|tag", label)
+    is_labeled_above = len(cells) > 1 or above.rstrip(f'{DELIMITERS}" ').endswith(":")
+    if is_own_cell and is_labeled_above and len(labels) >= len(cells):
+        upper_label = _join_words(labels[len(cells) - 1])
+        return upper_label if OTHER_EVENT_PATTERN.search(upper_label) else label
+    return label
+
+
+def _join_words(cell: str) -> str:
+    return " ".join(re.findall(r"[^\W\d_]+", cell.lower())[-MAX_LABEL_WORD_COUNT:])

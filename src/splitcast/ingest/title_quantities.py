@@ -4,6 +4,7 @@ import re
 from itertools import pairwise
 
 from splitcast.ingest import titles
+from splitcast.ingest.source import format_option
 from splitcast.region.manifest import Quantity
 
 # Beside titles.SUBJECTS, which may also be the subject of a unit.
@@ -11,7 +12,8 @@ OTHER_NAMES: dict[Quantity, str] = {
     "flow": r"vol|anzahl|verkehrs(?:stärken?|mengen?)|zählwerte|d[ée]bits?|intensi\w{2,6}|flusso",
     "speed": r"spd|velocity|(?:durchschnitts)?geschwindigkeit(?:en)?|vitesses?|velocidad(?:es?)?"
     r"|velocit[àa]|snelhe(?:id|den)|hastighe[dt]|prędkość",
-    "occupancy": r"(?<=avg )occ|belegung(?:sgrad)?|taux d.occupation|ocupaci[óo]n|bezettingsgraad",
+    "occupancy": r"(?-i:[Oo]cc)|(?:(?<=avg )|(?<=average )|(?<=mean ))occ|belegung(?:sgrad)?"
+    r"|taux d.occupation|ocupaci[óo]n|bezettingsgraad",
 }
 NAMES = {name: f"(?:{pattern}|{OTHER_NAMES[name]})" for name, pattern in titles.SUBJECTS.items()}
 QUALIFIER = (
@@ -22,7 +24,8 @@ QUALIFIER = (
 LOCATION = rf"(?:{titles.LOCATION}|(?:site|station|detector) \d{{1,9}})"
 # "Avg Speed", "Report type: Volume" and "Main Street - Occupancy by detector"
 HEADING_PATTERN = re.compile(
-    rf"(?:(?:measure|metric|quantity|(?:report|data) type)\W+|{LOCATION}(?: -|[:,])? ?)?"
+    rf"(?:(?:measure|metric|quantity|parameter|variable|(?:report|data) type)\W+"
+    rf"|{LOCATION}(?: -|[:,])? ?)?"
     rf"(?:{QUALIFIER} ){{0,3}}(?:{'|'.join(NAMES.values())})"
     rf"(?: {QUALIFIER}){{0,2}}"
     rf"(?:$| - | (?:by|for|per) | (?:at|on) {LOCATION}$"
@@ -30,7 +33,22 @@ HEADING_PATTERN = re.compile(
     rf"|[ ,](?:{titles.DATE}|{titles.MONTH} \d{{4}}))",
     re.IGNORECASE,
 )
-SETTING_PATTERN = re.compile(rf"{titles.SUBJECT}[ _]units?\b", re.IGNORECASE)
+# A line with such a word says where a quantity is, or that it is absent.
+REMARK_PATTERN = re.compile(
+    r"\b(?:no(?!\W{0,2}\d)|not|none|n/a|without|(?:un)?available|missing|omitted|excluded|see|can"
+    r"|request|separate\w*|keine?|nicht|ohne|geen|niet|pas|sans|sin)\b",
+    re.IGNORECASE,
+)
+VERB_PATTERN = re.compile(r"\b(?:is|are|was|were|will|has|have)\b", re.IGNORECASE)
+MEASUREMENT = f"(?:{NAMES['speed']}|{NAMES['occupancy']})"
+# "High Speed Road", "Speed camera" and "Mean speed: 52"
+OTHER_MEANING_PATTERN = re.compile(
+    r"\b(?:high|low|posted|design|free.flow|advisory|legal|wind|max\w*|zulässige|limite? de)"
+    rf"[ -]{MEASUREMENT}|{MEASUREMENT} (?:{titles.ROAD_TYPE}|l[ií]mit|camera|enforcement|[bh]ump"
+    r"|cushion|zone|sign|trap|m[áa]x|autoris|units?\b)"
+    rf"|{MEASUREMENT}(?: ?{titles.ANY_UNIT})?(?: -)?{titles.SEPARATOR}{titles.NUMBER}",
+    re.IGNORECASE,
+)
 
 
 def find_other_quantity(title: str, quantity: Quantity) -> Quantity | None:
@@ -45,7 +63,40 @@ def find_other_quantity(title: str, quantity: Quantity) -> Quantity | None:
     if quantity not in named:
         others |= {item.quantity for item in units} & named
         others |= _find_quantities(" ".join(headings)) - {quantity}
+    if not names_quantity(title, quantity):
+        # A word for flow, as in "Count station", also occurs above tables of other quantities.
+        others |= _find_quantities(remove_remarks(title)) - {"flow"}
     return min(others, default=None)
+
+
+def names_quantity(title: str, quantity: Quantity) -> bool:
+    return quantity in _find_quantities(titles.WORD_GAP_PATTERN.sub(" ", title))
+
+
+def remove_remarks(title: str) -> str:
+    """Return the lines of `title` that have no remark, figure or other meaning of a quantity."""
+    lines = []
+    for line, next_line in pairwise([*titles.split_title_lines(title), ""]):
+        text = titles.EXTENT_PATTERN.sub("", titles.WORD_GAP_PATTERN.sub(" ", line))
+        below = titles.EXTENT_PATTERN.sub("", next_line)
+        is_label = "," in line and titles.NUMBER_CELL_PATTERN.search(below)
+        patterns = REMARK_PATTERN, OTHER_MEANING_PATTERN, titles.FIGURE_PATTERN
+        if not (is_label or any(pattern.search(text) for pattern in patterns)):
+            lines.append(titles.WORD_GAP_PATTERN.sub(" ", line))
+    return "\n".join(lines)
+
+
+def find_later_quantity(text: str, quantity: Quantity) -> Quantity | None:
+    """Like find_other_quantity, for lines below a table, which may be remarks on that table."""
+    other = find_other_quantity(remove_remarks(text), quantity)
+    return None if other == quantity else other
+
+
+def describe_other_quantity(source: str, other: Quantity, quantity: Quantity) -> str:
+    return (
+        f"{source}: the title states {other}, not {quantity}; set "
+        f"{format_option('quantity', other)}, or else {format_option(f'{quantity}_unit')}"
+    )
 
 
 def _find_quantities(text: str) -> set[Quantity]:
@@ -64,5 +115,9 @@ def _list_headings(lines: list[str], omits_labels: bool) -> list[str]:
 
 
 def _has_value(heading: re.Match[str], next_line: str) -> bool:
-    has_number = re.search(r":[ ,]?\d+$", heading.string) or re.fullmatch(titles.NUMBER, next_line)
-    return bool(has_number) or heading[0].endswith((" - ", " for "))
+    line, rest = heading.string, heading.string[heading.end() :]
+    has_number = re.search(r":[ ,]?\d+$", line) or re.fullmatch(titles.NUMBER, next_line)
+    is_remark = REMARK_PATTERN.search(rest) or VERB_PATTERN.search(rest)
+    has_figure = re.search(rf"(?:^|[:=,] ?){titles.NUMBER}", titles.EXTENT_PATTERN.sub("", rest))
+    has_rest = heading[0].endswith((" - ", " for "))
+    return bool(has_number or (has_rest and (is_remark or has_figure)))

@@ -95,7 +95,6 @@ LOCAL_LINE_PATTERN = re.compile(
     re.IGNORECASE,
 )
 SEASON_OFFSETS = {"winter": time_zones.WINTER_OFFSET, "summer": time_zones.SUMMER_OFFSET}
-NEGATIVE_ANSWER_PATTERN = re.compile(rf"{titles.NEGATIVE_ANSWER}|n|0", re.IGNORECASE)
 TIME_WORD_PATTERN = re.compile(r"time|zone|\btz|clock|zeit|uhr|\d:\d\d", re.IGNORECASE)
 # In a line without a word for time: average daily traffic, bus rapid transit and Messstelle.
 TRAFFIC_TERM_PATTERN = re.compile(
@@ -124,7 +123,7 @@ def find_title_zones(title: str, local_zone_name: str, first_time: str = "") -> 
     zones, lines = TitleZones([], {}), titles.split_title_lines(title)
     for line, next_line in pairwise([*lines, ""]):
         match = LOCAL_LINE_PATTERN.fullmatch(line)
-        if match and not NEGATIVE_ANSWER_PATTERN.fullmatch(next_line):
+        if match and not titles.NEGATIVE_ANSWER_PATTERN.fullmatch(next_line):
             zones.mentions[SEASON_OFFSETS.get(match.lastgroup or "", local_zone_name)] = line
             continue
         text, names = line, []
@@ -135,6 +134,8 @@ def find_title_zones(title: str, local_zone_name: str, first_time: str = "") -> 
             if (match := RANGE_PATTERN.fullmatch(line)) and _is_same_time(match[2], first_time):
                 text = f"tz {match[1]}"
             for match in STATEMENT_PATTERN.finditer(f"tz {line}" if is_bare else text):
+                if titles.is_negated_below(match, next_line):
+                    continue
                 try:
                     if not (zone := time_zones.parse_time_zone(match["zone"])):
                         continue

@@ -21,8 +21,12 @@ from splitcast.region.table import DELIMITERS
 MAX_STATEMENT_LINE_LENGTH = 300  # a longer line has only mentions
 CELL_START = r"(?:^|(?<=,)|(?<=\. )|(?<=^note: )|(?<=^notes: ))"
 SENTENCE_START = rf"(?:{CELL_START}|(?<= - ))"
-NEGATIVE_ANSWER = r"(?:no|false|off|nein|non|nee)"
-CELL_END = rf"(?=\.?$|,(?!{NEGATIVE_ANSWER}$)|\. | - (?!{NEGATIVE_ANSWER}$))"
+NEGATIVE_ANSWER = (
+    r"(?:no?|0|false|off|none|disabled|inactive|un(?:checked|set|used)|not \w+|nein|falsch|aus"
+    r"|deaktiviert|non|faux|falso|nee|onwaar|ne[ij]|nie|não)"
+)
+NEGATIVE_ANSWER_PATTERN = re.compile(NEGATIVE_ANSWER, re.IGNORECASE)
+CELL_END = rf"(?=\.?$|\. |(?:,| - )(?!{NEGATIVE_ANSWER}(?:,|$)))"
 SEPARATOR = r"(?: ?[:=][ ,]?|[ ,])"
 PREDICATE = r"(?: are| is)?(?: ?(?:given|shown|expressed|exported|reported))?"
 MONTH = f"(?:{'|'.join(MONTHS)})[a-z]{{0,6}}"
@@ -58,8 +62,8 @@ UNIT_HINTS: dict[Quantity, str] = {
     r"|(?:miles?|feet|met[ers]{2,3})(?: per | an? |/)(?:hour|sec[ond]*)",
     "occupancy": r"(?:occ|belegung)[^%\d]{0,30}?(?:%|‰|per ?cent[ages]*|pct|fractions?)",
     "flow": r"vp[hmd](?:pl)?|veh\W{0,2}hr?"
-    rf"|(?:(?!{DATE_WORD} ?/)[a-z]{{1,12}}\.?|(?<!\w)[1#]) ?/ ?(?:(?-i:h)|{HOUR})"
-    r"|(?<!\d)(?<!\d )(?:v[eé][hií]\w{0,6}|voz|voertuigen|mvt|vtg|ktj|kjt|ajon|poj|fordon)"
+    rf"|(?:(?!(?:{DATE_WORD}|mm) ?/)[a-z]{{1,12}}\.?|(?<!\w)[1#]) ?/ ?(?:(?-i:h)|{HOUR})"
+    r"|(?:v[eé][hií]\w{0,6}|voz|voertuigen|mvt|vtg|ktj|kjt|ajon|poj|fordon)"
     rf"\.? ?/ ?(?:{AMBIGUOUS_HOUR})"
     r"|(?<=[(\[])(?-i:h)-1(?=[)\]])|^(?:d[ée]bits? horaires?|stundenwerte|uurintensiteit(?:en)?"
     r"|intensidad(?:es)? horarias?)(?=$| - \D)"
@@ -110,16 +114,26 @@ UNKNOWN_UNIT_PATTERN = re.compile(
 CONJUNCTION_PATTERN = re.compile(rf"({UNIT}) and ", re.IGNORECASE)
 WORD_GAP_PATTERN = re.compile(r"_|-(?=per-)|(?<=-per)-|(?<=[A-Za-z][a-z]{2})(?=[A-Z])")
 ANY_UNIT = rf"[(\[]?(?:{'|'.join([*UNITS.values(), *UNIT_HINTS.values()])})(?![a-z])[)\]]?"
-# "in 0.1 km/h" and "km/h x 10"
+DECADES = r"(?:ten|hundred|thousand)(?:th)?s"
+FACTOR = r"(?:[x*/\u00d7]|(?:multiplied|divided) by) ?10+\b"
+# "0.1 km/h" and "km/h x 10"
 MULTIPLIER_PATTERN = re.compile(
-    r"(?:\bin |\bunits?\W\W?)(?:0[.,]0?1|1/100?|(?:ten|hundred|thousand)(?:th)?s of) ?"
-    rf"{ANY_UNIT}|{ANY_UNIT} ?\(?[x*\u00d7] ?10+\b",
+    rf"(?:(?<![\w.])(?:0[.,]0?1|1/100?|10+ ?[x*\u00d7])|{DECADES} of(?: a)?) ?{ANY_UNIT}"
+    rf"|{ANY_UNIT} ?\(?{FACTOR}",
+    re.IGNORECASE,
+)
+# "Counts in hundreds" and "Speed x 10"
+SCALED_SUBJECT_PATTERN = re.compile(
+    rf"\b(?:(?P<speed>{SUBJECTS['speed']})|(?P<occupancy>{SUBJECTS['occupancy']})"
+    rf"|(?P<flow>{SUBJECTS['flow']}|values)){PREDICATE} ?[(\[]?"
+    rf"(?:(?:in )?(?:{DECADES}(?: of)?|10+(?= veh))(?: veh\w*)?|{FACTOR})[)\]]?{CELL_END}",
     re.IGNORECASE,
 )
 NUMBER = r"(?!20[1-4]\d\b)\d{1,6}(?:[.,]\d{1,3})?"  # which is no year
 FIGURE_NAME = (
     r"\b(?:capacity|(?:speed)?limit|posted|threshold|a?a[dw]t|dtv|peak|max|maximum|minimum|mean"
-    r"|average|avg|median|percentile|85th %ile|v85|total|design|saturation)"
+    r"|average|avg|median|percentile|85th %ile|v85|total|design|saturation"
+    r"|[ck]apa[cz]i\w{2,4}|spitsuur|drukste uur|maxima\w{0,2}|gemiddelde?|totaal)"
     r"(?: (?:hour|daily|traffic|flow|volume|speed|rate)){0,3}"
 )
 FIGURE_LABEL_PATTERN = re.compile(rf"{FIGURE_NAME} ?{ANY_UNIT}", re.IGNORECASE)
@@ -168,7 +182,7 @@ def find_title_units(title: str, allows_labels: bool = True) -> list[TitleUnit]:
     for line, (text, next_text) in zip(lines, pairwise([*texts, ""]), strict=True):
         text = CONJUNCTION_PATTERN.sub(r"\1,", WORD_GAP_PATTERN.sub(" ", text))
         spans = _find_statement_spans(text, next_text[:MAX_STATEMENT_LINE_LENGTH], allows_labels)
-        scaled_text = ",".join(MULTIPLIER_PATTERN.findall(text[:MAX_STATEMENT_LINE_LENGTH]))
+        scaled_text = find_scaled_text(text)
         for match in MENTION_PATTERN.finditer(text):
             quantity = next(name for name in UNITS if match[name])
             is_statement = any(start <= match.start() < end for start, end in spans)
@@ -181,10 +195,26 @@ def find_title_units(title: str, allows_labels: bool = True) -> list[TitleUnit]:
                 else StatedUnit(is_understood=False)
             )
             units.append(TitleUnit(quantity, unit, is_statement, line))
+        for match in SCALED_SUBJECT_PATTERN.finditer(scaled_text):
+            quantity = next(name for name in UNITS if match[name])
+            units.append(TitleUnit(quantity, StatedUnit(is_understood=False), False, line))
         if (unknown := UNKNOWN_UNIT_PATTERN.match(text)) and not MENTION_PATTERN.search(text):
             quantity = "speed" if unknown["speed"] else "flow"
             units.append(TitleUnit(quantity, StatedUnit(is_understood=False), False, line))
     return units
+
+
+def find_scaled_text(line: str) -> str:
+    """Return the units and quantities of `line` that have a factor, joined by commas."""
+    patterns, line = (MULTIPLIER_PATTERN, SCALED_SUBJECT_PATTERN), line[:MAX_STATEMENT_LINE_LENGTH]
+    return ",".join(match[0] for pattern in patterns for match in pattern.finditer(line))
+
+
+def is_negated_below(statement: re.Match[str], next_line: str) -> bool:
+    """Return whether `statement` is one cell, and the cell below it is a negative answer."""
+    index = statement.string.count(",", 0, statement.start())
+    cell = "".join(next_line.split(",")[index : index + 1])
+    return "," not in statement[0] and bool(NEGATIVE_ANSWER_PATTERN.fullmatch(cell))
 
 
 def _remove_figures(line: str, next_line: str) -> str:
@@ -218,7 +248,8 @@ def _find_statement_spans(line: str, next_line: str, allows_labels: bool) -> lis
         if match["key"] or (is_first and (match["sentence"] or match["generic"])):
             below = below.partition(",")[0]  # it is no heading or label of other cells
         has_figure = re.search(r"(?<![\w+/-])\d", after) or NUMBER_CELL_PATTERN.search(below)
-        if not has_figure and (is_first or match["sentence"] or match["key"]):
+        is_applicable = not (has_figure or is_negated_below(match, next_line))
+        if is_applicable and (is_first or match["sentence"] or match["key"]):
             spans.append(match.span("unit"))
             first_start = match.end() if is_first else first_start
     return spans
