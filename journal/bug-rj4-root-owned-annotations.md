@@ -1,11 +1,18 @@
 # RJ4: an old copy of another user's `annotations.toml` deletes a newer closure
 
-State: open, not reached
+State: partly fixed
 
 Found by the independent tester `replica-last`, a model. 0.5.0 does the same.
 
-Cause: Such a file always seems to have a writer, so a hand edit gets no revision (RH7).
+Cause: Such a file always seemed to have a writer, so a hand edit got no revision (RH7).
 
-Fix: None. It could get one after 60 s without a write, and at a start.
+Fix: It gets one at the first scan after 60 s without a write. From then on it belongs to the site's user.
 
-Test: `tests/site/test_file_revisions.py::test_old_annotations_of_another_user_keep_a_newer_closure`, which is expected to fail.
+Cost: A writer of another user that keeps the file open and idle for longer continues in an unlinked file.
+
+What remains: a copy from those 60 to 90 s has no revision, or an earlier one. Without any, it equals a newly written file, which must apply.
+Writing the revision at once would lose what a slow writer appends, which was RH7.
+
+Test: `tests/site/test_file_revisions.py::test_old_annotations_of_another_user_keep_a_newer_closure`, which failed without the fix. Its former form restored
+a text that never had a revision, which is an edit for any owner. The expected failure `test_early_copy_of_another_users_annotations_keeps_a_newer_closure`
+shows what remains.

@@ -68,6 +68,16 @@ def test_refused_first_addition_changes_nothing(directory, tmp_path, name, path)
         result = run_command("replica", "add", directory, tmp_path / path, *options, check=False)
     assert result.returncode == 1
     assert "earlier release" not in result.stderr
+    assert "Traceback" not in result.stderr
+    assert read_replica_settings(directory) is None
+
+
+def test_first_addition_refuses_a_default_first_port_above_65535(directory, tmp_path):
+    options = "--host", "127.0.0.1", "--base-port", 65533
+    with lock_site_directory(directory), lock_site_directory(directory / "state"):  # as if running
+        result = run_command("replica", "add", directory, tmp_path / "r2", *options, check=False)
+    assert result.returncode == 1
+    assert "Traceback" not in result.stderr and "--first-port" in result.stderr
     assert read_replica_settings(directory) is None
 
 

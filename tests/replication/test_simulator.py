@@ -584,6 +584,16 @@ def test_leader_whose_engine_cannot_start_hands_over():
     assert trainer.core.node.health.get_recent_fault(trainer.read_clock(7)) == "worker_stalled"
 
 
+def test_new_leader_hands_over_as_soon_as_its_worker_reports_a_start_failure():
+    site, run_until, (trainer, *others) = start_site()
+    trainer.core.node.health.lacks_weights = True
+    run_until(6)
+    others.remove(successor := site.find_leader())
+    successor.core.node.health.start_failure_time = successor.read_clock(6)
+    run_until(7)
+    assert site.find_leader() in others
+
+
 @pytest.mark.parametrize("is_trainer_stopped", [False, True])
 def test_voter_may_fail_while_another_catches_up(is_trainer_stopped):
     site, run_until, (trainer, rebooted, other) = start_site()

@@ -281,7 +281,6 @@ def test_large_annotations_are_encoded_within_two_seconds():
         signal.signal(signal.SIGVTALRM, previous_handler)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RP50: only weights are checked")
 def test_elected_replica_reports_that_it_cannot_train_with_an_invalid_key(site):
     configuration, channel = load_site_configuration(site.directories[0]), Mock()
     (configuration.directory / "identity.pem").write_text("invalid")

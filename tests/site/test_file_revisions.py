@@ -329,34 +329,90 @@ def test_first_part_of_an_earlier_revision_revokes_nothing(site):
     assert read_settings(other).approved_fingerprints
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RJ2: a link gets no revision")
-def test_old_copy_in_a_symbolic_link_revives_no_token(site, tmp_path):
+@pytest.mark.parametrize("has_revision", [True, False])
+def test_old_copy_in_a_symbolic_link_revives_no_token(site, tmp_path, has_revision):
     path = site.directories[0] / "site.toml"
+    if not has_revision:  # as in a file that was a link at the first start
+        edit_settings(path.parent, replica_revision=UNSET)
+        configuration_files.write_origins(path.parent, {})
     path.symlink_to(path.rename(tmp_path / "linked"))
     text, (token,) = path.read_text(), read_write_tokens(site)
+    restart_site(site)
     for content in (text.replace(token, NEW_TOKEN), text):
         path.write_text(content)
         restart_site(site)
     assert read_write_tokens(site) == (NEW_TOKEN,)
+    assert site.list_rejected_files() == [path.with_name("site.toml.rejected")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RJ3: the copy loses its revision")
-def test_staged_annotations_keep_a_newer_closure(site):
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_revoked_token_can_be_restored_on_purpose(site, tmp_path, is_linked):
+    path, (token,) = site.directories[0] / "site.toml", read_write_tokens(site)
+    if is_linked:
+        edit_settings(path.parent, replica_revision="current")
+        path.symlink_to(path.rename(tmp_path / "linked"))
+    for old_token, new_token in ((token, NEW_TOKEN), (NEW_TOKEN, token)):
+        path.write_text(path.read_text().replace(old_token, new_token))
+        restart_site(site)
+        assert read_write_tokens(site) == (new_token,)
+    assert path.is_symlink() == is_linked and not site.list_rejected_files()
+
+
+@pytest.mark.parametrize("replica_index", [0, 1])
+def test_staged_annotations_keep_a_newer_closure(site, replica_index):
     edited, other = (directory / "annotations.toml" for directory in site.directories)
     other.write_text(ANNOTATION.format("x"))
     site.update_files()
-    (staged_path := edited.with_name("annotations.new.toml")).write_text(edited.read_text())
+    edited.with_name("annotations.new.toml").write_text(edited.read_text())
     other.write_text(other.read_text() + ANNOTATION.format("y"))
     site.update_files()
-    staged_path.rename(edited)
+    staged_path = site.directories[replica_index] / "annotations.new.toml"
+    staged_path.write_text(staged_path.read_text() + ANNOTATION.format("z"))
+    restart_site(site)
+    staged_path.rename(staged_path.with_name("annotations.toml"))
     site.update_files()
-    assert len(read_annotations(other.parent)) == 2
+    for directory in site.directories:
+        assert [item.id for item in read_annotations(directory)] == ["x", "y", "z"]
+        assert (directory / "annotations.toml").read_text().count("replica_revision") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RJ4: it gets no revision")
+def test_annotations_can_be_staged_repeatedly(site):
+    path = site.directories[0] / "annotations.toml"
+    path.write_text(ANNOTATION.format("x"))
+    for annotation_id in "yz":
+        restart_site(site)
+        staged_path = path.with_name("annotations.new.toml")
+        staged_path.write_text(path.read_text() + ANNOTATION.format(annotation_id))
+        site.update_files()
+        staged_path.rename(path)
+    site.update_files()
+    assert len(read_annotations(site.directories[1])) == 3
+    assert not site.list_rejected_files()
+
+
 def test_old_annotations_of_another_user_keep_a_newer_closure(site, monkeypatch):
     monkeypatch.setattr(configuration_files.fcntl, "fcntl", Mock(side_effect=PermissionError))
-    for ids in ("x", "xy", "x"):
-        (site.directories[0] / "annotations.toml").write_text("".join(map(ANNOTATION.format, ids)))
+    path = site.directories[0] / "annotations.toml"
+    path.write_text(ANNOTATION.format("x"))
+    site.update_files()
+    assert "replica_revision" not in path.read_text()  # its writer may still have it open
+    monkeypatch.setattr(configuration_files, "WRITER_TIMEOUT_S", 0)
+    site.update_files()
+    old_text = path.read_text()
+    for text in (old_text + ANNOTATION.format("y"), old_text):
+        path.write_text(text)
+        restart_site(site)
+    assert len(read_annotations(site.directories[1])) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="RJ4: the copy has no revision")
+def test_early_copy_of_another_users_annotations_keeps_a_newer_closure(site, monkeypatch):
+    monkeypatch.setattr(configuration_files.fcntl, "fcntl", Mock(side_effect=PermissionError))
+    path = site.directories[0] / "annotations.toml"
+    path.write_text(ANNOTATION.format("x"))
+    site.update_files()
+    old_text = path.read_text()
+    for text in (old_text + ANNOTATION.format("y"), old_text):
+        path.write_text(text)
         restart_site(site)
     assert len(read_annotations(site.directories[1])) == 2

@@ -255,6 +255,8 @@ def _check_port(listen_host: str, advertised_host: str, port: int) -> None:
             socket.create_connection((advertised_host, port), CONNECT_TIMEOUT_S).close()
     except InputError as error:
         raise InputError(f"{error}; choose another --first-port") from error
+    except OverflowError as error:
+        raise InputError(f"port {port} exceeds 65535; choose another --first-port") from error
     except OSError as error:
         raise InputError(
             f"nothing was changed, because replicas could not reach this site at "

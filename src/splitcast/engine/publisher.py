@@ -5,7 +5,7 @@ arrays as its predecessor.
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -136,6 +136,9 @@ class ForecastPublisher:
         return self._build_publication(Snapshot(step, forecaster, live_messages), now)
 
     def publish(self, publication: Publication) -> None:
+        if self._publication and self._publication.forecast.origin > publication.forecast.origin:
+            # The origin has moved while this step waited for its commit. `get_forecast` renews it.
+            publication = replace(publication, history_version=-1)
         self.snapshot = publication.snapshot
         self._publication = publication
 

@@ -125,5 +125,5 @@ class Succession:
         if is_isolated and not (fault or self.is_requested):
             fault = "no_neighbors"
         is_new = now < self._leader.inherited_expiry + self._timing.min_tenure_s
-        is_starting = is_new and not self._health.lacks_weights
+        is_starting = is_new and self._health.can_start_engine(now)
         return None if fault == "worker_stalled" and is_starting else fault

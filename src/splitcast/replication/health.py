@@ -66,7 +66,7 @@ class Health:
         self.slow_link_time = -math.inf  # at which it was last a leader with a slow link
         self.isolation_time = math.inf  # since which this trainer has reached no neighbor
         self.isolated_handover_time = -math.inf  # at which it last handed over for that
-        self.start_failure_time = -math.inf  # at which its worker last failed to load the weights
+        self.start_failure_time = -math.inf  # at which its worker last failed to start an engine
         self.lacks_weights = False  # that the committed settings name
         self.corruption_time = -math.inf  # at which a store was last known to be corrupt
 
@@ -104,9 +104,10 @@ class Health:
             return "store_corrupt"
         if now >= self.get_stall_time() or now - self.apply_time > STARVATION_TIMEOUT_S:
             return "worker_stalled"
-        if self.lacks_weights or now - self.start_failure_time < self._timeout_s:
-            return "worker_stalled"
-        return None
+        return None if self.can_start_engine(now) else "worker_stalled"
+
+    def can_start_engine(self, now: float) -> bool:
+        return not (self.lacks_weights or now - self.start_failure_time < self._timeout_s)
 
     def get_recent_fault(self, now: float) -> Fault | None:
         """Return why this replica would be a poor successor."""

@@ -52,6 +52,7 @@ from splitcast.site.replica.revisions import (
     REVISION_KEY,
     build_revision,
     find_revision,
+    has_revoked_grant,
     parse_revision,
     rebase_copy,
     replace_revision,
@@ -166,7 +167,7 @@ def _may_have_writer(path: Path) -> bool:
             fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # unlike SIGIO, ignored by default
             fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
     except PermissionError:  # with an outdated revision, site.toml could revive a token
-        return path.name != SETTINGS_FILE
+        return path.name != SETTINGS_FILE and _has_recent_write(path)
     except OSError as error:  # any other means that the file system has no leases
         return isinstance(error, BlockingIOError)
     return False
@@ -175,7 +176,11 @@ def _may_have_writer(path: Path) -> bool:
 def _is_being_written(path: Path) -> bool:
     if not path.exists() or os.geteuid() not in (0, path.stat().st_uid):
         return False
-    return abs(time.time() - path.stat().st_ctime) < WRITER_TIMEOUT_S and _may_have_writer(path)
+    return _has_recent_write(path) and _may_have_writer(path)
+
+
+def _has_recent_write(path: Path) -> bool:
+    return abs(time.time() - path.stat().st_ctime) < WRITER_TIMEOUT_S
 
 
 def _list_paths(directory: Path) -> set[Path]:
@@ -359,13 +364,19 @@ class ConfigurationFiles:
         edits |= dict.fromkeys(origin.proposed_grants & (values.keys() - edited.keys()))
         if (revision := parse_revision(self._site_id, name, text)) is None:
             is_unverified = text != CURRENT_REVISION and edited != values
-            if is_unverified and self._has_copied_settings(current, name):
+            if is_unverified and (
+                has_revoked_grant(edits, current) or self._has_copied_settings(current, name)
+            ):
                 return {}, [f"{SETTINGS_FILE} lacks the current {REVISION_KEY}, as in an old copy"]
-        elif text != origin.revision:
-            deleted_keys = (edited.keys() - values.keys()) & current.items.keys()
-            has_revoked_grant = any(key.startswith(GRANT_PREFIX) for key in deleted_keys)
-            if has_revoked_grant or text not in self._editor_revisions.get(name, ()):
-                edits, keys = rebase_copy(revision, compute_edits(values, edited), current)
+        else:
+            differences = compute_edits(values, edited)
+            if text == origin.revision:  # which is outdated in a link or a mounted file
+                is_copy = has_revoked_grant(edits, current, revision.position)
+            else:
+                is_second_save = text in self._editor_revisions.get(name, ())
+                is_copy = has_revoked_grant(differences, current) or not is_second_save
+            if is_copy:
+                edits, keys = rebase_copy(revision, differences, current)
         return edits, list(map(documents.describe_key, keys))
 
     def _has_copied_settings(self, current: Configuration, name: str = "") -> bool:

@@ -1,7 +1,8 @@
 """The line in a shared TOML file that names the committed state from which the file was written.
 
 A copy of the file keeps the line, so it shows which changes the copy lacks. In site.toml it is a
-key, which TOML libraries preserve. In the other files it is a comment.
+key, which TOML libraries preserve. In the other files it is a comment. A copy of an input file
+under another shared name has two lines: its own, and the original's, which is part of its content.
 """
 
 import codecs
@@ -11,7 +12,11 @@ from typing import NamedTuple
 
 import xxhash
 
-from splitcast.region.site_configuration import SETTINGS_FILE
+from splitcast.region.annotations import ANNOTATIONS_FILE
+from splitcast.region.detector_details import DETAILS_FILE
+from splitcast.region.manifest_file import MANIFEST_FILE
+from splitcast.region.membership import CARD_FILE
+from splitcast.region.site_configuration import SETTINGS_FILE, SOURCES_FILE
 from splitcast.replication.configuration import (
     GRANT_PREFIX,
     MAX_DELETED_ITEM_COUNT,
@@ -23,8 +28,10 @@ from splitcast.replication.configuration import (
 
 REVISION_KEY = "replica_revision"
 CURRENT_REVISION = "current"  # with which an operator declares a file to be an edit
+# The files that a site reads, besides site.toml. Their lines name them.
+INPUT_FILES = ANNOTATIONS_FILE, CARD_FILE, DETAILS_FILE, MANIFEST_FILE, SOURCES_FILE
 
-_ASSIGNMENT = rf"""[ \t]*{REVISION_KEY}[ \t]*=[ \t]*["']([\w.-]*)["'].*\n?""".encode()
+_ASSIGNMENT = rf"""[ \t]*{REVISION_KEY}[ \t]*=[ \t]*["']([\w.-]*)["'](.*)\n?""".encode()
 _KEY_PATTERN = re.compile(b"^" + _ASSIGNMENT, re.MULTILINE)
 _COMMENT_PATTERN = re.compile(rb"^[ \t]*#" + _ASSIGNMENT, re.MULTILINE)
 _REVISION_PATTERN = re.compile(r"(\d{1,20})\.(\d{1,20})-(\w+)-(\w*)-([\w.]*)")
@@ -65,19 +72,31 @@ def parse_revision(site_id: str, name: str, text: str | None) -> Revision | None
 
 def find_revision(name: str, content: bytes | None) -> str | None:
     pattern = _KEY_PATTERN if name == SETTINGS_FILE else _COMMENT_PATTERN
-    match = pattern.search((content or b"").removeprefix(codecs.BOM_UTF8))
-    return match[1].decode() if match else None
+    matches = pattern.finditer((content or b"").removeprefix(codecs.BOM_UTF8))
+    lines = [(x[1].decode(), _find_owner(x)) for x in matches if not _is_content(name, x)]
+    own_texts = [text for text, owner in lines if owner == name or text == CURRENT_REVISION]
+    return next(iter(own_texts or [text for text, _ in lines]), None)
 
 
 def replace_revision(name: str, content: bytes, revision: str | None) -> bytes:
     """Return `content` with `revision` in its first line, or without any if that is None."""
     mark = codecs.BOM_UTF8 if content.startswith(codecs.BOM_UTF8) else b""
     prefix = "" if name == SETTINGS_FILE else "# "
-    line = f'{prefix}{REVISION_KEY} = "{revision}"  # keep this line\n' if revision else ""
-    content = _COMMENT_PATTERN.sub(b"", content.removeprefix(mark))
+    suffix = f" in {name}" if name in INPUT_FILES else ""
+    line = f'{prefix}{REVISION_KEY} = "{revision}"  # keep this line{suffix}\n' if revision else ""
+    content = _COMMENT_PATTERN.sub(
+        lambda match: match[0] if _is_content(name, match) else b"", content.removeprefix(mark)
+    )
     if name == SETTINGS_FILE:  # its copy under another name keeps the key
         content = _KEY_PATTERN.sub(b"", content)
     return mark + line.encode() + content
+
+
+def has_revoked_grant(edits: Edits, current: Configuration, position: Position = (0, 0)) -> bool:
+    """Return whether `edits` add a token or an approval that was deleted after `position`."""
+    keys = [key for key in edits.keys() & current.items.keys() if key.startswith(GRANT_PREFIX)]
+    items = [current.items[key] for key in keys if edits[key] is not None]
+    return any(item.value is None and item.position > position for item in items)
 
 
 def rebase_copy(
@@ -99,6 +118,14 @@ def rebase_copy(
         or (value is None and _compute_digest([key]) in revision.grant_digests)
     }
     return edits, [key for key in differences if key not in edits]
+
+
+def _find_owner(match: re.Match[bytes]) -> str | None:
+    return next((name for name in INPUT_FILES if f" {name}".encode() in match[2]), None)
+
+
+def _is_content(name: str, match: re.Match[bytes]) -> bool:
+    return name not in (SETTINGS_FILE, *INPUT_FILES) and _find_owner(match) is not None
 
 
 def _compute_digest(parts: Iterable[str]) -> str:

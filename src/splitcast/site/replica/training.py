@@ -37,6 +37,7 @@ from splitcast.site.runtime import SiteRuntime, TrainingEndedError
 from splitcast.site.shared_record import SharedRecord
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.operations import Operation, OperationResult
+from splitcast.transport.identity import TlsIdentity
 from splitcast.transport.system_clock import read_monotonic
 
 FOLLOWER_POLL_PERIOD_S = 1.0
@@ -168,9 +169,10 @@ class Training(RoleListener):
         return 0, 0.0
 
     def _can_start_engine(self, configuration: SiteConfiguration) -> bool:
-        """The settings may name a weights file that only other machines have."""
+        """Other replicas may have a weights file that this one lacks, or an intact peer key."""
         try:
             parse_model_settings(configuration.settings.model, configuration.directory)
+            TlsIdentity(configuration.identity_path, {})
         except InputError as error:
             logger.error("this replica cannot train", extra={"cause": str(error)})
             self._channel.send_notification(Replica.report_start_failure)
