@@ -29,3 +29,18 @@ def test_a_site_of_an_earlier_release_must_join_only_a_changed_manifest(release,
     ]
     results = [health.check_region(manifest, endpoints, 1)[0].needs_join for manifest in manifests]
     assert results == [False, False, True, True]
+
+
+@pytest.mark.parametrize("faulty_index", range(3))
+def test_a_problem_of_any_replica_degrades_its_site(faulty_index, monkeypatch):
+    urls = [f"http://127.0.0.1:{port}" for port in (1, 2, 3)]
+
+    def send_request(url, *_):
+        status = {"site_id": "a", "serving": True, "mode": "local_only", "step": 1, "neighbors": {}}
+        problems = ["shared", *["own"] * (url == urls[faulty_index])]
+        return json.dumps(status | {"problems": problems})
+
+    monkeypatch.setattr(health, "send_request", send_request)
+    endpoints = [health.StatusEndpoint("a", url, "token") for url in urls]
+    [site] = health.check_region(MANIFEST, endpoints, 1)
+    assert (site.state, site.problems) == ("degraded", ["shared", f"{urls[faulty_index]}: own"])

@@ -79,10 +79,12 @@ def check_region(
         futures = [executor.submit(_fetch_status, item, timeout_s) for item in endpoints]
         excerpts = extract_site_manifests(manifest)
     results: dict[str, _Status | str] = {}
+    problems: dict[str, dict[str, list[str]]] = {}  # by site id and URL
     for endpoint, future in zip(endpoints, futures, strict=True):  # a site may have several
-        known = results.get(endpoint.site_id)
+        known, result = results.get(endpoint.site_id), future.result()
+        if isinstance(result, _Status):
+            problems.setdefault(endpoint.site_id, {})[endpoint.url] = result.problems
         if not (isinstance(known, _Status) and known.serving):
-            result = future.result()
             results[endpoint.site_id] = known if known and isinstance(result, str) else result
     statuses = {site_id: item for site_id, item in results.items() if isinstance(item, _Status)}
     sites = []
@@ -95,6 +97,7 @@ def check_region(
             site_id=site_id, state="unknown", neighbor_count=len(entry.neighbors), heard_by=heard_by
         )
         if site_id in statuses:
+            health.problems = _merge_problems(problems[site_id])
             _apply_status(health, statuses[site_id], excerpts[site_id])
         elif site_id in results:
             health.state, health.problems = "unreachable", [str(results[site_id])]
@@ -104,8 +107,18 @@ def check_region(
     return sites
 
 
+def _merge_problems(problems_by_url: dict[str, list[str]]) -> list[str]:
+    """Return the problems of all replicas. One that not all of them report has its URL."""
+    merged = [
+        text if all(text in others for others in problems_by_url.values()) else f"{url}: {text}"
+        for url, problems in problems_by_url.items()
+        for text in problems
+    ]
+    return list(dict.fromkeys(merged))
+
+
 def _apply_status(health: SiteHealth, status: _Status, excerpt: Manifest) -> None:
-    health.mode, health.step, health.problems = status.mode, status.step, status.problems
+    health.mode, health.step = status.mode, status.step
     health.manifest_revision = status.manifest_revision
     health.fresh_neighbor_count = sum(item.state == "fresh" for item in status.neighbors.values())
     if status.manifest_digest:
