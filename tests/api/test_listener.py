@@ -1,7 +1,9 @@
+import asyncio
 import errno
 import socket
 import ssl
 import struct
+import threading
 import time
 from contextlib import suppress
 from unittest.mock import Mock
@@ -203,13 +205,65 @@ def test_pipelined_post_of_a_client_that_has_timed_out_is_not_stored(replicated_
     assert api.backend.store_call_count == 1
 
 
-def test_half_closed_client_may_pipeline_slow_posts(replicated_backend, start_api, monkeypatch):
+def delay_requests(backend, monkeypatch, method_name):
+    """Make `method_name` wait for `disk_ready`. Return an event that its first call sets."""
+    has_started, forward_request = threading.Event(), backend.forward_request
+
+    def wait_for_disk():
+        has_started.set()
+        backend.disk_ready.wait()
+        backend.is_access_current = True
+
+    async def forward_later(request):
+        await asyncio.to_thread(wait_for_disk)
+        return await forward_request(request)
+
+    replacements = {
+        "forward_request": lambda request: asyncio.create_task(forward_later(request)),
+        "wait_for_access": lambda: asyncio.create_task(asyncio.to_thread(wait_for_disk)),
+    }
+    monkeypatch.setattr(backend, method_name, replacements[method_name])
+    backend.is_access_current = method_name != "wait_for_access"
+    backend.disk_ready.clear()
+    return has_started
+
+
+@pytest.mark.parametrize(
+    ("method_name", "first_request", "expected_status"),
+    [
+        ("forward_request", encode_request("/v1/detectors"), 200),
+        ("wait_for_access", encode_request("/v1/status"), 200),
+        ("wait_for_access", encode_post(), 503),
+    ],
+    ids=["get-in-worker", "get-without-lease", "post-without-lease"],
+)
+def test_post_behind_a_request_that_has_timed_out_is_not_stored(
+    replicated_backend, api, monkeypatch, method_name, first_request, expected_status
+):
+    monkeypatch.setattr("splitcast.api.stall_detector.MIN_STALL_S", 60)
+    client, has_started = api.connect(), delay_requests(api.backend, monkeypatch, method_name)
+    client.socket.sendall(first_request + encode_post())
+    assert has_started.wait(30)
+    time.sleep(0.2)  # the client's timeout
+    client.socket.shutdown(socket.SHUT_WR)
+    assert api.send_request(encode_request("/healthz")).status == 200  # the FIN has then arrived
+    api.backend.disk_ready.set()
+    assert [client.read_response().status for _ in range(2)] == [expected_status, 503]
+    assert api.backend.store_call_count == 0
+
+
+@pytest.mark.parametrize(
+    "first_request", [encode_post(), encode_request("/v1/detectors")], ids=["post", "get"]
+)
+def test_half_closed_client_may_pipeline_slow_posts(
+    replicated_backend, start_api, monkeypatch, first_request
+):
     monkeypatch.setattr("splitcast.api.handshake_queue.MIN_ABANDONED_AGE_MS", 60_000)
     monkeypatch.setattr("splitcast.api.handshake_queue.MAX_HALF_CLOSE_DELAY_S", 1)
     monkeypatch.setattr("splitcast.api.stall_detector.MIN_STALL_S", 60)
     client = (api := start_api(https=False)).connect()
-    api.backend.disk_ready.clear()
-    client.socket.sendall(3 * encode_post(), socket.MSG_MORE)  # in one segment with the FIN
+    delay_requests(api.backend, monkeypatch, "forward_request")
+    client.socket.sendall(first_request + 2 * encode_post(), socket.MSG_MORE)  # with the FIN
     client.socket.shutdown(socket.SHUT_WR)
     time.sleep(1.2)
     api.backend.disk_ready.set()

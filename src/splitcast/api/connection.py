@@ -59,7 +59,7 @@ class HttpConnection(asyncio.Protocol):
     def __init__(self, router: Router, limiter: ConnectionLimiter) -> None:
         self.last_request_time = read_monotonic()
         self.is_authenticated = False
-        self._wait_start_time = -inf  # since when the client has awaited the response to a change
+        self._wait_start_time = -inf  # since when the client has awaited the next response
         self._has_timed_out = False  # so the client has given up its pipelined changes too
         self._uses_tls = False
         self._router = router
@@ -187,15 +187,32 @@ class HttpConnection(asyncio.Protocol):
         elif isinstance(response, EventStream):
             self._start_stream(response, request)
         elif isinstance(response, Retry):
-            self._is_waiting = True
+            self._start_wait()
             response.future.add_done_callback(partial(self._repeat_request, request))
         else:
-            self._is_waiting = True
+            self._start_wait()
             request.is_abandoned = partial(self._is_job_abandoned, response)
             response.add_done_callback(partial(self._finish_job, request))
 
+    def _start_wait(self) -> None:
+        self._is_waiting = True
+        if self._router.stalls.has_replicas():
+            self._update_wait_start_time()
+
+    def _update_wait_start_time(self) -> None:
+        """A pipelined request waits only from the previous response on."""
+        if not self._transport.is_closing():
+            age_s = read_input_age_s(self._transport.get_extra_info("socket"))
+            self._wait_start_time = max(self._wait_start_time, read_monotonic() - age_s)
+
+    def _record_timeout(self) -> None:
+        """Call it before each response that has waited, since a response restarts the wait."""
+        if self._router.stalls.has_replicas() and not self._transport.is_closing():
+            self._has_timed_out |= self._has_client_timed_out()
+
     def _repeat_request(self, request: Request, future: asyncio.Future[None]) -> None:
         if self._parser is not None:
+            self._record_timeout()
             request.has_waited = True
             self._parser.requests.insert(0, request)
             self._resume_processing()
@@ -205,11 +222,10 @@ class HttpConnection(asyncio.Protocol):
         if request.method not in (b"POST", b"DELETE") or self._transport.is_closing():
             return False
         request.has_waited |= self._router.stalls.has_delayed_request(request.arrival_time)
-        client_socket, now = self._transport.get_extra_info("socket"), read_monotonic()
-        # A pipelined request waits only from the previous response on.
-        self._wait_start_time = max(self._wait_start_time, now - read_input_age_s(client_socket))
-        if self._router.stalls.has_replicas():
-            request.has_waited |= self._has_timed_out or self._has_client_timed_out()
+        self._update_wait_start_time()
+        self._record_timeout()
+        request.has_waited |= self._has_timed_out
+        client_socket = self._transport.get_extra_info("socket")
         if is_rejected := is_abandoned(client_socket, request.has_waited):
             self._write_response(encode_error_response(AbandonedRequestError()), request)
         return is_rejected
@@ -223,8 +239,7 @@ class HttpConnection(asyncio.Protocol):
 
     def _finish_job(self, request: Request, future: asyncio.Future[bytes]) -> None:
         if not (self._transport.is_closing() or future.cancelled()):
-            if request.method in (b"POST", b"DELETE") and self._router.stalls.has_replicas():
-                self._has_timed_out |= self._has_client_timed_out()
+            self._record_timeout()
             self._write_response(future.result(), request)
             self._resume_processing()
 
