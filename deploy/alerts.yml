@@ -17,11 +17,12 @@ groups:
       - alert: SplitcastTrainingStopped
         expr: >-
           rate(splitcast_updates_total[5m]) == 0
-          unless (splitcast_step_period_seconds > 120 and splitcast_clock_step - splitcast_step <= 1)
+          unless (splitcast_step_period_seconds > 120 and splitcast_clock_step - splitcast_step <= 1
+                  and changes(splitcast_step[5m]) == 0)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} saves no steps. Its disk may be full or stalled."
+          summary: "{{ $labels.instance }} saves no updates. Its disk may be full or stalled, or its CPUs saturated."
       - alert: SplitcastReadingsNotStored
         expr: increase(splitcast_http_responses_total{code="507"}[5m]) > 0
         labels: {severity: critical}

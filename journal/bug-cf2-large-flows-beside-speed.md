@@ -9,4 +9,4 @@ with an interval of 57 to 100 km/h for 60.
 
 **Fix.** Such a flow is missing only above 30,000, or if it is a common error code.
 
-**Test.** tests/history/test_history.py: `test_large_flow_beside_another_target_is_kept_unless_it_is_an_error_code`.
+**Test.** tests/history/test_history.py: `test_large_flow_beside_another_target_is_kept_unless_it_is_an_error_code`. It fails on the parent of the fix.

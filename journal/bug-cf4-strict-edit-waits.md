@@ -8,4 +8,4 @@ Found by the independent tester `settings`, a model: with a step period of 30 s,
 
 **Fix.** A change of the setting replaces that forecast.
 
-**Test.** `test_changed_fallback_applies_before_the_next_step`.
+**Test.** `test_changed_fallback_applies_before_the_next_step`. It calls a method that the fix added, and fails if that method does not replace the forecast.

@@ -31,6 +31,10 @@ def set_fields(**fields):
     return apply_fault
 
 
+def shed_updates(status, counters, minute):
+    status.update_count, status.step, status.clock_step = 7, 100 + minute, 100 + minute
+
+
 def refuse_readings(status, counters, minute):
     counters.responses_by_status[507] = minute
 
@@ -51,6 +55,7 @@ CASES = {
         set_fields(update_count=7, clock_step=102),
         {"severity": "critical"},
     ),
+    "SplitcastTrainingStopped-only_steps-long_period": (shed_updates, {"severity": "critical"}),
     "SplitcastReadingsNotStored": (refuse_readings, {"severity": "critical", "code": "507"}),
     "SplitcastProblemReported": (
         report_problem("readings_lost", "critical"),
