@@ -1,4 +1,5 @@
 import dataclasses
+import json
 import logging
 import shutil
 import threading
@@ -10,16 +11,19 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from splitcast.api.request_parser import RequestParser
 from splitcast.errors import InputError, StorageError
 from splitcast.region.readings import ReadingBlock
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site.history_loader import HistoryLoader
 from splitcast.site.neighbor_problems import list_neighbor_problems
 from splitcast.site.worker import Worker
+from splitcast.site.worker_backend import WorkerBackend
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.readings import ReadingStore
 from splitcast.transport.network import PeerNetwork
 from splitcast.transport.system_clock import read_monotonic
+from tests.support.api import encode_post
 from tests.support.cluster import wait_until
 from tests.support.readings import create_block, create_sites
 from tests.support.runtime import create_configurations, open_runtime
@@ -251,3 +255,21 @@ def test_worker_applies_a_block_that_comes_with_an_approval(configurations):
     worker._backend.configuration = dataclasses.replace(configurations[0], peers={"east": None})
     Worker._apply_new_blocks(worker)
     assert worker._runtime.reconfigure_peers.call_args.args[0].peers.keys() == {"south"}
+
+
+def test_post_may_use_qualified_and_added_ids_before_the_new_history_has_loaded(tmp_path):
+    previous = create_configurations(tmp_path)[0]
+    sites, detector_ids = previous.manifest.sites, ("north/a", "north/b", "north/added")
+    sites = sites | {"north": replace(sites["north"], detectors=detector_ids)}
+    changed = dataclasses.replace(previous, manifest=replace(previous.manifest, sites=sites))
+    rows = [f"2024-01-08T07:30:00Z,{key},12\n" for key in ("north/a", "b", "north/added")]
+    parser = RequestParser(lambda request: None)
+    parser.feed_data(encode_post("".join(["timestamp,detector_id,flow\n", *rows]).encode()))
+    with ExitStack() as stack:
+        runtime, worker = open_runtime(stack, previous), MagicMock(_post_configuration_number=0)
+        worker._backend = WorkerBackend(previous, MagicMock(), runtime, runtime._readings)
+        worker._channel.call_method.return_value = 1, changed
+        response = Worker.answer_request(worker, parser.requests[0], 1)
+        [block] = runtime._readings.read_blocks(0)
+    assert json.loads(response.partition(b"\r\n\r\n")[2])["accepted"] == 3
+    assert set(block.detector_ids) == set(detector_ids)
