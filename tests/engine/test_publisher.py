@@ -1,3 +1,4 @@
+from contextlib import closing
 from unittest.mock import create_autospec
 
 import numpy as np
@@ -8,6 +9,7 @@ from splitcast.engine.checkpoint import Checkpoint, Provenance, SavedState
 from splitcast.engine.report import build_status
 from splitcast.region.manifest import RegionParameters
 from splitcast.site.neighbor_problems import list_neighbor_problems
+from splitcast.storage.checkpoints import CheckpointStore
 from tests.support.engine import FIRST, SECOND, START_WALL, EngineDriver
 
 
@@ -243,9 +245,28 @@ def test_removal_of_an_origin_is_announced_also_after_a_restart(cause):
     [(Provenance.SAVED, 0), (Provenance.RESTORED, 4), (Provenance.LOST, 4)],
 )
 def test_start_without_the_last_checkpoint_counts_as_a_removal(provenance, expected):
-    driver = EngineDriver(SavedState(provenance), replay=True)
+    checkpoint = EngineDriver(replay=True).start_serving().engine.checkpoint
+    saved_state = SavedState(provenance, None if provenance is Provenance.LOST else checkpoint)
+    driver = EngineDriver(saved_state, replay=True)
     driver.deliver_frame(FIRST, origin_removal_count=3)
     assert driver.start_serving().run_steps()[FIRST].origin_removal_count == expected
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_forced_start_counts_one_removal_once_a_neighbor_serves(tmp_path, is_restored):
+    with closing(CheckpointStore(tmp_path)) as store:
+        if is_restored:
+            store.save(EngineDriver(replay=True).start_serving().begin_step())
+            store.mark_restored()
+        store.set_provenance(Provenance.SAVED)  # as `site force-recovery` does
+        driver = EngineDriver(store.load(), replay=True).start_serving()
+    counts = []
+    for is_serving in (False, True, True):
+        saved_state = SavedState(Provenance.SAVED, driver.engine.checkpoint)
+        driver = EngineDriver(saved_state, replay=True).start_serving()
+        driver.deliver_frame(FIRST, origin_removal_count=3 * is_serving, serving=is_serving)
+        counts.append(driver.run_steps(2)[FIRST].origin_removal_count)
+    assert counts == [0, 4, 4]
 
 
 def test_replay_origin_outlasts_a_stopped_relay():

@@ -128,6 +128,11 @@ class Engine:
             origins, self.checkpoint.origin_removal_count, self.neighbors
         )
         self.publisher.replay_origins.own_time = self.checkpoint.own_origin
+        self._has_uncounted_removal = parameters.replay and (
+            self.recovery.lacks_steps()
+            or self.checkpoint.has_uncounted_removal
+            or saved_state == SavedState(Provenance.SAVED)  # lost, and then `site force-recovery`
+        )
         self.serving_publisher = self.publisher  # a predecessor's, until a step is published
         self.bucket = TokenBucket(options.budget_bytes_per_s, now.monotonic)
         self.drop_counts: Counter[str] = Counter()
@@ -242,8 +247,6 @@ class Engine:
         if not self.recovery.is_complete and self.recovery.try_complete(now, len(self.neighbors)):
             self._last_slot = self.checkpoint.step  # a slot with only heartbeats can still be run
             self._resume_saved_step(now)
-            if self.parameters.replay and self.recovery.lacks_steps():
-                self._count_unknown_removal()
         if self.options.follows_wall_clock and self.recovery.is_complete:
             self.clock.slew_toward(self.recovery.get_nominal_time(now), now.monotonic)
         step = self.clock.get_step(now.monotonic, self._phase)
@@ -257,6 +260,8 @@ class Engine:
             self._select_messages(step, now, window)
             return None
 
+        if self._has_uncounted_removal:
+            self._count_unknown_removal()
         if self.parameters.replay:
             self._expire_replay_origins(now)
         self.recovery.justified_time += self.clock.step_period_s
@@ -335,12 +340,12 @@ class Engine:
 
     def _count_unknown_removal(self) -> None:
         """Without its last checkpoint, the site cannot tell whether it has lost a reading."""
-        origins, frames = (
-            self.publisher.replay_origins,
-            (item.frame for item in self.neighbors.values()),
-        )
-        counts = [origins.removal_count, *(frame.origin_removal_count for frame in frames if frame)]
-        origins.observe_removals(max(counts) + 1)
+        frames = [item.frame for item in self.neighbors.values() if item.frame]
+        if any(frame.serving for frame in frames):  # only those are sure to have the region's count
+            origins = self.publisher.replay_origins
+            count = max(origins.removal_count, *(frame.origin_removal_count for frame in frames))
+            origins.observe_removals(count + 1)
+            self._has_uncounted_removal = False
 
     def _expire_replay_origins(self, now: Instant) -> None:
         self.publisher.replay_origins.observe_own_time(self.publisher.get_own_origin())
@@ -459,6 +464,7 @@ class Engine:
             replay_origins=self.publisher.replay_origins.origins,
             origin_removal_count=self.publisher.replay_origins.removal_count,
             own_origin=self.publisher.replay_origins.own_time,
+            has_uncounted_removal=self._has_uncounted_removal,
             peer_records={name: neighbor.record for name, neighbor in self.neighbors.items()},
         )
         audit_record = AuditRecord(

@@ -131,7 +131,8 @@ class CheckpointStore:
     def set_provenance(self, provenance: Provenance) -> None:
         state = self.load()
         if (checkpoint := state.checkpoint) and state.provenance is Provenance.RESTORED:
-            checkpoint = replace(checkpoint, nominal_start_time=0.0)  # it may lack a jump (P5)
+            # It may lack a jump (P5), and a replay region's newest reading.
+            checkpoint = replace(checkpoint, nominal_start_time=0.0, has_uncounted_removal=True)
         self._commit_state(SavedState(provenance, checkpoint), ())
 
     def mark_restored(self) -> None:
