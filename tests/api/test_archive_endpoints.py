@@ -3,11 +3,13 @@ import io
 import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 
 import numpy as np
 import pytest
 
 from splitcast.api import archive_csv, archive_endpoints
+from splitcast.region.annotations import ANNOTATIONS_FILE, Annotation, encode_annotations
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
 from splitcast.region.readings import ReadingBlock
 from tests.support.api import DETECTOR_IDS, OPERATOR_TOKEN, READ_TOKEN, encode_request
@@ -302,7 +304,6 @@ def test_date_is_its_first_moment_if_midnight_is_skipped_or_repeated(api, time_z
     assert page["missing_periods"][0][0] == f"{day}T{hour:02}:00:00Z"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FU5: only the window is screened")
 def test_series_omits_a_spike_before_the_window(api):
     times = np.arange(5) * 60 + ORIGIN - 30 * 86400
     flows = np.float32([4, 4, 4095, 4, 4])[:, None]
@@ -310,3 +311,33 @@ def test_series_omits_a_spike_before_the_window(api):
     end = int(times[-1]) + 60
     series = get_json(api, f"/v1/series?detector=a&start={end}&end={end + 1}", OPERATOR_TOKEN)
     assert series["actual"] == [[end, 4]]
+    assert series["suspect_spans"] == []  # the spike precedes the range
+
+
+def test_series_keeps_its_verdicts_after_the_window_has_moved_on(api):
+    set_parameters(api.backend, history_days=3)
+    day_start = (ORIGIN // 86400 - 10) * 86400
+    times = np.arange(day_start - 3 * 86400, day_start + 86400, 60)
+    flows = np.random.default_rng(0).poisson(20, (len(times), 3)).astype(np.float32)
+    flows[-1000, 0], flows[-900:-700, 0] = 4095, 17
+    flows[-600:-400, 0] = flows[-300:-100, 0] = 0
+    start, end = (datetime.fromtimestamp(int(times[row]), UTC) for row in (-300, -100))
+    closure = Annotation(id="x", kind="closure", detectors=("a",), start=start, end=end)
+    path = api.backend.configuration.directory / ANNOTATIONS_FILE
+    path.write_bytes(encode_annotations([closure]))
+
+    def read_blocks(start, end):
+        rows = (times >= start) & (times < end)
+        yield ReadingBlock(times[rows], DETECTOR_IDS, {"flow": flows[rows]})
+
+    api.backend.read_blocks = read_blocks
+    api.backend.history.set_annotations([closure])
+    api.backend.history.add_blocks(read_blocks(0, ORIGIN))
+    target = f"/v1/series?detector=a&start={day_start}&end={day_start + 86400}"
+    expected = get_json(api, target, OPERATOR_TOKEN)
+    assert [cause for *_, cause in expected["suspect_spans"]] == ["spike", "stuck", "dead"]
+    assert dict(expected["actual"])[times[-200]] == 0
+    api.backend.history.add_readings(
+        ReadingBlock(np.array([ORIGIN - 60]), DETECTOR_IDS, {"flow": flows[:1]})
+    )
+    assert get_json(api, target, OPERATOR_TOKEN) == expected

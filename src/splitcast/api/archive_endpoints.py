@@ -22,9 +22,11 @@ from splitcast.archive.queries import ArchivedForecast, find_missing_periods, re
 from splitcast.archive.recorder import LIVE_WRITE_PERIOD_S, RECENT_ORIGIN_COUNT
 from splitcast.archive.store import FORECASTS, ArchiveStore
 from splitcast.errors import InputError
-from splitcast.history.stored_actuals import read_actuals
+from splitcast.history.reports import Span
+from splitcast.history.stored_actuals import get_window_start, screen_stored_readings
 from splitcast.history.time_grid import HOUR_S
 from splitcast.ingest.timestamps import parse_timestamp
+from splitcast.region.annotations import read_annotations
 from splitcast.region.local_time import DATE_PATTERN, parse_local_time
 from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN
 
@@ -87,7 +89,7 @@ class Series(Struct):
     ]
     suspect_spans: Annotated[
         Sequence[tuple[int, int, str]],
-        describe("[start, end, cause] of the readings that screening masks in history_days"),
+        describe("[start, end, cause] of the readings that screening masks"),
     ]
     forecasts: Annotated[
         dict[str, Points], describe("By horizon in minutes: [the end of the predicted mean, value]")
@@ -140,8 +142,7 @@ def get_series(call: Call) -> Series | bytes:
     interval_s = history.grid.interval_s
     if end - start > (limit_s := max(MAX_ORIGIN_COUNT * interval_s, MIN_SERIES_LIMIT_S)):
         raise InputError(f"start and end are more than {limit_s // interval_s} intervals apart")
-    actuals = _read_actuals(call, query.detector, start, end)
-    spans = history.get_suspect_spans(query.detector, start, end)
+    actuals, spans = _read_actuals(call, query.detector, start, end)
     if query.format == "json":
         return Series(
             query.detector, actuals, spans, _read_points(call, query.detector, start, end)
@@ -219,13 +220,27 @@ def _read_points(call: Call, detector_id: str, start: int, end: int) -> dict[str
     return points
 
 
-def _read_actuals(call: Call, detector_id: str, start: int, end: int) -> Points:
-    history = call.backend.get_history()
-    interval_s = history.grid.interval_s
+def _read_actuals(call: Call, detector_id: str, start: int, end: int) -> tuple[Points, list[Span]]:
+    """Return the actual values and the suspect spans in [start, end)."""
+    history, configuration = call.backend.get_history(), call.backend.configuration
+    interval_s, bin_s = history.grid.interval_s, history.grid.bin_s
     times = np.arange(max(start + -start % interval_s, interval_s), end, interval_s)
-    values = read_actuals(history, call.backend.read_blocks, detector_id, times).astype(np.float64)
+    values = history.read_actuals(times, detector_id)[:, 0].astype(np.float64)
+    spans = history.get_suspect_spans(detector_id, start, end)
+    if start - bin_s < (window_start := get_window_start(history)):
+        stored = screen_stored_readings(
+            history,
+            call.backend.read_blocks,
+            configuration.manifest.links,
+            read_annotations(configuration.directory, configuration.history_aliases),
+            detector_id,
+            range(start - bin_s, min(end, window_start + bin_s)),
+        )
+        is_stored = times - bin_s < window_start
+        values[is_stored] = stored.read_actuals(times[is_stored], detector_id)[:, 0]
+        spans = stored.get_suspect_spans(detector_id, start, min(end, window_start)) + spans
     values, is_known = values.round(DECIMAL_COUNTS[history.parameters.target]), np.isfinite(values)
-    return list(zip(times[is_known].tolist(), values[is_known].tolist(), strict=True))
+    return list(zip(times[is_known].tolist(), values[is_known].tolist(), strict=True)), spans
 
 
 ENDPOINTS = [

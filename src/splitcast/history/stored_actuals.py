@@ -1,39 +1,49 @@
-"""One detector's actual values before the history's window, from the reading store."""
+"""Screens stored readings from before the window of the history in memory."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 
-import numpy as np
+import msgspec
 
-from splitcast.history.arrays import Floats, Integers, average_present
 from splitcast.history.history import History
+from splitcast.history.screening.closures import find_nearby_detectors
 from splitcast.history.time_grid import DAY_S
+from splitcast.region.annotations import Annotation
+from splitcast.region.manifest import Link
 from splitcast.region.readings import ReadingBlock
+
+# Bounds the memory and time of a request. A larger site's level is estimated from a sample.
+MAX_SAMPLE_DETECTORS = 100
 
 BlockReader = Callable[[int, int], Iterable[ReadingBlock]]  # yields the readings in [start, end)
 
 
-def read_actuals(
-    history: History, read_blocks: BlockReader, detector_id: str, end_times: Integers
-) -> Floats:
-    """Like History.read_actuals, for ascending end_times. Only the window has been screened."""
-    grid, target = history.grid, history.parameters.target
-    actuals = history.read_actuals(end_times, detector_id)[:, 0]
-    last_expired = (history.latest_timestamp or 0) - history.parameters.history_days * DAY_S
-    end_times = end_times[end_times - grid.bin_s <= last_expired]
-    if not len(end_times):
-        return actuals
-    start, end = end_times.item(0) - grid.bin_s, end_times.item(-1)
-    times = np.arange(start, end, grid.interval_s)
-    values = np.full(len(times), np.nan, np.float32)
-    for block in read_blocks(max(start, 0), end):
-        if target in block.values and detector_id in block.detector_ids:
-            column = block.detector_ids.index(detector_id)
-            rows, readings = times.searchsorted(block.timestamps), block.values[target][:, column]
-            values[rows] = readings
-            if target == "speed" and "flow" in block.values:  # an empty road has no speed
-                values[rows[(readings == 0) & (block.values["flow"][:, column] == 0)]] = np.nan
-    for first, stop, _ in history.get_suspect_spans(detector_id, start, end):
-        values[(times >= first) & (times < stop)] = np.nan
-    bins = np.add.outer(np.arange(grid.rows_per_bin), times.searchsorted(end_times - grid.bin_s))
-    actuals[: len(end_times)] = average_present(values[bins])
-    return actuals
+def get_window_start(history: History) -> int:
+    """Return the time of the oldest reading that history shows."""
+    window_s = history.parameters.history_days * DAY_S
+    return (history.latest_timestamp or 0) - window_s + history.grid.interval_s
+
+
+def screen_stored_readings(
+    history: History,
+    read_blocks: BlockReader,
+    links: Sequence[Link],
+    annotations: Sequence[Annotation],
+    detector_id: str,
+    times: range,
+) -> History:
+    """Return a history of the stored readings at times, screened against the days before them."""
+    all_ids, parameters = history.detector_ids, history.parameters
+    column = all_ids.index(detector_id)
+    columns = {column, *find_nearby_detectors(all_ids, links)[column].tolist()} - {len(all_ids)}
+    columns.update(range(0, len(all_ids), -(-len(all_ids) // MAX_SAMPLE_DETECTORS)))
+    # Whole days, so that nearby ranges get the same verdicts. The next day can prove a run.
+    start, end = times.start // DAY_S * DAY_S, (times.stop // DAY_S + 2) * DAY_S
+    day_count = max(parameters.history_days, (end - start) // DAY_S)
+    stored = History(
+        msgspec.structs.replace(parameters, history_days=day_count),
+        [all_ids[index] for index in sorted(columns)],
+        links,
+    )
+    stored.set_annotations(annotations)
+    stored.add_blocks(read_blocks(max(start - parameters.history_days * DAY_S, 0), end))
+    return stored
