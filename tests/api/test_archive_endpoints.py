@@ -335,7 +335,7 @@ def test_series_keeps_its_verdicts_after_the_window_has_moved_on(api):
     api.backend.history.add_blocks(read_blocks(0, ORIGIN))
     target = f"/v1/series?detector=a&start={day_start}&end={day_start + 86400}"
     expected = get_json(api, target, OPERATOR_TOKEN)
-    assert [cause for *_, cause in expected["suspect_spans"]] == ["spike", "stuck", "dead"]
+    assert [cause for *_, cause in expected["suspect_spans"]] == ["excess", "stuck", "dead"]
     assert dict(expected["actual"])[times[-200]] == 0
     api.backend.history.add_readings(
         ReadingBlock(np.array([ORIGIN - 60]), DETECTOR_IDS, {"flow": flows[:1]})
