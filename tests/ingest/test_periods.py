@@ -205,6 +205,19 @@ def test_long_run_of_extra_rows_is_not_summed():
     assert (parsed.accepted_count, parsed.rejection_counts) == (50, {"wrong_interval": 20})
 
 
+@pytest.mark.parametrize(("start_s", "flow"), [(630, 1), (3030, 2)])
+def test_long_run_of_extra_rows_is_rejected_if_the_flows_favor_it(start_s, flow):
+    flows = dict.fromkeys(sorted([*range(0, 3600, 60), *range(start_s, start_s + 600, 60)]), flow)
+    parsed = parse_seconds(flows, flows=flows)
+    assert set(list_flows(parsed).values()) == {flow}
+    assert parsed.rejection_counts == {"wrong_interval": 20}
+
+
+def test_day_of_finer_rows_between_low_flows_is_summed():
+    flows = dict.fromkeys([*range(0, 600, 60), *range(600, 6600, 30), *range(6600, 7200, 60)], 1)
+    assert parse_seconds(flows, flows=flows).rejection_counts == {}
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="IX7: it equals a change of period")
 def test_long_run_of_extra_rows_with_low_flows_is_not_summed():
     flows = dict.fromkeys(sorted([*range(0, 3600, 60), *range(3030, 3600, 60)]), 1)

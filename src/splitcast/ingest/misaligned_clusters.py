@@ -18,6 +18,7 @@ LONG_CLUSTER_ROW_COUNT = 8  # misaligned rows that are parts unless the flows sh
 LASTING_INTERVAL_COUNT, NEAREST_INTERVAL_COUNT = 8, 2
 PERMANENT_INTERVAL_COUNT = 96  # at either end, these are parts whatever their flows
 MIN_LOG_RATIO = 4.0  # of the likelihoods of the two interpretations
+MIN_LONG_LOG_RATIO = -1.0  # for parts in a long cluster, which are more common than extra rows
 
 Keys = NDArray[np.int64]  # ascending; each encodes a detector and the number of an interval
 
@@ -73,9 +74,15 @@ def classify_clusters(intervals: Intervals) -> tuple[Keys, Keys]:
         (is_enclosed & is_level) | is_few | ~is_dense,
     )
     is_lasting = ~is_enclosed & (interval_counts >= LASTING_INTERVAL_COUNT)
-    may_drop = compare_edges(NEAREST_INTERVAL_COUNT) > -MIN_LOG_RATIO / 2
-    is_lasting &= may_drop | (interval_counts >= PERMANENT_INTERVAL_COUNT)
-    has_parts = is_summed & (is_reduced | (is_long & ~is_level) | is_lasting)
+    may_be_parts, nearest_ratios = (
+        log_ratios >= MIN_LONG_LOG_RATIO,
+        compare_edges(NEAREST_INTERVAL_COUNT),
+    )
+    may_drop = nearest_ratios > np.where(may_be_parts, -MIN_LOG_RATIO / 2, 0)
+    is_permanent = interval_counts >= PERMANENT_INTERVAL_COUNT
+    is_lasting &= may_drop | is_permanent
+    may_be_parts |= is_permanent & ~is_level
+    has_parts = is_summed & (is_reduced | (is_long & may_be_parts) | is_lasting)
     is_ambiguous = (has_before | has_after) & ~is_extra & ~has_parts
     clusters = firsts.searchsorted(np.arange(len(keys)), "right") - 1
     is_member = (clusters >= 0) & (np.arange(len(keys)) < ends[clusters])
