@@ -1,6 +1,6 @@
 # CM9: the undo that a repeated import prints leaves most of its values
 
-State: partly fixed
+State: fixed
 
 Found by the independent tester `commands`, a model.
 
@@ -9,5 +9,5 @@ Found by the independent tester `commands`, a model.
 - **Attempt:** letting the repetition complete the first run's change caused PA10, CM16, SK1 and SK2, missed SK8, and was undone.
 - **Fix:** a change is marked as unfinished until its last operation. The printed undo includes, and names, the unfinished imports with the same
   description within its span. The tester's script takes only one id from it.
-- **Open:** for deletions, that named unrelated ones (SL3), and was undone. That case of the test is expected to fail.
+- **Deletions:** see SL6.
 - **Test:** `test_printed_undo_includes_the_interrupted_run` in tests/cli/test_changes.py.

@@ -6,5 +6,5 @@ Found by the independent tester `store-last`, a model.
 
 - **Symptom:** deleted readings returned. A regression of CM9's fix.
 - **Cause:** a deletion's description has only its detectors, so a wider one passed for a repetition.
-- **Fix:** only imports name an earlier run.
+- **Fix:** a deletion names only a run with the same span and detectors (SL6).
 - **Test:** `test_later_deletion_joins_no_interrupted_one` in tests/cli/test_changes.py.

@@ -350,6 +350,15 @@ def test_later_deletion_joins_no_interrupted_one(site):
     assert invoke_command("changes", site).count("delete:") == 2
 
 
+@pytest.mark.parametrize("span", [(START, None), (None, START + 86_400 * 6)])
+def test_wider_deletion_names_no_interrupted_one(site, span):
+    with closing(ReadingStore(site / "state", 60)) as store:
+        store.write_block(create_block([9000], "a", flow=1), imported=True)
+        store.apply_operation(next(ChangePlanner(store, 2).plan_deletion(*span, ("a",))))
+        assert store.list_changes()[-1].is_unfinished
+    assert "unfinished" not in invoke_command("delete", site, "--detectors", "a", "--yes")
+
+
 def test_import_stops_if_the_ids_are_qualified_before_its_consent(site, tmp_path, monkeypatch):
     def qualify_ids(*_):
         path = site / MANIFEST_FILE
@@ -376,18 +385,7 @@ def test_generated_history_converts_no_store_of_a_running_earlier_release(
 
 
 @pytest.mark.parametrize(
-    ("command", "days"),
-    [
-        ("import", [1]),
-        ("import", [1, 9]),
-        pytest.param(
-            "delete",
-            [1],
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="CM9, SL6: only imports are named"
-            ),
-        ),
-    ],
+    ("command", "days"), [("import", [1]), ("import", [1, 9]), ("delete", [1]), ("delete", [1, 9])]
 )
 def test_printed_undo_includes_the_interrupted_run(site, tmp_path, monkeypatch, command, days):
     def write_flows(flow):

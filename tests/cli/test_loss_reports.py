@@ -10,6 +10,7 @@ import pytest
 from splitcast.engine.recovery import LostSpan
 from splitcast.errors import InputError
 from splitcast.site.loss_monitor import LossMonitor
+from splitcast.storage.changes import plan_post
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.readings import ReadingStore
 from tests.cli.test_changes import invoke_command
@@ -132,13 +133,7 @@ def test_import_before_the_first_start_hides_no_total_loss(site, tmp_path):
         assert monitor.loss and monitor.loss.first_missing is None
 
 
-POSTED_HISTORY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="SK11: no marker has the period of a post"
-)
-
-
-@pytest.mark.parametrize("is_posted", [False, pytest.param(True, marks=POSTED_HISTORY)])
-def test_later_import_and_backlog_end_no_loss_of_history(site, tmp_path, monkeypatch, is_posted):
+def test_later_import_and_backlog_end_no_loss_of_history(site, tmp_path, monkeypatch):
     def import_days(*days):
         rows = [f"2024-03-0{day}T08:0{minute}Z,a,1" for day in days for minute in (0, 1)]
         (path := tmp_path / "a.csv").write_text("\n".join(["timestamp,detector_id,flow", *rows]))
@@ -148,15 +143,11 @@ def test_later_import_and_backlog_end_no_loss_of_history(site, tmp_path, monkeyp
         "splitcast.site.loss_monitor.time", SimpleNamespace(time=lambda: START + 600)
     )
     shutil.copytree(site / "state/readings", tmp_path / "old")
-    if is_posted:
-        write_flow(site, [-5000], 1)
     with open_monitor(site):
         pass
-    if not is_posted:
-        import_days(1)
+    import_days(1)
     shutil.rmtree(site / "state/readings"), (tmp_path / "old").rename(site / "state/readings")
-    if not is_posted:
-        import_days(3, 5)
+    import_days(3, 5)
     with open_monitor(site) as (monitor, store):
         store.write_block(create_block(range(10), flow=5), imported=False)
         monitor.check_stores(None)
@@ -196,8 +187,49 @@ def test_feed_ends_no_loss_that_an_import_has_followed(site, tmp_path, monkeypat
         assert monitor.loss
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SL1: it starts after the import")
-def test_reported_period_precedes_an_import_before_the_start(site, tmp_path):
-    lose_later_post(site, tmp_path, restore_count=0), import_recent_reading(site, tmp_path)
+@pytest.mark.parametrize("restore_count", [0, 1])
+def test_reported_period_precedes_an_import_before_the_start(site, tmp_path, restore_count):
+    lose_later_post(site, tmp_path, restore_count), import_recent_reading(site, tmp_path)
     with open_monitor(site) as (monitor, _):
-        assert monitor.loss.start <= START + 6000
+        assert monitor.loss.start == monitor.loss.first_missing == START + 120
+
+
+def test_loss_that_only_a_neighbor_shows_needs_the_readings_before_an_import(site, tmp_path):
+    import_recent_reading(site, tmp_path)
+    with open_monitor(site) as (monitor, store):
+        monitor.check_stores(LostSpan(START + 120, START + 60_600, 1))
+        for minutes in (range(1000, 1010), range(2, 1000)):
+            assert monitor.loss
+            store.write_block(create_block(minutes, flow=1), imported=False)
+            monitor.check_stores(None)
+        assert not monitor.loss
+
+
+@pytest.mark.parametrize(
+    ("minutes", "flow", "is_backfill"),
+    [
+        (range(60, 200), 1, False),  # a backlog
+        (range(70), 1, False),  # a growing file
+        ([44], 2, False),
+        ([43], 2, True),
+        ([-5000, 60], 1, True),
+    ],
+)
+def test_backfill_is_a_post_that_changes_an_old_reading(tmp_path, minutes, flow, is_backfill):
+    with closing(ReadingStore(tmp_path, 60)) as store:
+        store.write_block(create_block(range(60), flow=1), imported=False)
+        store.apply_operation(plan_post(create_block(minutes, flow=flow)))
+        assert store.was_backfill == is_backfill
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SK11: no marker has its time")
+def test_reported_period_includes_a_reading_that_was_slightly_late(site, tmp_path):
+    shutil.copytree(site / "state", tmp_path / "old")
+    with open_monitor(site) as (_, store):
+        store.write_block(create_block([0], "b", flow=1), imported=False)
+        is_marked = store.was_backfill
+    with open_monitor(site):
+        pass
+    shutil.rmtree(site / "state"), (tmp_path / "old").rename(site / "state")
+    with open_monitor(site) as (monitor, _):
+        assert is_marked or monitor.loss.start <= START

@@ -204,6 +204,24 @@ def test_site_without_a_neighbor_reports_a_rollback_of_its_last_post(cluster, si
             process.kill()
 
 
+def test_feed_ends_no_report_of_a_lost_post_of_old_readings(cluster, site, tmp_path):
+    first_lost = cluster.get_status("a")["latest_reading"] - 540
+    run_command("site", "delete", site, "--start", format_timestamp(first_lost), "--yes")
+    kill_site(cluster)
+    shutil.copytree(site / "state", tmp_path / "copy")
+    with start_command("site", "run", site):
+        wait_until(lambda: cluster.get_status("a"))
+        assert post_flows(cluster, [START], 20).get("accepted")
+    shutil.rmtree(site / "state")
+    shutil.copytree(tmp_path / "copy", site / "state")
+    with start_command("site", "run", site):
+        wait_until(lambda: get_problem(cluster, "readings_lost"))
+        assert post_flows(cluster, range(first_lost, int(time.time()), 60), 20).get("accepted")
+        time.sleep(3)  # the post wakes the pass that would end the report
+        problem = get_problem(cluster, "readings_lost")
+        assert problem and "earlier gaps" in problem["remedy"]
+
+
 def test_restore_does_not_hide_a_rollback_of_the_whole_directory(cluster, site, tmp_path):
     kill_site(cluster)
     run_command("site", "backup", site, tmp_path / "backup.zip")

@@ -70,10 +70,11 @@ def read_values(store):
 
 
 def compare_further_posts(generator, store, reference):
+    assert read_values(store) == read_values(reference)
     for _ in range(4):
-        assert read_values(store) == read_values(reference)
         content = create_content(generator)
         post_content(store, content), post_content(reference, content)
+        assert read_values(store) == read_values(reference)
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -202,7 +203,6 @@ def test_retried_whole_value_is_compared_with_the_parts_of_its_first_attempt(cre
     assert read_values(store)[0][0, "a"] == 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ST54: it counts as a later write")
 def test_undo_removes_a_repeated_value_that_equals_the_sum_of_invalid_parts(create_store):
     store = create_store()
     for hour, (offset_s, flow) in enumerate([(None, 2), (0, 1), (30, 0), (None, 0), (30, 1)]):

@@ -156,7 +156,7 @@ def list_changes(directory: Path, as_json: bool, allow_outdated: bool) -> None:
         entries = msgspec.to_builtins(changes)
         for entry in entries:
             del entry["is_listed"], entry["is_complete"], entry["reversal_stamp"], entry["stamp"]
-            del entry["direction_count"], entry["is_unfinished"]
+            del entry["direction_count"], entry["is_unfinished"], entry["selection_digest"]
             for name in ("created_at", "updated_at", "start", "end"):
                 entry[name] = format_timestamp(entry[name])
         click.echo(msgspec.json.encode({"changes": entries}))
@@ -224,6 +224,9 @@ def delete_readings(
         if counts.pending_intervals:
             click.echo(f"It covers the parts of {counts.pending_intervals:,} incomplete readings.")
         deleted_count = counts.deleted + counts.pending_intervals
+        if not (dry_run or deleted_count):
+            operations = editor.planner.plan_deletion_completion(first, last, detector_ids)
+            editor.run_operations(operations, False)
         if dry_run or not deleted_count:
             click.echo(f"{'Dry run' if dry_run else 'Done'}: {describe_counts(counts)}.")
             return

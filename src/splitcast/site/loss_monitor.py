@@ -6,6 +6,7 @@ them shows it for long, so the finding is saved in a file.
 """
 
 import logging
+import math
 import threading
 import time
 from collections.abc import Iterator
@@ -24,10 +25,10 @@ from splitcast.region.site_configuration import REPLICA_FILE
 from splitcast.storage.checkpoints import CheckpointStore, ReadingsMark
 from splitcast.storage.chunks import find_readings
 from splitcast.storage.commit_marker import open_command_marker, open_version_marker
-from splitcast.storage.readings import ReadingStore
+from splitcast.storage.readings import MAX_FEED_DELAY_S, ReadingStore
+from splitcast.storage.stamps import NO_STAMP, POST_BIT, decode_chunk
 
 LOSS_FILE = "lost-readings.json"
-MAX_FEED_DELAY_S = 900
 
 logger = logging.getLogger(__name__)
 
@@ -38,7 +39,7 @@ class Loss(msgspec.Struct, frozen=True):
     start: int
     end: int
     first_missing: int | None  # the interval after the newest reading; None if none was left
-    includes_command: bool = False  # such as an import, which may have written any period
+    includes_command: bool = False  # or a backfill; either may have written any period
 
 
 class LossMonitor:
@@ -80,12 +81,25 @@ class LossMonitor:
                 includes_command = self._checked_version < commands.read_id() or bool(
                     self._mark.missing_version and self._checked_version > self._mark.version
                 )
+                if includes_command and self._first_missing and marker.read_id():
+                    self._first_missing = self._find_gap_start(marker.path.stat().st_mtime_ns)
                 self._add_loss(self._first_missing or 0, int(time.time()), includes_command)
                 replace_file(self._path, msgspec.json.encode(self.loss))
                 self._saved_loss = self.loss
             marker.path.parent.mkdir(exist_ok=True)
             marker.write_id(self._checked_version)
             commands.write_id(min(commands.read_id(), self._checked_version))
+
+    def _find_gap_start(self, loss_stamp: int) -> int | None:
+        """Like `Loss.first_missing`, without the readings imported after `loss_stamp`."""
+        with self._readings.open_records() as records:
+            for block in map(decode_chunk, records.read_chunks_backward(self._first_missing)):
+                stamps = block.compute_newest_stamps()
+                is_kept = (stamps != NO_STAMP) & ((stamps <= loss_stamp) | (stamps & POST_BIT != 0))
+                times = block.timestamps[is_kept.any(axis=1)]
+                if len(times := times[times < self._first_missing]):
+                    return int(times[-1]) + self._readings.interval_s
+        return None
 
     def save_span(self, span: LostSpan | None) -> None:
         """Thread-safe. The next saved step erases the evidence for `span`."""
@@ -131,7 +145,9 @@ class LossMonitor:
             return False
         interval_s = self._readings.interval_s
         end = loss.end // interval_s * interval_s
-        start = loss.first_missing
+        # A later import moves first_missing, and leaves no evidence if marker/ is old too.
+        latest_start = math.ceil((loss.start + MAX_FEED_DELAY_S) / interval_s) * interval_s
+        start = min(loss.first_missing, latest_start)
         counts: dict[str, int] = {}
         first, last = start - max(MAX_FEED_DELAY_S, interval_s), end + MAX_FEED_DELAY_S
         for block in self._readings.read_blocks(first, end=last):
@@ -163,6 +179,7 @@ def list_loss_problems(loss: Loss | None) -> Iterator[Problem]:
             )
             first = format_timestamp(min(loss.start, loss.first_missing))
             remedy = f"send the readings from {first} to {end} again, and repeat any import"
+            remedy += " and any post of earlier readings"
             remedy += "; check `splitcast site export` for earlier gaps" * loss.includes_command
         remedy += f"; if this problem remains afterwards, delete state/{LOSS_FILE}"
         yield Problem("readings_lost", "critical", message, remedy)

@@ -9,6 +9,8 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
+import xxhash
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from splitcast.errors import InputError
@@ -102,6 +104,7 @@ class ChangePlanner:
     def plan_deletion(
         self, start: int | None, end: int | None, detector_ids: tuple[str, ...] | None
     ) -> Iterator[Operation]:
+        selection_digest = _compute_selection_digest(start, end, detector_ids)
         operations = (
             DeleteReadings(
                 time=0,
@@ -110,10 +113,22 @@ class ChangePlanner:
                 start=first if start is None else max(first, start),
                 end=last if end is None else min(last, end),
                 detector_ids=detector_ids,
+                selection_digest=selection_digest,
             )
             for first, last in self._list_spans(start, end, *CONTENT_PREFIXES)
         )
         return self._assign_change(operations)
+
+    def plan_deletion_completion(
+        self, start: int | None, end: int | None, detector_ids: tuple[str, ...] | None
+    ) -> Iterator[Operation]:
+        """Finish the interrupted runs of a deletion that has nothing left to delete."""
+        selection_digest = _compute_selection_digest(start, end, detector_ids)
+        for change in self.store.list_changes():
+            if change.is_unfinished and change.selection_digest == selection_digest:
+                yield DeleteReadings(
+                    time=time.time(), change_id=change.change_id, description="", start=0, end=0
+                )
 
     def _assign_change(
         self, operations: Iterator[ImportReadings | DeleteReadings]
@@ -137,13 +152,14 @@ class ChangePlanner:
             )
 
     def list_unfinished_runs(self, change_id: str) -> list[str]:
-        """Return the interrupted imports with the same description, within that one's span."""
+        """Return the interrupted runs of the same import or deletion, within that one's span."""
         changes = {change.change_id: change for change in self.store.list_changes()}
         own = changes.pop(change_id, None)
         return [
             key
             for key, other in changes.items()
-            if own and own.kind == "import" and other.is_unfinished and not other.is_undone
+            if own and other.is_unfinished and not other.is_undone
+            if other.selection_digest == own.selection_digest
             if (other.kind, other.description) == (own.kind, own.description)
             if own.start <= other.start and other.end <= own.end
         ]
@@ -225,6 +241,12 @@ class ChangePlanner:
                 for index in records.list_indexes(prefix, start, end)
             }
         return [(number * self._span_s, (number + 1) * self._span_s) for number in sorted(numbers)]
+
+
+def _compute_selection_digest(
+    start: int | None, end: int | None, detector_ids: tuple[str, ...] | None
+) -> str:
+    return xxhash.xxh3_64_hexdigest(msgpack.encode((start, end, detector_ids)))
 
 
 def create_change_id() -> str:

@@ -98,6 +98,16 @@ class ChunkWrite:
             return count_differences(None, appended)
         return count_differences(self.previous, self.merged)
 
+    def changes_readings_before(self, end: int) -> bool:
+        if self.get_span()[0] >= end:
+            return False
+        new = decode_chunk(self.merged)
+        old, rows = decode_chunk(self.previous).align_cells(new), new.timestamps < end
+        return not all(
+            np.array_equal(values[rows], old.get_values(quantity)[rows], equal_nan=True)
+            for quantity, values in new.values.items()
+        )
+
     def count_pending_intervals(self) -> int:
         """Count the readings that get a part, and lack another."""
         if not (part_layers := [layer for layer in self.new_layers if layer.period_s > 0]):

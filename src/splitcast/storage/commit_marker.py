@@ -49,7 +49,7 @@ class CommitMarker:
 
 
 def open_command_marker(site_directory: Path) -> CommitMarker:
-    """Like `open_version_marker`, for the last version that a command wrote."""
+    """Like `open_version_marker`, for the last version that a command or a backfill wrote."""
     return CommitMarker(site_directory / "marker", "commands.mdb")
 
 

@@ -40,10 +40,13 @@ class Layer(Struct, frozen=True, array_like=True):
     period_s: int = WHOLE_INTERVALS  # or that of parts, or BARRIERS
 
 
-def combine_layers(layers: Iterable[Layer], interval_s: int) -> list[Layer]:
+def combine_layers(
+    layers: Iterable[Layer], interval_s: int, other_layers: Sequence[Layer] = ()
+) -> list[Layer]:
     """Merge the layers that differ only in their content.
 
-    A replaced part stays in a layer of its own while a whole value is compared with it.
+    A replaced part stays in a layer of its own while a whole value is compared with it. That
+    includes the whole values of `other_layers`.
     """
     groups: dict[tuple[str, bool, int], list[Chunk]] = defaultdict(list)
     for layer in layers:
@@ -56,7 +59,9 @@ def combine_layers(layers: Iterable[Layer], interval_s: int) -> list[Layer]:
     wholes: list[StampedBlock] = []
     for layer, contents in zip(merged, groups.values(), strict=True):
         if layer.period_s > 0 and not are_consecutive(contents):
-            wholes = wholes or [decode_chunk(item.content) for item in merged if not item.period_s]
+            wholes = wholes or [
+                decode_chunk(item.content) for item in (*merged, *other_layers) if not item.period_s
+            ]
             if wholes:
                 axes = layer.content.get_block()
                 for content in select_replaced_parts(contents, axes, wholes, interval_s):

@@ -36,6 +36,7 @@ class Change(Struct, kw_only=True):
     stamp: int = 0  # of this record
     direction_count: int = 0  # of switches between undo and redo; odd after an undo's operation
     is_unfinished: bool = False  # an import or deletion that lacks its last operation
+    selection_digest: str = ""  # of a deletion's span and detectors, to recognize its repetition
 
     def mark_updated(self, now: float) -> None:
         """A restore compares updated_at, so it increases whatever the clock does."""
@@ -155,6 +156,7 @@ class DeleteReadings(_Operation, frozen=True, kw_only=True):
     start: int
     end: int
     detector_ids: tuple[str, ...] | None = None  # None selects all
+    selection_digest: str = ""  # see Change
     is_last: bool = True  # of its change
 
 

@@ -2,13 +2,13 @@
 
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
-from splitcast.errors import StorageError
+from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.region.files import PRIVATE_MODE, replace_file
 from splitcast.region.readings import ReadingBlock
 from splitcast.storage.chunks import CHUNK_INTERVALS, Chunk, merge_chunks, select_rows, split_block
@@ -37,6 +37,7 @@ MAP_SIZE = 64 << 30
 MAX_CHUNKS_PER_TRANSACTION = 45  # one day of 1-minute readings
 MAX_READINGS_PER_TRANSACTION = 350_000  # 4.2 MB with three quantities
 MAX_MAPPED_CHUNK_COUNT = 16
+MAX_FEED_DELAY_S = 900  # a post that changes a reading longer before the newest one is a backfill
 RESTORED_SCREENING_FILE = "screening-restored.msgpack"  # the next history starts with it
 
 
@@ -72,6 +73,7 @@ class ReadingStore:
         self._mapped_chunk_count = 0
         self._has_session = False
         self.written_version = 0  # after this process's last operation, and so durable
+        self.was_backfill = False  # that operation
         try:
             with self.open_records() as records:
                 self._summary = _Summary(-1, records.metadata, None)
@@ -86,15 +88,19 @@ class ReadingStore:
         ):
             self._write_restored_screening(operation)
         with self.open_records(is_read_only=False) as records:
+            backfill_end = None if log_index else _find_backfill_end(records, operation)
             state_machine = StateMachine(records)
             result = state_machine.apply_operation(operation)
+            was_backfill = backfill_end is not None and any(
+                write.changes_readings_before(backfill_end) for write in state_machine.post_writes
+            )
             records.metadata.applied_index = log_index or records.metadata.applied_index
             if not (self._has_session or log_index):
                 records.add_sessions([Session(records.metadata.stamp, operation.time)])
             records.write_metadata()
             commit_id, summary = records.transaction.id(), self._summary
         self._has_session = True
-        self.written_version = records.metadata.version
+        self.written_version, self.was_backfill = records.metadata.version, was_backfill
         posted = state_machine.posted_chunks
         is_next = (commit_id, self.written_version) == (
             summary.commit_id + 1,
@@ -285,6 +291,20 @@ def _is_retained(records: Records, index: int, chunk: Chunk) -> bool:
         return True
     changes = (records.read_change(layer.change_id) for layer in records.read_layers(index, chunk))
     return any(change and not change.is_past_undo_period(time.time()) for change in changes)
+
+
+def _find_backfill_end(records: Records, operation: Operation) -> int | None:
+    """Return the time before which a change by `operation` is a backfill, if it can be one."""
+    if not isinstance(operation, StoreReadings):
+        return None
+    now, blocks = int(operation.time), (operation.block, *(item.block for item in operation.parts))
+    times = [block.timestamps.item(0) for block in blocks if len(block.timestamps)]
+    if min(times, default=now) >= now - MAX_FEED_DELAY_S:
+        return None
+    latest_timestamp: int | None = now
+    with suppress(CorruptStoreError):  # a post to intact chunks must still succeed
+        latest_timestamp = _find_latest_timestamp(records, now)
+    return latest_timestamp and latest_timestamp - MAX_FEED_DELAY_S
 
 
 def _find_latest_timestamp(records: Records, end: int | None = None) -> int | None:

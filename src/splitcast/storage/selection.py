@@ -1,6 +1,7 @@
 """Selects the cells that a repeated post or a conditional import may write."""
 
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from itertools import chain
 
 import numpy as np
 from msgspec.structs import replace
@@ -111,7 +112,7 @@ def split_repeated_cells(
     """
     others = [layer for layer in layers if layer.change_id not in change_ids]
     groups = {key: [layer for layer in layers if layer.change_id == key] for key in change_ids}
-    readings = list(_compute_variants(others, groups.values(), interval_s))
+    readings = list(_compute_variants(others, list(groups.values()), interval_s))
     if len(groups) > 1:  # a prefix lacks the replaced parts that a later whole value needs
         readings.append(compute_readings(layers, interval_s))
     result = [item for item in new_layers if item.period_s < 0]
@@ -137,16 +138,17 @@ def split_repeated_cells(
 
 
 def _compute_variants(
-    base: list[Layer], groups: Iterable[list[Layer]], interval_s: int
+    base: list[Layer], groups: Sequence[list[Layer]], interval_s: int
 ) -> Iterator[Chunk | None]:
     """Yield the readings of `base` with no group, each group, and each prefix of `groups`.
 
     The prefixes have the sums whose parts are in several groups.
     """
     yield compute_readings(prefix := base, interval_s)
-    for group in groups:
+    for index, group in enumerate(groups):
         yield compute_readings(base + group, interval_s)
-        prefix = combine_layers((replace(x, change_id="") for x in prefix + group), interval_s)
+        prefix = [replace(layer, change_id="") for layer in prefix + group]
+        prefix = combine_layers(prefix, interval_s, list(chain(*groups[index + 1 :])))
         yield compute_readings(prefix, interval_s)
 
 

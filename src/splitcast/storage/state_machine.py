@@ -59,6 +59,7 @@ class StateMachine:
         self._records = records
         self._metadata = records.metadata
         self.posted_chunks: list[Chunk] = []  # the readings that a StoreReadings may have changed
+        self.post_writes: list[ChunkWrite] = []  # of that operation
 
     def apply_operation(self, operation: Operation) -> OperationResult:
         stamp = compute_next_stamp(self._metadata.stamp, operation.time)
@@ -127,6 +128,7 @@ class StateMachine:
         result = _count_writes(writes) + OperationResult(pending_intervals=pending_count)
         if records.is_read_only:
             return result
+        self.post_writes = writes
         self.posted_chunks = list(filter(None, map(ChunkWrite.select_written_readings, writes)))
         change = self._select_post_change(operation, request, writes, result) if writes else None
         if change and change.change_id not in request.change_ids:
@@ -323,6 +325,7 @@ class StateMachine:
             change_id=operation.change_id,
             kind="delete" if isinstance(operation, DeleteReadings) else "import",
             description=operation.description,
+            selection_digest=getattr(operation, "selection_digest", ""),
             created_at=operation.time,
             updated_at=operation.time,
             start=start,
