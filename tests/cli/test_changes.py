@@ -359,6 +359,27 @@ def test_wider_deletion_names_no_interrupted_one(site, span):
     assert "unfinished" not in invoke_command("delete", site, "--detectors", "a", "--yes")
 
 
+def test_retired_detector_keeps_its_readings_under_both_ids(site, tmp_path):
+    def read_rows(*options):
+        lines = invoke_command("export", site, *options).splitlines()
+        return sorted(line for line in lines if "a," in line)
+
+    invoke_command("backup", site, tmp_path / "backup.zip")
+    manifest = (site / MANIFEST_FILE).read_text().replace('"b"', '"north/b"')
+    (site / MANIFEST_FILE).write_text(manifest.replace('"a"', '"north/a"'))
+    end = format_timestamp(START + 600)
+    invoke_command("delete", site, "--detectors", "north/a", "--end", end, "--yes")
+    expected = read_rows()
+    assert len(expected) == 170
+    (site / MANIFEST_FILE).write_text(manifest.replace('"a"', '"north/c"'))
+    for _ in range(2):
+        assert read_rows() == expected
+        assert read_rows("--detectors", "north/a") == read_rows("--detectors", "a") == expected
+        invoke_command("restore", site, tmp_path / "backup.zip")
+    invoke_command("delete", site, "--detectors", "north/a", "--yes")
+    assert read_rows() == []
+
+
 def test_import_stops_if_the_ids_are_qualified_before_its_consent(site, tmp_path, monkeypatch):
     def qualify_ids(*_):
         path = site / MANIFEST_FILE

@@ -262,6 +262,10 @@ def parse_detectors(text: str | None, configuration: SiteConfiguration) -> tuple
     detector_ids = {aliases.get(x, x) for x in split_detector_ids(text, {*own_ids, *aliases})}
     for name in sorted(detector_ids - set(own_ids)):
         click.echo(f"Note: the manifest does not list detector {name!r:.100}.", err=True)
+        if aliases:  # a retired detector may be stored under both ids
+            prefix = f"{configuration.site_id}/"
+            former_id = name.removeprefix(prefix)
+            detector_ids |= {former_id, prefix + former_id} - set(own_ids)
     return tuple(sorted(detector_ids | {x for x in aliases if aliases[x] in detector_ids}))
 
 

@@ -17,6 +17,7 @@ from splitcast.region.readings import ReadingBlock, resolve_aliases, select_dete
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site.priority import yield_to_site
 from splitcast.site.replica.editing import update_replica_stores
+from splitcast.storage.aliases import find_stored_aliases
 from splitcast.storage.environment import require_stores
 from splitcast.storage.readings import ReadingStore
 
@@ -57,7 +58,7 @@ def export_readings(
     )
     with closing(store):
         expiry_end = store.compute_expiry_end(configuration.settings.retention_days)
-        aliases = configuration.detector_aliases
+        aliases = find_stored_aliases(configuration, store.read_blocks(first, end=last))
         selected_ids = set(parse_detectors(detectors, configuration) or ())
 
         def read_blocks() -> Iterator[ReadingBlock]:

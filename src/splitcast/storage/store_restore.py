@@ -18,6 +18,7 @@ from pathlib import Path
 from splitcast.errors import CorruptStoreError, InputError
 from splitcast.region.files import sync_directory
 from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.storage.aliases import find_stored_aliases, read_merged_layers
 from splitcast.storage.changes import ChangePlanner, OperationWriter, add_aliases
 from splitcast.storage.environment import DATA_FILE, has_store, replace_data_file
 from splitcast.storage.lock import lock_store
@@ -70,11 +71,12 @@ class StoreRestore:
     ) -> ReadingsResult:
         configuration, result = self._configuration, ReadingsResult()
         result.source_version = store.get_version()
+        aliases = find_stored_aliases(configuration, read_merged_layers(store, self._backup))
         restoration = Restoration(
             ChangePlanner(
                 store, len(configuration.manifest.sites[configuration.site_id].detectors)
             ),
-            add_aliases(writer, configuration.detector_aliases),
+            add_aliases(writer, aliases),
             self._backup,
             self._backup_time,
             store.compute_expiry_end(configuration.settings.retention_days),
