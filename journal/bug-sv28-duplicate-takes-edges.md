@@ -15,7 +15,8 @@ receives the same packets as when a dead site is restored on a new machine, whic
 
 **The tester's script** also fails when CPUs are saturated, because it counts every `partial` forecast as the copy's doing. On two loaded cores, 2cf0886
 and 2ea76d5 ran side by side six times. They failed in the same run, by 11.4 and 10.8 s, and so did 2cf0886 without any copy, by 10.2 s. No copy
-got an edge. The replacement also fails on any reconnection, and excuses a gap only while a site sheds training. It fails on 0.5.0.
+got an edge. A replacement excused a gap while a site sheds training, and was not kept. The original script, which excuses nothing, passes on
+free cores: 0 s of 30 without a neighbor, in one run.
 
 **Tests.** `test_second_process_takes_no_edge_from_one_that_is_sending` and `test_copy_takes_no_edge_from_a_paused_process`.
 `test_copy_takes_no_edge_from_a_site_whose_host_is_silent` is expected to fail.

@@ -30,3 +30,9 @@ docs/operations.md. Times are single runs on three shared cores.
 - **`Type=notify`.** `systemctl start` would report a corrupt store, but the unit would no longer
   start an older version after a downgrade.
 - **`ExecReload`.** It would have nothing to do, and could not report an invalid file.
+
+## Release 0.6.0
+It was not run under systemd again. `systemd-analyze verify` accepts the unit. Three replicas and a neighbor ran in mount namespaces that imitate its
+sandbox: a read-only root, a private `/tmp`, an unprivileged user without capabilities, and umask 077. They took posts of 1.4 MB, annotations, tokens,
+imports, backups, edits, kills and a lost `state/`, and all replicas then exported the same number of rows. `strace` showed no refused file access
+besides bytecode, only `AF_INET` and `AF_UNIX` sockets, and of `/dev` only `null`, `urandom` and `shm`, which `PrivateDevices` keeps.

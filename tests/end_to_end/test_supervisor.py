@@ -3,6 +3,7 @@ import json
 import os
 import shutil
 import signal
+import time
 from pathlib import Path
 
 import psutil
@@ -237,10 +238,10 @@ def test_stalled_output_of_the_supervisor_delays_no_restart(tmp_path):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="SV23: a start is bound by the CPU")
 def test_a_site_with_a_small_share_of_a_core_serves_within_5_s(tmp_path):
-    """It divides the start's CPU time by 5% of a core, so other load cannot make it pass."""
-    site = build_inventory(create_two_site_region(tmp_path))[0]
+    """It scales the start's CPU time to 5% of a core and adds the waits. Load can only fail it."""
+    site, start_time = build_inventory(create_two_site_region(tmp_path))[0], time.monotonic()
     with start_command("site", "run", site.directory) as process:
         wait_until(lambda: get_json(site, "/v1/forecast"))
-        server = psutil.Process(process.pid)
+        elapsed_s, server = time.monotonic() - start_time, psutil.Process(process.pid)
         cpu_s = sum(sum(each.cpu_times()[:2]) for each in (server, *server.children()))
-    assert cpu_s / 0.05 <= 5
+    assert cpu_s / 0.05 + max(elapsed_s - cpu_s, 0) <= 5
