@@ -22,7 +22,7 @@ def find_stored_aliases(
         stored_ids.update(block.detector_ids)
     own_ids = configuration.manifest.sites[site_id].detectors
     qualified_ids = (key for key in stored_ids if key.startswith(f"{site_id}/"))
-    return build_aliases({*own_ids, *qualified_ids}, site_id)
+    return configuration.detector_aliases | build_aliases({*own_ids, *qualified_ids}, site_id)
 
 
 def read_merged_layers(store: ReadingStore, backup: ReadingStore) -> Iterator[ReadingBlock]:
