@@ -10,8 +10,9 @@ State: partly fixed
 **Fix.** A date does not apply directly after a listed word such as `calibrated`, `service` or `version`
 (`ingest/title_dates.py`). The table is refused, and `--start` gives its date.
 
-**Open.** Any other label, such as the Finnish `Kalibrointi 2024-01-20`, has the form of a site's name before the table's
+**Open.** Any other label, such as the Finnish `Huolto 2024-01-20`, has the form of a site's name before the table's
 date. No rule can tell them apart without knowing the word, and refusing both would stop files that 0.5.0 read correctly.
+A label after the date, or above it without a colon or a second column, is not noticed either.
 
 **Failed attempt.** Counting every past participle refused names such as `Ringsted` (IT11).
 

@@ -10,3 +10,5 @@ State: fixed
 **Fix.** They were undone.
 
 **Test.** `tests/ingest/test_titles.py::test_unit_of_one_road_is_not_applied_to_another`
+
+It fails on the source before 154aa04.

@@ -10,3 +10,5 @@ State: fixed
 **Fix.** It was undone.
 
 **Test.** `tests/ingest/test_statement_scope.py::test_locked_sim_rejects_its_row`
+
+It fails on the source before 154aa04.

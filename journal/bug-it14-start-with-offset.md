@@ -10,3 +10,5 @@ State: fixed
 **Fix.** Anything but a date is refused.
 
 **Test.** `tests/ingest/test_titles.py::test_start_with_an_offset_dates_no_daily_table`
+
+It fails on the source before 154aa04.

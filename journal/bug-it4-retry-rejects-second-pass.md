@@ -9,6 +9,6 @@ After one post that was an hour late, live rows were rejected until 03:00.
 
 **Fix.** It takes two in sequence.
 
-**Open.** Two such retries, with no newer row before the second pass, still do so. They equal a late feed that skips rows.
+**Open.** Two such retries, with no newer row before the second pass, still do so. They equal a late feed that skips rows. CZ4 has the failed attempt.
 
 **Test.** `tests/ingest/test_daylight_saving.py::test_earlier_late_post_rejects_no_live_row`

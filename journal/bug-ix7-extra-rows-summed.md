@@ -36,8 +36,11 @@ level both in six and in two intervals on each side of the change. Of 620 random
 profiles and in part 15% of the rows missing, 242 have a wrong value (343 before, 283 in 0.5.0). Of 693 with parts there, no
 more are rejected. From 96 intervals on they are always summed (IT12).
 
+A run of under 96 intervals is also rejected if level flows are e times as likely as parts. Of 600 random inputs with 8 to 39 intervals of extra rows, 144 have
+a wrong value (291 before, 198 in 0.5.0). Of 600 with parts, none has (409 in 0.5.0), but 18 are now rejected. Rejecting at even odds left 58 wrong, but rejected 71.
+
 **Remainder.** Eight or more evenly spaced extra rows are still summed if the flows are too low or variable to tell. Such
 an input equals a change of period at night, where most changes are made, and rejecting it would lose whole files (IW4).
 
-**Tests.** `tests/ingest/test_periods.py` (`test_*extra_rows*`, `test_flows_decide_*`), with the expected failure
+**Tests.** `tests/ingest/test_periods.py` (`test_*extra_rows*`, `test_flows_decide_*`; `test_long_run_of_extra_rows_is_rejected_if_the_flows_favor_it` failed without its fix), with the expected failure
 `test_long_run_of_extra_rows_with_low_flows_is_not_summed`.

@@ -29,6 +29,14 @@ IW2), and took names such as `ADT` for zones (IW5).
 | With captions, which were undone (IT1) | 530 | 132 | 0 |
 | With names and headings | 501 | 161 | 0 |
 
+A later corpus has 2,466 inputs: model-labelled notes, each as a title, a footer and a row between the readings. The rules of CZ1 to CZ3, IT8 and IT10 were adjusted on it.
+
+| Version | Right, or refused as it must be | Refused | Wrong value |
+|---|---|---|---|
+| 0.5.0 | 1,967 | 1 | 498 |
+| Before those fixes | 1,745 | 359 | 362 |
+| With them | 1,856 | 600 | 10 |
+
 **Cost.** Free text needs an option (IY8), since only a word list tells `Ramp flows in veh/h` from `Multiply by 4 for flows
 in veh/h`. A mention such as `GMT` in London passes in winter and needs the option in summer.
 

@@ -44,6 +44,8 @@ def test_note_on_the_rows_needs_its_option(note, option, is_padded, index):
         "Summary in veh/h / Morning,1200",
         "Flow (veh/h) / 08:00,1200",
         "Speed limits are in mph",
+        "Updates are hourly",
+        "Speed bins in mph",
         "Rainfall in mm/h",
         "Flows in veh/h,No",
         "https://example.org/data/h",

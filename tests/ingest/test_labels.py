@@ -1,6 +1,9 @@
+import re
+
 import pytest
 
 from splitcast.errors import InputError
+from splitcast.ingest import labels
 from tests.support.readings import START, get_cells, parse_body
 
 
@@ -24,3 +27,10 @@ def test_a_multiple_of_a_unit_is_refused(columns):
 def test_other_figures_in_a_label_are_no_multiplier(column):
     body = f"timestamp,detector_id,{column}\n{START},a,600\n"
     assert get_cells(parse_body(body, flow_column=column).merge_blocks()) == {(0, "a"): 10}
+
+
+def test_no_label_pattern_has_a_possessive_group():
+    """Python 3.11.2 does not rewind the failed iteration of such a group, unlike later versions."""
+    patterns = [item.pattern for item in vars(labels).values() if isinstance(item, re.Pattern)]
+    assert labels.UNIT_WORDS_PATTERN.pattern in patterns
+    assert [pattern for pattern in patterns if re.search(r"\)[*+?]\+", pattern)] == []

@@ -451,6 +451,8 @@ def test_rate_after_a_road_is_applied_or_refused(text):
         "Speed limit: 30 mph",
         "Speed camera site 12",
         "High Speed Road",
+        "Device: Speed Radar 2000",
+        "All classes, all speeds",
         "No speed data",
         "Site,Speed / 12,50",
         "Volume and speed survey",

@@ -24,11 +24,12 @@ UNIT_NOTE_PATTERN = re.compile(rf"{titles.UNIT_KEY}[^\s\d,;|]+[\s,;|]*", re.IGNO
 # Unlike "updated once per hour", these can only be a unit.
 EXPLICIT_UNIT_PATTERN = re.compile(
     rf"(?<![\w/.])(?:(?:[^\W\d]+\.?|1) ?/ ?\w|(?!counts? per)(?:{titles.UNIT})(?![a-z]))"
-    r"|\b(?:are|as) (?:per|hourly)\b",
+    rf"|\b(?:{titles.SUBJECT}|values|figures){titles.PREDICATE} (?:are|as) (?:per|hourly)\b",
     re.IGNORECASE,
 )
 FIGURE_PATTERN = re.compile(
-    rf"\bwind\b|^(?!average|avg|mean|total)(?:speed )?{titles.FIGURE_NAME}"
+    r"\b(?:wind|summary|bins?|class(?:es)?|distribution)\b"
+    rf"|^(?!average|avg|mean|total)(?:speed )?{titles.FIGURE_NAME}"
     rf"|(?<![\w.]){titles.NUMBER}[ ,]?(?![(\[]|in ){titles.ANY_UNIT}"
     rf"|{titles.ANY_UNIT}(?: -| is| was)?{titles.SEPARATOR}{titles.NUMBER}"
     rf"|{titles.NUMBER_CELL_PATTERN.pattern}",

@@ -41,7 +41,9 @@ UNITLESS_WORD = r"vehs?|vehicles|kfz|counts?|number|n|total|all|lanes?|avg|avera
 UNITLESS_PATTERN = re.compile(rf"(_({UNITLESS_WORD}))*_+")
 UNIT_HINT = r"per|percent|percentage|pct|fraction|ratio|vp[hm]|mp[hs]|kmh|km?ph|km|hourly|daily"
 UNIT_WORDS_PATTERN = re.compile(
-    rf"(_([a-z]+(?=_per_)|{UNITLESS_WORD}|{UNIT_HINT}|\d*({TIME_UNIT})|mi|in|interval|period)(?=_))*+_+"
+    # An atomic group, since Python 3.11.2 misreads a possessive repeat of a group.
+    rf"(?>(_([a-z]+(?=_per_)|{UNITLESS_WORD}|{UNIT_HINT}|\d*({TIME_UNIT})|mi|in|interval|period)"
+    r"(?=_))*)_+"
 )
 
 

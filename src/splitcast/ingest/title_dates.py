@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterator
 from itertools import pairwise
 
-from splitcast.ingest.titles import DATE
+from splitcast.ingest.titles import DATE, MAX_STATEMENT_LINE_LENGTH
 from splitcast.region.table import DELIMITERS
 
 DATE_PATTERN = re.compile(DATE, re.IGNORECASE)
@@ -48,6 +48,7 @@ def find_table_date(title: str) -> str | None:
 def _iterate_dates(title: str) -> Iterator[tuple[str, str]]:
     """Yield the label and the text of each date that is not that of the export."""
     for above, line in pairwise(["", *title.splitlines()]):
+        above = above[:MAX_STATEMENT_LINE_LENGTH]
         for before, date in zip(DATE_PATTERN.split(line), DATE_PATTERN.findall(line), strict=False):
             if not EXPORT_PATTERN.search(before) or re.search(r"\b(for|of) $", before):
                 yield _find_label(before, above), date

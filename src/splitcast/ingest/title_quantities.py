@@ -41,11 +41,17 @@ REMARK_PATTERN = re.compile(
 )
 VERB_PATTERN = re.compile(r"\b(?:is|are|was|were|will|has|have)\b", re.IGNORECASE)
 MEASUREMENT = f"(?:{NAMES['speed']}|{NAMES['occupancy']})"
+# After an English name of a quantity, any other word makes a compound such as "Speed camera".
+FOLLOWING_WORD = (
+    rf"(?:{QUALIFIER}|survey|study|profile|(?:reading|measurement|record|result|statistic)s?"
+    r"|rates?|percent\w*|matrix|series|history|log|overview"
+    rf"|at|on|in|for|by|per|from|and|\w+bound|{LOCATION}|{titles.MONTH}|\w*\d\w*|{titles.UNIT})"
+)
 # "High Speed Road", "Speed camera" and "Mean speed: 52"
 OTHER_MEANING_PATTERN = re.compile(
     r"\b(?:high|low|posted|design|free.flow|advisory|legal|wind|max\w*|zulässige|limite? de)"
-    rf"[ -]{MEASUREMENT}|{MEASUREMENT} (?:{titles.ROAD_TYPE}|l[ií]mit|camera|enforcement|[bh]ump"
-    r"|cushion|zone|sign|trap|m[áa]x|autoris|units?\b)"
+    rf"[ -]{MEASUREMENT}|\ball speeds(?! \w)|{MEASUREMENT}(?: (?:l[ií]mit|m[áa]x|autoris)|: all)"
+    rf"|\b(?:speed|velocity|occupancy|occ)\.? (?!{FOLLOWING_WORD}(?!\w))[a-z]"
     rf"|{MEASUREMENT}(?: ?{titles.ANY_UNIT})?(?: -)?{titles.SEPARATOR}{titles.NUMBER}",
     re.IGNORECASE,
 )
@@ -88,6 +94,9 @@ def remove_remarks(title: str) -> str:
 
 def find_later_quantity(text: str, quantity: Quantity) -> Quantity | None:
     """Like find_other_quantity, for lines below a table, which may be remarks on that table."""
+    words = titles.WORD_GAP_PATTERN.sub(" ", text)
+    if not (_find_quantities(words) or titles.MENTION_PATTERN.search(words)):
+        return None
     other = find_other_quantity(remove_remarks(text), quantity)
     return None if other == quantity else other
 
