@@ -10,7 +10,8 @@ commit, the trainer renews the preceding step's forecast, which lacks that readi
 replaces it. That step has every reading, so it keeps its old origin for the 2 to 5 s for which a new origin waits for readings.
 
 Fix: A publication whose origin precedes that of the served one is computed again before it is served. It takes the origin of that moment, so a
-corrected wall clock or a removal in a replay region still moves it back.
+corrected wall clock or a removal in a replay region still moves it back. With real replicas, a post and then frozen follower disks across the start of 14 intervals
+moved the origin back in all 14, and in none with the fix.
 
 Cost: One more forecast in that case.
 

@@ -1,12 +1,23 @@
 # RP51: a large post stops replicas that all have slow uplinks
 
-State: open, not reached
+State: open, attempt failed
 
 A lead of the independent tester `scale`, a model, which a developer repeated in 3 of 3 runs. With uplinks of 6 Mbit/s, one post of 900,000
 readings failed, and at least two replicas answered 503 for over 3 s.
 
-Cause, not traced: The entries probably fill the uplink's queue, so that heartbeats are delayed or dropped for longer than a lease.
+Cause: TCP fills the uplink's queue with the entries, and heartbeats wait in it for longer than a lease. Two such posts per row, on uplinks of 6 Mbit/s:
 
-Fix: None. It would need a limit on the rate of the bulk connection.
+| Congestion control, and queue in packets | Posts with 200 | Forecast requests with 503 | Trainer replaced |
+|---|---|---|---|
+| Reno, 1,000 | 1 | 182 | Both times |
+| Reno, 100 | 2 | 4 | No |
+| BBR, 1,000 | 2 | 0 | No |
+| Reno, 1,000, with a send buffer of 64 KB | 2 | 0 | No |
+
+CUBIC could not be measured.
+
+Fix: None. The small send buffer was not kept: it allows 64 KB per round trip, so by calculation a change of 6 MB would exceed its timeout of 10 s
+between replicas that are 120 ms apart, and snapshots would be as slow. A process cannot choose BBR unless its machine allows that. An operator can:
+`net.ipv4.tcp_congestion_control=bbr`.
 
 Test: `tests/replication/test_simulator.py::test_large_post_on_slow_uplinks_causes_no_election`, which models that queue, and is expected to fail.

@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from splitcast.region.replica_settings import read_replica_settings
-from tests.support.cluster import run_command, start_command, wait_until
+from tests.support.cluster import run_command, send_request, start_command, wait_until
 from tests.support.replicas import export_readings, post_reading, run_site, wait_for_roles
 from verification.signals import signal_site
 
@@ -32,21 +32,36 @@ def pause_replica(site, replica):
         signal_site(site.get_pid(replica), signal.SIGCONT)
 
 
-def test_first_post_accepts_a_detector_that_was_added_meanwhile(site, tmp_path):
+def send_after_new_detector(site, tmp_path, send_to_replica):
+    """Return the first reply, other than 503, of a replica that has missed the addition of a6."""
     trainer, (returning, _) = wait_for_roles(site.replicas)
     (tmp_path / "own.csv").write_text("detector_id\n" + "".join(f"a{n}\n" for n in range(7)))
     manifest_path = tmp_path / "region.toml"
 
-    def confirm_reading():
-        response = post_reading(returning, TIMESTAMP, 41, "a6")
+    def fetch_reply():
+        response = send_to_replica(returning)
         return response.status != 503 and response.json()
 
     with ThreadPoolExecutor() as executor, pause_replica(site, returning):
         run_command("site", "update", trainer.directory, "--detectors", tmp_path / "own.csv")
         run_command("region", "add", manifest_path, Path(trainer.directory) / "card.toml")
         run_command("site", "join", trainer.directory, manifest_path, "--yes")
-        reply = executor.submit(wait_until, confirm_reading)
-    assert reply.result().get("accepted") == 1
+        reply = executor.submit(wait_until, fetch_reply)
+    return reply.result()
+
+
+def test_first_post_accepts_a_detector_that_was_added_meanwhile(site, tmp_path):
+    reply = send_after_new_detector(site, tmp_path, lambda x: post_reading(x, TIMESTAMP, 41, "a6"))
+    assert reply.get("accepted") == 1
+
+
+def test_first_annotation_accepts_a_detector_that_was_added_meanwhile(site, tmp_path):
+    closure = {"kind": "closure", "detectors": ["a6"], "end": "2100-01-01T00:00:00Z"}
+
+    def post_closure(replica):
+        return send_request(replica, "/v1/annotations", closure, token=replica.operator_token)
+
+    assert send_after_new_detector(site, tmp_path, post_closure).get("detectors") == ["a6"]
 
 
 def test_import_uses_a_source_that_was_changed_meanwhile(site, tmp_path):

@@ -1,11 +1,13 @@
 """/v1/annotations: confirmed levels, planned closures and events."""
 
 from functools import partial
+from http import HTTPStatus
 from typing import Annotated
 
 from msgspec import Struct
 
 from splitcast.api.endpoint import Call, Endpoint, describe
+from splitcast.api.responses import RETRY_HEADER, HttpError
 from splitcast.history.annotation_request import AnnotationRequest, plan_annotation
 from splitcast.region.annotations import (
     ANNOTATIONS_FILE,
@@ -31,7 +33,12 @@ def list_annotations(call: Call) -> AnnotationList:
 
 def add_annotation(call: Call) -> Annotation:
     request = call.parse_body(AnnotationRequest)
-    annotation, transform = plan_annotation(request, call.backend.get_history())
+    history, configuration = call.backend.get_history(), call.backend.post_configuration
+    own_ids = configuration.manifest.sites[configuration.site_id].detectors
+    if set(request.detectors).intersection(own_ids).difference(history.detector_ids):
+        message = "the history of a new detector is not loaded yet; repeat the request"
+        raise HttpError(HTTPStatus.SERVICE_UNAVAILABLE, message, RETRY_HEADER)
+    annotation, transform = plan_annotation(request, history)
     call.backend.update_file(ANNOTATIONS_FILE, transform)
     return find_annotation(list_annotations(call).annotations, annotation) or annotation
 
