@@ -156,7 +156,7 @@ def list_changes(directory: Path, as_json: bool, allow_outdated: bool) -> None:
         entries = msgspec.to_builtins(changes)
         for entry in entries:
             del entry["is_listed"], entry["is_complete"], entry["reversal_stamp"], entry["stamp"]
-            del entry["direction_count"], entry["is_unfinished"]
+            del entry["direction_count"], entry["is_unfinished"], entry["selection_digest"]
             for name in ("created_at", "updated_at", "start", "end"):
                 entry[name] = format_timestamp(entry[name])
         click.echo(msgspec.json.encode({"changes": entries}))
@@ -224,6 +224,9 @@ def delete_readings(
         if counts.pending_intervals:
             click.echo(f"It covers the parts of {counts.pending_intervals:,} incomplete readings.")
         deleted_count = counts.deleted + counts.pending_intervals
+        if not (dry_run or deleted_count):
+            operations = editor.planner.plan_deletion_completion(first, last, detector_ids)
+            editor.run_operations(operations, False)
         if dry_run or not deleted_count:
             click.echo(f"{'Dry run' if dry_run else 'Done'}: {describe_counts(counts)}.")
             return
@@ -259,6 +262,10 @@ def parse_detectors(text: str | None, configuration: SiteConfiguration) -> tuple
     detector_ids = {aliases.get(x, x) for x in split_detector_ids(text, {*own_ids, *aliases})}
     for name in sorted(detector_ids - set(own_ids)):
         click.echo(f"Note: the manifest does not list detector {name!r:.100}.", err=True)
+        if aliases:  # a retired detector may be stored under both ids
+            prefix = f"{configuration.site_id}/"
+            former_id = name.removeprefix(prefix)
+            detector_ids |= {former_id, prefix + former_id} - set(own_ids)
     return tuple(sorted(detector_ids | {x for x in aliases if aliases[x] in detector_ids}))
 
 
