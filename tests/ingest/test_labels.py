@@ -1,9 +1,11 @@
+import inspect
 import re
 
 import pytest
 
 from splitcast.errors import InputError
 from splitcast.ingest import labels
+from splitcast.region import table
 from tests.support.readings import START, get_cells, parse_body
 
 
@@ -29,8 +31,7 @@ def test_other_figures_in_a_label_are_no_multiplier(column):
     assert get_cells(parse_body(body, flow_column=column).merge_blocks()) == {(0, "a"): 10}
 
 
-def test_no_label_pattern_has_a_possessive_group():
+@pytest.mark.parametrize("module", [labels, table])
+def test_no_pattern_has_a_possessive_group(module):
     """Python 3.11.2 does not rewind the failed iteration of such a group, unlike later versions."""
-    patterns = [item.pattern for item in vars(labels).values() if isinstance(item, re.Pattern)]
-    assert labels.UNIT_WORDS_PATTERN.pattern in patterns
-    assert [pattern for pattern in patterns if re.search(r"\)[*+?]\+", pattern)] == []
+    assert re.findall(r"\)[*+?]\+", inspect.getsource(module)) == []

@@ -20,7 +20,7 @@ CELL_START = r"(?<![^;\t\r\n])(?!(?<=\r)\n)"
 FORMULA_START = r"""(?=['"\s]{0,255}[=+\-@]|['"\s]{256})"""  # bounded, so the time is linear
 LINE_BREAK_PATTERN = re.compile(r"\r\n?|\n")
 LINE_PATTERN = re.compile(r"([^\r\n]*)(?:\r\n?|\n|\Z)")
-QUOTED_TEXT = '(?:[^"]++|"")*+'
+QUOTED_TEXT = '(?>(?:[^"]++|"")*)'  # atomic, since Python 3.11.2 misreads possessive groups
 TIME_CELL_PATTERN = re.compile(
     rf'(?<![^{DELIMITERS}])[ "]*(\d{{1,4}}[-/.]\d\d?[-/.]\d\d|\d\d?:\d\d|1\d{{9}})'
 )
@@ -146,7 +146,7 @@ def _match_row(text: str, line: re.Match[str], delimiter: str) -> re.Match[str]:
     if not line[1].count('"') % 2:
         return line
     cell = f'(?: *+"{QUOTED_TEXT}" *+|(?! *+")[^{delimiter}\r\n]*+)'
-    pattern = re.compile(rf"({cell}(?:[{delimiter}]{cell})*+)(?:\r\n?|\n|\Z)")
+    pattern = re.compile(rf"({cell}(?>(?:[{delimiter}]{cell})*))(?:\r\n?|\n|\Z)")
     return pattern.match(text, line.start()) or line
 
 
