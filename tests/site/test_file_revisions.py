@@ -329,6 +329,33 @@ def test_first_part_of_an_earlier_revision_revokes_nothing(site):
     assert read_settings(other).approved_fingerprints
 
 
+def test_first_part_of_the_current_revision_revokes_nothing(site):
+    path, other = site.directories[0] / "site.toml", site.directories[1]
+    head, separator, tail = path.read_bytes().partition(b"[approved_fingerprints")
+    with path.open("wb", buffering=0) as file:
+        for part in (head, separator + tail):
+            file.write(part)
+            site.update_files()
+            assert read_settings(other).approved_fingerprints
+    site.update_files()
+    assert not site.list_rejected_files()
+
+
+def test_first_part_of_the_current_revision_deletes_nothing(site):
+    edited, other = (directory / "annotations.toml" for directory in site.directories)
+    other.write_text(ANNOTATION.format("x") + ANNOTATION.format("y"))
+    site.update_files()
+    head, separator, tail = edited.read_bytes().rpartition(b"[[annotations]]")
+    with edited.open("wb", buffering=0) as file:
+        file.write(head)
+        site.update_files()
+        other.write_text(other.read_text() + ANNOTATION.format("z"))
+        site.update_files()
+        file.write(separator + tail)
+    site.update_files()
+    assert [item.id for item in read_annotations(other.parent)] == ["x", "y", "z"]
+
+
 @pytest.mark.parametrize("has_revision", [True, False])
 def test_old_copy_in_a_symbolic_link_revives_no_token(site, tmp_path, has_revision):
     path = site.directories[0] / "site.toml"

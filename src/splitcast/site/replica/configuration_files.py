@@ -160,23 +160,31 @@ def _read_content(path: Path) -> bytes | None:
         return None
 
 
-def _may_have_writer(path: Path) -> bool:
-    """The kernel refuses a read lease on a file that is open for writing, or another user's."""
+def _has_writer(path: Path) -> bool | None:
+    """The kernel refuses a read lease on a file that is open for writing.
+
+    Return None for another user's file, of which it does not tell.
+    """
     try:
         with path.open("rb") as file:
             fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # unlike SIGIO, ignored by default
             fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-    except PermissionError:  # with an outdated revision, site.toml could revive a token
-        return path.name != SETTINGS_FILE and _has_recent_write(path)
+    except PermissionError:
+        return None
     except OSError as error:  # any other means that the file system has no leases
         return isinstance(error, BlockingIOError)
     return False
 
 
+def _may_have_writer(path: Path) -> bool:
+    if (has_writer := _has_writer(path)) is not None:
+        return has_writer
+    # With an outdated revision, site.toml could revive a token.
+    return path.name != SETTINGS_FILE and _has_recent_write(path)
+
+
 def _is_being_written(path: Path) -> bool:
-    if not path.exists() or os.geteuid() not in (0, path.stat().st_uid):
-        return False
-    return _has_recent_write(path) and _may_have_writer(path)
+    return bool(_has_writer(path)) and _has_recent_write(path)
 
 
 def _has_recent_write(path: Path) -> bool:
@@ -276,7 +284,8 @@ class ConfigurationFiles:
             time.sleep(EDIT_DELAY_S)
             if self._read_content(name) != content:
                 return self._update_file(name, configuration)
-            if revision != origin.revision and _is_being_written(directory / name):
+            is_extended = revision == origin.revision and origin.values.items() <= edited.items()
+            if not is_extended and _is_being_written(directory / name):
                 return configuration  # its missing rest would count as deleted
             origin = self._record_proposed_grants(name, origin, edited, revision)
 
