@@ -3,6 +3,7 @@ import io
 import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from datetime import UTC, datetime
 
 import numpy as np
@@ -341,3 +342,16 @@ def test_series_keeps_its_verdicts_after_the_window_has_moved_on(api):
         ReadingBlock(np.array([ORIGIN - 60]), DETECTOR_IDS, {"flow": flows[:1]})
     )
     assert get_json(api, target, OPERATOR_TOKEN) == expected
+
+
+def test_archive_has_a_retired_detector_under_its_qualified_id(api):
+    directory = api.backend.configuration.directory
+    for minute, detector_ids in ((-4, ("s1/a", "s1/b")), (-3, ("s1/b",))):
+        manifest = build_configuration(directory, detector_ids).manifest
+        api.backend.configuration = replace(api.backend.configuration, manifest=manifest)
+        site = ArchivingSite(api.backend.configuration)
+        site.record_forecast(ORIGIN + 60 * minute)
+        site.recorder.close_store()
+    page = get_json(api, "/v1/archive?detectors=s1/a")
+    origins = [entry["origin"][11:16] for entry in page["entries"] if entry["forecasts"]]
+    assert origins == ["07:27", "07:29", "07:30", "07:31"]

@@ -9,7 +9,12 @@ import pytest
 
 from splitcast.archive import scoring
 from splitcast.archive.recorder import MAX_PENDING_ORIGINS, RECENT_ORIGIN_COUNT
-from splitcast.archive.store import RECENT_COMPARISONS, SAMPLED_COMPARISONS, ArchiveStore
+from splitcast.archive.store import (
+    HOURLY_TOTALS,
+    RECENT_COMPARISONS,
+    SAMPLED_COMPARISONS,
+    ArchiveStore,
+)
 from splitcast.errors import StorageError
 from splitcast.history.time_grid import DAY_S, HOUR_S
 from tests.support.api import build_forecast
@@ -149,6 +154,32 @@ def test_retention_follows_the_readings_and_not_a_wrong_clock(site):
     assert site.list_origins() == origins[2:]
     site.record_forecast(START + 40 * DAY_S, latest_reading=origins[-1])
     assert site.list_origins() == [*origins[2:], START + 40 * DAY_S]
+
+
+@pytest.mark.parametrize("archive_days", [1, 35])
+def test_clock_that_the_feed_shares_expires_nothing_by_a_jump(site, archive_days):
+    site.update_settings(archive_days=archive_days)
+    origins = [*range(START, START + 3 * HOUR_S, 300)]
+    site.add_readings(START, np.random.default_rng(0).poisson(100, (len(origins), 2)))
+    for origin in origins:
+        site.record_forecast(origin)
+    with site.open_store() as store:
+        assert store.find_oldest_time(HOURLY_TOTALS) == START
+    origins += [START + 730 * DAY_S + 300 * index for index in range(3)]
+    for origin in origins[-3:]:
+        site.add_readings(origin - 300, [100])
+        site.record_forecast(origin)
+    assert site.list_origins() == origins
+    with site.open_store() as store:
+        assert store.find_oldest_time(HOURLY_TOTALS) == START
+
+
+def test_forecasts_before_an_outage_expire_once_archive_days_have_followed(site):
+    site.update_settings(archive_days=2)
+    origins = [START + day * DAY_S for day in (0, 1, 50, 51, 52)]
+    for origin, first_index in zip(origins, (0, 0, 0, 0, 2), strict=True):
+        site.record_forecast(origin, latest_reading=origin)
+        assert site.list_origins()[0] == origins[first_index]
 
 
 def test_size_limit_deletes_the_oldest_forecasts_and_shrinks_the_file(tmp_path, database_path):

@@ -29,6 +29,7 @@ from splitcast.ingest.timestamps import parse_timestamp
 from splitcast.region.annotations import read_annotations
 from splitcast.region.local_time import DATE_PATTERN, parse_local_time
 from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN
+from splitcast.storage.aliases import extend_aliases
 
 MAX_ORIGIN_COUNT = 1600
 MIN_SERIES_LIMIT_S = 26 * HOUR_S  # a day with a daylight-saving change, and the longest horizon
@@ -103,6 +104,8 @@ def get_archive_page(call: Call) -> ArchivePage | bytes:
     entries: dict[int, msgspec.Raw] = {}  # by origin
     byte_count, next_start = 0, None
     with _open_archive(call) as store:
+        if configuration.detector_aliases:  # which lack the retired detectors
+            store.set_aliases(extend_aliases(configuration, store.read_detector_ids()))
         newest = store.find_time(FORECASTS, call.backend.get_origin() + 1) or 0
         detector_ids = _parse_detector_ids(call, store) if query.detectors else None
         forecasts = read_forecasts(store, start, end, detector_ids, field_names)

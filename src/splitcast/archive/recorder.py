@@ -5,7 +5,7 @@ import shutil
 import threading
 import time
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,6 +19,7 @@ from splitcast.archive.store import (
     RECENT_COMPARISONS,
     SAMPLED_COMPARISONS,
     ArchiveStore,
+    Table,
 )
 from splitcast.engine.forecast import Forecast
 from splitcast.errors import CorruptStoreError
@@ -222,12 +223,27 @@ def _update_hourly_totals(store: ArchiveStore, history: History, origin: int) ->
 
 def _delete_expired(store: ArchiveStore, configuration: SiteConfiguration, now: int) -> None:
     """Delete an hour per transaction, which bounds the write-ahead log."""
-    expiry = now - configuration.settings.archive_days * DAY_S
+    expiry = _find_expiry(store, FORECASTS, now, configuration.settings.archive_days * DAY_S)
+    totals_expiry = _find_expiry(store, HOURLY_TOTALS, now, TOTALS_RETENTION_S)
     with store.begin_write():
-        store.delete_records(HOURLY_TOTALS, now - TOTALS_RETENTION_S)
+        store.delete_records(HOURLY_TOTALS, totals_expiry)
     while (oldest := store.find_oldest_time(FORECASTS)) is not None and oldest < expiry:
         with store.begin_write():
             _delete_forecasts(store, min(oldest + HOUR_S, expiry), now)
+
+
+def _find_expiry(store: ArchiveStore, table: Table[Any], end: int, duration_s: int) -> int:
+    """Return the time duration_s before end, not counting gaps of over a day between the rows.
+
+    Any such gap may be the jump of a wrong clock that the site and its feed share.
+    """
+    while duration_s > 0 and (previous := store.find_time(table, end)) is not None:
+        if previous < end - DAY_S:
+            end = previous
+        else:
+            start = store.find_oldest_time(table, end - DAY_S) or previous
+            duration_s, end = duration_s - (end - start), start
+    return end - duration_s
 
 
 def _limit_size(store: ArchiveStore, max_byte_count: int, origin: int) -> None:

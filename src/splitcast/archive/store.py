@@ -170,6 +170,10 @@ class ArchiveStore:
                         detector_ids.update(layout.detector_ids)
         return detector_ids
 
+    def set_aliases(self, aliases: dict[str, str]) -> None:
+        self.aliases = aliases
+        self._layouts.clear()
+
     def count_corrupt_records(self) -> int:
         """Read every record. Raises CorruptStoreError if the database itself is corrupt."""
         self._skipped_count = 0
@@ -182,8 +186,8 @@ class ArchiveStore:
         query = f"SELECT time FROM {table.name} WHERE time < ? ORDER BY time DESC LIMIT 1 OFFSET ?"
         return self._read_integer(query, end, offset)
 
-    def find_oldest_time(self, table: Table[Record]) -> int | None:
-        return self._read_integer(f"SELECT min(time) FROM {table.name}")
+    def find_oldest_time(self, table: Table[Record], start: int = 0) -> int | None:
+        return self._read_integer(f"SELECT min(time) FROM {table.name} WHERE time >= ?", start)
 
     def delete_records(self, table: Table[Record], end: int) -> None:
         self._connection.execute(f"DELETE FROM {table.name} WHERE time < ?", (end,))

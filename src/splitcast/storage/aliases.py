@@ -17,9 +17,15 @@ def find_stored_aliases(
     """
     if not configuration.detector_aliases:
         return {}
-    site_id, stored_ids = configuration.site_id, set[str]()
+    stored_ids: set[str] = set()
     for block in blocks:
         stored_ids.update(block.detector_ids)
+    return extend_aliases(configuration, stored_ids)
+
+
+def extend_aliases(configuration: SiteConfiguration, stored_ids: Iterable[str]) -> dict[str, str]:
+    """Return the configuration's aliases, and those of the retired detectors in `stored_ids`."""
+    site_id = configuration.site_id
     own_ids = configuration.manifest.sites[site_id].detectors
     qualified_ids = (key for key in stored_ids if key.startswith(f"{site_id}/"))
     return configuration.detector_aliases | build_aliases({*own_ids, *qualified_ids}, site_id)
