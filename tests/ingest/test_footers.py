@@ -72,3 +72,14 @@ def test_footer_names_the_quantity_of_a_wide_table(note):
 def test_later_wide_table_of_another_quantity_is_rejected(title, row_count):
     parsed = parse_table(f"Volume / {WIDE_TABLE} / {title} / {WIDE_TABLE.replace(':00', ':15')}")
     assert len(get_cells(parsed.merge_blocks())) == row_count
+
+
+@pytest.mark.parametrize(
+    ("text", "option"),
+    [
+        (f"{WIDE_TABLE} / Unit: veh/h,N", "--flow-unit"),
+        (f"Traffic counts / Speeds in km/h,N / {WIDE_TABLE}", "--quantity"),
+    ],
+)
+def test_direction_after_a_statement_does_not_discard_it(text, option):
+    assert option in describe_refusal(text)

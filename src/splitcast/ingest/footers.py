@@ -46,7 +46,7 @@ def find_footer_zones(line: str, local_zone_name: str) -> list[str]:
 
 def find_footer_units(line: str, next_line: str) -> list[titles.TitleUnit]:
     """`next_line` is empty if it is a reading or is unknown."""
-    units = titles.find_title_units(line, allows_labels=False)
+    units = titles.find_title_units(titles.remove_ambiguous_answers(line), allows_labels=False)
     if UNIT_NOTE_PATTERN.fullmatch(line):
         return [item._replace(is_statement=True) for item in units]
     if units and _may_describe_rows(units[0].line, next_line):

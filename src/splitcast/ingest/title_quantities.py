@@ -62,7 +62,8 @@ def find_other_quantity(title: str, quantity: Quantity) -> Quantity | None:
     lines = [titles.FIGURE_PATTERN.sub("", line) for line in titles.split_title_lines(title)]
     text = "\n".join(lines).lower()
     named = {name for name, words in titles.SUBJECTS.items() if re.search(rf"\b({words})\b", text)}
-    headings, units = _list_headings(lines, quantity in named), titles.find_title_units(title)
+    headings = _list_headings(lines, quantity in named)
+    units = titles.find_title_units(titles.remove_ambiguous_answers(title))
     others = {item.quantity for item in units if item.is_statement}
     if headings and quantity not in (nearest := _find_quantities(headings[-1])):
         others |= nearest

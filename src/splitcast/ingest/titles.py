@@ -26,6 +26,8 @@ NEGATIVE_ANSWER = (
     r"|deaktiviert|non|faux|falso|nee|onwaar|ne[ij]|nie|não)"
 )
 NEGATIVE_ANSWER_PATTERN = re.compile(NEGATIVE_ANSWER, re.IGNORECASE)
+# These may be a negation, or a direction or the value of another setting.
+AMBIGUOUS_ANSWER_PATTERN = re.compile(r"(?im),(?:n|none)(?=,|$)")
 CELL_END = rf"(?=\.?$|\. |(?:,| - )(?!{NEGATIVE_ANSWER}(?:,|$)))"
 SEPARATOR = r"(?: ?[:=][ ,]?|[ ,])"
 PREDICATE = r"(?: are| is)?(?: ?(?:given|shown|expressed|exported|reported))?"
@@ -202,6 +204,10 @@ def find_title_units(title: str, allows_labels: bool = True) -> list[TitleUnit]:
             quantity = "speed" if unknown["speed"] else "flow"
             units.append(TitleUnit(quantity, StatedUnit(is_understood=False), False, line))
     return units
+
+
+def remove_ambiguous_answers(title: str) -> str:
+    return AMBIGUOUS_ANSWER_PATTERN.sub("", "\n".join(split_title_lines(title)))
 
 
 def find_scaled_text(line: str) -> str:
