@@ -627,10 +627,11 @@ def test_proposal_from_before_a_cut_needs_its_client(monkeypatch, arrival_time, 
     check_delayed_proposal(monkeypatch, arrival_time, is_abandoned)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PA5: a large one is never refused")
-def test_large_proposal_from_before_a_cut_needs_its_client(monkeypatch):
+@pytest.mark.parametrize("is_abandoned", [False, True])
+@pytest.mark.parametrize("arrival_time", [5.15, 5.8])
+def test_large_proposal_from_before_a_cut_needs_its_client(monkeypatch, arrival_time, is_abandoned):
     monkeypatch.setattr(leader, "MAX_RESENT_BYTES", 1)
-    check_delayed_proposal(monkeypatch, 5.15, is_abandoned=True)
+    check_delayed_proposal(monkeypatch, arrival_time, is_abandoned)
 
 
 def check_delayed_proposal(monkeypatch, arrival_time, is_abandoned):

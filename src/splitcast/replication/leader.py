@@ -49,6 +49,7 @@ class Progress:
     sent_index: int = 0
     sent_at: float = -math.inf  # of the last batch of entries
     probe_time: float = -math.inf
+    held_proposal: Proposal | None = None  # a stale one that exceeds MAX_RESENT_BYTES
 
     @property
     def is_admitted(self) -> bool:
@@ -60,8 +61,13 @@ class Progress:
         Its client may have sent a correction to another replica meanwhile. So the leader refuses
         it, and the follower sends it again only if that client still waits.
         """
-        is_late = self.promised_at < oldest_promise_time or proposal.sent_at < self.resumed_at
-        return is_late and len(proposal.command) <= MAX_RESENT_BYTES
+        return self.promised_at < oldest_promise_time or proposal.sent_at < self.resumed_at
+
+    def take_held_proposal(self, current: Proposal) -> Proposal | None:
+        """Return it if `current`, which is not stale, shows that its client still waits."""
+        held, self.held_proposal = self.held_proposal, None
+        awaited = current.incarnation, current.first_number
+        return held if held and (held.incarnation, held.number) == awaited else None
 
 
 class Leader:
@@ -143,6 +149,18 @@ class Leader:
             self._proposal_numbers[key] = proposal.number
             entry = Entry(self.epoch, proposal.command, change=proposal.change, is_awaited=True)
             self.append_entry(entry)
+
+    def receive_stale_proposal(self, proposal: Proposal, progress: Progress) -> None:
+        """A large one might be stale at each attempt, so it is held instead of refused.
+
+        Its follower then learns of no later proposal either, and so does not send it again.
+        """
+        if progress.held_proposal:
+            return
+        if len(proposal.command) > MAX_RESENT_BYTES:
+            progress.held_proposal = proposal
+        else:
+            self.receive_proposal(proposal, is_accepting=False)
 
     def get_proposal_number(self, incarnation: int) -> int:
         return self._proposal_numbers.get(incarnation, 0)

@@ -183,6 +183,7 @@ class Proposal(_Message, frozen=True):
     command: bytes = b""
     change: Change | None = None
     member_change: MemberChange | None = None
+    first_number: int = 0  # of the first earlier one for which a client still waits
 
 
 class Handover(_Message, frozen=True):

@@ -226,8 +226,10 @@ class Node:
                 newest = progress.acknowledgment if progress else None
                 if progress and newest and newest.incarnation == message.incarnation:
                     if progress.is_proposal_stale(message, now - self.timing.lease_s):
-                        self.leader.receive_proposal(message, is_accepting=False)
+                        self.leader.receive_stale_proposal(message, progress)
                     else:
+                        if held := progress.take_held_proposal(message):
+                            self.route_proposal(held, now)
                         self.route_proposal(message, now)
             case Handover() if is_current and message.incarnation == self.incarnation:
                 self._start_campaign(message.epoch + 1, now, message)

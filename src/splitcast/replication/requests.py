@@ -102,7 +102,7 @@ class Requests:
                 previous_number = pending.number
         if previous_number and now >= self._probe_time:
             self._probe_time = now + node.timing.probe_period_s
-            node.route_proposal(Proposal(epoch, node.incarnation, now), now)
+            self._route_proposal(Proposal(epoch, node.incarnation, now))
 
     def take_outcomes(self, now: float) -> list[Outcome]:
         self._led_until = max(self._led_until, min(now, self._node.access.expiry))
@@ -133,7 +133,17 @@ class Requests:
         self._probe_time = now + node.timing.probe_period_s
         command, change = (request, None) if isinstance(request, bytes) else (b"", request)
         numbers = pending.number, previous_number
-        node.route_proposal(Proposal(epoch, node.incarnation, now, *numbers, command, change), now)
+        self._route_proposal(Proposal(epoch, node.incarnation, now, *numbers, command, change))
+
+    def _route_proposal(self, proposal: Proposal) -> None:
+        now, appended_number = proposal.sent_at, self._node.get_proposal_number()
+        numbers = (
+            pending.number
+            for pending in self._pending.values()
+            if isinstance(pending.request, bytes) and pending.number > appended_number
+            if pending.sent_at < now <= pending.deadline and not pending.is_abandoned()
+        )
+        self._node.route_proposal(replace(proposal, first_number=next(numbers, 0)), now)
 
     def _find_status(self, pending: _Pending, now: float) -> Status | None:
         request, status = pending.request, None

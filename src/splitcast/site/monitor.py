@@ -60,12 +60,14 @@ class SiteMonitor:
                 self._samples.popleft()
         self._losses.check_stores(engine.recovery.lost_span)
 
-    def save_lost_span(self) -> None:
-        """Call it before each step. It blocks only if a neighbor has shown a new loss."""
+    def save_lost_span(self) -> bool:
+        """Call it before each step. Only if a neighbor shows a new loss, block and return True."""
         if (span := self._runtime.engine.recovery.lost_span) != self._saved_span:
             with suppress(OSError, StorageError):  # `observe_site` reports it
                 self._losses.save_span(span)
                 self._saved_span = span
+                return True
+        return False
 
     def observe_disk(self) -> None:
         if time.monotonic() >= self._space_check_time:

@@ -110,7 +110,8 @@ class Worker:
                 self._follow_configuration()
                 self._apply_new_blocks()
                 if self._backend.training is None or self._backend.training.is_trainer:
-                    self._monitor.save_lost_span()
+                    if self._monitor.save_lost_span() and self._backend.training:
+                        self._backend.training.share_loss()
                     with suppress(TrainingEndedError):
                         self._runtime.run_step()
             if now >= min(step_time, self._publisher.refresh_time):

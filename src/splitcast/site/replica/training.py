@@ -1,6 +1,7 @@
 """A replica's worker: starts and stops its engine with the lease, and commits its steps."""
 
 import logging
+import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -67,6 +68,7 @@ class Training(RoleListener):
         self._refresh_publication = refresh_publication
         self._recorded_key: tuple[float, int | None] | None = None  # origin and latest reading
         self._shared_loss: tuple[int, bytes] | None = None  # with the epoch of its commit
+        self._loss_lock = threading.Lock()
         self._isolation = 0, False  # as last reported, with the epoch
         self._encoder = PublicationEncoder()
         self._decoders = ForecastDecoder(), ForecastDecoder()
@@ -90,7 +92,7 @@ class Training(RoleListener):
     def share_loss(self) -> None:
         """Commit the trainer's record of lost readings, or its deletion, once per epoch."""
         path = self._checkpoints.directory.parent / LOSS_FILE
-        with suppress(ReplicaUnavailableError):  # the next call repeats it
+        with self._loss_lock, suppress(ReplicaUnavailableError):  # the next call repeats it
             loss = (self.epoch, path.read_bytes()) if path.exists() else None
             if loss != self._shared_loss:
                 command = RecordLoss(create_command_id(), loss[1] if loss else b"")

@@ -1,0 +1,48 @@
+"""Lost readings of a replicated site stay reported after an election."""
+
+import shutil
+import signal
+from pathlib import Path
+
+from splitcast.site.loss_monitor import LOSS_FILE
+from tests.end_to_end.test_outdated_replicas import list_problem_codes, stop_replicas
+from tests.support.cluster import get_json, wait_until
+from tests.support.replicas import run_site, wait_for_roles
+from verification.signals import signal_site
+
+
+def test_loss_that_a_late_neighbor_shows_outlasts_the_trainer(tmp_path):
+    def get_step():
+        return get_json(site.replicas[0], "/v1/forecast").get("step", 0)
+
+    def wait_for_neighbor(step):
+        def get_received_step():
+            return get_json(site.neighbor, "/v1/forecast").get("neighbor_steps", {}).get("a", 0)
+
+        wait_until(lambda: get_received_step() > step)
+
+    def list_reporting_replicas():
+        return [item for item in site.replicas if Path(item.directory, "state", LOSS_FILE).exists()]
+
+    with run_site(tmp_path, 3) as site:
+        wait_for_roles(site.replicas)
+        stop_replicas(site, *site.replicas)
+        for index, replica in enumerate(site.replicas):
+            shutil.copytree(replica.directory, tmp_path / str(index))
+        site.start_replicas(*site.replicas)
+        wait_for_neighbor(wait_until(get_step) + 4)
+        stop_replicas(site, *site.replicas)
+        for index, replica in enumerate(site.replicas):
+            shutil.rmtree(replica.directory), (tmp_path / str(index)).rename(replica.directory)
+
+        signal_site(site.get_pid(site.neighbor), signal.SIGSTOP)
+        site.start_replicas(*site.replicas)
+        step = wait_until(get_step)
+        wait_until(lambda: get_step() > step + 2)  # from then on, maintenance passes are rare
+        signal_site(site.get_pid(site.neighbor), signal.SIGCONT)
+        wait_until(list_reporting_replicas)
+        wait_for_neighbor(get_step())
+        trainer, followers = wait_for_roles(site.replicas)
+        site.kill_replicas(trainer)
+        successor, _ = wait_for_roles(followers)
+        wait_until(lambda: "readings_lost" in list_problem_codes(successor), 15)
