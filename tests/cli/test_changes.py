@@ -23,7 +23,7 @@ from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site.history_loader import create_history_loader
 from splitcast.site.loss_monitor import LossMonitor
 from splitcast.site.replica.editing import ReadingWriter
-from splitcast.storage.changes import ChangePlanner, plan_post
+from splitcast.storage.changes import ChangePlanner, plan_post, run_operations
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.checksums import add_checksum
 from splitcast.storage.commit_marker import open_version_marker
@@ -357,6 +357,24 @@ def test_wider_deletion_names_no_interrupted_one(site, span):
         store.apply_operation(next(ChangePlanner(store, 2).plan_deletion(*span, ("a",))))
         assert store.list_changes()[-1].is_unfinished
     assert "unfinished" not in invoke_command("delete", site, "--detectors", "a", "--yes")
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_interrupted_changes_are_listed_as_such(site, is_undone):
+    def apply_first_operation(operations):
+        return store.apply_operation(next(operations))
+
+    with closing(ReadingStore(site / "state", 60)) as store:
+        planner, change = ChangePlanner(store, 10**6), store.list_changes()[0]
+        run_operations(store.apply_operation, planner.plan_reversal(change, not is_undone))
+        apply_first_operation(planner.plan_reversal(change, is_undone))
+        apply_first_operation(planner.plan_deletion(None, None, ("a",)))
+    output = invoke_command("changes", site)
+    assert "import (partly undone" in output and "delete (unfinished)" in output
+    states = [(x["is_partly_undone"], x["is_unfinished"]) for x in list_changes(site)]
+    assert states == [(True, False), (False, True)]
+    invoke_command("undo" if is_undone else "redo", site, change.change_id)
+    assert "partly" not in invoke_command("changes", site)
 
 
 def test_retired_detector_keeps_its_readings_under_both_ids(site, tmp_path):

@@ -41,6 +41,15 @@ def test_repetition_completes_an_interrupted_post_and_keeps_a_correction(store, 
     assert list(get_cells(*store.read_blocks(START + 60)).values()) == [2, 3, 2]
 
 
+def test_repetition_exempts_old_readings_from_retention(store, monkeypatch):
+    monkeypatch.setattr(posts, "MAX_OPERATION_ROW_COUNT", 1)
+    planner = ChangePlanner(store, 1)
+    contents = list(posts.split_contents([create_block([100], "b", flow=2)], 60))
+    run_operations(store.apply_operation, posts.plan_request(contents, "key"))
+    run_operations(store.apply_operation, planner.plan_retention(1 << 32, 1 << 32))
+    assert get_cells(*store.read_blocks()).get((100, "b")) == 2
+
+
 def test_undone_part_is_not_summed_again(store):
     planner = ChangePlanner(store, 1)
     (change,) = (item for item in store.list_changes() if item.start == START)

@@ -152,19 +152,24 @@ def list_changes(directory: Path, as_json: bool, allow_outdated: bool) -> None:
         update_replica_stores(directory, is_read_only=True)
     with open_editor(load_site_configuration(directory), is_read_only=True) as editor:
         changes = editor.store.list_changes()
+        partial_ids = {x.change_id for x in changes if editor.planner.is_partly_reverted(x)}
     if as_json:
         entries = msgspec.to_builtins(changes)
         for entry in entries:
             del entry["is_listed"], entry["is_complete"], entry["reversal_stamp"], entry["stamp"]
-            del entry["direction_count"], entry["is_unfinished"], entry["selection_digest"]
+            del entry["direction_count"], entry["selection_digest"]
+            entry["is_partly_undone"] = entry["change_id"] in partial_ids
             for name in ("created_at", "updated_at", "start", "end"):
                 entry[name] = format_timestamp(entry[name])
         click.echo(msgspec.json.encode({"changes": entries}))
         return
     for change in changes:
+        state = " (undone)" if change.is_undone else " (unfinished)" * change.is_unfinished
+        if change.change_id in partial_ids:
+            state = " (partly undone; run `site undo` or `site redo`)"
         click.echo(
             f"{change.change_id}  {format_timestamp(change.created_at)}  {change.kind}"
-            f"{' (undone)' if change.is_undone else ''}: {change.description!r}\n"
+            f"{state}: {change.description!r}\n"
             f"  {format_timestamp(change.start)} to {format_timestamp(change.end)}: "
             f"{describe_counts(change)}"
         )

@@ -164,6 +164,20 @@ class ChangePlanner:
             if own.start <= other.start and other.end <= own.end
         ]
 
+    def is_partly_reverted(self, change: Change) -> bool:
+        """Return whether an undo or redo of `change` has reached only some of its chunks."""
+        if change.direction_count % 2 == change.is_undone:  # the last one has ended
+            return False
+        with self.store.open_records() as records:
+            indexes = records.list_indexes(LAYERS_PREFIX, change.start, change.end)
+        for index in indexes:  # a migration or a restore may have left that count wrong
+            with self.store.open_records() as records:
+                layers = records.read_layers(index, records.read_chunk(index))
+            own_layers = (layer for layer in layers if layer.change_id == change.change_id)
+            if any(layer.is_undone != change.is_undone for layer in own_layers):
+                return True
+        return False
+
     def plan_reversal(self, change: Change, is_undone: bool, stamp: int = 0) -> Iterator[Operation]:
         create_operation = partial(
             RevertChange, change_id=change.change_id, is_undone=is_undone, stamp=stamp

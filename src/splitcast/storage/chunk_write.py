@@ -23,6 +23,7 @@ from splitcast.storage.layers import (
     compute_sums,
     exempt_later_sums,
     find_valid_parts,
+    has_imported_content,
     rename_layers,
 )
 from splitcast.storage.operations import OperationResult
@@ -92,6 +93,12 @@ class ChunkWrite:
         merged = compute_readings(combined, self._records.interval_s)
         self._records.write_chunk(self._index, self._stored, merged, combined)
         return count_differences(self.previous, merged)
+
+    def exempt_from_retention(self) -> None:
+        if self.layers and not has_imported_content(self.layers):
+            self.replace_layers(
+                replace(item, content=replace(item.content, imported=True)) for item in self.layers
+            )
 
     def count_readings(self) -> OperationResult:
         if appended := self._get_appended_rows():

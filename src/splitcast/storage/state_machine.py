@@ -114,6 +114,8 @@ class StateMachine:
         )
         stamp, writes = request.stamp | POST_BIT, []
         for index, new_layers in self._split_operation(operation, stamp).items():
+            if earlier and not earlier.stamp and operation.imported:  # format 2 let parts expire
+                ChunkWrite(records, index, operation.aliases).exempt_from_retention()
             write = ChunkWrite(records, index, operation.aliases)
             if operation.is_split:
                 write.merge_complete_posts()
