@@ -16,6 +16,7 @@ import pytest
 from msgspec.structs import replace
 
 from splitcast.region.certificates import generate_peer_identity
+from splitcast.region.manifest_file import read_manifest, write_manifest
 from splitcast.region.membership import read_card
 from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import read_settings
@@ -303,6 +304,22 @@ def test_trainer_with_outdated_files_hands_over_and_is_not_relied_on(site, tmp_p
         wait_until_mode(replica, "joint")
     run_command(*remove, get_name(trainer))
     confirm_reading(followers[0], 41)
+
+
+def test_replica_that_cannot_write_a_new_manifest_serves_no_forecast(site):
+    trainer, (failing, other) = wait_for_roles(site.replicas)
+    (staged_path := Path(failing.directory) / ".shared-file.staged").mkdir()  # so writes fail
+    path = Path(trainer.directory) / "region.toml"
+    manifest = read_manifest(path)
+    parameters = replace(manifest.parameters, speed_unit="mph")
+    write_manifest(path, replace(manifest, parameters=parameters))
+    wait_until(lambda: send_request(failing, "/v1/forecast").status == 503, 20)
+    assert send_request(failing, "/readyz").status == 503
+    assert "replica_files_differ" in list_problem_codes(failing)
+    assert wait_until(lambda: get_json(other, "/v1/forecast?include=speed"))["speed_unit"] == "mph"
+    staged_path.rmdir()
+    forecast = wait_until(lambda: get_json(failing, "/v1/forecast?include=speed"))
+    assert forecast["speed_unit"] == "mph"
 
 
 @pytest.mark.parametrize(

@@ -162,6 +162,21 @@ def test_only_voter_keeps_its_corrupt_store_beside_a_serving_replica(tmp_path):
         assert path.read_bytes() == b"damaged"
 
 
+def test_follower_reports_a_trainer_without_a_worker(tmp_path):
+    with run_site(tmp_path, 1) as site:
+        (voter,) = site.replicas
+        wait_until_mode(voter, "joint")
+        directory, port = tmp_path / "serving", reserve_ports(4)
+        options = "--host", "127.0.0.1", "--base-port", port, "--serving-only"
+        run_command("replica", "add", voter.directory, directory, *options)
+        serving = replace(voter, directory=str(directory), url=f"http://127.0.0.1:{port + 1}")
+        site.start_replicas(serving)
+        wait_for_roles([voter, serving])
+        shutil.rmtree(Path(voter.directory, "state/readings"))
+        for replica in (voter, serving):
+            wait_for_problem(replica, "replica_stalled", voter)
+
+
 def test_corrupt_and_stalled_trainers_hand_over(site):
     trainer, (emptied, healthy) = wait_for_roles(site.replicas)
     for timestamp, flow in ((TIMESTAMP - 90 * 86_400, 37.123), (TIMESTAMP, 1)):

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from splitcast.region.annotations import decode_annotations, encode_annotations, read_annotations
 from splitcast.region.certificates import generate_peer_identity, read_certificate
-from splitcast.region.manifest_file import read_manifest
+from splitcast.region.manifest_file import read_manifest, write_manifest
 from splitcast.region.site_configuration import (
     load_site_configuration,
     read_settings,
@@ -285,3 +285,33 @@ def test_elected_replica_reports_that_it_cannot_train_with_an_invalid_key(site):
     configuration, channel = load_site_configuration(site.directories[0]), Mock()
     (configuration.directory / "identity.pem").write_text("invalid")
     assert not Training(channel, Mock(), Mock(), Mock(), Mock())._can_start_engine(configuration)
+
+
+@pytest.mark.parametrize("replacement", ["retention_days = 400 days", 'api_host = "localhost"'])
+def test_replica_with_rejected_settings_applies_a_committed_manifest(site, replacement):
+    rejecting, other = site.directories
+    running, loader = load_site_configuration(rejecting), ConfigurationLoader(None)
+    path, key = rejecting / "site.toml", replacement.partition(" ")[0]
+    path.write_text(re.sub(f"{key} = .*", replacement, path.read_text()))
+    write_manifest(other / "region.toml", replace(running.manifest, revision=99))
+    site.update_files()
+    result = loader.load_changes(running)
+    assert result.configuration.manifest.revision == 99
+    assert result.configuration.settings.api_host == running.settings.api_host
+    assert len(result.errors) == 1
+
+
+@pytest.mark.parametrize("has_new_address", [False, True])
+def test_replica_with_a_rejected_file_applies_committed_settings(site, has_new_address):
+    rejecting, other = site.directories
+    running, loader = load_site_configuration(rejecting), ConfigurationLoader(None)
+    if has_new_address:
+        edit_settings(rejecting, api_host="localhost")
+    else:
+        (rejecting / "region.toml").write_text("invalid")
+    edit_settings(other, fallback="strict")
+    site.update_files()
+    result = loader.load_changes(running)
+    assert result.configuration.settings.fallback == "strict"
+    assert result.configuration.settings.api_host == running.settings.api_host
+    assert len(result.errors) == 1

@@ -52,6 +52,7 @@ CONFIGURATION_FILES = (
     SOURCES_FILE,
     DETAILS_FILE,
 )
+LOCAL_SETTINGS = ("peer_host", "peer_port", "api_host", "api_port", "https")  # of each replica
 MIN_PEER_BUDGET = 5_000
 DEFAULT_PEER_BUDGET = 50_000
 
@@ -257,8 +258,10 @@ def select_peers(manifest: Manifest, settings: SiteSettings) -> dict[str, SiteEn
     return peers
 
 
-def load_site_configuration(directory: Path) -> SiteConfiguration:
-    settings = read_settings(directory)
+def load_site_configuration(
+    directory: Path, settings: SiteSettings | None = None
+) -> SiteConfiguration:
+    settings = settings or read_settings(directory)
     manifest_path = directory / MANIFEST_FILE
     if not manifest_path.exists():
         raise InputError(f"{manifest_path} does not exist; run `splitcast site join` first")

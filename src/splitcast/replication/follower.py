@@ -8,7 +8,7 @@ from splitcast.replication.configuration import Position
 from splitcast.replication.health import Health
 from splitcast.replication.leases import LeaseHolder
 from splitcast.replication.log import Base, Log
-from splitcast.replication.messages import Acknowledgment, Append, Standing
+from splitcast.replication.messages import Acknowledgment, Append, Fault, Standing
 
 MAX_LOG_BYTES = 48 << 20  # in memory; reached only while the disk or the worker fails
 
@@ -22,6 +22,7 @@ class Follower:
         self.read_index = self.proposal_number = 0  # see `Append`
         self.proposal_sent_at = self._probe_sent_at = -math.inf
         self.legacy_index: int | None = None
+        self.leader_fault: Fault | None = None
         self._log = log
         self._incarnation = incarnation
         self._matched_index = log.commit_index  # committed entries are in every later leader's log
@@ -51,7 +52,7 @@ class Follower:
         self.leases.observe_generation(message.lease_generation)
         self.match_entry(message.base_entry)
         self.read_index = max(self.read_index, message.read_index)
-        self.legacy_index = message.legacy_index
+        self.legacy_index, self.leader_fault = message.legacy_index, message.fault
         if message.incarnation != self._incarnation:
             return
         self.proposal_number = max(self.proposal_number, message.proposal_number)

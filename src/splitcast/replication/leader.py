@@ -17,6 +17,7 @@ from splitcast.replication.messages import (
     Acknowledgment,
     Append,
     Entry,
+    Fault,
     Group,
     MemberChange,
     Outbox,
@@ -94,6 +95,7 @@ class Leader:
         self.lease_expiry = -math.inf
         self.legacy_index: int | None = None  # see `Append`
         self.step_time = -math.inf  # at which the log's newest step was made
+        self.fault: Fault | None = None  # for the followers, which report it
         self.commit_delays = CommitDelays(timing)
         self._name = name
         self._log = log
@@ -421,5 +423,6 @@ class Leader:
             legacy_index=self.legacy_index,
             admissions=self._log.admissions,
             step_age_s=now - self.step_time,
+            fault=self.fault,
         )
         self._outbox.append((name, message))

@@ -119,6 +119,7 @@ class Append(_Message, frozen=True):
     legacy_index: int | None = None  # of the leader's stores, if they are valid; see `StoreMark`
     admissions: dict[str, Position] = {}  # see `Log`
     step_age_s: float = 0.0  # of the newest step in the leader's log
+    fault: Fault | None = None  # the leader's
 
 
 class Acknowledgment(_Message, frozen=True):

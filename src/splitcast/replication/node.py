@@ -265,6 +265,7 @@ class Node:
         self._succession.select_successor(now)
         if self.is_handing_over:
             leader.cancel_publication()
+        leader.fault = self.health.get_recent_fault(now)
         leader.advance_state(now)
         if leader.is_ready:
             access = leader.access

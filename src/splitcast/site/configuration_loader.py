@@ -13,13 +13,19 @@ from splitcast.errors import SplitcastError
 from splitcast.ingest.source import read_saved_descriptions
 from splitcast.region.detector_details import read_detector_details
 from splitcast.region.site_configuration import (
+    LOCAL_SETTINGS,
     REPLICA_FILE,
     SiteConfiguration,
     get_configuration_version,
     load_site_configuration,
     read_settings,
+    select_peers,
 )
-from splitcast.site.reconfiguration import apply_access_settings, validate_change
+from splitcast.site.reconfiguration import (
+    apply_access_settings,
+    validate_change,
+    validate_startup_settings,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -45,11 +51,13 @@ class ConfigurationLoader:
         errors: list[str] = []
         configuration = running
         with _collect_error(errors):
-            # Access changes apply even if another file is invalid.
-            configuration = apply_access_settings(running, read_settings(running.directory))
-            edited = load_site_configuration(running.directory)
             if (running.directory / REPLICA_FILE).exists():
-                edited = _keep_usable_model(running, edited, errors)
+                edited = _keep_usable_model(running, _load_replica_files(running, errors), errors)
+                configuration = apply_access_settings(running, edited.settings)
+            else:
+                # Access changes apply even if another file is invalid.
+                configuration = apply_access_settings(running, read_settings(running.directory))
+                edited = load_site_configuration(running.directory)
             validate_change(running, edited)
             configuration = dataclasses.replace(edited, documents=running.documents)
             configuration.require_valid_parameters()
@@ -68,6 +76,20 @@ def load_documents(configuration: SiteConfiguration, errors: list[str]) -> SiteC
         with _collect_error(errors):
             documents[read_file] = read_file(configuration.directory)
     return dataclasses.replace(configuration, documents=documents)
+
+
+def _load_replica_files(running: SiteConfiguration, errors: list[str]) -> SiteConfiguration:
+    """A committed change applies even if another file, or an edit of an address, is rejected."""
+    settings = running.settings
+    with _collect_error(errors):
+        edited = read_settings(running.directory)
+        if edited.site_id == running.site_id:
+            settings = replace(edited, **{name: getattr(settings, name) for name in LOCAL_SETTINGS})
+        validate_startup_settings(running.settings, edited)
+    with _collect_error(errors):
+        return load_site_configuration(running.directory, settings)
+    peers = select_peers(running.manifest, settings)
+    return dataclasses.replace(running, settings=settings, peers=peers)
 
 
 def _keep_usable_model(

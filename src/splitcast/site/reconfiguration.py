@@ -42,9 +42,13 @@ def watch_directory(directory: Path) -> Iterator[None]:
 
 def validate_change(running: SiteConfiguration, edited: SiteConfiguration) -> None:
     validate_parameter_change(running.manifest.parameters, edited.manifest.parameters)
-    if _get_startup_settings(edited.settings) != _get_startup_settings(running.settings):
-        raise InputError("changing site_id, https or an address needs a restart")
+    validate_startup_settings(running.settings, edited.settings)
     parse_model_settings(edited.settings.model, edited.directory)
+
+
+def validate_startup_settings(running: SiteSettings, edited: SiteSettings) -> None:
+    if _get_startup_settings(edited) != _get_startup_settings(running):
+        raise InputError("changing site_id, https or an address needs a restart")
 
 
 def apply_access_settings(running: SiteConfiguration, edited: SiteSettings) -> SiteConfiguration:

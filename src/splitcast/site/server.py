@@ -254,6 +254,7 @@ class SiteServer(ServerInterface):
         """A replica's tokens and neighbors are the committed ones, whatever its files say."""
         if self.replica and (settings := self.replica.site_settings):
             self.configuration = apply_access_settings(self.configuration, settings)
+            self.replica.served_configuration = self.configuration
         self._configuration_number += 1
         self.on_reconfigured()
         self.channel.send_notification(Worker.request_reconfiguration)

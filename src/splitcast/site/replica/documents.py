@@ -30,6 +30,7 @@ from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.membership import CARD_FILE, read_card
 from splitcast.region.site_configuration import (
     IDENTITY_FILE,
+    LOCAL_SETTINGS,
     NEXT_IDENTITY_FILE,
     REPLICA_FILE,
     SETTINGS_FILE,
@@ -41,7 +42,6 @@ from splitcast.replication.configuration import BLOCK_PREFIX, GRANT_PREFIX, Edit
 from splitcast.site.replica.revisions import REVISION_KEY, replace_revision
 from splitcast.transport.identity import TlsIdentity
 
-LOCAL_SETTINGS = ("peer_host", "peer_port", "api_host", "api_port", "https")
 TOKEN_SETTINGS = ("read_tokens", "write_tokens", "operator_tokens")
 REQUIRED_FILES = (SETTINGS_FILE, MANIFEST_FILE, IDENTITY_FILE, CARD_FILE)
 ANNOTATION_PREFIX, FILE_PREFIX, SETTING_PREFIX = "annotation/", "file/", "setting/"

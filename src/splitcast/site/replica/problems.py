@@ -95,8 +95,12 @@ def describe_replicas(
                 name: replace(member, role=roles.get(name, "catching_up"))
                 for name, member in members.items()
             }
-        if (own := members.get(node.name)) and own.fault != "wrong_clock":
-            members[node.name] = replace(own, fault=node.health.get_recent_fault(now))
+        faults = {node.name: node.health.get_recent_fault(now)}
+        if node.follower:  # a trainer without a worker publishes no view
+            faults[node.follower.leader] = node.follower.leader_fault
+        for name, fault in faults.items():
+            if (member := members.get(name)) and member.fault != "wrong_clock":
+                members[name] = replace(member, fault=fault)
     return ReplicationStatus(
         name=node.name,
         role=role,

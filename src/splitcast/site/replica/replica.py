@@ -91,6 +91,7 @@ class Replica:
         log = log_writer.open_log()
         migrate_files(directory, log_writer.store, log)
         self.site_settings: SiteSettings | None = None  # as committed; None until the first lease
+        self.served_configuration = configuration  # whose manifest labels the forecasts
         self.configuration = ConfigurationService(configuration)
         values, incarnation = (
             self.configuration.files.read_initial_values(),
@@ -339,6 +340,7 @@ class Replica:
         recent = self._recent_publications
         if (lease := ready.read_lease) and lease.publication.forecast is not recent[0]:
             self._recent_publications = lease.publication.forecast, recent[0]
+        self._service.has_outdated_manifest = self._has_outdated_manifest()
         if ready.trainer_lease != self._trainer_lease:
             previous_epoch = self._trainer_lease.epoch if self._trainer_lease else 0
             self._trainer_lease = ready.trainer_lease
@@ -346,6 +348,17 @@ class Replica:
             self._lease_record.write_record(TRAINER_LEASE.pack(epoch, expiry))
             if epoch != previous_epoch:
                 self._channel.send_notification(RoleListener.notice_role_change)
+
+    def _has_outdated_manifest(self) -> bool:
+        """Return whether the files cannot be updated, and the trainer has another manifest."""
+        node = self._service.node
+        is_stalled = (
+            read_monotonic() - node.health.file_update_time > node.timing.progress_timeout_s
+        )
+        if node.leader or not (is_stalled or self._service.has_file_error):
+            return False
+        status = self._decode_trainer_status()
+        return bool(status and status.manifest_digest != self.served_configuration.manifest_digest)
 
     def _decode_trainer_status(self) -> SiteStatus | None:
         """A new trainer publishes no status before its first step."""

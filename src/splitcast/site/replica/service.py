@@ -103,6 +103,7 @@ class ReplicaService:
         self.lease: ReadLease | None = None  # it ends no later than the access lease
         self.store_error: str | None = None  # of the worker's last job
         self.has_file_error = False  # the shared files are outdated, and cannot be written
+        self.has_outdated_manifest = False  # it would give forecasts wrong units or coordinates
         now = read_monotonic()
         self.serving_gap = LeaseGap(self.loop, now if is_serving else -math.inf)
         self.access_gap = LeaseGap(self.loop, now + Timing.lease_s)  # a start begins with silence
@@ -235,7 +236,7 @@ class ReplicaService:
 
     def _perform_ready(self, ready: Ready, now: float) -> None:
         self._on_ready(ready)
-        access, lease = ready.access_lease, ready.read_lease
+        access, lease = ready.access_lease, None if self.has_outdated_manifest else ready.read_lease
         if lease and lease.expiry > access.expiry:
             lease = lease._replace(expiry=access.expiry)
         self.access, self.lease = access, lease
