@@ -67,6 +67,24 @@ def test_named_token_only_reads_until_it_is_revoked(api):
     assert stream.read_until_closed() == b""
 
 
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_stream_waits_for_the_reload_of_changed_tokens(api, is_revoked):
+    add_partner(api)
+    stream, hold = open_stream(api, token=PARTNER_TOKEN), api.loop.create_future()
+    assert read_event(stream)[0] == "forecast"
+    with api.pause_loop():
+        api.server.hold_requests(hold)
+        api.backend.forecast = build_forecast(origin=1704699120)
+    assert not select.select([stream.socket], [], [], 0.3)[0]
+    assert api.send_request(encode_request("/healthz")).status == 200  # the streams' timer has run
+    if is_revoked:
+        api.backend.update_settings(named_tokens={})
+        api.reload_server()
+    api.server.hold_requests(api.loop.create_future())  # constant changes must not starve it
+    api.loop.call_soon_threadsafe(hold.set_result, None)
+    assert read_event(stream)[0] == ("error" if is_revoked else "forecast")
+
+
 def test_named_token_expires_without_a_reload(api, monkeypatch):
     add_partner(api, expires_at=datetime(2100, 1, 1, tzinfo=UTC))
     client, request = api.connect(), encode_request(token=PARTNER_TOKEN)

@@ -18,6 +18,7 @@ from splitcast.api.forecast_encoding import get_entity_tag
 from splitcast.api.responses import encode_error_response, get_status_code
 
 POLL_INTERVAL_S = 0.1  # of one timer for all streams, which runs only while there are any
+HOLD_POLL_INTERVAL_S = 0.01
 SLICE_S = 0.0005
 NO_CONTENT = object()  # while the site serves no forecast
 HEARTBEAT_INTERVAL_S = 15.0  # below the idle timeouts of common proxies
@@ -88,8 +89,12 @@ class EventStream:
 class StreamHub:
     """Visits the streams in passes, which give way to requests after every SLICE_S."""
 
-    def __init__(self, backend: ServingBackend) -> None:
-        self._backend = backend
+    def __init__(
+        self, backend: ServingBackend, get_hold: Callable[[], asyncio.Future[None] | None]
+    ) -> None:
+        """`get_hold` returns a future while changed tokens have not been read."""
+        self._backend, self._get_hold = backend, get_hold
+        self._awaited_hold: asyncio.Future[None] | None = None
         self._streams: dict[EventSink, EventStream] = {}  # by event_time, oldest first
         self._unvisited: deque[EventSink] = deque()  # of the present pass; new streams first
         self._content = NO_CONTENT
@@ -118,6 +123,12 @@ class StreamHub:
 
     def _visit_streams(self) -> None:
         content, now, loop = self._get_content(), monotonic(), asyncio.get_running_loop()
+        # Like a request, a slice waits for one hold only, so constant changes cannot starve it.
+        self._awaited_hold = self._awaited_hold or self._get_hold()
+        if self._awaited_hold and not self._awaited_hold.done():
+            self._callback = loop.call_later(HOLD_POLL_INTERVAL_S, self._visit_streams)
+            return
+        self._awaited_hold = None
         if not self._unvisited and now >= self._pass_time:
             self._unvisited.extend(self._streams)
             self._pass_time = now + POLL_INTERVAL_S

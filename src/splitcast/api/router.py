@@ -55,7 +55,7 @@ class Router:
             "bulk": JobQueue("bulk ingest", BULK_TIMEOUT_FACTOR * job_timeout_s),
         }
         self._queues["ingest"].link_queue(self._queues["bulk"])
-        self.streams = StreamHub(backend)
+        self.streams = StreamHub(backend, self._get_pending_hold)
         self._forecasts = ForecastService(backend, partial(self._verify_token, "read"))
         self.stalls = StallDetector(backend.has_replicas)
         self.head_cache = HeadCache(backend, self._forecasts, counters)
@@ -94,7 +94,7 @@ class Router:
         try:
             if request.method == b"OPTIONS":
                 return encode_options_response(self._find_methods(request))
-            hold = self.hold if self.hold and not self.hold.done() else None
+            hold = self._get_pending_hold()
             if hold and not request.was_held and self._find_endpoint(request).permission:
                 request.was_held = True
                 return Retry(hold)
@@ -124,7 +124,7 @@ class Router:
         try:
             self._authorize_request(request)
         except HttpError:
-            if not self.hold or self.hold.done():  # otherwise the token may be a new one
+            if not self._get_pending_hold():  # otherwise the token may be a new one
                 raise
         if self._find_endpoint(request).body is None:
             message = f"this {request.method.decode()} request must not have a body"
@@ -132,6 +132,9 @@ class Router:
         if request.headers.get(b"content-encoding", b"identity").lower() != b"identity":
             message = "Content-Encoding is not supported; send the body uncompressed"
             raise HttpError(HTTPStatus.UNSUPPORTED_MEDIA_TYPE, message)
+
+    def _get_pending_hold(self) -> asyncio.Future[None] | None:
+        return self.hold if self.hold and not self.hold.done() else None
 
     def _find_methods(self, request: Request) -> dict[bytes, Endpoint]:
         path = b"/" if request.path.startswith(b"/dashboard/") else request.path
