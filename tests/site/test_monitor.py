@@ -80,7 +80,11 @@ def test_flags_become_problems_of_bounded_length():
     [
         (0.36, 0, 0.9, ["slow_disk"]),
         (0.1, 20, 0.9, ["slow_disk"]),
+        (1.1, 4, 0.43, ["slow_disk"]),
+        (0.8, 38, 0.35, ["slow_disk"]),
+        (0.8, 58, 0.1, []),  # it saves every step, and `training_shed` explains the rest
         (0.36, 0, 0.01, ["training_slow"]),
+        (1.1, 4, 0.01, ["training_slow"]),
         (1.9, 0, 0.5, []),
     ],
 )

@@ -104,7 +104,7 @@ class SiteMonitor:
         duration_s = now.monotonic - oldest.monotonic
         disk_share = (now.commit_time_s - oldest.commit_time_s) / max(duration_s, MIN_WINDOW_S)
         shed_count = now.shed_count - oldest.shed_count
-        if shed_count and disk_share < MIN_SHEDDING_DISK_SHARE:
+        if is_overloaded := shed_count and disk_share < MIN_SHEDDING_DISK_SHARE:
             slot_count = shed_count + now.update_count - oldest.update_count
             yield Problem(
                 "training_shed",
@@ -113,7 +113,6 @@ class SiteMonitor:
                 "update, to keep serving",
                 "add cores, or move sites or other programs to another machine",
             )
-            return
         if duration_s < MIN_WINDOW_S or engine.commit_error:
             return
         rate = (now.update_count - oldest.update_count) / duration_s
@@ -125,7 +124,7 @@ class SiteMonitor:
             message = f"the disk is slow: {effect}, and waits for it {disk_share:.0%} of the time"
             remedy = "move state/ to a faster disk, or stop what else uses this one"
             yield Problem("slow_disk", "warning", message, remedy)
-        else:
+        elif not is_overloaded or rate + shed_count / duration_s < MIN_UPDATE_SHARE * expected_rate:
             remedy = "give the site more CPU time; it is overloaded or was paused"
             yield Problem("training_slow", "warning", effect, remedy)
 
