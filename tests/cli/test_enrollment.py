@@ -17,6 +17,7 @@ from splitcast.errors import InputError
 from splitcast.region.certificates import read_certificate
 from splitcast.region.detector_details import read_detector_details
 from splitcast.region.files import replace_file, write_toml
+from splitcast.region.manifest import compute_manifest_digest, matches_manifest_digest
 from splitcast.region.manifest_file import read_manifest, write_manifest
 from splitcast.region.membership import read_card
 from splitcast.region.site_configuration import (
@@ -25,6 +26,7 @@ from splitcast.region.site_configuration import (
     read_settings,
     write_settings,
 )
+from splitcast.region.topology import extract_site_manifests
 
 MANIFEST = Path("region.toml")
 
@@ -222,6 +224,42 @@ def test_join_accepts_a_unit_only_while_it_is_unspecified():
     write_unit(MANIFEST, "km/h")
     with pytest.raises(InputError, match="changes unit from 'mph' to 'km/h'"):
         join_region("a", "--yes")
+
+
+@pytest.mark.parametrize(
+    ("own_unit", "manifest_unit", "expected_unit"),
+    [
+        ("mph", "km/h", "mph"),
+        ("km/h", "mph", "km/h"),
+        ("km/h", "unspecified", "km/h"),
+        ("unspecified", "mph", "mph"),
+    ],
+)
+def test_join_keeps_the_unit_of_the_stored_speeds(own_unit, manifest_unit, expected_unit):
+    for path, unit in ((Path("a/region.toml"), own_unit), (MANIFEST, manifest_unit)):
+        manifest = read_manifest(path)
+        parameters = replace(manifest.parameters, speed_unit=unit)
+        write_manifest(path, replace(manifest, parameters=parameters))
+    excerpt = extract_site_manifests(read_manifest(MANIFEST))["a"]
+    digest = load_site_configuration(Path("a")).manifest_digest
+    assert matches_manifest_digest(excerpt, digest) == (own_unit == expected_unit)
+    output = CliRunner().invoke(enrollment.join_region, f"a {MANIFEST}").stderr
+    joined = load_site_configuration(Path("a")).manifest
+    assert joined.parameters.speed_unit == expected_unit
+    assert f"this site uses {expected_unit}" in output
+    assert matches_manifest_digest(excerpt, compute_manifest_digest(joined))
+
+
+def test_join_names_the_remedy_for_a_card_from_an_old_backup():
+    old_card = Path("a/card.toml").read_bytes()
+    Path("a.csv").write_text("detector_id\na1\na2\na3\n")
+    invoke(enrollment.update_site, "a --detectors a.csv")
+    publish_card("a")
+    Path("a/card.toml").write_bytes(old_card)
+    with pytest.raises(InputError, match=r"restore.*site update --detectors"):
+        join_region("a")
+    invoke(enrollment.update_site, "a --detectors a.csv")
+    join_region("a")
 
 
 def test_rotation_cannot_finish_before_the_certificate_is_published():

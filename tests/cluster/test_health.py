@@ -25,7 +25,7 @@ def test_a_site_of_an_earlier_release_must_join_only_a_changed_manifest(release,
         MANIFEST,
         replace(MANIFEST, revision=5, removal_revision=4),
         replace(MANIFEST, links=()),
-        replace(MANIFEST, parameters=replace(MANIFEST.parameters, speed_unit="unspecified")),
+        replace(MANIFEST, parameters=replace(MANIFEST.parameters, history_days=7)),
     ]
     results = [health.check_region(manifest, endpoints, 1)[0].needs_join for manifest in manifests]
     assert results == [False, False, True, True]

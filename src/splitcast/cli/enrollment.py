@@ -19,7 +19,13 @@ from splitcast.cli.options import (
 from splitcast.cluster.provisioning import DEFAULT_BASE_PORT
 from splitcast.cluster.site_directory import create_settings, initialize_site_directory, update_card
 from splitcast.errors import InputError
-from splitcast.region.approval import Recipient, install_manifest, list_recipients, review_manifest
+from splitcast.region.approval import (
+    Recipient,
+    install_manifest,
+    list_recipients,
+    read_joined_parameters,
+    review_manifest,
+)
 from splitcast.region.certificates import is_missing_api_host
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
@@ -165,12 +171,24 @@ def join_region(directory: Path, manifest_path: Path, approve: tuple[str, ...], 
     """Review a manifest and approve the neighbors that get embeddings."""
     manifest = read_manifest(manifest_path)
 
-    def review_files(files: Path) -> tuple[int, list[Recipient]]:
-        path = files / MANIFEST_FILE
-        recipients = list_recipients(read_settings(files), review_manifest(files, manifest))
-        return read_manifest(path).revision if path.exists() else 0, recipients
+    def review_files(files: Path) -> tuple[int, str | None, str, list[Recipient]]:
+        path, excerpt = files / MANIFEST_FILE, review_manifest(files, manifest)
+        joined = read_joined_parameters(files)
+        return (
+            read_manifest(path).revision if path.exists() else 0,
+            joined.speed_unit if joined else None,
+            excerpt.parameters.speed_unit,
+            list_recipients(read_settings(files), excerpt),
+        )
 
-    joined_revision, recipients = edit_site(directory, review_files)
+    joined_revision, joined_unit, speed_unit, recipients = edit_site(directory, review_files)
+    if joined_unit not in (None, manifest.parameters.speed_unit):
+        click.echo(
+            f"Note: speed_unit is {manifest.parameters.speed_unit} in the manifest, and was "
+            f"{joined_unit} here. After the join this site uses {speed_unit}; if its stored speeds "
+            f"have another unit, set that in {directory / MANIFEST_FILE}.",
+            err=True,
+        )
     if manifest.revision < joined_revision:
         message = f"Note: revision {manifest.revision} is older than the joined {joined_revision}."
         click.echo(message, err=True)

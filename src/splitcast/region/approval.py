@@ -8,7 +8,12 @@ from msgspec.structs import replace
 
 from splitcast.errors import InputError
 from splitcast.region.certificates import read_certificate
-from splitcast.region.manifest import Manifest
+from splitcast.region.manifest import (
+    UNSPECIFIED_UNIT,
+    Manifest,
+    RegionParameters,
+    replace_speed_unit,
+)
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest, write_manifest
 from splitcast.region.membership import CARD_FILE, read_card, validate_identities
 from splitcast.region.parameters import validate_parameter_change
@@ -46,16 +51,24 @@ def review_manifest(directory: Path, manifest: Manifest) -> Manifest:
     # A shorter detector list would shrink the groups that the embeddings pool.
     if differences := set(entry.detectors) ^ set(card.detectors):
         raise InputError(
-            f"the manifest and this site's card differ in detector {min(differences)!r}; {remedy}"
+            f"the manifest and this site's card differ in detector {min(differences)!r}. If the "
+            "card is outdated, as after a restore, run `splitcast site update --detectors` with "
+            "the present list, and with --qualify-ids if the manifest has SITE_ID/ID. If the card "
+            f"is right, {remedy}, which removes the links of the detectors that it lacks"
         )
-    if recorded := read_recorded_parameters(directory):
-        validate_parameter_change(recorded, manifest.parameters)
-    elif (directory / MANIFEST_FILE).exists():
-        joined = read_manifest(directory / MANIFEST_FILE)
-        validate_parameter_change(joined.parameters, manifest.parameters)
     excerpt = extract_site_manifests(manifest)[card.site_id]
+    if joined := read_joined_parameters(directory):
+        validate_parameter_change(read_recorded_parameters(directory) or joined, excerpt.parameters)
+        if joined.speed_unit != UNSPECIFIED_UNIT:  # it describes this site's stored speeds
+            excerpt = replace_speed_unit(excerpt, joined.speed_unit)
     validate_identities(excerpt)
     return excerpt
+
+
+def read_joined_parameters(directory: Path) -> RegionParameters | None:
+    """Return None before the first join."""
+    path = directory / MANIFEST_FILE
+    return read_manifest(path).parameters if path.exists() else read_recorded_parameters(directory)
 
 
 def list_recipients(settings: SiteSettings, excerpt: Manifest) -> list[Recipient]:

@@ -81,10 +81,16 @@ def compute_manifest_digest(manifest: Manifest) -> str:
     return _hash_document(replace(manifest, revision=0, removal_revision=0))
 
 
+def replace_speed_unit(manifest: Manifest, speed_unit: str) -> Manifest:
+    return replace(manifest, parameters=replace(manifest.parameters, speed_unit=speed_unit))
+
+
 def matches_manifest_digest(manifest: Manifest, digest: str) -> bool:
     """Return whether a site of any release that reports `digest` has joined `manifest`."""
-    if digest == compute_manifest_digest(manifest):
-        return True
+    own_units = [unit for unit in UNITS["speed"] if unit != UNSPECIFIED_UNIT]  # a join keeps them
+    for unit in (manifest.parameters.speed_unit, *own_units):
+        if digest == compute_manifest_digest(replace_speed_unit(manifest, unit)):
+            return True
     document = to_builtins(replace(manifest, revision=0))
     del document["removal_revision"]  # release 0.4.0 has neither field
     speed_unit = document["parameters"].pop("speed_unit")
