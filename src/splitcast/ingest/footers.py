@@ -24,11 +24,12 @@ UNIT_NOTE_PATTERN = re.compile(rf"{titles.UNIT_KEY}[^\s\d,;|]+[\s,;|]*", re.IGNO
 # Unlike "updated once per hour", these can only be a unit.
 EXPLICIT_UNIT_PATTERN = re.compile(
     rf"(?<![\w/.])(?:(?:[^\W\d]+\.?|1) ?/ ?\w|(?!counts? per)(?:{titles.UNIT})(?![a-z]))"
-    r"|\b(?:are|as) (?:per|hourly)\b",
+    rf"|\b(?:{titles.SUBJECT}|values|figures){titles.PREDICATE} (?:are|as) (?:per|hourly)\b",
     re.IGNORECASE,
 )
 FIGURE_PATTERN = re.compile(
-    rf"\bwind\b|^(?!average|avg|mean|total)(?:speed )?{titles.FIGURE_NAME}"
+    r"\b(?:wind|summary|bins?|class(?:es)?|distribution)\b"
+    rf"|^(?!average|avg|mean|total)(?:speed )?{titles.FIGURE_NAME}"
     rf"|(?<![\w.]){titles.NUMBER}[ ,]?(?![(\[]|in ){titles.ANY_UNIT}"
     rf"|{titles.ANY_UNIT}(?: -| is| was)?{titles.SEPARATOR}{titles.NUMBER}"
     rf"|{titles.NUMBER_CELL_PATTERN.pattern}",
@@ -45,7 +46,7 @@ def find_footer_zones(line: str, local_zone_name: str) -> list[str]:
 
 def find_footer_units(line: str, next_line: str) -> list[titles.TitleUnit]:
     """`next_line` is empty if it is a reading or is unknown."""
-    units = titles.find_title_units(line, allows_labels=False)
+    units = titles.find_title_units(titles.remove_ambiguous_answers(line), allows_labels=False)
     if UNIT_NOTE_PATTERN.fullmatch(line):
         return [item._replace(is_statement=True) for item in units]
     if units and _may_describe_rows(units[0].line, next_line):
