@@ -4,7 +4,11 @@ import sys
 import time
 from pathlib import Path
 
+import pytest
+from msgspec.structs import replace
+
 from splitcast.cluster.inventory import build_inventory
+from splitcast.region.site_configuration import read_settings, write_settings
 from tests.support.cluster import (
     create_two_site_region,
     get_json,
@@ -57,3 +61,24 @@ def test_doctor_names_the_invalid_files_of_a_stopped_site(tmp_path):
     path.write_text(path.read_text().replace("[model]", '[model]\nweights = "absent.npz"'))
     output = run_command("site", "doctor", directory, check=False).stdout
     assert [name for name in (*names, "absent.npz") if name not in output] == []
+
+
+UNKNOWN_ADDRESS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="AL6a: the running site's address is unknown"
+)
+
+
+@pytest.mark.parametrize(
+    "expected_text",
+    ["needs a restart for an edit", pytest.param("configuration_rejected", marks=UNKNOWN_ADDRESS)],
+)
+def test_doctor_explains_an_address_that_was_edited_while_the_site_runs(tmp_path, expected_text):
+    site = build_inventory(create_two_site_region(tmp_path))[0]
+    with start_command("site", "run", site.directory):
+        wait_until(lambda: get_json(site, "/v1/forecast"))
+        directory = Path(site.directory)
+        settings = replace(read_settings(directory), read_tokens=())
+        write_settings(directory, settings)
+        assert "local_only" in run_command("site", "doctor", directory, check=False).stdout
+        write_settings(directory, replace(settings, https="always"))
+        assert expected_text in run_command("site", "doctor", directory, check=False).stdout

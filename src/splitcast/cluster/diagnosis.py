@@ -38,6 +38,7 @@ from splitcast.site.monitor import list_space_problems
 from splitcast.site.neighbor_problems import CAUSES, list_neighbor_problems
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.environment import has_store
+from splitcast.storage.lock import is_site_running
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.replica_log import ReplicaLogStore
 from splitcast.transport.errors import classify_error
@@ -62,7 +63,13 @@ def diagnose_site(configuration: SiteConfiguration) -> list[Finding]:
         findings += _check_status(status, url)
     except (OSError, msgspec.MsgspecError) as error:
         status = None
-        detail = f"{url}: {error}; is `splitcast site run` running?"
+        remedy = "is `splitcast site run` running?"
+        if is_site_running(configuration.directory):
+            remedy = (
+                "the site is running, but is still starting, is paused, or needs a restart for an "
+                "edit of api_host, api_port or https"
+            )
+        detail = f"{url}: {error}; {remedy}"
         findings.append(Finding("site", False, "unreachable", detail))
         findings += _check_edited_files(configuration)
     findings += _check_stores(configuration, is_running=status is not None)
@@ -208,7 +215,8 @@ def _fetch_status(configuration: SiteConfiguration) -> SiteStatus:
         context.check_hostname = False  # the site's own certificate is pinned
         context.verify_flags = ssl.VERIFY_X509_PARTIAL_CHAIN
     url = get_api_url(configuration.settings)
-    token = next(iter(configuration.settings.read_tokens), "")
+    settings = configuration.settings
+    token = next(iter(settings.read_tokens or settings.operator_tokens), "")
     content = send_request(url, "/v1/status", token, context, PROBE_TIMEOUT_S)
     return msgspec.json.decode(content, type=SiteStatus)
 
