@@ -7,6 +7,7 @@ from http import HTTPStatus
 from typing import IO
 
 from splitcast.api.responses import HttpError
+from splitcast.memory_file import create_memory_file
 
 MAX_COPIED_BYTES = 1 << 20  # a larger body is in an anonymous file, which the worker opens
 
@@ -29,7 +30,7 @@ class RequestBody:
         try:
             if self._byte_count <= MAX_COPIED_BYTES < self._byte_count + len(fragment):
                 content = self.open_stream().read()
-                self._file = open(os.memfd_create("request-body"), "w+b")  # noqa: SIM115
+                self._file = open(create_memory_file("request-body"), "w+b")  # noqa: SIM115
                 weakref.finalize(self, self._file.close)
                 self._file.write(content)
             self._byte_count += self._file.write(fragment)

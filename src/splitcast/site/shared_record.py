@@ -5,13 +5,14 @@ any point thus leaves the previous record intact. The reader takes no lock: a ch
 with the version, rejects a slot that was being overwritten, on any memory model.
 """
 
-import ctypes
 import mmap
 import os
 import resource
 import struct
 
 from xxhash import xxh3_64_intdigest
+
+from splitcast.memory_file import create_memory_file
 
 SLOT_BYTES = 64 << 20  # of address space; only the written pages use memory
 VERSION_BYTES = 8
@@ -22,10 +23,8 @@ class SharedRecord:
     def __init__(self, descriptor: int | None = None) -> None:
         """Create an empty record, or map the one that another process has passed."""
         if descriptor is None:
-            # Python lacks `os.memfd_create` if it was built for an old C library, as conda's is.
-            libc = ctypes.CDLL(None, use_errno=True)
-            if (descriptor := libc.memfd_create(b"splitcast", 0)) < 0:
-                raise OSError(ctypes.get_errno(), "memfd_create failed")
+            descriptor = create_memory_file("splitcast")
+            os.set_inheritable(descriptor, True)
             # The kernel applies the limit on file sizes to this memory too.
             limits = resource.getrlimit(resource.RLIMIT_FSIZE)
             resource.setrlimit(resource.RLIMIT_FSIZE, (limits[1], limits[1]))
