@@ -1,3 +1,4 @@
+import time
 from contextlib import closing
 
 import numpy as np
@@ -460,6 +461,20 @@ def test_import_fails_if_an_undo_overtakes_it(store):
     revert_change(store, store.apply_operation(next(operations)).change_id)
     with pytest.raises(InputError, match="redo"):
         run_operations(store.apply_operation, operations)
+
+
+@pytest.mark.parametrize("kind", ["post", "delete"])
+def test_change_by_a_clock_that_is_behind_keeps_its_undo_period(store, monkeypatch, kind):
+    planner, now = ChangePlanner(store, 1), START + 100 * 86_400
+    store.write_block(create_block([0, 100 * 1440], flow=1), imported=True)
+    monkeypatch.setattr(time, "time", lambda: START + 60)
+    if kind == "post":
+        store.write_block(create_block([0], flow=2), imported=False)
+    else:
+        run_operations(store.apply_operation, planner.plan_deletion(None, None, None))
+    for day_count, change_count in (89, 1), (91, 0):
+        run_operations(store.apply_operation, planner.plan_retention(0, now + day_count * 86_400))
+        assert len(store.list_changes()) == change_count
 
 
 def test_undo_covers_an_import_that_ends_after_its_change_was_read(store):

@@ -157,7 +157,7 @@ def list_changes(directory: Path, as_json: bool, allow_outdated: bool) -> None:
         entries = msgspec.to_builtins(changes)
         for entry in entries:
             del entry["is_listed"], entry["is_complete"], entry["reversal_stamp"], entry["stamp"]
-            del entry["direction_count"], entry["selection_digest"]
+            del entry["direction_count"], entry["selection_digest"], entry["latest_chunk_start"]
             entry["is_partly_undone"] = entry["change_id"] in partial_ids
             for name in ("created_at", "updated_at", "start", "end"):
                 entry[name] = format_timestamp(entry[name])

@@ -37,13 +37,15 @@ class Change(Struct, kw_only=True):
     direction_count: int = 0  # of switches between undo and redo; odd after an undo's operation
     is_unfinished: bool = False  # an import or deletion that lacks its last operation
     selection_digest: str = ""  # of a deletion's span and detectors, to recognize its repetition
+    latest_chunk_start: int = 0  # in the store at its last write, whose clock may have been behind
 
     def mark_updated(self, now: float) -> None:
         """A restore compares updated_at, so it increases whatever the clock does."""
         self.updated_at = max(now, math.nextafter(self.updated_at, math.inf))
 
     def is_past_undo_period(self, now: float) -> bool:
-        return now - self.updated_at > (UNDO_PERIOD_DAYS if self.is_listed else 1) * 86_400
+        age_s = now - max(self.updated_at, self.latest_chunk_start)
+        return age_s > (UNDO_PERIOD_DAYS if self.is_listed else 1) * 86_400
 
 
 class FinalChange(Struct, frozen=True, array_like=True):

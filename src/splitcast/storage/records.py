@@ -173,6 +173,13 @@ class Records:
             while cursor.prev():
                 yield self._decode_record(cursor.value(), Chunk)
 
+    def find_latest_chunk_start(self) -> int:
+        """Return 0 without readings. It reads only a key."""
+        cursor = self.transaction.cursor()
+        if not (cursor.set_range(get_key(CHUNK_PREFIX, MAX_INDEX)) and cursor.prev()):
+            return 0
+        return decode_integer(bytes(cursor.key())[1:]) * self.chunk_span_s
+
     def read_chunk(self, index: int) -> Chunk | None:
         self.read_count += 1
         if (chunk := self._read_record(get_key(CHUNK_PREFIX, index), Chunk)) is None:

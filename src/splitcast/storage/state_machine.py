@@ -438,6 +438,9 @@ class StateMachine:
     ) -> OperationResult:
         if self._records.is_read_only:
             return result
+        if change:
+            latest_start = self._records.find_latest_chunk_start()
+            change.latest_chunk_start = max(change.latest_chunk_start, latest_start)
         for write in writes:
             write.commit_layers(change.change_id if change else "")
         if change is None:
