@@ -3,11 +3,14 @@ import io
 import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from datetime import UTC, datetime
 
 import numpy as np
 import pytest
 
 from splitcast.api import archive_csv, archive_endpoints
+from splitcast.region.annotations import ANNOTATIONS_FILE, Annotation, encode_annotations
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
 from splitcast.region.readings import ReadingBlock
 from tests.support.api import DETECTOR_IDS, OPERATOR_TOKEN, READ_TOKEN, encode_request
@@ -302,7 +305,6 @@ def test_date_is_its_first_moment_if_midnight_is_skipped_or_repeated(api, time_z
     assert page["missing_periods"][0][0] == f"{day}T{hour:02}:00:00Z"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FU5: only the window is screened")
 def test_series_omits_a_spike_before_the_window(api):
     times = np.arange(5) * 60 + ORIGIN - 30 * 86400
     flows = np.float32([4, 4, 4095, 4, 4])[:, None]
@@ -310,3 +312,46 @@ def test_series_omits_a_spike_before_the_window(api):
     end = int(times[-1]) + 60
     series = get_json(api, f"/v1/series?detector=a&start={end}&end={end + 1}", OPERATOR_TOKEN)
     assert series["actual"] == [[end, 4]]
+    assert series["suspect_spans"] == []  # the spike precedes the range
+
+
+def test_series_keeps_its_verdicts_after_the_window_has_moved_on(api):
+    set_parameters(api.backend, history_days=3)
+    day_start = (ORIGIN // 86400 - 10) * 86400
+    times = np.arange(day_start - 3 * 86400, day_start + 86400, 60)
+    flows = np.random.default_rng(0).poisson(20, (len(times), 3)).astype(np.float32)
+    flows[-1000, 0], flows[-900:-700, 0] = 4095, 17
+    flows[-600:-400, 0] = flows[-300:-100, 0] = 0
+    start, end = (datetime.fromtimestamp(int(times[row]), UTC) for row in (-300, -100))
+    closure = Annotation(id="x", kind="closure", detectors=("a",), start=start, end=end)
+    path = api.backend.configuration.directory / ANNOTATIONS_FILE
+    path.write_bytes(encode_annotations([closure]))
+
+    def read_blocks(start, end):
+        rows = (times >= start) & (times < end)
+        yield ReadingBlock(times[rows], DETECTOR_IDS, {"flow": flows[rows]})
+
+    api.backend.read_blocks = read_blocks
+    api.backend.history.set_annotations([closure])
+    api.backend.history.add_blocks(read_blocks(0, ORIGIN))
+    target = f"/v1/series?detector=a&start={day_start}&end={day_start + 86400}"
+    expected = get_json(api, target, OPERATOR_TOKEN)
+    assert [cause for *_, cause in expected["suspect_spans"]] == ["excess", "stuck", "dead"]
+    assert dict(expected["actual"])[times[-200]] == 0
+    api.backend.history.add_readings(
+        ReadingBlock(np.array([ORIGIN - 60]), DETECTOR_IDS, {"flow": flows[:1]})
+    )
+    assert get_json(api, target, OPERATOR_TOKEN) == expected
+
+
+def test_archive_has_a_retired_detector_under_its_qualified_id(api):
+    directory = api.backend.configuration.directory
+    for minute, detector_ids in ((-4, ("s1/a", "s1/b")), (-3, ("s1/b",))):
+        manifest = build_configuration(directory, detector_ids).manifest
+        api.backend.configuration = replace(api.backend.configuration, manifest=manifest)
+        site = ArchivingSite(api.backend.configuration)
+        site.record_forecast(ORIGIN + 60 * minute)
+        site.recorder.close_store()
+    page = get_json(api, "/v1/archive?detectors=s1/a")
+    origins = [entry["origin"][11:16] for entry in page["entries"] if entry["forecasts"]]
+    assert origins == ["07:27", "07:29", "07:30", "07:31"]

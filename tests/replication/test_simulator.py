@@ -584,6 +584,16 @@ def test_leader_whose_engine_cannot_start_hands_over():
     assert trainer.core.node.health.get_recent_fault(trainer.read_clock(7)) == "worker_stalled"
 
 
+def test_new_leader_hands_over_as_soon_as_its_worker_reports_a_start_failure():
+    site, run_until, (trainer, *others) = start_site()
+    trainer.core.node.health.lacks_weights = True
+    run_until(6)
+    others.remove(successor := site.find_leader())
+    successor.core.node.health.start_failure_time = successor.read_clock(6)
+    run_until(7)
+    assert site.find_leader() in others
+
+
 @pytest.mark.parametrize("is_trainer_stopped", [False, True])
 def test_voter_may_fail_while_another_catches_up(is_trainer_stopped):
     site, run_until, (trainer, rebooted, other) = start_site()
@@ -617,10 +627,11 @@ def test_proposal_from_before_a_cut_needs_its_client(monkeypatch, arrival_time, 
     check_delayed_proposal(monkeypatch, arrival_time, is_abandoned)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PA5: a large one is never refused")
-def test_large_proposal_from_before_a_cut_needs_its_client(monkeypatch):
+@pytest.mark.parametrize("is_abandoned", [False, True])
+@pytest.mark.parametrize("arrival_time", [5.15, 5.8])
+def test_large_proposal_from_before_a_cut_needs_its_client(monkeypatch, arrival_time, is_abandoned):
     monkeypatch.setattr(leader, "MAX_RESENT_BYTES", 1)
-    check_delayed_proposal(monkeypatch, 5.15, is_abandoned=True)
+    check_delayed_proposal(monkeypatch, arrival_time, is_abandoned)
 
 
 def check_delayed_proposal(monkeypatch, arrival_time, is_abandoned):

@@ -152,19 +152,24 @@ def list_changes(directory: Path, as_json: bool, allow_outdated: bool) -> None:
         update_replica_stores(directory, is_read_only=True)
     with open_editor(load_site_configuration(directory), is_read_only=True) as editor:
         changes = editor.store.list_changes()
+        partial_ids = {x.change_id for x in changes if editor.planner.is_partly_reverted(x)}
     if as_json:
         entries = msgspec.to_builtins(changes)
         for entry in entries:
             del entry["is_listed"], entry["is_complete"], entry["reversal_stamp"], entry["stamp"]
-            del entry["direction_count"], entry["is_unfinished"]
+            del entry["direction_count"], entry["selection_digest"], entry["latest_chunk_start"]
+            entry["is_partly_undone"] = entry["change_id"] in partial_ids
             for name in ("created_at", "updated_at", "start", "end"):
                 entry[name] = format_timestamp(entry[name])
         click.echo(msgspec.json.encode({"changes": entries}))
         return
     for change in changes:
+        state = " (undone)" if change.is_undone else " (unfinished)" * change.is_unfinished
+        if change.change_id in partial_ids:
+            state = " (partly undone; run `site undo` or `site redo`)"
         click.echo(
             f"{change.change_id}  {format_timestamp(change.created_at)}  {change.kind}"
-            f"{' (undone)' if change.is_undone else ''}: {change.description!r}\n"
+            f"{state}: {change.description!r}\n"
             f"  {format_timestamp(change.start)} to {format_timestamp(change.end)}: "
             f"{describe_counts(change)}"
         )
@@ -224,6 +229,9 @@ def delete_readings(
         if counts.pending_intervals:
             click.echo(f"It covers the parts of {counts.pending_intervals:,} incomplete readings.")
         deleted_count = counts.deleted + counts.pending_intervals
+        if not (dry_run or deleted_count):
+            operations = editor.planner.plan_deletion_completion(first, last, detector_ids)
+            editor.run_operations(operations, False)
         if dry_run or not deleted_count:
             click.echo(f"{'Dry run' if dry_run else 'Done'}: {describe_counts(counts)}.")
             return
@@ -259,6 +267,10 @@ def parse_detectors(text: str | None, configuration: SiteConfiguration) -> tuple
     detector_ids = {aliases.get(x, x) for x in split_detector_ids(text, {*own_ids, *aliases})}
     for name in sorted(detector_ids - set(own_ids)):
         click.echo(f"Note: the manifest does not list detector {name!r:.100}.", err=True)
+        if aliases:  # a retired detector may be stored under both ids
+            prefix = f"{configuration.site_id}/"
+            former_id = name.removeprefix(prefix)
+            detector_ids |= {former_id, prefix + former_id} - set(own_ids)
     return tuple(sorted(detector_ids | {x for x in aliases if aliases[x] in detector_ids}))
 
 

@@ -119,6 +119,7 @@ class Append(_Message, frozen=True):
     legacy_index: int | None = None  # of the leader's stores, if they are valid; see `StoreMark`
     admissions: dict[str, Position] = {}  # see `Log`
     step_age_s: float = 0.0  # of the newest step in the leader's log
+    fault: Fault | None = None  # the leader's
 
 
 class Acknowledgment(_Message, frozen=True):
@@ -183,6 +184,7 @@ class Proposal(_Message, frozen=True):
     command: bytes = b""
     change: Change | None = None
     member_change: MemberChange | None = None
+    first_number: int = 0  # of the first earlier one for which a client still waits
 
 
 class Handover(_Message, frozen=True):

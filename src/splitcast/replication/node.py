@@ -226,8 +226,10 @@ class Node:
                 newest = progress.acknowledgment if progress else None
                 if progress and newest and newest.incarnation == message.incarnation:
                     if progress.is_proposal_stale(message, now - self.timing.lease_s):
-                        self.leader.receive_proposal(message, is_accepting=False)
+                        self.leader.receive_stale_proposal(message, progress)
                     else:
+                        if held := progress.take_held_proposal(message):
+                            self.route_proposal(held, now)
                         self.route_proposal(message, now)
             case Handover() if is_current and message.incarnation == self.incarnation:
                 self._start_campaign(message.epoch + 1, now, message)
@@ -263,6 +265,7 @@ class Node:
         self._succession.select_successor(now)
         if self.is_handing_over:
             leader.cancel_publication()
+        leader.fault = self.health.get_recent_fault(now)
         leader.advance_state(now)
         if leader.is_ready:
             access = leader.access

@@ -23,6 +23,7 @@ from splitcast.storage.layers import (
     compute_sums,
     exempt_later_sums,
     find_valid_parts,
+    has_imported_content,
     rename_layers,
 )
 from splitcast.storage.operations import OperationResult
@@ -93,10 +94,26 @@ class ChunkWrite:
         self._records.write_chunk(self._index, self._stored, merged, combined)
         return count_differences(self.previous, merged)
 
+    def exempt_from_retention(self) -> None:
+        if self.layers and not has_imported_content(self.layers):
+            self.replace_layers(
+                replace(item, content=replace(item.content, imported=True)) for item in self.layers
+            )
+
     def count_readings(self) -> OperationResult:
         if appended := self._get_appended_rows():
             return count_differences(None, appended)
         return count_differences(self.previous, self.merged)
+
+    def changes_readings_before(self, end: int) -> bool:
+        if self.get_span()[0] >= end:
+            return False
+        new = decode_chunk(self.merged)
+        old, rows = decode_chunk(self.previous).align_cells(new), new.timestamps < end
+        return not all(
+            np.array_equal(values[rows], old.get_values(quantity)[rows], equal_nan=True)
+            for quantity, values in new.values.items()
+        )
 
     def count_pending_intervals(self) -> int:
         """Count the readings that get a part, and lack another."""

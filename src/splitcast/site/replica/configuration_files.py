@@ -52,6 +52,7 @@ from splitcast.site.replica.revisions import (
     REVISION_KEY,
     build_revision,
     find_revision,
+    has_revoked_grant,
     parse_revision,
     rebase_copy,
     replace_revision,
@@ -159,23 +160,35 @@ def _read_content(path: Path) -> bytes | None:
         return None
 
 
-def _may_have_writer(path: Path) -> bool:
-    """The kernel refuses a read lease on a file that is open for writing, or another user's."""
+def _has_writer(path: Path) -> bool | None:
+    """The kernel refuses a read lease on a file that is open for writing.
+
+    Return None for another user's file, of which it does not tell.
+    """
     try:
         with path.open("rb") as file:
             fcntl.fcntl(file, fcntl.F_SETSIG, signal.SIGURG)  # unlike SIGIO, ignored by default
             fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-    except PermissionError:  # with an outdated revision, site.toml could revive a token
-        return path.name != SETTINGS_FILE
+    except PermissionError:
+        return None
     except OSError as error:  # any other means that the file system has no leases
         return isinstance(error, BlockingIOError)
     return False
 
 
+def _may_have_writer(path: Path) -> bool:
+    if (has_writer := _has_writer(path)) is not None:
+        return has_writer
+    # With an outdated revision, site.toml could revive a token.
+    return path.name != SETTINGS_FILE and _has_recent_write(path)
+
+
 def _is_being_written(path: Path) -> bool:
-    if not path.exists() or os.geteuid() not in (0, path.stat().st_uid):
-        return False
-    return abs(time.time() - path.stat().st_ctime) < WRITER_TIMEOUT_S and _may_have_writer(path)
+    return bool(_has_writer(path)) and _has_recent_write(path)
+
+
+def _has_recent_write(path: Path) -> bool:
+    return abs(time.time() - path.stat().st_ctime) < WRITER_TIMEOUT_S
 
 
 def _list_paths(directory: Path) -> set[Path]:
@@ -271,7 +284,8 @@ class ConfigurationFiles:
             time.sleep(EDIT_DELAY_S)
             if self._read_content(name) != content:
                 return self._update_file(name, configuration)
-            if revision != origin.revision and _is_being_written(directory / name):
+            is_extended = revision == origin.revision and origin.values.items() <= edited.items()
+            if not is_extended and _is_being_written(directory / name):
                 return configuration  # its missing rest would count as deleted
             origin = self._record_proposed_grants(name, origin, edited, revision)
 
@@ -359,13 +373,19 @@ class ConfigurationFiles:
         edits |= dict.fromkeys(origin.proposed_grants & (values.keys() - edited.keys()))
         if (revision := parse_revision(self._site_id, name, text)) is None:
             is_unverified = text != CURRENT_REVISION and edited != values
-            if is_unverified and self._has_copied_settings(current, name):
+            if is_unverified and (
+                has_revoked_grant(edits, current) or self._has_copied_settings(current, name)
+            ):
                 return {}, [f"{SETTINGS_FILE} lacks the current {REVISION_KEY}, as in an old copy"]
-        elif text != origin.revision:
-            deleted_keys = (edited.keys() - values.keys()) & current.items.keys()
-            has_revoked_grant = any(key.startswith(GRANT_PREFIX) for key in deleted_keys)
-            if has_revoked_grant or text not in self._editor_revisions.get(name, ()):
-                edits, keys = rebase_copy(revision, compute_edits(values, edited), current)
+        else:
+            differences = compute_edits(values, edited)
+            if text == origin.revision:  # which is outdated in a link or a mounted file
+                is_copy = has_revoked_grant(edits, current, revision.position)
+            else:
+                is_second_save = text in self._editor_revisions.get(name, ())
+                is_copy = has_revoked_grant(differences, current) or not is_second_save
+            if is_copy:
+                edits, keys = rebase_copy(revision, differences, current)
         return edits, list(map(documents.describe_key, keys))
 
     def _has_copied_settings(self, current: Configuration, name: str = "") -> bool:

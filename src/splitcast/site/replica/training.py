@@ -1,6 +1,7 @@
 """A replica's worker: starts and stops its engine with the lease, and commits its steps."""
 
 import logging
+import threading
 import time
 from collections.abc import Callable
 from contextlib import suppress
@@ -37,6 +38,7 @@ from splitcast.site.runtime import SiteRuntime, TrainingEndedError
 from splitcast.site.shared_record import SharedRecord
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.operations import Operation, OperationResult
+from splitcast.transport.identity import TlsIdentity
 from splitcast.transport.system_clock import read_monotonic
 
 FOLLOWER_POLL_PERIOD_S = 1.0
@@ -66,6 +68,7 @@ class Training(RoleListener):
         self._refresh_publication = refresh_publication
         self._recorded_key: tuple[float, int | None] | None = None  # origin and latest reading
         self._shared_loss: tuple[int, bytes] | None = None  # with the epoch of its commit
+        self._loss_lock = threading.Lock()
         self._isolation = 0, False  # as last reported, with the epoch
         self._encoder = PublicationEncoder()
         self._decoders = ForecastDecoder(), ForecastDecoder()
@@ -89,7 +92,7 @@ class Training(RoleListener):
     def share_loss(self) -> None:
         """Commit the trainer's record of lost readings, or its deletion, once per epoch."""
         path = self._checkpoints.directory.parent / LOSS_FILE
-        with suppress(ReplicaUnavailableError):  # the next call repeats it
+        with self._loss_lock, suppress(ReplicaUnavailableError):  # the next call repeats it
             loss = (self.epoch, path.read_bytes()) if path.exists() else None
             if loss != self._shared_loss:
                 command = RecordLoss(create_command_id(), loss[1] if loss else b"")
@@ -168,9 +171,10 @@ class Training(RoleListener):
         return 0, 0.0
 
     def _can_start_engine(self, configuration: SiteConfiguration) -> bool:
-        """The settings may name a weights file that only other machines have."""
+        """Other replicas may have a weights file that this one lacks, or an intact peer key."""
         try:
             parse_model_settings(configuration.settings.model, configuration.directory)
+            TlsIdentity(configuration.identity_path, {})
         except InputError as error:
             logger.error("this replica cannot train", extra={"cause": str(error)})
             self._channel.send_notification(Replica.report_start_failure)
