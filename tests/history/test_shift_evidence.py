@@ -397,3 +397,24 @@ def test_nightly_drop_across_utc_midnight_is_learned():
     rows = feed.select_rows(NOON) & ((feed.times + 4 * HOUR_S) % DAY_S < 8 * HOUR_S)
     feed.flow[rows] = feed.generator.binomial(feed.flow[rows].astype(int), 0.15)
     assert feed.compute_flags() == {}
+
+
+def create_long_fault(fault_end, end):
+    """Return a commuter feed that is 4.3 times too high from NOON to fault_end."""
+    feed = Feed(MONDAY, end, 16, compute_commuter_rates, interval_s=900)
+    rows = feed.select_rows(NOON, fault_end)
+    feed.flow[rows] = np.round(feed.flow[rows] * 4.3)
+    return feed
+
+
+def test_masked_level_stays_masked_after_the_reference_days():
+    feed = create_long_fault(np.inf, NOON + 40 * DAY_S)
+    assert feed.compute_masked_share(NOON + 14 * DAY_S) == 1
+    assert feed.load_history().get_screening_report(feed.end).scale_factors
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LR5: only a weekend is learned")
+def test_first_workday_after_a_long_fault_is_not_masked():
+    monday = MONDAY + 42 * DAY_S
+    feed = create_long_fault(monday - 40 * HOUR_S, monday + 12 * HOUR_S)
+    assert feed.compute_masked_share(monday) < 0.05

@@ -51,6 +51,16 @@ def test_stopped_feed_is_reported_relative_to_its_usual_delay(delays_min, batch_
     assert silent_min == expected_min
 
 
+def test_limit_of_a_stopped_feed_outlasts_a_restart(tmp_path):
+    path = tmp_path / "feed_stop_delay"
+    path.write_bytes(b"\0\0")
+    monitor = FeedMonitor(60, path)
+    assert not monitor.is_stopped(420, 0)
+    for minute in range(10):
+        monitor.observe_age(60 * minute + 60, 60 * minute)
+    assert FeedMonitor(60, path).is_stopped(420, 0)
+
+
 def test_rejections_are_a_warning_only_while_nothing_is_accepted():
     monitor, severities = PostMonitor(), []
     for accepted_count in (0, 1):

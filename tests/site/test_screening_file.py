@@ -98,6 +98,23 @@ def test_deleting_an_invalid_annotations_file_ends_its_problem(tmp_path):
     assert codes == [["annotations_rejected"], []]
 
 
+@pytest.mark.parametrize(
+    ("detector_id", "end", "problem_count"),
+    [("a", None, 1), ("a", -7200, 1), ("x", 60, 1), ("x", -60, 0), ("a", 60, 0), ("old", 60, 0)],
+)
+def test_closure_that_cannot_apply_is_reported(tmp_path, detector_id, end, problem_count):
+    start, end = (x and datetime.fromtimestamp(NOON + x, UTC) for x in (-3600, end))
+    closure = Annotation(id="1", kind="closure", detectors=(detector_id,), start=start, end=end)
+    (tmp_path / ANNOTATIONS_FILE).write_bytes(encode_annotations([closure]))
+    history, problems = History(PARAMETERS, "ab", aliases={"old": "a"}), []
+    with closing(ReadingStore(tmp_path / "state", PARAMETERS.interval_s)) as store:
+        screening_file = ScreeningFile(tmp_path / "state", store)
+        monitor = ScreeningMonitor(tmp_path, screening_file, lambda: history)
+        monitor.observe_history(NOON)
+    monitor.extend_status(SimpleNamespace(add_problems=problems.extend))
+    assert [item.code for item in problems] == ["annotations_rejected"] * problem_count
+
+
 def test_damaged_file_of_a_former_version_is_ignored(tmp_path):
     content = bytearray(read_former_file(5))
     content[-20] ^= 1

@@ -121,6 +121,10 @@ class History:
         """Use an export_snapshot in the first add_blocks, as far as it fits the readings."""
         self._readings.snapshot = decode_snapshot(content, self.detector_ids)
 
+    def has_detector(self, detector_id: str) -> bool:
+        """Return whether detector_id is an own detector, or an alias of one."""
+        return detector_id in self._columns
+
     def has_quantity(self, quantity: Quantity) -> bool:
         """Return whether any reading of quantity was added."""
         return quantity in self._readings.means

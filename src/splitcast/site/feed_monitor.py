@@ -2,11 +2,15 @@
 
 from collections import deque
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from pathlib import Path
 
 from splitcast.engine.status import SiteStatus
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.problems import Problem
+from splitcast.region.files import replace_file
 
+STOP_DELAY_FILE = "feed_stop_delay"  # in the state directory
 # A feed has stopped once its delay is a multiple of its usual one, within these limits.
 USUAL_DELAY_FACTOR = 3
 MIN_STOP_DELAY_S, INITIAL_STOP_DELAY_S, MAX_STOP_DELAY_S = 300, 900, 1800
@@ -30,11 +34,15 @@ SHIFT_REMEDY = (
 
 
 class FeedMonitor:
-    def __init__(self, interval_s: int) -> None:
-        self._interval_s = interval_s
+    def __init__(self, interval_s: int, path: Path | None = None) -> None:
+        """The file at path keeps the learned limit for the next start."""
+        self._interval_s, self._path = interval_s, path
         self._latest_reading: int | None = None
         self._arrival_delays_s: deque[int] = deque(maxlen=MAX_DELAY_COUNT)
         self._stop_delay_s = INITIAL_STOP_DELAY_S
+        with suppress(OSError, ValueError):
+            if path and MIN_STOP_DELAY_S <= (saved_s := int(path.read_bytes())) <= MAX_STOP_DELAY_S:
+                self._stop_delay_s = saved_s
 
     def observe_age(self, origin: int, latest_reading: int | None) -> None:
         """Learn how old the newest reading usually is when a newer one arrives."""
@@ -45,7 +53,11 @@ class FeedMonitor:
         delays_s.append(origin - previous - self._interval_s)
         if len(delays_s) >= MIN_DELAY_COUNT:
             limit_s = USUAL_DELAY_FACTOR * sorted(delays_s)[len(delays_s) // 2]
-            self._stop_delay_s = min(max(limit_s, MIN_STOP_DELAY_S), MAX_STOP_DELAY_S)
+            limit_s = min(max(limit_s, MIN_STOP_DELAY_S), MAX_STOP_DELAY_S)
+            is_changed, self._stop_delay_s = limit_s != self._stop_delay_s, limit_s
+            if is_changed and self._path:
+                with suppress(OSError):  # other problems report a failed disk
+                    replace_file(self._path, b"%d" % limit_s)
 
     def is_stopped(self, origin: int, latest_reading: int | None) -> bool:
         limit_s = max(self._stop_delay_s, 2 * self._interval_s)

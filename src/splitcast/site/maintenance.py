@@ -65,6 +65,9 @@ class Maintenance:
         runtime.loader.rebuild_if_outdated()
         backend.screening.observe_history(backend.get_origin())
         self._monitor.observe_disk()
+        self._monitor.feed.observe_age(
+            backend.get_origin(), runtime.engine.history.latest_timestamp
+        )
         if runtime.network:
             self._monitor.observe_site()
             if backend.training:

@@ -12,7 +12,7 @@ from splitcast.engine.recovery import LostSpan
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import StorageError
 from splitcast.problems import Problem
-from splitcast.site.feed_monitor import FeedMonitor, list_detector_problems
+from splitcast.site.feed_monitor import STOP_DELAY_FILE, FeedMonitor, list_detector_problems
 from splitcast.site.loss_monitor import LossMonitor, list_loss_problems
 from splitcast.site.neighbor_problems import list_manifest_problems, list_neighbor_problems
 from splitcast.site.runtime import SiteRuntime
@@ -39,7 +39,7 @@ class SiteMonitor:
     def __init__(
         self, runtime: SiteRuntime, checkpoints: CheckpointStore, readings: ReadingStore
     ) -> None:
-        self.feed = FeedMonitor(readings.interval_s)
+        self.feed = FeedMonitor(readings.interval_s, checkpoints.directory.parent / STOP_DELAY_FILE)
         self._losses = LossMonitor(checkpoints, readings, runtime.loader.history.latest_timestamp)
         self._saved_span: LostSpan | None = None
         self._runtime = runtime
@@ -51,9 +51,6 @@ class SiteMonitor:
     def observe_site(self) -> None:
         """Call it after new readings and every few seconds, on a thread that may block."""
         engine = self._runtime.engine
-        self.feed.observe_age(
-            engine.publisher.get_origin(time.time()), engine.history.latest_timestamp
-        )
         if engine.recovery.is_complete:
             self._samples.append(sample := self._take_sample())
             while sample.monotonic - self._samples[0].monotonic > MAX_WINDOW_S:

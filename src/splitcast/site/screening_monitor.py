@@ -1,7 +1,7 @@
 """Connects a running site's screening to its operator: annotations in, problems out."""
 
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from splitcast.engine.status import SiteStatus
@@ -23,6 +23,7 @@ class ScreeningMonitor:
         self._annotations: tuple[Annotation, ...] | None = None
         self._saved_annotations: object = None
         self._annotation_error: str | None = None
+        self._annotation_faults: list[str] = []
         self._report = ScreeningReport({}, {}, None, None)
         self._lock = threading.Lock()
 
@@ -45,6 +46,7 @@ class ScreeningMonitor:
         self.apply_annotations()
         history = self._get_history()
         self._report = history.get_screening_report(origin)
+        self._annotation_faults = list(_list_faults(self._annotations or (), history, origin))
         self._file.save_if_changed(history)
         if (
             annotations := self._annotations
@@ -86,3 +88,17 @@ class ScreeningMonitor:
         if self._annotation_error:
             message = f"the annotations are not applied: {self._annotation_error}"
             yield Problem("annotations_rejected", "warning", message, "correct or delete the file")
+        elif faults := self._annotation_faults:
+            remedy = "correct annotations.toml, or use `splitcast site remove-annotation`"
+            yield Problem("annotations_rejected", "warning", faults[0], remedy)
+
+
+def _list_faults(annotations: Sequence[Annotation], history: History, origin: int) -> Iterator[str]:
+    """Describe the closures and events of an edited file that cannot apply, unless they are past."""
+    for item in annotations:
+        if item.kind == "confirmed_level":
+            continue
+        if item.end is None or item.end <= item.start:
+            yield f"the {item.kind} {item.id!r:.100} is not applied: it has no end after its start"
+        elif item.end.timestamp() > origin and not all(map(history.has_detector, item.detectors)):
+            yield f"the {item.kind} {item.id!r:.100} names an unknown detector"
