@@ -11,4 +11,5 @@ Fix: A direct write holds a shared lock on the store, which the conversion needs
 each write, or uses the log. Cost: `replica add` fails after 10 s beside a suspended import.
 
 Test: `tests/cli/test_replicas.py::test_site_is_not_converted_during_a_direct_write` and
-`test_replicas_cannot_start_while_their_history_is_written`.
+`test_replicas_cannot_start_while_their_history_is_written`. tests/end_to_end/test_first_replica.py compares both replicas' readings, and
+failed without the shared lock.

@@ -9,4 +9,4 @@ aligned block. No other use of the map depends on its length.
 
 **Fix.** The width is the number of detectors.
 
-**Test.** tests/history/test_history.py: `test_block_of_other_columns_is_aligned_in_a_history_with_aliases`.
+**Test.** tests/history/test_history.py: `test_block_of_other_columns_is_aligned_in_a_history_with_aliases`. It fails on the parent of the fix.

@@ -80,5 +80,6 @@ change, an older backup revived the change, and a newer one did not finalize it 
 Of the five failures among the seeds 7000 to 8999 at ca07318, three were ST50 (7438, 8008, 8225). In 7842 and 8384 the model was wrong: it counted a
 retried row as later than a backup's value, although its first attempt was earlier.
 
-About one new seed in 700 still fails. The traced ones are ST46 (21190, 21777, 50137), ST53 (dense 30967, and 50913 with a retried part) and ST54
-(21627, dense 30341). In 50714, the model lets a deletion cover a cell in which nothing was stored, and the store does not.
+About one new seed in 700 still fails. The traced ones are ST46 (21190, 21777, 50137) and ST53 (dense 30967, and 50913 with a retried part).
+In 50714 and 60193, the model lets a deletion cover a cell in which nothing was stored, and the store does not. After the fix of ST54, the seeds
+60000 to 60999 passed, sparse and dense, except for 60193 and 60546 (ST46). Both also fail without it.
