@@ -313,6 +313,20 @@ def test_status_has_the_served_step_and_the_problems_of_its_own_worker(replicas,
         assert each is trainer or problem.code in [item.code for item in reported.problem_details]
 
 
+def test_follower_names_the_trainer_in_the_problems_of_its_worker(replicas, trainer):
+    contents = PublicationEncoder().encode_contents(FALLBACK, build_forecast())
+    problems = [Problem(code, "warning", code, "") for code in ("archive_lost", "feed_stale")]
+    status = replace(build_status(), step=201, problem_details=problems)
+    publication = Publication(*contents, msgpack.encode(status), step=201)
+    trainer.training.publish_forecast(trainer.training.epoch, msgpack.encode(publication))
+    follower = next(each.replica for each in replicas if each is not trainer)
+    wait_until(lambda: getattr(follower.get_forecast(), "step", 0) == 201)
+    reported = follower.build_status(replace(status, problem_details=[])).problem_details
+    subjects = {problem.code: problem.subject for problem in reported}
+    assert subjects["archive_lost"] == read_replica_settings(trainer.configuration.directory).name
+    assert not subjects["feed_stale"]
+
+
 def test_corrupt_log_store_is_written_anew(replicas, trainer, monkeypatch):
     follower = next(each for each in replicas if each is not trainer)
     writer, log = follower.replica._service.log_writer, follower.replica._service.node.log

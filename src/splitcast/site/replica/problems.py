@@ -180,6 +180,10 @@ def _describe_missing_quorum(service: ReplicaService) -> Problem:
     return Problem("replica_no_majority", "critical", message, remedy)
 
 
+def select_site_problems(problems: list[Problem]) -> list[Problem]:
+    return [problem for problem in problems if problem.code not in WORKER_PROBLEM_CODES]
+
+
 def select_worker_problems(name: str, problems: list[Problem]) -> Iterator[Problem]:
     for problem in problems:
         if problem.code in WORKER_PROBLEM_CODES:

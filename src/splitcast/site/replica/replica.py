@@ -235,6 +235,11 @@ class Replica:
             status = self._decode_trainer_status() or local_status
             if self.get_forecast() is None or status is local_status:
                 status.problem_details = []
+            elif view := status.replication:
+                reported = status.problem_details
+                status.problem_details = problems.select_site_problems(reported)
+                if view.name != self._settings.name:
+                    status.add_problems(problems.select_worker_problems(view.name, reported))
             status.add_problems(
                 problems.select_worker_problems(self._settings.name, local_problems)
             )
