@@ -12,4 +12,5 @@ had a forecast of their own.
 
 **Cost.** In an event at 1.6% occupancy, the MAE rose from 0.28 to 0.38 points. At 20% it did not rise.
 
-**Test.** tests/history/test_served_precision.py: `test_followed_occupancy_does_not_identify_its_reading`.
+**Test.** tests/history/test_served_precision.py: `test_followed_occupancy_does_not_identify_its_reading`. With the former step it fails, with 12
+distinct forecasts.

@@ -16,7 +16,8 @@ sensor that sticks sends the same speeds, and the flow of a real queue is often 
 
 **Why the fix of PR11 stays.** Its bug is worse. 0.5.0 serves every stuck speed as traffic, without a flag and for as long
 as it lasts. This one has the flag `stuck`, and ends with the first other speed. Of 1.7 million unchanged speeds of PEMS04,
-PEMS08 and AMSTERDAM, the rule masks 6, and none without their occupancies.
+PEMS08 and AMSTERDAM, the rule masks 6, and none without their occupancies. In 28 days of 96 detectors of PEMS04 and PEMS08 without occupancies,
+0.5.0 and this version both mask 12 of 50,108 real slow speeds. Of 12,093 stuck ones, 0.5.0 masks none and this version 86%.
 
 **Test.** tests/history/test_speeds.py: `test_steady_speed_in_a_queue_is_followed`, and
 `test_steady_speed_of_a_queue_at_one_detector_is_followed`, whose abrupt case without occupancies is expected to fail.

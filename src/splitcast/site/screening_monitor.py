@@ -94,7 +94,7 @@ class ScreeningMonitor:
 
 
 def _list_faults(annotations: Sequence[Annotation], history: History, origin: int) -> Iterator[str]:
-    """Describe the closures and events of an edited file that cannot apply, unless they are past."""
+    """Describe the closures and events that cannot apply, as an edited file may have."""
     for item in annotations:
         if item.kind == "confirmed_level":
             continue
