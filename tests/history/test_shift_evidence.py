@@ -418,3 +418,34 @@ def test_first_workday_after_a_long_fault_is_not_masked():
     monday = MONDAY + 42 * DAY_S
     feed = create_long_fault(monday - 40 * HOUR_S, monday + 12 * HOUR_S)
     assert feed.compute_masked_share(monday) < 0.05
+
+
+def create_jam_in_a_wrong_unit(target, jam_start, lowest_factors):
+    """Return a feed in km/h for mph from NOON on, with a jam of 2 hours that grows and clears."""
+    feed = Feed(MONDAY, NOON + 2 * DAY_S, target=target)
+    feed.speed[feed.select_rows(NOON)] *= 1.609
+    for column, factor in enumerate(lowest_factors):
+        times = jam_start + 300 * column + np.array([0, 900, 7200, 9000])
+        feed.speed[:, column] *= np.interp(feed.times, times, [1, factor, factor, 1])
+    return feed
+
+
+@pytest.mark.parametrize("target", ["speed", "flow"])
+@pytest.mark.parametrize("jam_start", [NOON + 4 * HOUR_S, NOON + DAY_S])
+def test_jam_ends_no_wrong_unit_of_speeds(target, jam_start):
+    feed = create_jam_in_a_wrong_unit(target, jam_start, np.linspace(0.1, 0.5, 16))
+    assert feed.compute_masked_share(NOON, "speed") == 1
+
+
+@pytest.mark.parametrize("lag_s", [0, 1200])
+def test_wrong_unit_of_speeds_that_is_corrected_in_a_jam_ends(lag_s):
+    feed = create_jam_in_a_wrong_unit("speed", NOON + DAY_S, np.linspace(0.1, 0.5, 16))
+    for column in range(16):
+        feed.speed[feed.select_rows(NOON + DAY_S + HOUR_S + lag_s * column), column] /= 1.609
+    assert feed.compute_masked_share(NOON + DAY_S + 7 * HOUR_S, "speed") == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LR6: it equals the unit's end")
+def test_jam_at_the_typical_speeds_of_the_right_unit_ends_no_wrong_unit():
+    feed = create_jam_in_a_wrong_unit("speed", NOON + DAY_S, np.full(16, 0.62))
+    assert feed.compute_masked_share(NOON, "speed") == 1

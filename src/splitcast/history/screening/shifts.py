@@ -44,6 +44,8 @@ BRIEF_S = 12 * HOUR_S
 ACCEPTANCE_S = DAY_S  # after which a shift smaller than a unit factor is the new level
 MAX_READING_AGE_S = 900  # for which a detector's newest reading stands in for a missing one
 MAX_UNMEASURED_S = 3 * DAY_S  # a shift ends after readings that have no level for so long
+MAX_USUAL_DEVIATION, MIN_USUAL_SHARE = 0.12, 0.8  # from the typical speed; of the detectors
+FAST_QUANTILE = 0.9  # of the detectors' speeds, which few jams reach
 # Any reference suffices for such a step, or for such a rise that is a unit above all known levels.
 EXTREME_STEP, EXTREME_RISE = math.log(20), math.log(8)
 
@@ -152,11 +154,11 @@ class _Sample(NamedTuple):
     def has_quorum(self) -> bool:
         return self.is_majority and self.detector_count >= MIN_DETECTORS
 
-    def measure_excess(self) -> float:
-        """Return the level relative to the highest usual values, or NaN if there are none."""
+    def measure_excess(self, fraction: float = 0.5) -> float:
+        """Return a quantile's level relative to the highest usual values, or NaN without those."""
         highest = self.inputs.highest
         ratios = self.inputs.values[self.row_index] / np.where(highest > 0, highest, np.nan)
-        ratio = compute_quantiles(ratios[:, None], (0.5,))[0].item()
+        ratio = compute_quantiles(ratios[:, None], (fraction,))[0].item()
         return -math.inf if ratio == 0 else math.log(ratio)
 
 
@@ -430,6 +432,8 @@ class ShiftFinder:
             is_impossible = sample.upper_level - baseline < DEAD_LEVEL
             is_impossible &= mean_offset < 0.85 * DEAD_LEVEL
             is_impossible &= sample.detector_count >= MIN_NETWORK_DETECTORS
+        if self._quantity == "speed" and shift.is_wrong and mean_offset > 0:
+            is_impossible = votes <= 0  # even while a jam lowers the level
         if shift.is_wrong and not sample.has_quorum:
             is_impossible = True
         is_declared = sample.inputs.is_declared[sample.row_index]
@@ -475,9 +479,28 @@ class ShiftFinder:
             has_ended = (step_back > step / 2 and offset < 0.75 * step) or offset < step / 3
         else:
             has_ended = step_back > min(0.6 * size, step) and offset < 0.75 * step
+        if is_rise and self._quantity == "speed" and sample.has_reference:
+            return self._has_speed_unit_ended(state.row, sample, has_ended)
         # Totals that are divided evenly have the fractions of a smaller unit, at a normal level.
         is_proven = has_ended and shift.is_rescaled and (is_rise or offset > size / 2)
         return has_ended and not (is_proven and self._is_rescaled(sample.row, sign * size))
+
+    def _has_speed_unit_ended(self, previous_row: int, sample: _Sample, is_lower: bool) -> bool:
+        """Return whether a wrong rise of speed ends. is_lower: the site's level suggests so.
+
+        A jam lowers that level too, but neither at most detectors at once, nor to typical speeds.
+        """
+        inputs, step = sample.inputs, self._unit_steps[1]
+        speeds, typical = inputs.values[sample.row_index], inputs.typical[sample.row_index]
+        usual_count = (np.abs(speeds - typical) < MAX_USUAL_DEVIATION * typical).sum()
+        usual_share = usual_count.item() / sample.detector_count
+        if usual_share >= MIN_USUAL_SHARE or not is_lower:
+            return bool(usual_share >= MIN_USUAL_SHARE)
+        (previous,), _ = inputs.read_rows(range(previous_row, previous_row + 1))
+        ratios = speeds / np.where(previous > 0, previous, np.nan)
+        is_step = compute_quantiles(ratios[:, None], (0.5,))[0].item() < math.exp(-step)
+        is_fast = sample.measure_excess(FAST_QUANTILE) > MIN_RISE * step
+        return bool(is_step and (usual_share > 0.5 or not is_fast))
 
     def _has_ended_without_level(self, state: LevelState, row: int, values: Floats) -> bool:
         """values [D] are too few or too small to have a level."""

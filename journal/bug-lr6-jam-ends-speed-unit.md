@@ -1,0 +1,26 @@
+# LR6: A jam ends the masking of a wrong unit of speeds
+
+State: partly fixed
+
+Found by the independent tester `longrun`, a model. It served 101 mph for 64, mostly without a flag. 0.5.0 has it too.
+
+**Cause.** A jam lowered the site's median, which counted as the step back, and one row under the typical level cleared the verdict.
+
+**Fix.** The verdict stays. The shift ends if most detectors step down together, or if 80% of them have their typical speeds. Sites at which a switch to km/h
+stayed masked for 3 weeks:
+
+| Detectors | METR-LA | AMSTERDAM | PEMS04 |
+|---|---|---|---|
+| 4 | 8 of 9 (before: 0) | 3 of 5 (0) | 9 of 9 (7) |
+| 16 or 48 | 20 of 20 (4) | 11 of 11 (0) | 20 of 20 (20) |
+
+All 300 corrections of the unit ended it within an hour.
+
+**Cost.** If a third of the detectors stay in the wrong unit, the whole site stayed masked for over an hour in 52 of 300 cases, and in none before.
+
+**Failed attempt.** Keeping the shift only while some detectors are too fast held at none of AMSTERDAM's small sites.
+
+**Open.** A jam in which nearly all detectors read their typical speeds in the wrong unit sends the readings of its correction.
+
+**Test.** tests/history/test_shift_evidence.py: `test_jam_ends_no_wrong_unit_of_speeds`, which failed without the fix, and
+`test_wrong_unit_of_speeds_that_is_corrected_in_a_jam_ends`. Expected to fail: `test_jam_at_the_typical_speeds_of_the_right_unit_ends_no_wrong_unit`.
