@@ -8,4 +8,4 @@ State: partly fixed
 - **Fix.** Any explicit unit in a footer is a mention, unless it is a figure, heads a summary, or the column has a unit (`ingest/footers.py`).
   So is a zone after a preposition.
 - **Open.** A unit directly after a number, as in `Telpunt 12 mvt/u`, equals a figure such as `Ochtend 1200 mvt/u`. Refusing both would refuse most summaries.
-- **Tests.** `tests/ingest/test_footers.py`, which failed without the fix, and the expected failure `test_footer_with_a_number_before_its_unit_is_refused`.
+- **Tests.** `tests/ingest/test_footers.py`, which failed without the fix, and the expected failure `test_footer_that_resembles_a_figure_is_refused`.

@@ -8,9 +8,9 @@ Examples are `Times in UTC,Disabled`, a `No` in the row below, and `Speed (0.1 k
 **Cause.** IN25's fix knew few negative answers, only at the end of a line, and a factor only after `in`. A footer's unit that was not
 understood was compared as no unit.
 
-**Fix.** A negative answer in the cell beside or below a statement makes it a mention. A factor beside a unit or a quantity, as in `Counts in
+**Fix.** A negative answer in the cell beside or below a statement keeps it from applying (IR1). A factor beside a unit or a quantity, as in `Counts in
 hundreds`, refuses the input, also in a footer. Words that no list has belong to IN23.
 
-**Cost.** `Time zone,UTC,N` needs `--time-zone`, although `N` may be a direction.
+**Cost.** `Flows in veh/h,N` needs `--flow-unit`, although `N` may be a direction.
 
 **Tests.** `tests/ingest/test_titles.py` (`test_qualified_statement_is_refused`, `test_mention_needs_its_option`), which failed without the fix.

@@ -24,6 +24,9 @@ def insert_note(note, index, is_padded):
         ("Flows on Route 66 in veh/h / Total,760", "flow_unit"),
         ("15-minute flows in veh/h", "flow_unit"),
         ("Flow (veh/h), speed (km/h)", "flow_unit"),
+        ("Unit: veh/h, not validated", "flow_unit"),
+        ("Alle Angaben in Kfz/h / Seite: 1", "flow_unit"),
+        ("Flows in veh/h for all vehicle classes", "flow_unit"),
         ("Values are hourly rates", "flow_unit"),
         ("Speed is measured in mph", "speed_unit"),
         ("Data recorded in UTC", "time_zone"),
@@ -46,6 +49,8 @@ def test_note_on_the_rows_needs_its_option(note, option, is_padded, index):
         "Speed limits are in mph",
         "Updates are hourly",
         "Speed bins in mph",
+        "Multiply by 4 for veh/h",
+        "vph = vehicles per hour",
         "Rainfall in mm/h",
         "Flows in veh/h,No",
         "https://example.org/data/h",
@@ -55,6 +60,10 @@ def test_note_on_the_rows_needs_its_option(note, option, is_padded, index):
 )
 def test_summary_or_credit_needs_no_option(note, is_padded):
     assert parse_table(insert_note(note, 41, is_padded), BERLIN).accepted_count == 40
+
+
+def test_prose_on_speeds_refuses_no_wide_table():
+    assert parse_table(f"{WIDE_TABLE} / Contact us for speed data").accepted_count == 1
 
 
 def test_label_takes_precedence_over_a_mention():

@@ -213,6 +213,12 @@ def test_long_run_of_extra_rows_is_rejected_if_the_flows_favor_it(start_s, flow)
     assert parsed.rejection_counts == {"wrong_interval": 20}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IR8: they equal extra rows")
+def test_short_change_of_period_with_level_flows_is_summed():
+    flows = dict.fromkeys([*range(0, 3000, 60), *range(3000, 3600, 30)], 2)
+    assert parse_seconds(flows, flows=flows).rejection_counts == {}
+
+
 def test_day_of_finer_rows_between_low_flows_is_summed():
     flows = dict.fromkeys([*range(0, 600, 60), *range(600, 6600, 30), *range(6600, 7200, 60)], 1)
     assert parse_seconds(flows, flows=flows).rejection_counts == {}

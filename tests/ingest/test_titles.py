@@ -14,7 +14,7 @@ TABLE = "time,id,flow,speed / @ 09:00,a,360,50"
 DAILY_TABLE, DAILY_FLOWS = "id,09:00,09:15 / a,1,2", {(0, "a"): 1, (15, "a"): 2}
 UNCHANGED, IN_UTC, PER_HOUR, IN_MPH = (0, 360, 50), (60, 360, 50), (0, 90, 50), (0, 360, 80)
 REMARK_XFAIL = pytest.mark.xfail(
-    strict=True, raises=InputError, reason="IV8, IU3: it may be a statement"
+    strict=True, raises=InputError, reason="IV8, IU3, IR5: it may be a statement"
 )
 OPTIONS = {"time_zone": "Europe/Berlin", "flow_unit": "veh/interval", "speed_unit": "km/h"}
 
@@ -56,6 +56,10 @@ def read_row(title, **options):
         ("Fecha/Hora / Date/Heure / Operator: Bob/Tim / 5th/H NW", UNCHANGED),
         ("Unit: cars/vans / 1/4-Stundenwerte / Débit horaire max: 1200", UNCHANGED),
         ("Unit: Fzg/H", PER_HOUR),
+        ("Unit: veh/h / ,N,S", PER_HOUR),
+        ("Unit: veh/h,N", PER_HOUR),
+        ("Flows in veh/h, not validated", PER_HOUR),
+        ("Speeds rounded to 0.1 km/h", UNCHANGED),
         ("Unit: FZG/H", PER_HOUR),
         ("Imperial Highway", UNCHANGED),
         ("# generated_at: 2026-06-16T10:00:00Z", UNCHANGED),
@@ -202,6 +206,11 @@ def test_rows_with_their_own_zone_settle_a_mention(table):
         "Geschwindigkeit / Zählwerte 15.06.2026",
         "Traffic Flow Report / Parameter: Speed / Speed units: km/h",
         "Vitesse (km/h)",
+        "Unit: km/h / ,N,S",
+        "Unit: km/h / No",
+        "Values in km/h, not validated",
+        "Avg Speed / Counts for Main Street",
+        "Average speed of vehicles",
         "Main Street - Avg Occ",
         "Traffic counts / Avg speed",
         "Count / Speed units: km/h",
@@ -296,6 +305,8 @@ def test_ambiguous_zone_of_a_label_or_column_needs_the_option(text):
         "Site,Exported / 4,",
         "Calibrated: / ",
         "Calibrated,Sat,",
+        "Approved by County Council on ",
+        "Site,Export date / Main Street,",
         "Calibrated in the workshop on ",
         "Kalibrointi ",
         "Site 4,Opened,",
@@ -327,6 +338,8 @@ def test_unrelated_date_is_not_that_of_a_daily_table(label):
         "Calibrated,yes,Date,",
         "Service Road Thu ",
         "Calibrated counts ",
+        "Software,Version 3.2 / Survey,",
+        "Status,Validated / Counted on,",
         "Status,Checked / Date,",
         "Traffic Data Service / ",
         "Calibrated at site and counted on ",
@@ -378,6 +391,7 @@ def test_consistent_remark_rejects_no_reading(text, row_count):
         pytest.param(
             "Report type: Volume / Speed units: km/h / time,a / @ 09:00,90", marks=REMARK_XFAIL
         ),
+        pytest.param("Velocity Traffic Ltd / time,a / @ 09:00,90", marks=REMARK_XFAIL),
         f"{TABLE} / Times adjusted for daylight saving",
         f"{TABLE} / Export timestamp: 2026-06-16 10:00 UTC",
         pytest.param(f"Report date: 2026-06-16 10:00 UTC / {TABLE}", marks=REMARK_XFAIL),
@@ -462,6 +476,12 @@ def test_other_meaning_of_speed_refuses_no_wide_table(title):
     assert parse_table(f"{title} / time,a / @ 08:00,88").accepted_count == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CZ3: it equals a figure")
-def test_footer_with_a_number_before_its_unit_is_refused():
-    assert describe_refusal(f"{TABLE} / Telpunt 12 mvt/u", parameters=BERLIN)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CZ3, IR7: it equals a figure")
+@pytest.mark.parametrize("note", ["Telpunt 12 mvt/u", "Peak period flows in veh/h"])
+def test_footer_that_resembles_a_figure_is_refused(note):
+    assert describe_refusal(f"{TABLE} / {note}", parameters=BERLIN)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IR6: it resembles a remark")
+def test_heading_with_a_remark_is_refused():
+    assert describe_refusal("Average speeds, missing values are blank / time,a / @ 08:00,88")

@@ -8,15 +8,16 @@ import re
 
 from splitcast.ingest import titles
 from splitcast.ingest.time_zones import ABBREVIATION
-from splitcast.ingest.title_quantities import find_later_quantity
-from splitcast.ingest.title_zones import find_title_zones
+from splitcast.ingest.title_quantities import HEADING_PATTERN, find_later_quantity
+from splitcast.ingest.title_zones import STATEMENT_PATTERN, find_title_zones
 from splitcast.region.manifest import Quantity
 
 TIME_SUBJECT_PATTERN = re.compile(
     r"\b(times|time ?stamps?|time ?zone|tz|(uhr)?zeit(en|zone|angaben))\b|^time:"
     r"|\b(heures|horas|tijden) [ei]n\b|^heure (tu|utc)\b|fuseau horaire|zona horaria|tijdzone"
     # "Recorded in UTC", "Time (UTC)" and "UTC time"
-    rf"|^\D*(\b([ei]n|as|are|is) |\btime \()(?-i:(?=[A-Z]{{3}}))(utc|gmt|{ABBREVIATION})"
+    r"|^(?!.*(generat|print|creat)ed in)"
+    rf"\D*(\b([ei]n|as|are|is) |\btime \()(?-i:(?=[A-Z]{{3}}))(utc|gmt|{ABBREVIATION})"
     r"(?! ?[a-z])|^\W*(utc|gmt) time\W*$",
     re.IGNORECASE,
 )
@@ -28,11 +29,18 @@ EXPLICIT_UNIT_PATTERN = re.compile(
     re.IGNORECASE,
 )
 FIGURE_PATTERN = re.compile(
-    r"\b(?:wind|summary|bins?|class(?:es)?|distribution)\b"
+    r"\b(?:wind|summary|bins?|class(?:es)?|distribution|multiply|divide|convert|not)\b|="
+    r"|(?:/|per )(?:d|day|24 ?h)\b"
     rf"|^(?!average|avg|mean|total)(?:speed )?{titles.FIGURE_NAME}"
     rf"|(?<![\w.]){titles.NUMBER}[ ,]?(?![(\[]|in ){titles.ANY_UNIT}"
     rf"|{titles.ANY_UNIT}(?: -| is| was)?{titles.SEPARATOR}{titles.NUMBER}"
     rf"|{titles.NUMBER_CELL_PATTERN.pattern}",
+    re.IGNORECASE,
+)
+# Whatever else the line has, this start is about the rows.
+DECLARATION_PATTERN = re.compile(
+    rf"(?:alle? )?(?:{titles.SUBJECT}|values|figures|werte|angaben){titles.PREDICATE} in "
+    rf"{titles.ANY_UNIT}(?!{titles.SEPARATOR}\d[\d.]*(?:,|$))",
     re.IGNORECASE,
 )
 NEGATION_PATTERN = re.compile(r"(?:,|: | - | \()(?:no|false|off)\)?$", re.IGNORECASE)
@@ -41,12 +49,15 @@ PREPOSITION_PATTERN = re.compile(rf"\b(?:[ei]n|as|are) {titles.ANY_UNIT}", re.IG
 
 def find_footer_zones(line: str, local_zone_name: str) -> list[str]:
     stated, mentions = find_title_zones(line, local_zone_name)
-    return list(mentions) if stated or TIME_SUBJECT_PATTERN.search(line) else []
+    is_about_rows = stated or TIME_SUBJECT_PATTERN.search(line)
+    if mentions and not is_about_rows:  # a statement that may be negated is not in `stated`
+        is_about_rows = STATEMENT_PATTERN.search("".join(titles.split_title_lines(line)))
+    return list(mentions) if is_about_rows else []
 
 
 def find_footer_units(line: str, next_line: str) -> list[titles.TitleUnit]:
     """`next_line` is empty if it is a reading or is unknown."""
-    units = titles.find_title_units(titles.remove_ambiguous_answers(line), allows_labels=False)
+    units = titles.find_title_units(line, allows_labels=False)
     if UNIT_NOTE_PATTERN.fullmatch(line):
         return [item._replace(is_statement=True) for item in units]
     if units and _may_describe_rows(units[0].line, next_line):
@@ -55,9 +66,12 @@ def find_footer_units(line: str, next_line: str) -> list[titles.TitleUnit]:
 
 
 def find_footer_quantity(line: str, next_line: str, quantity: Quantity) -> Quantity | None:
-    """Return another quantity that `line` names in a single cell that heads no summary."""
+    """Return another quantity that `line` states in a single cell that heads no summary."""
     text = "".join(titles.split_title_lines(line))
-    if "," in text or _has_number_cell(next_line):
+    is_heading = HEADING_PATTERN.match(text) or re.match(
+        "(?i)(all )?(values|speeds) (are|in) ", text
+    )
+    if not is_heading or "," in text or _has_number_cell(next_line):
         return None
     return find_later_quantity(text, quantity)
 
@@ -69,6 +83,8 @@ def _has_number_cell(line: str) -> bool:
 
 def _may_describe_rows(line: str, next_line: str) -> bool:
     """Return whether `line` has a unit, and is neither a figure nor the heading of a summary."""
+    if DECLARATION_PATTERN.match(line) and not NEGATION_PATTERN.search(line):
+        return True
     is_scaled = titles.find_scaled_text(line)
     if not is_scaled and (
         not EXPLICIT_UNIT_PATTERN.search(line)

@@ -266,4 +266,5 @@ def _find_title_unit(facts: InputFacts, header: Header, quantity: Quantity) -> l
     # Only the title says what the cells of a matrix hold.
     if facts.is_matrix and not units and (other := find_other_quantity(header.title, quantity)):
         raise InputError(describe_other_quantity(header.source, other, quantity))
-    return next((item.unit for item in units if item.is_statement), labels.StatedUnit())
+    stated = (item.unit for item in units if item.is_statement and not item.is_negated)
+    return next(stated, labels.StatedUnit())

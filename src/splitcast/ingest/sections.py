@@ -84,7 +84,7 @@ class Sections:
             next_line = line
             if not description.time_zone:
                 layout.time.zone_mentions.update(dict.fromkeys(zones, line))
-            for quantity, unit, is_statement, _ in units:
+            for quantity, unit, is_statement, *_ in units:
                 option_name = f"{quantity}_unit"
                 if getattr(description, option_name) or quantity not in layout.facts.quantities:
                     continue

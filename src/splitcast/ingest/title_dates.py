@@ -14,17 +14,20 @@ EXPORT_PATTERN = re.compile(
     re.IGNORECASE,
 )
 MAX_LABEL_WORD_COUNT = 8
+COUNT_WORD = r"(?:counts?|survey|data|(?:count|survey|record|measur|collect)ed)"
 # This matches the label of a date: the lower-case words of the cell that names it.
 OTHER_EVENT_PATTERN = re.compile(
     r"\b(?:(?:(?:re|ge)?[ck]alibr\w+|serviced|inspected|approved|checked|reviewed|published|opened"
     r"|commissioned|repaired|replaced|revised|certified|configured|processed|submitted|uploaded"
     r"|exported|printed|created|generated|downloaded|updated|installed"
     r"|tested|verified|validated|audited|changed|sent|built|written|geprüft|gewartet)"
-    r"(?: (?:by|in|at|with)(?: (?!count|survey|record|measur|collect|data)\w+){1,4})?"
+    rf"(?: by(?: \w+){{0,2}}| (?:by|in|at|with)(?: (?!{COUNT_WORD}\b)\w+){{1,4}})?"
     r"|maintenance|inspection|service|repair|firmware|version|revision|rev|release"
     r"|expir\w+|due|invoice|order|approval|publication|delivery|since|valid (?:until|to|from)"
+    r"|export|installation|creation|download|erstellt"
     r"|wartung|inbetriebnahme|seit)(?: was)?(?: (?:on|op|at|am|date|v))?$"
 )
+DATE_KEY_PATTERN = re.compile(rf"dat(?:e|um)|day|tag|zähl|\b(?:{COUNT_WORD}|period|from|start)\b")
 WEEKDAY_PATTERN = re.compile(
     r"\b(?:(?:mon|tues?|wed(?:nes)?|thu(?:rs?)?|fri|sat(?:ur)?|sun)(?:day)?|mo|di|mi|do|fr|sa|so"
     r"|(?:mon|diens|donners|frei|sams|sonn)tag|mittwoch)\W{0,3}$",
@@ -59,11 +62,14 @@ def _find_label(before: str, above: str) -> str:
     cells, labels = (re.split(f"[{DELIMITERS}]", text) for text in (before, above))
     text = WEEKDAY_PATTERN.sub("", before).rstrip(f'{DELIMITERS}" ')
     label = _join_words(re.split(f"[{DELIMITERS}]", text)[-1])
-    is_own_cell = not _join_words(cells[-1]) and not re.search("dat(?:e|um)|day|tag", label)
-    is_labeled_above = len(cells) > 1 or above.rstrip(f'{DELIMITERS}" ').endswith(":")
+    is_own_cell = not _join_words(cells[-1]) and not DATE_KEY_PATTERN.search(label)
+    is_labeled_above = len(labels) > 1 or above.rstrip(f'{DELIMITERS}" ').endswith(":")
     if is_own_cell and is_labeled_above and len(labels) >= len(cells):
-        upper_label = _join_words(labels[len(cells) - 1])
-        return upper_label if OTHER_EVENT_PATTERN.search(upper_label) else label
+        upper_cell = labels[len(cells) - 1]
+        # "Version 3.2" and the cell beside "Status" are values, and no labels.
+        is_value = re.search(r"\d", upper_cell) or _join_words(labels[0]) in ("status", "quality")
+        if not is_value and OTHER_EVENT_PATTERN.search(upper_label := _join_words(upper_cell)):
+            return upper_label
     return label
 
 

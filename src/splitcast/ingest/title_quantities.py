@@ -39,12 +39,16 @@ REMARK_PATTERN = re.compile(
     r"|request|separate\w*|keine?|nicht|ohne|geen|niet|pas|sans|sin)\b",
     re.IGNORECASE,
 )
+COUNT_REPORT_PATTERN = re.compile(
+    r"zählung|comptage|aforo|verkeerstelling|traffic counter|number of vehicles", re.IGNORECASE
+)
 VERB_PATTERN = re.compile(r"\b(?:is|are|was|were|will|has|have)\b", re.IGNORECASE)
 MEASUREMENT = f"(?:{NAMES['speed']}|{NAMES['occupancy']})"
 # After an English name of a quantity, any other word makes a compound such as "Speed camera".
 FOLLOWING_WORD = (
     rf"(?:{QUALIFIER}|survey|study|profile|(?:reading|measurement|record|result|statistic)s?"
-    r"|rates?|percent\w*|matrix|series|history|log|overview"
+    r"|rates?|percent\w*|matrix|series|history|log|overview|analysis|trends?|output|levels?"
+    r"|monitoring|measured|averaged|recorded|of|over|between|along|across|each"
     rf"|at|on|in|for|by|per|from|and|\w+bound|{LOCATION}|{titles.MONTH}|\w*\d\w*|{titles.UNIT})"
 )
 # "High Speed Road", "Speed camera" and "Mean speed: 52"
@@ -62,15 +66,16 @@ def find_other_quantity(title: str, quantity: Quantity) -> Quantity | None:
     lines = [titles.FIGURE_PATTERN.sub("", line) for line in titles.split_title_lines(title)]
     text = "\n".join(lines).lower()
     named = {name for name, words in titles.SUBJECTS.items() if re.search(rf"\b({words})\b", text)}
-    headings = _list_headings(lines, quantity in named)
-    units = titles.find_title_units(titles.remove_ambiguous_answers(title))
+    headings = _list_headings(lines, quantity if quantity in named else None)
+    units = titles.find_title_units(title)
     others = {item.quantity for item in units if item.is_statement}
     if headings and quantity not in (nearest := _find_quantities(headings[-1])):
         others |= nearest
     if quantity not in named:
         others |= {item.quantity for item in units} & named
         others |= _find_quantities(" ".join(headings)) - {quantity}
-    if not names_quantity(title, quantity):
+    is_count_report = quantity == "flow" and COUNT_REPORT_PATTERN.search(title)
+    if not (names_quantity(title, quantity) or is_count_report):
         # A word for flow, as in "Count station", also occurs above tables of other quantities.
         others |= _find_quantities(remove_remarks(title)) - {"flow"}
     return min(others, default=None)
@@ -113,21 +118,23 @@ def _find_quantities(text: str) -> set[Quantity]:
     return {name for name, words in NAMES.items() if re.search(rf"(?i)\b{words}\b", text)}
 
 
-def _list_headings(lines: list[str], omits_labels: bool) -> list[str]:
-    """With `omits_labels`, a line that may have a value beside or below it is no heading."""
+def _list_headings(lines: list[str], named: Quantity | None) -> list[str]:
+    """If the target is `named`, a line that may have a value beside or below it is no heading."""
     texts = (titles.WORD_GAP_PATTERN.sub(" ", line) for line in [*lines, ""])
     return [
         text
         for text, next_text in pairwise(texts)
         if (match := HEADING_PATTERN.match(text))
-        and not (omits_labels and _has_value(match, next_text))
+        and not (named and _has_value(match, next_text, named))
     ]
 
 
-def _has_value(heading: re.Match[str], next_line: str) -> bool:
+def _has_value(heading: re.Match[str], next_line: str, target: Quantity) -> bool:
     line, rest = heading.string, heading.string[heading.end() :]
     has_number = re.search(r":[ ,]?\d+$", line) or re.fullmatch(titles.NUMBER, next_line)
     is_remark = REMARK_PATTERN.search(rest) or VERB_PATTERN.search(rest)
     has_figure = re.search(rf"(?:^|[:=,] ?){titles.NUMBER}", titles.EXTENT_PATTERN.sub("", rest))
     has_rest = heading[0].endswith((" - ", " for "))
-    return bool(has_number or (has_rest and (is_remark or has_figure)))
+    # "Counts for Main Street" may name the site, so it must not override an earlier heading.
+    is_caption = target in _find_quantities(line)
+    return bool(has_number or (has_rest and (is_remark or has_figure or is_caption)))

@@ -134,7 +134,7 @@ def find_title_zones(title: str, local_zone_name: str, first_time: str = "") -> 
             if (match := RANGE_PATTERN.fullmatch(line)) and _is_same_time(match[2], first_time):
                 text = f"tz {match[1]}"
             for match in STATEMENT_PATTERN.finditer(f"tz {line}" if is_bare else text):
-                if titles.is_negated_below(match, next_line):
+                if titles.is_negated(match, next_line):
                     continue
                 try:
                     if not (zone := time_zones.parse_time_zone(match["zone"])):

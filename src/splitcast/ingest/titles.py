@@ -21,14 +21,14 @@ from splitcast.region.table import DELIMITERS
 MAX_STATEMENT_LINE_LENGTH = 300  # a longer line has only mentions
 CELL_START = r"(?:^|(?<=,)|(?<=\. )|(?<=^note: )|(?<=^notes: ))"
 SENTENCE_START = rf"(?:{CELL_START}|(?<= - ))"
-NEGATIVE_ANSWER = (
-    r"(?:no?|0|false|off|none|disabled|inactive|un(?:checked|set|used)|not \w+|nein|falsch|aus"
-    r"|deaktiviert|non|faux|falso|nee|onwaar|ne[ij]|nie|não)"
+NEGATIVE_ANSWER = r"(?:no|false|off|nein|non|nee)"
+CELL_END = rf"(?=\.?$|,(?!{NEGATIVE_ANSWER}$)|\. | - (?!{NEGATIVE_ANSWER}$))"
+# Some of these have other meanings, such as north, so they only keep a statement from applying.
+NEGATIVE_ANSWER_PATTERN = re.compile(
+    rf"{NEGATIVE_ANSWER}|n|0|disabled|inactive|un(?:checked|set|used)|falsch|aus|deaktiviert|faux"
+    r"|falso|onwaar|ne[ij]|nie|não|not (?:set|selected|checked|used|applied|enabled)",
+    re.IGNORECASE,
 )
-NEGATIVE_ANSWER_PATTERN = re.compile(NEGATIVE_ANSWER, re.IGNORECASE)
-# These may be a negation, or a direction or the value of another setting.
-AMBIGUOUS_ANSWER_PATTERN = re.compile(r"(?im),(?:n|none)(?=,|$)")
-CELL_END = rf"(?=\.?$|\. |(?:,| - )(?!{NEGATIVE_ANSWER}(?:,|$)))"
 SEPARATOR = r"(?: ?[:=][ ,]?|[ ,])"
 PREDICATE = r"(?: are| is)?(?: ?(?:given|shown|expressed|exported|reported))?"
 MONTH = f"(?:{'|'.join(MONTHS)})[a-z]{{0,6}}"
@@ -124,6 +124,10 @@ MULTIPLIER_PATTERN = re.compile(
     rf"|{ANY_UNIT} ?\(?{FACTOR}",
     re.IGNORECASE,
 )
+PRECISION_PATTERN = re.compile(
+    r"(?:rounded to|accurate to|nearest|(?:resolution|accuracy|precision)(?: of| is)?)[^\w.]{1,6}0",
+    re.IGNORECASE,
+)
 # "Counts in hundreds" and "Speed x 10"
 SCALED_SUBJECT_PATTERN = re.compile(
     rf"\b(?:(?P<speed>{SUBJECTS['speed']})|(?P<occupancy>{SUBJECTS['occupancy']})"
@@ -161,6 +165,7 @@ class TitleUnit(NamedTuple):
     unit: StatedUnit
     is_statement: bool  # False for a mention
     line: str
+    is_negated: bool = False  # a statement that may be switched off, and so does not apply
 
 
 def split_title_lines(title: str) -> list[str]:
@@ -187,7 +192,7 @@ def find_title_units(title: str, allows_labels: bool = True) -> list[TitleUnit]:
         scaled_text = find_scaled_text(text)
         for match in MENTION_PATTERN.finditer(text):
             quantity = next(name for name in UNITS if match[name])
-            is_statement = any(start <= match.start() < end for start, end in spans)
+            negations = [spans[key] for key in spans if key[0] <= match.start() < key[1]]
             label = MINUTES_PATTERN.sub(r"veh/\1 min", match[0])
             is_hourly = quantity == "flow" and HOURLY_PATTERN.match(label)
             unit = parse_unit("veh/h" if is_hourly else label, quantity)
@@ -196,7 +201,7 @@ def find_title_units(title: str, allows_labels: bool = True) -> list[TitleUnit]:
                 if unit.unit and match[0] not in scaled_text
                 else StatedUnit(is_understood=False)
             )
-            units.append(TitleUnit(quantity, unit, is_statement, line))
+            units.append(TitleUnit(quantity, unit, bool(negations), line, any(negations)))
         for match in SCALED_SUBJECT_PATTERN.finditer(scaled_text):
             quantity = next(name for name in UNITS if match[name])
             units.append(TitleUnit(quantity, StatedUnit(is_understood=False), False, line))
@@ -206,21 +211,23 @@ def find_title_units(title: str, allows_labels: bool = True) -> list[TitleUnit]:
     return units
 
 
-def remove_ambiguous_answers(title: str) -> str:
-    return AMBIGUOUS_ANSWER_PATTERN.sub("", "\n".join(split_title_lines(title)))
-
-
 def find_scaled_text(line: str) -> str:
     """Return the units and quantities of `line` that have a factor, joined by commas."""
     patterns, line = (MULTIPLIER_PATTERN, SCALED_SUBJECT_PATTERN), line[:MAX_STATEMENT_LINE_LENGTH]
+    if PRECISION_PATTERN.search(line):
+        return ""
     return ",".join(match[0] for pattern in patterns for match in pattern.finditer(line))
 
 
-def is_negated_below(statement: re.Match[str], next_line: str) -> bool:
-    """Return whether `statement` is one cell, and the cell below it is a negative answer."""
-    index = statement.string.count(",", 0, statement.start())
-    cell = "".join(next_line.split(",")[index : index + 1])
-    return "," not in statement[0] and bool(NEGATIVE_ANSWER_PATTERN.fullmatch(cell))
+def is_negated(statement: re.Match[str], next_line: str) -> bool:
+    """Return whether a negative answer follows `statement`, or is below it in a table's row."""
+    line, below = statement.string, next_line.split(",")
+    answers = re.findall(r"^(?:,| - )([^,]+)", line[statement.end() :])
+    if re.search("[,:=]", statement[0]):  # a key with its value, so "N" is a direction
+        answers = [answer for answer in answers if len(answer) > 1]
+    elif len(below) == line.count(",") + 1:
+        answers.append(below[line.count(",", 0, statement.start())])
+    return any(map(NEGATIVE_ANSWER_PATTERN.fullmatch, answers))
 
 
 def _remove_figures(line: str, next_line: str) -> str:
@@ -237,9 +244,14 @@ def _remove_figures(line: str, next_line: str) -> str:
     return FIGURE_PATTERN.sub("figure", line)
 
 
-def _find_statement_spans(line: str, next_line: str, allows_labels: bool) -> list[tuple[int, int]]:
-    """Return the spans of the units in a statement's form that no adjacent number may have."""
-    spans: list[tuple[int, int]] = []
+def _find_statement_spans(
+    line: str, next_line: str, allows_labels: bool
+) -> dict[tuple[int, int], bool]:
+    """Return the spans of the units in a statement's form that no adjacent number may have.
+
+    Each has whether it is negated.
+    """
+    spans: dict[tuple[int, int], bool] = {}
     first_start = 0  # of a statement that only other statements precede
     for match in STATEMENT_PATTERN.finditer(line * (len(line) <= MAX_STATEMENT_LINE_LENGTH)):
         before, after, below = (
@@ -254,9 +266,8 @@ def _find_statement_spans(line: str, next_line: str, allows_labels: bool) -> lis
         if match["key"] or (is_first and (match["sentence"] or match["generic"])):
             below = below.partition(",")[0]  # it is no heading or label of other cells
         has_figure = re.search(r"(?<![\w+/-])\d", after) or NUMBER_CELL_PATTERN.search(below)
-        is_applicable = not (has_figure or is_negated_below(match, next_line))
-        if is_applicable and (is_first or match["sentence"] or match["key"]):
-            spans.append(match.span("unit"))
+        if not has_figure and (is_first or match["sentence"] or match["key"]):
+            spans[match.span("unit")] = is_negated(match, next_line)
             first_start = match.end() if is_first else first_start
     return spans
 
