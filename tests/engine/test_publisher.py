@@ -130,11 +130,14 @@ def test_origin_must_be_within_one_interval(driver):
 
 
 @pytest.fixture
-def long_step_period(monkeypatch):
+def long_step_period(monkeypatch, request):
+    step_period_s = getattr(request, "param", 180)
+
     def create_parameters(**fields):
-        return RegionParameters(**fields | {"step_period_s": 180})
+        return RegionParameters(**fields | {"step_period_s": step_period_s})
 
     monkeypatch.setattr("tests.support.engine.RegionParameters", create_parameters)
+    return step_period_s
 
 
 @pytest.mark.parametrize("may_be_removed", [False, True])
@@ -147,12 +150,36 @@ def test_relayed_origin_outlasts_a_long_step(long_step_period, may_be_removed):
     assert driver.get_forecast().origin == START_WALL - 300
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="CF15: its origin is too old")
+TOO_OLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="CF15: over 15 minutes old")
+
+
+@pytest.mark.parametrize(
+    "long_step_period", [30, 60, 180, 440, pytest.param(900, marks=TOO_OLD)], indirect=True
+)
 def test_embedding_of_the_last_step_is_used_if_a_step_exceeds_the_interval(long_step_period):
     driver = EngineDriver().start_serving()
-    driver.deliver_live_embedding(FIRST, driver.step, driver.get_forecast().origin)
-    driver.run_steps()
-    assert driver.get_forecast().missing_neighbors == (SECOND,)
+    for _ in range(4):
+        driver.deliver_live_embedding(FIRST, driver.step, driver.get_forecast().origin)
+        driver.run_steps()
+        assert driver.get_forecast().missing_neighbors == (SECOND,)
+        driver.advance_time(0.99 * long_step_period)
+        assert driver.get_forecast().missing_neighbors == (SECOND,)
+
+
+@pytest.mark.parametrize(
+    ("long_step_period", "max_lag_s"),
+    [(27, 60), (180, 420), (3600, 900)],
+    indirect=["long_step_period"],
+)
+def test_long_step_admits_only_the_origins_of_two_steps(long_step_period, max_lag_s):
+    driver = EngineDriver().start_serving()
+    origin, publisher = driver.get_forecast().origin, driver.engine.publisher
+    results = []
+    for lag_s in (-120, -60, max_lag_s, max_lag_s + 60):
+        driver.deliver_live_embedding(FIRST, driver.step, origin - lag_s)
+        message = driver.engine.neighbors[FIRST].live_message
+        results.append(publisher.is_usable(message, driver.step, driver.now.monotonic, origin))
+    assert results == [False, True, True, False]
 
 
 def test_wall_clock_skew_excludes_the_neighbor_and_is_reported(driver):

@@ -29,6 +29,8 @@ RENEWAL_LEAD = 0.2
 # A new origin waits for its readings for a time in this range, which depends on the site. Otherwise
 # the site and all its neighbors would compute their forecasts twice at the start of each interval.
 ORIGIN_DELAY_RANGE_S = (2.0, 5.0)
+# An embedding of an older origin hardly helps: journal/bug-cf15-long-step-omits-neighbors.md.
+MAX_ORIGIN_LAG_S = 900
 
 
 class Snapshot(NamedTuple):
@@ -70,6 +72,10 @@ class ForecastPublisher:
         self.replay_origins = ReplayOrigins()
         shortest_s, longest_s = (0, 0) if self._parameters.replay else ORIGIN_DELAY_RANGE_S
         self._origin_delay_s = shortest_s + (longest_s - shortest_s) * compute_phase(site_id)
+        # An embedding waits up to one step for this site's step, and is then used for another.
+        interval_s, age_s = self._parameters.interval_s, 2 * clock.step_period_s + longest_s
+        lag_s = math.ceil(age_s / interval_s) * interval_s
+        self._max_origin_lag_s = max(min(lag_s, MAX_ORIGIN_LAG_S), interval_s)
         self._publication: Publication | None = None
         self._fallback: tuple[Publication, Forecast] | None = None
         self._local_prediction: tuple[ModelInputs, Prediction] | None = None
@@ -126,7 +132,7 @@ class ForecastPublisher:
         return (
             abs(step - message.step) <= MAX_STALENESS
             and self._clock.get_time(monotonic) < self._get_expiry_region_time(message)
-            and abs(origin - message.origin) <= self._parameters.interval_s
+            and -self._parameters.interval_s <= origin - message.origin <= self._max_origin_lag_s
         )
 
     def prepare_publication(

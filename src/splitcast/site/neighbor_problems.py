@@ -77,7 +77,7 @@ CAUSES = {
         "info",
         "sends no fresh embedding",
         "ask its operator: it is paused, overloaded or unable to save steps, or the link is slow; "
-        "it also happens if the region's step period is near or above its interval",
+        "it also happens if the region's step period is over 7 minutes",
     ),
 }
 
