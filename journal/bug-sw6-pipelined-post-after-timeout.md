@@ -8,6 +8,7 @@ Found by the independent tester `serving-review`, a model. A remainder of SY7, w
 
 **Fix.** Once a client has timed out on any request, a replica drops the connection's later changes too. The first fix recorded only a timeout on a
 change in the worker. The fixer `serving`, a model, showed three more cases by a test: a `GET` in the worker, and a `GET` or a post that waits for a lease.
+With three running replicas and a `GET` in a paused worker, 5 of 5 corrections were lost before that, and none after.
 
 **Cost.** At a replica, two `getsockopt` calls per request that waits.
 
