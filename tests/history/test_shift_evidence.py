@@ -449,3 +449,17 @@ def test_wrong_unit_of_speeds_that_is_corrected_in_a_jam_ends(lag_s):
 def test_jam_at_the_typical_speeds_of_the_right_unit_ends_no_wrong_unit():
     feed = create_jam_in_a_wrong_unit("speed", NOON + DAY_S, np.full(16, 0.62))
     assert feed.compute_masked_share(NOON, "speed") == 1
+
+
+@pytest.mark.parametrize(("slow_hours", "masked_share"), [(2, 0), (6, 1)])
+def test_end_of_a_jam_at_a_new_hourly_site_is_no_wrong_unit(slow_hours, masked_share):
+    feed = Feed(NOON - 6 * HOUR_S, NOON + 2 * HOUR_S, target="speed", interval_s=HOUR_S)
+    feed.speed[feed.select_rows(NOON - slow_hours * HOUR_S, NOON)] /= 1.609
+    assert feed.compute_masked_share(NOON, "speed") == masked_share
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FT2: it equals a change of unit")
+def test_end_of_a_steady_jam_on_the_first_day_is_not_masked():
+    feed = Feed(NOON - 6 * HOUR_S, NOON + HOUR_S, 2, target="speed", interval_s=900)
+    feed.speed[feed.select_rows(NOON - 2 * HOUR_S, NOON)] /= 1.609
+    assert feed.compute_masked_share(NOON, "speed") == 0

@@ -22,6 +22,7 @@ MIN_LEARNED_HOURS = 12  # of multiples that are normal for a feed
 MIN_WINDOW_DAYS = 7  # a shorter window soon loses the counts from before a fault
 SPEED_FACTORS = np.array([1.609, 2.237, 3.6])  # between m/s, mph and km/h
 STEADY_S, MAX_SPEED_ERROR = 7200, 0.07
+MIN_STEADY_ROWS = 6  # fewer long intervals of a jam often have the same mean
 # Flow is proportional to occupancy times speed.
 FLOW_EXPONENTS: dict[Quantity, int] = {"flow": 1, "occupancy": -1, "speed": -1}
 
@@ -106,7 +107,8 @@ def is_speed_rescaled(speeds: Ring, row: int, interval_s: int) -> bool:
 
     Without a free-flow speed, only that tells a wrong unit from the end of a jam.
     """
-    values = speeds.read_rows(range(row - STEADY_S // interval_s, row + 1)).astype(np.float32)
+    row_count = max(STEADY_S // interval_s, MIN_STEADY_ROWS)
+    values = speeds.read_rows(range(row - row_count, row + 1)).astype(np.float32)
     usual = average_present(values[:-1])
     (ratios,) = compute_quantiles((values / np.where(usual > 0, usual, np.nan)).T, (0.5,))
     is_steady = (np.abs(ratios[:-1] - 1) < MAX_SPEED_ERROR).mean() >= MIN_MULTIPLE_SHARE
