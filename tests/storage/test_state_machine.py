@@ -472,9 +472,18 @@ def test_change_by_a_clock_that_is_behind_keeps_its_undo_period(store, monkeypat
         store.write_block(create_block([0], flow=2), imported=False)
     else:
         run_operations(store.apply_operation, planner.plan_deletion(None, None, None))
+    monkeypatch.undo()
     for day_count, change_count in (89, 1), (91, 0):
         run_operations(store.apply_operation, planner.plan_retention(0, now + day_count * 86_400))
         assert len(store.list_changes()) == change_count
+
+
+def test_future_reading_prolongs_no_undo_period(store):
+    planner, now = ChangePlanner(store, 1), time.time()
+    store.write_block(create_block([0, int(now - START) // 60 + 3650 * 1440], flow=1), True)
+    store.write_block(create_block([0], flow=2), imported=False)
+    run_operations(store.apply_operation, planner.plan_retention(0, now + 91 * 86_400))
+    assert store.list_changes() == []
 
 
 def test_undo_covers_an_import_that_ends_after_its_change_was_read(store):

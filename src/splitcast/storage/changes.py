@@ -219,7 +219,7 @@ class ChangePlanner:
         with self.store.open_records() as records:
             changes = records.list_changes()
         for change in changes:
-            if change.is_past_undo_period(now - delay_s):
+            if change.is_past_undo_period(now - delay_s, time.time()):
                 yield from self.plan_finalization(change, now)
         span_s = self.store.chunk_span_s
         expiry_end, limit = ((readings_before - each) // span_s * span_s for each in (0, delay_s))

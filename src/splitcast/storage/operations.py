@@ -43,8 +43,10 @@ class Change(Struct, kw_only=True):
         """A restore compares updated_at, so it increases whatever the clock does."""
         self.updated_at = max(now, math.nextafter(self.updated_at, math.inf))
 
-    def is_past_undo_period(self, now: float) -> bool:
-        age_s = now - max(self.updated_at, self.latest_chunk_start)
+    def is_past_undo_period(self, now: float, wall_time: float) -> bool:
+        """A chunk after `wall_time` is misdated, or the clock is as far behind as at the change."""
+        chunk_start = self.latest_chunk_start if self.latest_chunk_start <= wall_time else 0
+        age_s = now - max(self.updated_at, chunk_start)
         return age_s > (UNDO_PERIOD_DAYS if self.is_listed else 1) * 86_400
 
 

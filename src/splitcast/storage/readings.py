@@ -290,7 +290,8 @@ def _is_retained(records: Records, index: int, chunk: Chunk) -> bool:
     if chunk.imported:
         return True
     changes = (records.read_change(layer.change_id) for layer in records.read_layers(index, chunk))
-    return any(change and not change.is_past_undo_period(time.time()) for change in changes)
+    now = time.time()
+    return any(change and not change.is_past_undo_period(now, now) for change in changes)
 
 
 def _find_backfill_end(records: Records, operation: Operation) -> int | None:
