@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from splitcast.api import archive_csv, archive_endpoints
-from splitcast.region.annotations import ANNOTATIONS_FILE, Annotation, encode_annotations
+from splitcast.region.annotations import ANNOTATIONS_FILE, Annotation
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
 from splitcast.region.readings import ReadingBlock
 from tests.support.api import DETECTOR_IDS, OPERATOR_TOKEN, READ_TOKEN, encode_request
@@ -325,7 +325,7 @@ def test_series_keeps_its_verdicts_after_the_window_has_moved_on(api):
     start, end = (datetime.fromtimestamp(int(times[row]), UTC) for row in (-300, -100))
     closure = Annotation(id="x", kind="closure", detectors=("a",), start=start, end=end)
     path = api.backend.configuration.directory / ANNOTATIONS_FILE
-    path.write_bytes(encode_annotations([closure]))
+    path.write_text("[[annotations")  # the site keeps its last valid annotations
 
     def read_blocks(start, end):
         rows = (times >= start) & (times < end)

@@ -26,7 +26,6 @@ from splitcast.history.reports import Span
 from splitcast.history.stored_actuals import get_window_start, screen_stored_readings
 from splitcast.history.time_grid import HOUR_S
 from splitcast.ingest.timestamps import parse_timestamp
-from splitcast.region.annotations import read_annotations
 from splitcast.region.local_time import DATE_PATTERN, parse_local_time
 from splitcast.region.manifest import DECIMAL_COUNTS, HORIZONS_MIN
 from splitcast.storage.aliases import extend_aliases
@@ -235,7 +234,7 @@ def _read_actuals(call: Call, detector_id: str, start: int, end: int) -> tuple[P
             history,
             call.backend.read_blocks,
             configuration.manifest.links,
-            read_annotations(configuration.directory, configuration.history_aliases),
+            configuration.history_aliases,
             detector_id,
             range(start - bin_s, min(end, window_start + bin_s)),
         )

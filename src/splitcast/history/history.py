@@ -44,6 +44,7 @@ class History:
         self.grid = TimeGrid(parameters)
         self.version = 0
         self.latest_timestamp: int | None = None
+        self.annotations: Sequence[Annotation] = ()
         self._columns = {detector_id: index for index, detector_id in enumerate(detector_ids)}
         self._aliases = aliases or {}
         self._columns |= {alias: self._columns[key] for alias, key in self._aliases.items()}
@@ -90,6 +91,7 @@ class History:
         """Replace the operator's annotations, and screen the affected readings again."""
         periods = resolve_annotations(annotations, self._columns, self.grid.interval_s)
         with self._write_lock:
+            self.annotations = annotations
             if periods != self._readings.screener.periods:
                 self._readings.set_periods(periods)
                 self._publish_changes()

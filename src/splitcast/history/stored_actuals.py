@@ -7,7 +7,6 @@ import msgspec
 from splitcast.history.history import History
 from splitcast.history.screening.closures import find_nearby_detectors
 from splitcast.history.time_grid import DAY_S
-from splitcast.region.annotations import Annotation
 from splitcast.region.manifest import Link
 from splitcast.region.readings import ReadingBlock
 
@@ -27,7 +26,7 @@ def screen_stored_readings(
     history: History,
     read_blocks: BlockReader,
     links: Sequence[Link],
-    annotations: Sequence[Annotation],
+    aliases: dict[str, str],
     detector_id: str,
     times: range,
 ) -> History:
@@ -39,11 +38,13 @@ def screen_stored_readings(
     # Whole days, so that nearby ranges get the same verdicts. The next day can prove a run.
     start, end = times.start // DAY_S * DAY_S, (times.stop // DAY_S + 2) * DAY_S
     day_count = max(parameters.history_days, (end - start) // DAY_S)
+    detector_ids = [all_ids[index] for index in sorted(columns)]
     stored = History(
         msgspec.structs.replace(parameters, history_days=day_count),
-        [all_ids[index] for index in sorted(columns)],
+        detector_ids,
         links,
+        {alias: key for alias, key in aliases.items() if key in detector_ids},
     )
-    stored.set_annotations(annotations)
+    stored.set_annotations(history.annotations)
     stored.add_blocks(read_blocks(max(start - parameters.history_days * DAY_S, 0), end))
     return stored
