@@ -463,3 +463,22 @@ def test_end_of_a_steady_jam_on_the_first_day_is_not_masked():
     feed = Feed(NOON - 6 * HOUR_S, NOON + HOUR_S, 2, target="speed", interval_s=900)
     feed.speed[feed.select_rows(NOON - 2 * HOUR_S, NOON)] /= 1.609
     assert feed.compute_masked_share(NOON, "speed") == 0
+
+
+def test_corrected_unit_of_speeds_ends_although_some_detectors_stay_slow():
+    feed = Feed(MONDAY, NOON + DAY_S + 3 * HOUR_S, target="speed")
+    feed.speed[feed.select_rows(NOON - HOUR_S), :6] *= 0.8
+    for column in range(16):
+        feed.speed[feed.select_rows(NOON, NOON + DAY_S + 300 * column), column] *= 1.609
+    assert feed.compute_masked_share(NOON, "speed") > 0.9
+    assert feed.compute_flags() == {}
+
+
+@pytest.mark.parametrize(("hour", "flags"), [(0, {"undecided"}), (12, set())])
+def test_lasting_drop_ends_at_a_normal_level_only_in_busy_hours(hour, flags):
+    time = NOON + 3 * DAY_S + (12 + hour) * HOUR_S
+    feed = Feed(MONDAY, time + 6 * HOUR_S, 16, compute_commuter_rates, interval_s=900)
+    factors = np.exp(np.interp(np.abs(feed.times - time), [0, 3 * HOUR_S], [0, np.log(0.15)]))
+    rows = feed.select_rows(NOON)
+    feed.flow[rows] = feed.generator.binomial(feed.flow[rows].astype(int), factors[rows, None])
+    assert feed.compute_flags().keys() == flags

@@ -46,6 +46,7 @@ MAX_READING_AGE_S = 900  # for which a detector's newest reading stands in for a
 MAX_UNMEASURED_S = 3 * DAY_S  # a shift ends after readings that have no level for so long
 MAX_USUAL_DEVIATION, MIN_USUAL_SHARE = 0.12, 0.8  # from the typical speed; of the detectors
 FAST_QUANTILE = 0.9  # of the detectors' speeds, which few jams reach
+FREE_FLOW_S, MAX_FREE_FLOW_DEVIATION = 1800, 0.2  # of that quantile from the highest usual speeds
 # Any reference suffices for such a step, or for such a rise that is a unit above all known levels.
 EXTREME_STEP, EXTREME_RISE = math.log(20), math.log(8)
 
@@ -471,7 +472,12 @@ class ShiftFinder:
             is_back = step_back > max(0.6 * size, sample.noise_step) and offset < 1.25 * step
             recent_offset = sign * (state.recent_level - shift.baseline)
             highest_offset = min(offset + sample.noise_step / 4, max(offset, recent_offset))
-            return is_back or highest_offset < step / 2 or size < 0.85 * step
+            is_normal = highest_offset < step / 2
+            if is_normal and shift.is_unit_sized and not is_rise:
+                # A festival's night can reach its typical level within a lasting drop.
+                is_brief = (sample.row - shift.first_row) * self._interval_s < ACCEPTANCE_S
+                is_normal = is_brief or not sample.measure_excess() < -self._unit_steps[0]
+            return is_back or is_normal or size < 0.85 * step
         if is_rise and sample.detector_count < MIN_DETECTORS and offset < DEAD_LEVEL:
             return False  # a zero is a zero in any unit
         step = self._unit_steps[is_rise]
@@ -494,13 +500,28 @@ class ShiftFinder:
         speeds, typical = inputs.values[sample.row_index], inputs.typical[sample.row_index]
         usual_count = (np.abs(speeds - typical) < MAX_USUAL_DEVIATION * typical).sum()
         usual_share = usual_count.item() / sample.detector_count
-        if usual_share >= MIN_USUAL_SHARE or not is_lower:
-            return bool(usual_share >= MIN_USUAL_SHARE)
+        is_fast = sample.measure_excess(FAST_QUANTILE) > MIN_RISE * step
+        if usual_share >= MIN_USUAL_SHARE or (not is_fast and self._has_lost_fast_speeds(sample)):
+            return True
+        if not is_lower:
+            return False
         (previous,), _ = inputs.read_rows(range(previous_row, previous_row + 1))
         ratios = speeds / np.where(previous > 0, previous, np.nan)
         is_step = compute_quantiles(ratios[:, None], (0.5,))[0].item() < math.exp(-step)
-        is_fast = sample.measure_excess(FAST_QUANTILE) > MIN_RISE * step
         return bool(is_step and (usual_share > 0.5 or not is_fast))
+
+    def _has_lost_fast_speeds(self, sample: _Sample) -> bool:
+        """Return whether the fastest detectors have had their free-flow speeds for FREE_FLOW_S.
+
+        In a wrong unit, that takes a jam at all of them, whose speeds are lower or vary.
+        """
+        row_count = max(FREE_FLOW_S // self._interval_s, 2)
+        speeds, _ = sample.inputs.read_rows(range(sample.row + 1 - row_count, sample.row + 1))
+        highest = np.where(sample.inputs.highest > 0, sample.inputs.highest, np.nan)
+        (ratios,) = compute_quantiles((speeds / highest).T, (FAST_QUANTILE,))
+        ratios = ratios[ratios > 0]
+        is_free_flow = np.abs(ratios - 1) < MAX_FREE_FLOW_DEVIATION
+        return bool(2 * len(ratios) > row_count and is_free_flow.all())
 
     def _has_ended_without_level(self, state: LevelState, row: int, values: Floats) -> bool:
         """values [D] are too few or too small to have a level."""
