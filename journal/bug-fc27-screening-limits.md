@@ -16,6 +16,9 @@ A third attempt masked a single detector's run of multiples of a unit factor. It
 4-fold fault on LUZERN, and 99% instead of 1% of a 3-fold one on PEMS08, but nothing more on AMSTERDAM. It masked 7 times
 as many clean readings of a PEMS08 feed that always has multiples, and loaded that 8 times slower, so it was dropped.
 
+A fourth only flagged hours above twice the detector's usual high. In the four data sets with flows, it found 45% to 67% of a tripled
+detector's first day and 3% to 15% of its fourth, and flagged up to 0.07% of the clean hours. It was not built in.
+
 **Open.** Adjacent detectors that fail together send the same zeros as a closed road. A detector whose counts triple
 without a common factor sends the same flows as one on a detour.
 

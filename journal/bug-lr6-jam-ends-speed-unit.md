@@ -6,15 +6,13 @@ Found by the independent tester `longrun`, a model. It served 101 mph for 64, mo
 
 **Cause.** A jam lowered the site's median, which counted as the step back, and one row under the typical level cleared the verdict.
 
-**Fix.** The verdict stays. The shift ends if most detectors step down together, or if 80% of them have their typical speeds. Sites at which a switch to km/h
+**Fix.** The verdict stays. The shift ends if most detectors step down together, if 80% of them have their typical speeds, or by the fix of FS1. Sites at which a switch to km/h
 stayed masked for 3 weeks:
 
 | Detectors | METR-LA | AMSTERDAM | PEMS04 |
 |---|---|---|---|
-| 4 | 8 of 9 (before: 0) | 3 of 5 (0) | 9 of 9 (7) |
-| 16 or 48 | 20 of 20 (4) | 11 of 11 (0) | 20 of 20 (20) |
-
-All 300 corrections of the unit ended it within an hour.
+| 4 | 12 of 13 (before: 2) | 3 of 8 (0) | 15 of 16 (11) |
+| 16 or 48 | 30 of 30 (4) | 16 of 21 (1) | 32 of 32 (31) |
 
 **Cost.** If a third of the detectors stay in the wrong unit, the whole site stayed masked for over an hour in 52 of 300 cases, and in none before.
 

@@ -3,8 +3,11 @@
 import numpy as np
 import pytest
 
-from tests.history.support import DAY_S, HOUR_S, NOON
+from splitcast.history.history import History
+from splitcast.region.readings import ReadingBlock
+from tests.history.support import DAY_S, HOUR_S, MONDAY, NOON, create_parameters
 from tests.history.test_disruptions import Region
+from tests.history.test_shift_evidence import compute_commuter_rates
 
 
 def compute_masked_share(duration_s, detector_count, occupancy, speed_factor, start=NOON):
@@ -113,3 +116,31 @@ def test_possible_fault_that_passes_as_a_queue_is_undecided_and_covered(mean, oc
 )
 def test_varying_high_occupancy_of_one_detector_is_masked_on_its_first_day():
     assert compute_masked_share(10 * HOUR_S, 1, 0.7, 0.03) == 1
+
+
+def test_queue_after_a_day_of_diverted_traffic_is_followed():
+    site = Region("occupancy", mean=6).site
+    block = site.generate_readings(DAY_S, slice(3), occupancy=3, speed=np.nan)
+    block.values["occupancy"][-6:, :3] = np.random.default_rng(0).normal(0.7, 0.03, (6, 3))
+    site.history.add_readings(block)
+    assert (site.history.read_means(block.timestamps[-5:]) >= 0).all()
+
+
+def test_first_workday_of_a_new_site_is_not_undecided():
+    times, ids = np.arange(MONDAY - 2 * DAY_S, MONDAY + 8 * HOUR_S, 300), tuple("abcd")
+    rates = np.interp(times, times[::24], compute_commuter_rates(times[::24]))
+    values = np.random.default_rng(0).poisson(rates[:, None], (len(times), 4)) / 10_000
+    history = History(create_parameters(target="occupancy"), ids)
+    history.add_readings(ReadingBlock(times, ids, {"occupancy": np.float32(values)}))
+    assert history.get_detector_flags(MONDAY + 8 * HOUR_S) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="FS3: it equals a daily queue")
+def test_loop_that_fails_for_a_part_of_each_day_is_masked():
+    site = Region("occupancy", mean=6).site
+    block = site.generate_readings(3 * DAY_S + 4 * HOUR_S, slice(1), speed=0.03)
+    is_faulty = (block.timestamps - NOON) % DAY_S < 8 * HOUR_S
+    noise = np.random.default_rng(0).normal(1, 0.05, is_faulty.sum())
+    block.values["occupancy"][is_faulty, 0] = 0.7 * noise
+    site.history.add_readings(block)
+    assert np.isnan(site.history.read_means(block.timestamps[-1:])[0, 0])

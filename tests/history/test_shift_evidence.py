@@ -413,11 +413,16 @@ def test_masked_level_stays_masked_after_the_reference_days():
     assert feed.load_history().get_screening_report(feed.end).scale_factors
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LR5: only a weekend is learned")
 def test_first_workday_after_a_long_fault_is_not_masked():
     monday = MONDAY + 42 * DAY_S
     feed = create_long_fault(monday - 40 * HOUR_S, monday + 12 * HOUR_S)
     assert feed.compute_masked_share(monday) < 0.05
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LR5: only a weekend is learned")
+def test_first_workday_after_a_long_fault_is_no_shift():
+    monday = MONDAY + 42 * DAY_S
+    assert create_long_fault(monday - 40 * HOUR_S, monday + 12 * HOUR_S).compute_flags() == {}
 
 
 def create_jam_in_a_wrong_unit(target, jam_start, lowest_factors):
@@ -482,3 +487,11 @@ def test_lasting_drop_ends_at_a_normal_level_only_in_busy_hours(hour, flags):
     rows = feed.select_rows(NOON)
     feed.flow[rows] = feed.generator.binomial(feed.flow[rows].astype(int), factors[rows, None])
     assert feed.compute_flags().keys() == flags
+
+
+def test_drop_that_deepens_on_its_first_day_is_not_accepted():
+    feed = Feed(MONDAY, NOON + 2 * DAY_S)
+    for start, factor in ((NOON, 0.4), (NOON + 6 * HOUR_S, 0.35)):
+        rows = feed.select_rows(start)
+        feed.flow[rows] = feed.generator.binomial(feed.flow[rows].astype(int), factor)
+    assert feed.compute_flags() == {"undecided": feed.ids}

@@ -68,16 +68,19 @@ def _find_usual_history(
 ) -> Booleans:
     """Return [row]: a period of USUAL_PERIOD_S with a usual mean ended within MAX_DENSE_QUEUE_S.
 
-    A period in which most rows have no reading or no typical value counts as usual, unless the
-    detector was excessive on the last days.
+    Unless the detector was excessive on the last days, any period without QUEUE_OCCUPANCY counts
+    too, and so does one in which most rows have no reading or no typical value.
     """
     period_rows, age_limit = USUAL_PERIOD_S // interval_s, MAX_DENSE_QUEUE_S // interval_s
     span = np.arange(rows.start - age_limit - period_rows + 1, rows.stop - 1)
     typical = reference.typical[span * interval_s % DAY_S // HOUR_S, column]
-    surpluses = occupancies.read_rows(span, column)[:, 0] - MAX_USUAL_FACTOR * typical
-    periods = sliding_window_view(surpluses, period_rows)
+    values = occupancies.read_rows(span, column)[:, 0]
+    periods = sliding_window_view(values - MAX_USUAL_FACTOR * typical, period_rows)
     is_known = 2 * np.isfinite(periods).sum(axis=1) > period_rows
-    is_usual = np.where(is_known, np.nansum(periods, axis=1) <= 0, ~reference.was_excessive[column])
+    is_usual = is_known & (np.nansum(periods, axis=1) <= 0)
+    if not reference.was_excessive[column]:
+        is_high = values >= QUEUE_OCCUPANCY * _get_full_value(reference)
+        is_usual |= ~is_known | ~sliding_window_view(is_high, period_rows).any(axis=1)
     return np.asarray(sliding_window_view(is_usual, age_limit).any(axis=1))
 
 
@@ -91,7 +94,8 @@ def find_undecided_columns(values: Floats, hours: Integers, reference: Reference
     is_present, typical = values >= 0, reference.typical[hours]
     limits = compute_undecided_limits(reference)[hours]
     is_undecided = (values >= limits)[is_present.argmax(axis=0), np.arange(values.shape[1])]
-    surpluses = values - MAX_SITE_FACTOR * np.where(typical > 0, typical, np.float32(np.nan))
+    is_supported = (typical > 0) & reference.is_supported[hours]
+    surpluses = values - MAX_SITE_FACTOR * np.where(is_supported, typical, np.float32(np.nan))
     is_known = np.isfinite(surpluses).any(axis=0)
     high_count = (np.nansum(surpluses, axis=0) > 0).sum()
     if high_count >= MIN_DETECTORS and 2 * high_count > is_known.sum():

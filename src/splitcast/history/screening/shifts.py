@@ -310,7 +310,8 @@ class ShiftFinder:
                 shift, visible_row = None, NO_ROW
                 is_comparable &= sample.has_reference
             elif age_s >= ACCEPTANCE_S and not (shift.is_unit_sized or shift.is_wrong):
-                shift = None
+                is_deep = shift.get_offset() < -self._unit_steps[0]  # after a further drop
+                shift = shift._replace(is_unit_sized=True) if is_deep else None
         if shift is None:
             shift = self._find_new_shift(state, is_comparable, sample)
         else:
