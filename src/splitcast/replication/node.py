@@ -95,6 +95,7 @@ class Node:
         self._sole_election_time = started_at + timing.sole_voter_delay_s
         self.has_caught_up = False  # since its start
         self.contact_times: dict[str, float] = {}  # of each replica's last message
+        self._standings: dict[str, Standing] = {}  # in the votes since the last leader
         self._vote_time = -math.inf  # of the next vote request
         self._backoff_s = timing.mean_vote_period_s
         self._election_timeout_s = timing.election_timeout_s
@@ -287,6 +288,13 @@ class Node:
         """Return whether this replica has recently heard from a leader or a candidate."""
         return self._promised_to is not None and now < self._promise_expiry
 
+    def may_have_verified_quorum(self, names: set[str]) -> bool:
+        """Return False if the votes of the replicas `names` have shown that they are none."""
+        standings = {name: self._standings.get(name, Standing.VERIFIED) for name in names}
+        log = self.log
+        standings[self.name] = log.limit_standing(self.name, log.vote.standing, log.vote.admission)
+        return is_verified_quorum(log.group, standings)
+
     def _observe_publication(self, now: float) -> None:
         if (lease := self.get_read_lease()) and now < lease.expiry:
             previous, self._publication = self._publication, lease.publication
@@ -349,6 +357,7 @@ class Node:
             if now < self._deferral_end:
                 self.health.slow_link_time, self._deferral_end = now, -math.inf
         self._make_promise(sender, now)
+        self._standings.clear()
         self.follower.receive_append(message)
         self.log.start_admission(self.name, message.last_index)
         if any(entry.step for entry in message.entries):
@@ -414,6 +423,7 @@ class Node:
     def _receive_vote(self, sender: str, vote: Vote, now: float) -> None:
         self._record_newer_log(sender, vote.durable_entry, now)
         self.log.merge_admissions(vote.admissions, sender)
+        self._standings[sender] = self.log.limit_standing(sender, vote.standing, vote.admission)
         if (campaign := self._campaign) and campaign.is_answered_by(vote):
             campaign.record_vote(sender, vote)
             is_refused = not (vote.is_granted or campaign.is_prevote)
@@ -524,6 +534,7 @@ class Node:
     ) -> None:
         timing, log, handover = self.timing, self.log, campaign.handover
         self._campaign, self.has_caught_up = None, True
+        self._standings.clear()
         self._election_timeout_s = timing.election_timeout_s
         log.record_admission(self.name)
         is_recent = now - self._step_time < timing.max_forecast_age_s

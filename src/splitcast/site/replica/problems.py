@@ -162,6 +162,10 @@ def _describe_missing_quorum(service: ReplicaService) -> Problem:
     since = read_monotonic() - SILENCE_TIMEOUT_S
     present = {node.name, *(name for name, time in node.contact_times.items() if time > since)}
     voters, message = log.group.list_voters(), NO_MAJORITY_MESSAGE
+    if not node.leader and node.may_have_verified_quorum(present):
+        message = "no majority of the voters follows a trainer yet; an election may be in progress"
+        remedy = "wait; if this lasts, check the replicas' network, disks and load"
+        return Problem("replica_no_majority", "critical", message, remedy)
     if 2 * len(present.intersection(voters)) > len(voters):
         message = (
             "no majority of the voters is known to have every confirmed change, as after a reboot "
