@@ -14,6 +14,7 @@ from splitcast.storage.changes import plan_post
 from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.readings import ReadingStore
 from tests.cli.test_changes import invoke_command
+from tests.compatibility.test_reading_store import open_fixture
 from tests.storage.test_backup import corrupt_flow, write_flow
 from tests.support.readings import START, create_block, create_sites
 
@@ -192,6 +193,26 @@ def test_reported_period_precedes_an_import_before_the_start(site, tmp_path, res
     lose_later_post(site, tmp_path, restore_count), import_recent_reading(site, tmp_path)
     with open_monitor(site) as (monitor, _):
         assert monitor.loss.start == monitor.loss.first_missing == START + 120
+
+
+def test_rollback_to_a_store_of_format_2_is_reported(site, tmp_path):
+    with open_fixture(site / "state") as store:
+        expected = store.get_latest_timestamp() + 60
+    with open_monitor(site):
+        pass
+    import_recent_reading(site, tmp_path)
+    with open_fixture(site / "state"):
+        pass
+    with open_monitor(site) as (monitor, _):
+        assert monitor.loss.first_missing == expected
+
+
+def test_corrupt_chunk_before_an_import_prevents_no_report(site, tmp_path):
+    write_flow(site, [50], 123.456)
+    lose_later_post(site, tmp_path, restore_count=0), import_recent_reading(site, tmp_path)
+    corrupt_flow(site, 123.456)
+    with open_monitor(site) as (monitor, _):
+        assert monitor.loss.includes_command
 
 
 def test_loss_that_only_a_neighbor_shows_needs_the_readings_before_an_import(site, tmp_path):

@@ -18,6 +18,7 @@ import numpy as np
 
 from splitcast.engine.checkpoint import Provenance
 from splitcast.engine.recovery import LostSpan
+from splitcast.errors import CorruptStoreError
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.problems import Problem
 from splitcast.region.files import replace_file
@@ -82,7 +83,8 @@ class LossMonitor:
                     self._mark.missing_version and self._checked_version > self._mark.version
                 )
                 if includes_command and self._first_missing and marker.read_id():
-                    self._first_missing = self._find_gap_start(marker.path.stat().st_mtime_ns)
+                    with suppress(CorruptStoreError):  # the remedy still names earlier gaps
+                        self._first_missing = self._find_gap_start(marker.path.stat().st_mtime_ns)
                 self._add_loss(self._first_missing or 0, int(time.time()), includes_command)
                 replace_file(self._path, msgspec.json.encode(self.loss))
                 self._saved_loss = self.loss

@@ -171,7 +171,7 @@ class Records:
         cursor = self.transaction.cursor()
         if cursor.set_range(get_key(CHUNK_PREFIX, index)):  # the metadata follows all chunks
             while cursor.prev():
-                yield self._decode_record(cursor.value(), Chunk)
+                yield migration.convert_chunk(self._decode_record(cursor.value(), Chunk))
 
     def find_latest_chunk_start(self) -> int:
         """Return 0 without readings. It reads only a key."""
