@@ -4,9 +4,14 @@ import os
 import signal
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
-from splitcast.errors import CorruptStoreError, StorageError, StoreRemovedError
+from splitcast.errors import (
+    CorruptStoreError,
+    ReplicaUnavailableError,
+    StorageError,
+    StoreRemovedError,
+)
 from splitcast.problems import Problem
 from splitcast.site.monitor import SiteMonitor
 from splitcast.site.reconfiguration import (
@@ -76,7 +81,8 @@ class Maintenance:
                 self._retention_time = time.monotonic() + RETENTION_PERIOD_S
                 retention_days = backend.configuration.settings.retention_days
                 operations = runtime.loader.plan_retention(retention_days)
-                run_operations(backend.apply_operation, operations)
+                with suppress(ReplicaUnavailableError):  # the next period repeats it
+                    run_operations(backend.apply_operation, operations)
 
     @contextmanager
     def _request_repair(self) -> Iterator[None]:
