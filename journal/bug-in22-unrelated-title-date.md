@@ -12,7 +12,7 @@ State: partly fixed
 
 **Open.** Any other label, such as the Finnish `Huolto 2024-01-20`, has the form of a site's name before the table's
 date. No rule can tell them apart without knowing the word, and refusing both would stop files that 0.5.0 read correctly.
-A label after the date, or above it without a colon or a second column, is not noticed either.
+A label after the date, or above a date in the first cell without a colon, is not noticed either.
 
 **Failed attempt.** Counting every past participle refused names such as `Ringsted` (IT11).
 

@@ -342,6 +342,7 @@ def test_unrelated_date_is_not_that_of_a_daily_table(label):
         "Status,Validated / Counted on,",
         "Status,Checked / Date,",
         "Traffic Data Service / ",
+        "Traffic Data Service,, / ",
         "Calibrated at site and counted on ",
     ],
 )
@@ -429,6 +430,7 @@ def test_start_with_an_offset_dates_no_daily_table():
         f"Flows in veh/h / False / {TABLE}",
         f"Speed (km/h divided by 10) / {TABLE}",
         f"Counts in hundreds / {TABLE}",
+        f"Speeds in 0.1 km/h (accuracy 0.5 km/h) / {TABLE}",
         f"{TABLE} / Volumes (x100)",
     ],
 )

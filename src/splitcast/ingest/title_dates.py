@@ -63,7 +63,7 @@ def _find_label(before: str, above: str) -> str:
     text = WEEKDAY_PATTERN.sub("", before).rstrip(f'{DELIMITERS}" ')
     label = _join_words(re.split(f"[{DELIMITERS}]", text)[-1])
     is_own_cell = not _join_words(cells[-1]) and not DATE_KEY_PATTERN.search(label)
-    is_labeled_above = len(labels) > 1 or above.rstrip(f'{DELIMITERS}" ').endswith(":")
+    is_labeled_above = len(cells) > 1 or above.rstrip(f'{DELIMITERS}" ').endswith(":")
     if is_own_cell and is_labeled_above and len(labels) >= len(cells):
         upper_cell = labels[len(cells) - 1]
         # "Version 3.2" and the cell beside "Status" are values, and no labels.

@@ -214,8 +214,7 @@ def find_title_units(title: str, allows_labels: bool = True) -> list[TitleUnit]:
 def find_scaled_text(line: str) -> str:
     """Return the units and quantities of `line` that have a factor, joined by commas."""
     patterns, line = (MULTIPLIER_PATTERN, SCALED_SUBJECT_PATTERN), line[:MAX_STATEMENT_LINE_LENGTH]
-    if PRECISION_PATTERN.search(line):
-        return ""
+    line = PRECISION_PATTERN.sub("precision", line)
     return ",".join(match[0] for pattern in patterns for match in pattern.finditer(line))
 
 
