@@ -355,3 +355,25 @@ def test_archive_has_a_retired_detector_under_its_qualified_id(api):
     page = get_json(api, "/v1/archive?detectors=s1/a")
     origins = [entry["origin"][11:16] for entry in page["entries"] if entry["forecasts"]]
     assert origins == ["07:27", "07:29", "07:30", "07:31"]
+
+
+@pytest.mark.parametrize("dropped_count", [1, 3])
+def test_series_shows_the_recovery_from_a_drop_that_outlasted_the_window(api, dropped_count):
+    set_parameters(api.backend, history_days=10, interval_s=900)
+    day_start = (ORIGIN // 86400 - 15) * 86400
+    times = np.arange(day_start - 22 * 86400, ORIGIN - 900, 900)
+    rates = np.full((len(times), 3), 400)
+    rates[(times >= day_start - 12 * 86400) & (times < day_start), :dropped_count] = 40
+    flows = np.random.default_rng(0).poisson(rates).astype(np.float32)
+    spike_time = day_start + 43200
+    flows[times == spike_time, 0] = 20_000
+
+    def read_blocks(start, end):
+        rows = (times >= start) & (times < end)
+        yield ReadingBlock(times[rows], DETECTOR_IDS, {"flow": flows[rows]})
+
+    api.backend.read_blocks = read_blocks
+    api.backend.history.add_blocks(read_blocks(0, ORIGIN))
+    target = f"/v1/series?detector=a&start={day_start + 900}&end={day_start + 86400}"
+    actuals = dict(get_json(api, target, OPERATOR_TOKEN)["actual"])
+    assert len(actuals) == 94 and spike_time + 900 not in actuals

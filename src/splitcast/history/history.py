@@ -11,7 +11,7 @@ from splitcast.history.feed_health import FeedHealth
 from splitcast.history.periods import mark_periods, resolve_annotations
 from splitcast.history.reports import ScreeningReport, Span, find_flag_start, find_suspect_spans
 from splitcast.history.screened_readings import ScreenedReadings
-from splitcast.history.screening.causes import FIRST_SUSPECT
+from splitcast.history.screening.causes import FIRST_SUSPECT, Cause
 from splitcast.history.screening.closures import find_nearby_detectors
 from splitcast.history.screening.snapshot import decode_snapshot, encode_snapshot
 from splitcast.history.time_grid import DAY_S, TimeGrid
@@ -272,6 +272,22 @@ class History:
     def get_suspect_spans(self, detector_id: str, start: int, end: int) -> list[Span]:
         """Return the spans of suspect readings between the Unix times start and end."""
         return find_suspect_spans(self._readings, self._columns[detector_id], start, end)
+
+    def get_level_limits(self, detector_id: str) -> tuple[float, float]:
+        """Return the detector's highest usual hourly mean, and its highest plausible reading."""
+        reference, column = self._readings.screener.state.reference, self._columns[detector_id]
+        if reference is None:
+            return np.nan, np.nan
+        return reference.peak.item(column), reference.ceiling.item(column)
+
+    def unmask_levels(self, ceiling: float) -> None:
+        """Let read_actuals show the readings up to ceiling that are masked for their level."""
+        targets, cause_ring = self._readings.targets, self._readings.screener.causes
+        rows = range(targets.latest_row + 1 - self._readings.window_rows, targets.latest_row + 1)
+        causes = cause_ring.read_rows(rows)
+        is_level = np.isin(causes, (Cause.EXCESS, Cause.WRONG_SCALE))
+        causes[is_level & (targets.read_rows(rows) <= ceiling)] = Cause.NONE
+        cause_ring.write_rows(rows, causes)
 
     def get_health(self, origin: int) -> FeedHealth:
         """Return the state of each detector at origin."""

@@ -12,6 +12,7 @@ from splitcast.region.readings import ReadingBlock
 
 # Bounds the memory and time of a request. A larger site's level is estimated from a sample.
 MAX_SAMPLE_DETECTORS = 100
+MAX_PEAK_RATIO = 1.4  # between two histories; the smallest factor that screening masks
 
 BlockReader = Callable[[int, int], Iterable[ReadingBlock]]  # yields the readings in [start, end)
 
@@ -36,7 +37,7 @@ def screen_stored_readings(
     columns = {column, *find_nearby_detectors(all_ids, links)[column].tolist()} - {len(all_ids)}
     columns.update(range(0, len(all_ids), -(-len(all_ids) // MAX_SAMPLE_DETECTORS)))
     # Whole days, so that nearby ranges get the same verdicts. The next day can prove a run.
-    start, end = times.start // DAY_S * DAY_S, (times.stop // DAY_S + 2) * DAY_S
+    start, end = max(times.start, 0) // DAY_S * DAY_S, (times.stop // DAY_S + 2) * DAY_S
     day_count = max(parameters.history_days, (end - start) // DAY_S)
     detector_ids = [all_ids[index] for index in sorted(columns)]
     stored = History(
@@ -46,5 +47,11 @@ def screen_stored_readings(
         {alias: key for alias, key in aliases.items() if key in detector_ids},
     )
     stored.set_annotations(history.annotations)
-    stored.add_blocks(read_blocks(max(start - parameters.history_days * DAY_S, 0), end))
+    stored.add_blocks(read_blocks(max(start - parameters.history_days * DAY_S, 0), start))
+    stored_peak, _ = stored.get_level_limits(detector_id)
+    stored.add_blocks(read_blocks(start, end))
+    # The days before start can all lie in a long drop or a wrong unit, which history has outlasted.
+    peak, ceiling = history.get_level_limits(detector_id)
+    if peak > MAX_PEAK_RATIO * stored_peak or stored_peak > MAX_PEAK_RATIO * peak:
+        stored.unmask_levels(ceiling)
     return stored
