@@ -4,7 +4,7 @@ import resource
 import shutil
 import signal
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from datetime import datetime
 from functools import partial
 from importlib.resources import files
@@ -306,6 +306,26 @@ def test_trainer_with_outdated_files_hands_over_and_is_not_relied_on(site, tmp_p
     confirm_reading(followers[0], 41)
 
 
+def test_file_with_a_writer_is_not_relied_on_and_applies_when_it_is_closed(site):
+    trainer, followers = wait_for_roles(site.replicas)
+    path = Path(trainer.directory) / "site.toml"
+    text = path.read_text().replace(trainer.read_token, token := "new-token-" * 4)
+    with path.open("w") as file:
+        print(text, file=file, flush=True)
+        time.sleep(1)
+    wait_until(lambda: send_request(followers[0], "/v1/forecast", token=token).status == 200, 5)
+    for replica in site.replicas:
+        wait_until(lambda x=replica: token in read_settings(Path(x.directory)).read_tokens)
+    head, separator, tail = path.read_text().partition("[approved_fingerprints")
+    with path.open("w") as file:
+        print(head, file=file, flush=True)
+        run_command("site", "add-token", followers[0].directory, "second")
+        others = [replace(each, read_token=token) for each in followers]
+        wait_until(lambda: "trainer" in map(get_role, others), 20)
+        file.write(separator + tail)
+    wait_until(lambda: "second" in read_settings(path.parent).named_tokens, 5)
+
+
 def test_replica_that_cannot_write_a_new_manifest_serves_no_forecast(site):
     trainer, (failing, other) = wait_for_roles(site.replicas)
     (staged_path := Path(failing.directory) / ".shared-file.staged").mkdir()  # so writes fail
@@ -317,6 +337,14 @@ def test_replica_that_cannot_write_a_new_manifest_serves_no_forecast(site):
     assert send_request(failing, "/readyz").status == 503
     assert "replica_files_differ" in list_problem_codes(failing)
     assert wait_until(lambda: get_json(other, "/v1/forecast?include=speed"))["speed_unit"] == "mph"
+    for replica in (failing, trainer):
+        site.kill_replicas(replica)
+        site.start_replicas(replica)
+        deadline = time.monotonic() + 4
+        while time.monotonic() < deadline:
+            with suppress(ConnectionError):
+                assert send_request(failing, "/v1/forecast").status == 503
+            time.sleep(0.02)
     staged_path.rmdir()
     forecast = wait_until(lambda: get_json(failing, "/v1/forecast?include=speed"))
     assert forecast["speed_unit"] == "mph"

@@ -403,6 +403,46 @@ def test_staged_annotations_keep_a_newer_closure(site, replica_index):
         assert (directory / "annotations.toml").read_text().count("replica_revision") == 1
 
 
+def test_staged_copy_with_the_revision_current_is_restored(site):
+    path = site.directories[0] / "annotations.toml"
+    path.write_text(ANNOTATION.format("x"))
+    site.update_files()
+    (staged_path := path.with_name("annotations.old.toml")).write_text(path.read_text())
+    path.write_text(path.read_text() + ANNOTATION.format("y"))
+    site.update_files()
+    staged_path.write_text('# replica_revision = "current"\n' + staged_path.read_text())
+    restart_site(site)
+    staged_path.rename(path)
+    site.update_files()
+    assert len(read_annotations(site.directories[1])) == 1
+    assert not site.list_rejected_files()
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_mounted_file_can_be_corrected_after_an_old_copy(site, monkeypatch, is_restored):
+    path, (token,) = site.directories[0] / "site.toml", read_write_tokens(site)
+    text, swap_content = path.read_text(), configuration_files.swap_content
+
+    def swap_unless_mounted(target, *contents):
+        if target == path:
+            raise OSError(errno.EBUSY, "Device or resource busy")
+        return swap_content(target, *contents)
+
+    monkeypatch.setattr(configuration_files, "swap_content", swap_unless_mounted)
+    path.write_text(text.replace(token, NEW_TOKEN))
+    site.update_files()
+    path.write_text(text)
+    for _ in range(2):
+        with pytest.raises(OSError, match="busy"):
+            restart_site(site)
+    expected = token if is_restored else "third-token-" * 2
+    path.write_text(text.replace(token, expected))
+    if is_restored:
+        edit_settings(path.parent, replica_revision="current")
+    restart_site(site)
+    assert read_write_tokens(site) == (expected,)
+
+
 def test_annotations_can_be_staged_repeatedly(site):
     path = site.directories[0] / "annotations.toml"
     path.write_text(ANNOTATION.format("x"))

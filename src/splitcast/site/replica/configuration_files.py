@@ -146,7 +146,9 @@ def swap_content(path: Path, expected: bytes | None, content: bytes | None) -> b
 def keep_rejected_file(directory: Path, name: str, content: bytes, causes: list[str]) -> None:
     """An earlier file with other content stays too."""
     path, number = directory / f"{name}{REJECTED_SUFFIX}", 1
-    while path.exists() and path.read_bytes() != content:
+    while path.exists():
+        if path.read_bytes() == content:
+            return
         number += 1
         path = directory / f"{name}.{number}{REJECTED_SUFFIX}"
     replace_file(path, content, PRIVATE_MODE)
@@ -206,6 +208,7 @@ class ConfigurationFiles:
     ) -> None:
         """`commit_plan` returns the configuration once the plan's edits are committed."""
         self.errors: dict[str, str] = {}  # of invalid files, by name
+        self.open_names: set[str] = set()  # of files that the last update left to their writers
         self._directory = directory
         self._settings = settings
         self._site_id = settings.site_id
@@ -224,7 +227,13 @@ class ConfigurationFiles:
         names = [name for name in origins if (self._directory / name).exists()]
         return {key: value for name in names for key, value in origins[name].values.items()}
 
+    def lacks_change(self, name: str, configuration: Configuration) -> bool:
+        """Return whether the file was written from other values. Any thread may call it."""
+        values = documents.group_by_file(configuration.get_values()).get(name, {})
+        return values != self._origins.get(name, Origin()).values
+
     def update_files(self, configuration: Configuration) -> None:
+        self.open_names.clear()
         self._update_files(configuration)
         self._store_paths = self._list_store_paths()
         self._lost_names.clear()
@@ -253,8 +262,7 @@ class ConfigurationFiles:
             except OSError as error:
                 self.errors[name] = f"cannot read {self._directory / name}: {error.strerror}"
                 self._checked.pop(name, None)
-                values = documents.group_by_file(configuration.get_values()).get(name, {})
-                failure = failure if values == self._origins.get(name, Origin()).values else error
+                failure = error if self.lacks_change(name, configuration) else failure
                 continue
             revision = build_revision(self._site_id, name, committed)
             if self._checked.get(name) != (content, committed.get(name, {}), revision):
@@ -286,6 +294,7 @@ class ConfigurationFiles:
                 return self._update_file(name, configuration)
             is_extended = revision == origin.revision and origin.values.items() <= edited.items()
             if not is_extended and _is_being_written(directory / name):
+                self.open_names.add(name)
                 return configuration  # its missing rest would count as deleted
             origin = self._record_proposed_grants(name, origin, edited, revision)
 
@@ -333,7 +342,10 @@ class ConfigurationFiles:
                 content = self._write_revision(name, content, new_origin)
         else:
             self._editor_revisions.pop(name, None)
-            if edited is not None:
+            # A mounted file outlasts its rejection, and its correction is no edit of the old copy.
+            if edited is not None and not has_revoked_grant(
+                compute_edits(origin.values, edited), configuration
+            ):
                 self._origins[name] = Origin(edited, origin.history, None, revision)
             previous, content = content, None
             if values:

@@ -22,6 +22,7 @@ from splitcast.transport.system_clock import read_monotonic
 
 RETRY_DELAY_S = 1.0
 SCAN_PERIOD_S = 30.0  # for edits that the kernel does not report
+WRITER_POLL_PERIOD_S = 0.05  # nor does it report that a file is closed
 MIN_FILE_TIMEOUT_S = 2.0
 
 
@@ -102,11 +103,16 @@ class ConfigurationService:
             try:
                 if read_monotonic() < access.expiry:
                     self.files.update_files(access.configuration)
+                    for name in self.files.open_names:
+                        if self.files.lacks_change(name, access.configuration):
+                            raise InputError(f"another process has {name} open for writing")
                     self.written, self.error, timeout_s = access.configuration, None, SCAN_PERIOD_S
             except (SplitcastError, OSError) as error:
                 self.error, has_failed = str(error), not isinstance(error, ReplicaUnavailableError)
             self.service.node.health.lacks_weights = self._lacks_weights(access.configuration)
             timeout_s = RETRY_DELAY_S if self.service.node.health.lacks_weights else timeout_s
+            if self.files.open_names and read_monotonic() < access.expiry:
+                timeout_s = WRITER_POLL_PERIOD_S
             with suppress(RuntimeError):  # the loop was closed meanwhile
                 self.service.loop.call_soon_threadsafe(self._finish_update, has_failed)
             paths = self._directory.glob(f"*{REJECTED_SUFFIX}")

@@ -17,10 +17,12 @@ from splitcast.api.request_parser import Request
 from splitcast.engine.forecast import Forecast
 from splitcast.engine.status import SiteStatus
 from splitcast.errors import ReplicaUnavailableError, StorageError
+from splitcast.region.manifest_file import MANIFEST_FILE
 from splitcast.region.replica_settings import REPLICATION_IDENTITY_FILE, ReplicaSettings
 from splitcast.region.site_configuration import SiteConfiguration, SiteSettings
 from splitcast.replication import leases
 from splitcast.replication.applier import InstallSnapshot
+from splitcast.replication.configuration import Configuration
 from splitcast.replication.core import Ready, ReplicaCore, TrainerLease
 from splitcast.replication.log import StoreMark
 from splitcast.replication.messages import STORAGE_FAULTS, Group, Step
@@ -92,6 +94,7 @@ class Replica:
         migrate_files(directory, log_writer.store, log)
         self.site_settings: SiteSettings | None = None  # as committed; None until the first lease
         self.served_configuration = configuration  # whose manifest labels the forecasts
+        self._has_seen_other_manifest = False  # at a trainer; until this replica has loaded it too
         self.configuration = ConfigurationService(configuration)
         values, incarnation = (
             self.configuration.files.read_initial_values(),
@@ -345,7 +348,7 @@ class Replica:
         recent = self._recent_publications
         if (lease := ready.read_lease) and lease.publication.forecast is not recent[0]:
             self._recent_publications = lease.publication.forecast, recent[0]
-        self._service.has_outdated_manifest = self._has_outdated_manifest()
+        self._service.has_outdated_manifest = self._has_outdated_manifest(access.configuration)
         if ready.trainer_lease != self._trainer_lease:
             previous_epoch = self._trainer_lease.epoch if self._trainer_lease else 0
             self._trainer_lease = ready.trainer_lease
@@ -354,16 +357,18 @@ class Replica:
             if epoch != previous_epoch:
                 self._channel.send_notification(RoleListener.notice_role_change)
 
-    def _has_outdated_manifest(self) -> bool:
-        """Return whether the files cannot be updated, and the trainer has another manifest."""
-        node = self._service.node
-        is_stalled = (
-            read_monotonic() - node.health.file_update_time > node.timing.progress_timeout_s
-        )
-        if node.leader or not (is_stalled or self._service.has_file_error):
+    def _has_outdated_manifest(self, committed: Configuration) -> bool:
+        """Return whether this replica lacks the committed manifest, which another one may use."""
+        node, configuration = self._service.node, self.configuration
+        stall_s = read_monotonic() - node.health.file_update_time
+        has_failed = self._service.has_file_error or stall_s > node.timing.progress_timeout_s
+        if not (has_failed or configuration.written is None or self._has_seen_other_manifest):
             return False
-        status = self._decode_trainer_status()
-        return bool(status and status.manifest_digest != self.served_configuration.manifest_digest)
+        is_missing = configuration.files.lacks_change(MANIFEST_FILE, committed)
+        status, digest = self._decode_trainer_status(), self.served_configuration.manifest_digest
+        if is_missing == (status is not None and status.manifest_digest != digest):
+            self._has_seen_other_manifest = is_missing
+        return self._has_seen_other_manifest or (is_missing and status is None)
 
     def _decode_trainer_status(self) -> SiteStatus | None:
         """A new trainer publishes no status before its first step."""

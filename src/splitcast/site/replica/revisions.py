@@ -84,8 +84,10 @@ def replace_revision(name: str, content: bytes, revision: str | None) -> bytes:
     prefix = "" if name == SETTINGS_FILE else "# "
     suffix = f" in {name}" if name in INPUT_FILES else ""
     line = f'{prefix}{REVISION_KEY} = "{revision}"  # keep this line{suffix}\n' if revision else ""
+    is_edit = find_revision(name, content) == CURRENT_REVISION  # of the original too
     content = _COMMENT_PATTERN.sub(
-        lambda match: match[0] if _is_content(name, match) else b"", content.removeprefix(mark)
+        lambda match: match[0] if _is_content(name, match) and not is_edit else b"",
+        content.removeprefix(mark),
     )
     if name == SETTINGS_FILE:  # its copy under another name keeps the key
         content = _KEY_PATTERN.sub(b"", content)
