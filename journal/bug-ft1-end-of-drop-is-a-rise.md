@@ -15,6 +15,9 @@ in a shift until noon, and the next day's MAE rose by 5.4%. 0.5.0 has it too.
 | LUZERN, 944 drops to 25% | 54 | 46 | 10 |
 | AMSTERDAM, 332 drops to 10% | | 23 | 17 |
 
+**Cost.** A wrong scale that begins just as a drop ends is measured like any other. The tester `forecast-check`, a model, found a factor of 3.7 masked for 37% to 58% of
+its day instead of 100%. For a factor of 4 it was 99.0% instead of 100%. The fix stays, because its bug needed no fault.
+
 **Open.** A drop that was no shift has no level before it: one from a high level to near the typical one, or one that began in a gap, as AMSTERDAM's do.
 Its end has the readings of a wrong scale.
 

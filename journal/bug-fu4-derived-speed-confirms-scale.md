@@ -10,8 +10,8 @@ Found by the independent tester `forecast-last`, a model. It served 55% for 3.8%
 
 | Factor | 0.5.0 | Before | After | After, with a flag |
 |---|---|---|---|---|
-| 20 | 2.9% | 14.3% | 1.8% | 11.7% |
-| 12 | 24.3% | 34.3% | 15.5% | 18.2% |
+| 20 | 2.9% | 14.3% | 1.8% | 12.0% |
+| 12 | 24.3% | 34.3% | 15.8% | 20.7% |
 
 **Open.** As in FU3, the value is followed for 12 hours, and again after 4 hours that look usual, as a weekend's can.
 The fix of CF17 stays for the same reason.

@@ -14,7 +14,7 @@ stayed masked for 3 weeks:
 | 4 | 12 of 13 (before: 2) | 3 of 8 (0) | 15 of 16 (11) |
 | 16 or 48 | 30 of 30 (4) | 16 of 21 (1) | 32 of 32 (31) |
 
-**Cost.** If a third of the detectors stay in the wrong unit, the whole site stayed masked for over an hour in 52 of 300 cases, and in none before.
+**Cost.** If a third of the detectors stay in the wrong unit, the whole site stayed masked for over an hour in 52 of 300 cases, and in none before. That was measured before the fix of FS1.
 
 **Failed attempt.** Keeping the shift only while some detectors are too fast held at none of AMSTERDAM's small sites.
 

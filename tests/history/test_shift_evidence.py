@@ -495,3 +495,19 @@ def test_drop_that_deepens_on_its_first_day_is_not_accepted():
         rows = feed.select_rows(start)
         feed.flow[rows] = feed.generator.binomial(feed.flow[rows].astype(int), factor)
     assert feed.compute_flags() == {"undecided": feed.ids}
+
+
+UNSEEN_UNIT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="FS7: the step equals the end of a jam"
+)
+
+
+@pytest.mark.parametrize("is_daily", [True, pytest.param(False, marks=UNSEEN_UNIT)])
+def test_wrong_unit_of_speeds_that_begins_in_a_jam_is_masked(is_daily):
+    feed = Feed(MONDAY, NOON + 6 * HOUR_S, target="speed")
+    ages_s = (feed.times - NOON + DAY_S // 2) % DAY_S - DAY_S // 2
+    factors = np.interp(np.abs(ages_s), [2 * HOUR_S, 4 * HOUR_S], [0.5, 1])
+    rows = feed.select_rows(MONDAY if is_daily else NOON - 4 * HOUR_S)
+    feed.speed[rows, :12] *= factors[rows, None]
+    feed.speed[feed.select_rows(NOON)] *= 1.609
+    assert feed.compute_masked_share(NOON, "speed") == 1
