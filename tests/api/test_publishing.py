@@ -1,14 +1,17 @@
+import asyncio
 import dataclasses
 import json
 import select
 import time
 from datetime import UTC, datetime
 from hashlib import sha256
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from splitcast.api.forecast_stream import StreamHub
 from splitcast.region.api_access import NamedToken
 from tests.support.api import build_forecast, build_large_forecast, encode_post, encode_request
 from tests.support.browser import open_page
@@ -83,6 +86,23 @@ def test_stream_waits_for_the_reload_of_changed_tokens(api, is_revoked):
     api.server.hold_requests(api.loop.create_future())  # constant changes must not starve it
     api.loop.call_soon_threadsafe(hold.set_result, None)
     assert read_event(stream)[0] == ("error" if is_revoked else "forecast")
+
+
+def test_streams_resume_from_a_hold_without_a_timer(monkeypatch):
+    async def count_visits():
+        loop = asyncio.get_running_loop()
+        hold, stream = loop.create_future(), Mock()
+        hub = StreamHub(Mock(), lambda: None if hold.done() else hold)
+        hub.add_stream(Mock(), stream)
+        await asyncio.sleep(0)
+        counts = [stream.write_due_event.call_count]
+        hold.set_result(None)
+        for _ in range(3):
+            await asyncio.sleep(0)
+        return [*counts, min(stream.write_due_event.call_count, 1)]
+
+    monkeypatch.setattr("splitcast.api.forecast_stream.SLICE_S", 60.0)
+    assert asyncio.run(count_visits()) == [0, 1]
 
 
 def test_named_token_expires_without_a_reload(api, monkeypatch):

@@ -18,7 +18,6 @@ from splitcast.api.forecast_encoding import get_entity_tag
 from splitcast.api.responses import encode_error_response, get_status_code
 
 POLL_INTERVAL_S = 0.1  # of one timer for all streams, which runs only while there are any
-HOLD_POLL_INTERVAL_S = 0.01
 SLICE_S = 0.0005
 NO_CONTENT = object()  # while the site serves no forecast
 HEARTBEAT_INTERVAL_S = 15.0  # below the idle timeouts of common proxies
@@ -104,12 +103,15 @@ class StreamHub:
     def add_stream(self, sink: EventSink, stream: EventStream) -> None:
         self._streams[sink] = stream
         self._unvisited.appendleft(sink)
-        if self._callback:
-            self._callback.cancel()
-        self._callback = asyncio.get_running_loop().call_soon(self._visit_streams)
+        self._schedule_visit()
 
     def remove_stream(self, sink: EventSink) -> None:
         self._streams.pop(sink, None)
+
+    def _schedule_visit(self) -> None:
+        if self._callback:
+            self._callback.cancel()
+        self._callback = asyncio.get_running_loop().call_soon(self._visit_streams)
 
     def _get_content(self) -> object:
         """Return a value that changes whenever an ETag may have. Streams compare it by identity."""
@@ -124,9 +126,10 @@ class StreamHub:
     def _visit_streams(self) -> None:
         content, now, loop = self._get_content(), monotonic(), asyncio.get_running_loop()
         # Like a request, a slice waits for one hold only, so constant changes cannot starve it.
-        self._awaited_hold = self._awaited_hold or self._get_hold()
+        if self._awaited_hold is None and (hold := self._get_hold()):
+            self._awaited_hold = hold
+            hold.add_done_callback(lambda _: self._schedule_visit())
         if self._awaited_hold and not self._awaited_hold.done():
-            self._callback = loop.call_later(HOLD_POLL_INTERVAL_S, self._visit_streams)
             return
         self._awaited_hold = None
         if not self._unvisited and now >= self._pass_time:
