@@ -13,5 +13,7 @@ resumed 1.8 to 2.0 s after the kill.
 
 Cost: That replica is no successor in a handover for the next 60 s, even if the file is repaired.
 
+Known from reading, and not fixed: a running trainer with an invalid key cannot apply a new manifest. It reports `configuration_rejected`.
+
 Test: `tests/site/test_configuration_files.py::test_elected_replica_reports_that_it_cannot_train_with_an_invalid_key` and
 `tests/replication/test_simulator.py::test_new_leader_hands_over_as_soon_as_its_worker_reports_a_start_failure`. Both failed without the fix.

@@ -13,4 +13,6 @@ Fix: Every file that is open for writing waits, unless it has the recorded revis
 Cost: A change or a revocation in a file that its writer keeps open applies once it is closed, or 60 s after the last write. Commands are not delayed.
 The kernel does not tell of the writers of another user's file.
 
+Known from reading, and not fixed: while a writer holds a replica's `annotations.toml` half written and nothing else is committed, that replica uses only that part.
+
 Test: `tests/site/test_file_revisions.py::test_first_part_of_the_current_revision_revokes_nothing` and `_deletes_nothing`. Both failed without the fix.
