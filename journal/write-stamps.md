@@ -81,5 +81,5 @@ Of the five failures among the seeds 7000 to 8999 at ca07318, three were ST50 (7
 retried row as later than a backup's value, although its first attempt was earlier.
 
 About one new seed in 700 still fails. The traced ones are ST46 (21190, 21777, 50137) and ST53 (dense 30967, and 50913 with a retried part).
-In 50714 and 60193, the model lets a deletion cover a cell in which nothing was stored, and the store does not. After the fix of ST54, the seeds
+In 50714 and 60193, the model lets a deletion cover a cell in which nothing was stored, and the store does not (SR2). After the fix of ST54, the seeds
 60000 to 60999 passed, sparse and dense, except for 60193 and 60546 (ST46). Both also fail without it.

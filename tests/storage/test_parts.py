@@ -203,6 +203,15 @@ def test_retried_whole_value_is_compared_with_the_parts_of_its_first_attempt(cre
     assert read_values(store)[0][0, "a"] == 6
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SR2: that cell has no tombstone")
+def test_retry_adds_no_row_to_a_period_that_was_deleted_since(create_store):
+    store = create_store()
+    post_flow(store, None, 1, request_id="key")
+    run_operations(store.apply_operation, ChangePlanner(store, 1).plan_deletion(None, None, None))
+    post_flow(store, None, 2, minute=1, request_id="key")
+    assert read_values(store)[0] == {}
+
+
 def test_undo_removes_a_repeated_value_that_equals_the_sum_of_invalid_parts(create_store):
     store = create_store()
     for hour, (offset_s, flow) in enumerate([(None, 2), (0, 1), (30, 0), (None, 0), (30, 1)]):
