@@ -35,4 +35,5 @@ and 8:10.
 **Tests.** `tests/ingest/test_periods.py`, which has the expected failures, `tests/ingest/test_end_times.py`,
 `tests/ingest/test_evidence_scope.py` (`test_stray_quotes_*`) and `tests/ingest/test_occupancy_unit.py`.
 
-`feeds/known_parser_promises.py`, beside the first script, checks the same inputs for the exact replies and exports that the documents promise.
+`tests/ingest/test_documented_results.py` checks the kinds of input of the finder's script for their exact documented results. For single parts and
+evenly spaced corrections, these are weaker than what that script expects, so it does not show that they are fixed.
