@@ -419,7 +419,7 @@ def test_first_workday_after_a_long_fault_is_not_masked():
     assert feed.compute_masked_share(monday) < 0.05
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LR5: only a weekend is learned")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LR5, FS6: only a weekend is learned")
 def test_first_workday_after_a_long_fault_is_no_shift():
     monday = MONDAY + 42 * DAY_S
     assert create_long_fault(monday - 40 * HOUR_S, monday + 12 * HOUR_S).compute_flags() == {}
