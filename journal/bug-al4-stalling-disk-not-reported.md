@@ -11,6 +11,6 @@ the only remedy was "add cores". 0.5.0 has it too.
 
 **Failed attempt.** Requiring missing steps for `slow_disk` too, which tells a stall from a commit that waits for a CPU, missed the short stalls.
 
-**Cost.** A site whose commits wait for a CPU for over 25% of the time now reports both problems.
+**Regression.** A site whose commits waited for a CPU then reported both problems: [SQ2](bug-sq2-overload-blames-disk.md), which is fixed.
 
 **Test.** Three new cases of `test_slow_training_names_its_cause`. The two with 4 shed steps were seen to fail before the fix.

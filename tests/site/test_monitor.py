@@ -18,6 +18,7 @@ from splitcast.storage.changes import ChangePlanner, run_operations
 from splitcast.storage.readings import ReadingStore
 from tests.history.support import get_labels
 from tests.support.api import build_status
+from tests.support.cluster import wait_until
 from tests.support.readings import START, create_block, create_parameters
 from tests.support.runtime import create_configurations, open_runtime
 
@@ -114,6 +115,24 @@ def test_slow_training_names_its_cause(
         )
         monitor.extend_status(status := runtime.get_status())
     assert [item.code for item in status.problem_details if "slow" in item.code] == expected
+
+
+def test_commit_that_waits_for_a_cpu_is_no_slow_disk(tmp_path, monkeypatch):
+    with ExitStack() as stack:
+        runtime = open_runtime(stack, create_configurations(tmp_path)[0])
+        checkpoints, engine = runtime._checkpoints, runtime.engine
+        monitor = SiteMonitor(runtime, checkpoints, runtime._readings)
+        engine.recovery.is_complete = True
+        monitor.observe_site()
+        wait_times = MagicMock(side_effect=[1.0, 21.0])
+        monkeypatch.setattr("splitcast.site.runtime.read_cpu_wait_s", wait_times)
+        wait_until(lambda: runtime.run_step() or engine.checkpoint.step)
+        monkeypatch.setattr(time, "monotonic", partial(float, time.monotonic() + 50))
+        monkeypatch.setattr(checkpoints, "get_commit_time_s", lambda: 21)
+        engine.checkpoint = replace(engine.checkpoint, update_count=40, shed_count=60)
+        monitor.extend_status(status := runtime.get_status())
+    codes = {item.code for item in status.problem_details}
+    assert "training_shed" in codes and "slow_disk" not in codes
 
 
 @pytest.mark.parametrize(("shed_count", "expected"), [(0, []), (2, ["info"]), (50, ["warning"])])

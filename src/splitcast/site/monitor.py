@@ -32,7 +32,7 @@ class _Sample(NamedTuple):
     monotonic: float
     update_count: int
     shed_count: int
-    commit_time_s: float
+    disk_time_s: float
 
 
 class SiteMonitor:
@@ -95,13 +95,14 @@ class SiteMonitor:
     def _take_sample(self) -> _Sample:
         engine = self._runtime.engine
         counts = engine.checkpoint.update_count, engine.checkpoint.shed_count
-        return _Sample(time.monotonic(), *counts, self._checkpoints.get_commit_time_s())
+        disk_time_s = self._checkpoints.get_commit_time_s() - self._runtime.commit_cpu_wait_s
+        return _Sample(time.monotonic(), *counts, disk_time_s)
 
     def _list_training_problems(self) -> Iterator[Problem]:
         engine, now = self._runtime.engine, self._take_sample()
         oldest = self._samples[0] if self._samples else now
         duration_s = now.monotonic - oldest.monotonic
-        disk_share = (now.commit_time_s - oldest.commit_time_s) / max(duration_s, MIN_WINDOW_S)
+        disk_share = (now.disk_time_s - oldest.disk_time_s) / max(duration_s, MIN_WINDOW_S)
         shed_count = now.shed_count - oldest.shed_count
         if is_overloaded := shed_count and disk_share < MIN_SHEDDING_DISK_SHARE:
             slot_count = shed_count + now.update_count - oldest.update_count

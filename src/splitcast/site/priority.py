@@ -86,6 +86,13 @@ def prioritize_step_thread() -> None:
         _set_scheduling(0, os.SCHED_BATCH, 0, os.nice(0), STEP_SLICE_NS)
 
 
+def read_cpu_wait_s() -> float:
+    """Return how long the calling thread has waited for a CPU, or 0 if the kernel does not tell."""
+    with suppress(OSError), open("/proc/thread-self/schedstat", "rb", buffering=0) as file:
+        return int(file.read(100).split()[1]) / 1e9
+    return 0.0
+
+
 def end_with_parent(parent_pid: int) -> None:
     _libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL, 0, 0, 0)
     if os.getppid() != parent_pid:

@@ -24,6 +24,7 @@ from splitcast.region.manifest import Manifest
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.site.fencing import create_incarnation
 from splitcast.site.history_loader import HistoryLoader, create_history_loader, load_annotations
+from splitcast.site.priority import read_cpu_wait_s
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.reserve import release_space, reserve_space
 from splitcast.transport.network import PeerNetwork, open_listener
@@ -90,6 +91,7 @@ class SiteRuntime:
         # A replaced history is served until the new engine has published a step.
         self._serving_loader = self.loader = create_history_loader(configuration, self._readings)
         self.detector_flags: dict[str, list[str]] = {}  # of a recently served forecast
+        self.commit_cpu_wait_s = 0.0  # the part of the commits' time that is not the disk's
         self.recorder = ForecastRecorder(configuration)
         if listener is None:  # an idle engine needs no weights file, which this machine may lack
             settings = replace(
@@ -178,7 +180,10 @@ class SiteRuntime:
         window = network.receive_frames()
         pending = engine.run_step(read_instant(), window)
         if pending:
+            start_wait_s = read_cpu_wait_s()
             self._commit_step(pending)
+            if start_wait_s:  # either read can fail, for example without a free descriptor
+                self.commit_cpu_wait_s += max(read_cpu_wait_s() - start_wait_s, 0.0)
         network.send_frames()
         was_serving = engine.serving_publisher.snapshot is not None
         engine.publish_step()
