@@ -11,8 +11,8 @@ Found by the independent tester `longrun`, a model. It served 103 for 18, partly
 
 **Cost.** During such a shift, screening keeps up to 22 more daily summaries.
 
-**Open.** When such a fault ends, those days leave. If only a weekend has been learned since, the first two workdays are a followed, `undecided` shift (FS6).
+**Open.** When such a fault ends, those days leave. If only a weekend has been learned since, the first workdays are partly masked and partly a false shift (FS6).
 On LUZERN, up to 1.6% of the 10 days after a fault of 40 days is still masked, against 1.4% before. A factor of 3.7 can still end early, which is the missing 5%.
 
 **Test.** tests/history/test_shift_evidence.py: `test_masked_level_stays_masked_after_the_reference_days`, which failed without the fix.
-Expected to fail: `test_first_workday_after_a_long_fault_is_no_shift`.
+Expected to fail: `test_first_workday_after_a_long_fault_is_not_masked`.

@@ -18,7 +18,9 @@ stayed masked for 3 weeks:
 
 **Failed attempt.** Keeping the shift only while some detectors are too fast held at none of AMSTERDAM's small sites.
 
-**Open.** A jam in which nearly all detectors read their typical speeds in the wrong unit sends the readings of its correction.
+**Open.** A jam in which nearly all detectors read their typical speeds in the wrong unit, or the fastest ones their free-flow speeds for 30 minutes, sends the readings of its
+correction. The tester `last-b`, a model, found the latter at about 1 in 15 sites of METR-LA (LB1). The fix of FS1 stays, because its bug masked correct speeds for days, and
+without it and this fix the mask ends more often.
 
 **Test.** tests/history/test_shift_evidence.py: `test_jam_ends_no_wrong_unit_of_speeds`, which failed without the fix, and
 `test_wrong_unit_of_speeds_that_is_corrected_in_a_jam_ends`. Expected to fail: `test_jam_at_the_typical_speeds_of_the_right_unit_ends_no_wrong_unit`.

@@ -201,8 +201,6 @@ def build_reference(
     # A weekend says even less about a workday.
     has_day_type = 2 * (same_type_counts > 0).sum(axis=0) > (median >= 0).sum(axis=0)
     early_peak[~has_day_type] *= IMMATURE_CEILING_FACTOR
-    # After weeks without learning, only days of the other type may be left.
-    is_comparable = has_day_type | ~(median >= 0).any(axis=0) | is_speed
     min_noise = np.fmax(0.02 * np.sqrt(daily_peaks[-1]), tolerances.min_noise)
     hourly["noise"] = np.maximum(hourly["noise"], min_noise)
     level = tolerances.level_factor * replace_nan(peak.copy(), early_peak)
@@ -220,7 +218,7 @@ def build_reference(
         floor=floor,
         was_excessive=was_excessive,
         free_speed=free_speed,
-        is_supported=is_supported | ((peak >= 0) & is_comparable),
+        is_supported=is_supported | (peak >= 0),
     )
 
 

@@ -57,7 +57,7 @@ class DetectorRules:
             np.square(np.sqrt(factor * reference.typical) + noise), reference.ceiling
         )
         self._ceilings = np.where(
-            reference.was_excessive & (reference.is_supported | np.isnan(reference.peak)),
+            reference.was_excessive,
             np.fmin(self._release_limits, reference.ceiling),
             reference.ceiling,
         )

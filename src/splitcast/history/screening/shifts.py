@@ -347,7 +347,7 @@ class ShiftFinder:
         if self._quantity == "speed" and sample.level > shift.baseline:
             # A rise up to the free-flow speed is the end of a jam.
             if is_supported:
-                is_supported = sample.measure_excess(FAST_QUANTILE) >= MIN_RISE * self._steps[1]
+                is_supported = sample.measure_excess() >= MIN_RISE * self._steps[1]
             else:
                 speeds = self._readings["speed"]
                 is_supported = is_speed_rescaled(speeds, sample.row, self._interval_s)
