@@ -35,7 +35,7 @@ A later corpus has 2,466 inputs: model-labelled notes, each as a title, a footer
 |---|---|---|---|
 | 0.5.0 | 1,967 | 1 | 498 |
 | Before those fixes | 1,745 | 359 | 362 |
-| With them | 1,863 | 580 | 23 |
+| With them | 1,863 | 581 | 22 |
 
 **Cost.** Free text needs an option (IY8), since only a word list tells `Ramp flows in veh/h` from `Multiply by 4 for flows
 in veh/h`. A mention such as `GMT` in London passes in winter and needs the option in summer.

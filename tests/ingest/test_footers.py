@@ -27,6 +27,8 @@ def insert_note(note, index, is_padded):
         ("Unit: veh/h, not validated", "flow_unit"),
         ("Alle Angaben in Kfz/h / Seite: 1", "flow_unit"),
         ("Flows in veh/h for all vehicle classes", "flow_unit"),
+        ("Unit: veh/h (blank = no data)", "flow_unit"),
+        ("Note: speeds are in mph (not km/h)", "speed_unit"),
         ("Values are hourly rates", "flow_unit"),
         ("Speed is measured in mph", "speed_unit"),
         ("Data recorded in UTC", "time_zone"),
@@ -50,7 +52,8 @@ def test_note_on_the_rows_needs_its_option(note, option, is_padded, index):
         "Updates are hourly",
         "Speed bins in mph",
         "Multiply by 4 for veh/h",
-        "vph = vehicles per hour",
+        "Flow in veh/h: 1200 (peak)",
+        "Volumes in veh/day are in the summary",
         "Rainfall in mm/h",
         "Flows in veh/h,No",
         "https://example.org/data/h",
@@ -71,7 +74,7 @@ def test_label_takes_precedence_over_a_mention():
     assert parse_table(text).accepted_count == 1
 
 
-@pytest.mark.parametrize("note", ["Speeds in km/h", "Values are average speeds"])
+@pytest.mark.parametrize("note", ["Speeds in km/h", "Unit: km/h", "Values are average speeds"])
 def test_footer_names_the_quantity_of_a_wide_table(note):
     assert "--quantity" in describe_refusal(f"{WIDE_TABLE} / {note}")
     assert parse_table(f"Traffic counts / {WIDE_TABLE} / {note}").accepted_count == 1

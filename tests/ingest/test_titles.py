@@ -14,7 +14,7 @@ TABLE = "time,id,flow,speed / @ 09:00,a,360,50"
 DAILY_TABLE, DAILY_FLOWS = "id,09:00,09:15 / a,1,2", {(0, "a"): 1, (15, "a"): 2}
 UNCHANGED, IN_UTC, PER_HOUR, IN_MPH = (0, 360, 50), (60, 360, 50), (0, 90, 50), (0, 360, 80)
 REMARK_XFAIL = pytest.mark.xfail(
-    strict=True, raises=InputError, reason="IV8, IU3, IR5: it may be a statement"
+    strict=True, raises=InputError, reason="IV8, IU3, IR5, LA7: it may be a statement"
 )
 OPTIONS = {"time_zone": "Europe/Berlin", "flow_unit": "veh/interval", "speed_unit": "km/h"}
 
@@ -211,6 +211,7 @@ def test_rows_with_their_own_zone_settle_a_mention(table):
         "Values in km/h, not validated",
         "Avg Speed / Counts for Main Street",
         "Average speed of vehicles",
+        "Traffic Counter Speed Report",
         "Main Street - Avg Occ",
         "Traffic counts / Avg speed",
         "Count / Speed units: km/h",
@@ -305,6 +306,8 @@ def test_ambiguous_zone_of_a_label_or_column_needs_the_option(text):
         "Site,Exported / 4,",
         "Calibrated: / ",
         "Calibrated,Sat,",
+        "Status,Last calibration / OK,",
+        "Site,Installed / Count station 12,",
         "Approved by County Council on ",
         "Site,Export date / Main Street,",
         "Calibrated in the workshop on ",
@@ -393,6 +396,8 @@ def test_consistent_remark_rejects_no_reading(text, row_count):
             "Report type: Volume / Speed units: km/h / time,a / @ 09:00,90", marks=REMARK_XFAIL
         ),
         pytest.param("Velocity Traffic Ltd / time,a / @ 09:00,90", marks=REMARK_XFAIL),
+        pytest.param(f"{TABLE} / vph = vehicles per hour", marks=REMARK_XFAIL),
+        pytest.param("Validated by manual count on @ / id,09:00,09:15 / a,1,", marks=REMARK_XFAIL),
         f"{TABLE} / Times adjusted for daylight saving",
         f"{TABLE} / Export timestamp: 2026-06-16 10:00 UTC",
         pytest.param(f"Report date: 2026-06-16 10:00 UTC / {TABLE}", marks=REMARK_XFAIL),
@@ -467,6 +472,7 @@ def test_rate_after_a_road_is_applied_or_refused(text):
         "Speed limit: 30 mph",
         "Speed camera site 12",
         "High Speed Road",
+        "Speed output: off",
         "Device: Speed Radar 2000",
         "All classes, all speeds",
         "No speed data",
@@ -484,6 +490,13 @@ def test_footer_that_resembles_a_figure_is_refused(note):
     assert describe_refusal(f"{TABLE} / {note}", parameters=BERLIN)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IR6: it resembles a remark")
-def test_heading_with_a_remark_is_refused():
-    assert describe_refusal("Average speeds, missing values are blank / time,a / @ 08:00,88")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IR6, LA4: it resembles a remark")
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Average speeds, missing values are blank / time,a / @ 08:00,88",
+        "time,a / @ 08:00,88 / Table shows average speeds",
+    ],
+)
+def test_heading_with_a_remark_is_refused(text):
+    assert describe_refusal(text)

@@ -29,7 +29,7 @@ EXPLICIT_UNIT_PATTERN = re.compile(
     re.IGNORECASE,
 )
 FIGURE_PATTERN = re.compile(
-    r"\b(?:wind|summary|bins?|class(?:es)?|distribution|multiply|divide|convert|not)\b|="
+    r"\b(?:wind|summary|bins?|class(?:es)?|distribution|multiply|divide|convert)\b"
     r"|(?:/|per )(?:d|day|24 ?h)\b"
     rf"|^(?!average|avg|mean|total)(?:speed )?{titles.FIGURE_NAME}"
     rf"|(?<![\w.]){titles.NUMBER}[ ,]?(?![(\[]|in ){titles.ANY_UNIT}"
@@ -40,7 +40,7 @@ FIGURE_PATTERN = re.compile(
 # Whatever else the line has, this start is about the rows.
 DECLARATION_PATTERN = re.compile(
     rf"(?:alle? )?(?:{titles.SUBJECT}|values|figures|werte|angaben){titles.PREDICATE} in "
-    rf"{titles.ANY_UNIT}(?!{titles.SEPARATOR}\d[\d.]*(?:,|$))",
+    rf"{titles.ANY_UNIT}(?!{titles.SEPARATOR}\d[\d.]*(?:,|$)|: \d|.*summary)",
     re.IGNORECASE,
 )
 NEGATION_PATTERN = re.compile(r"(?:,|: | - | \()(?:no|false|off)\)?$", re.IGNORECASE)
@@ -71,7 +71,9 @@ def find_footer_quantity(line: str, next_line: str, quantity: Quantity) -> Quant
     is_heading = HEADING_PATTERN.match(text) or re.match(
         "(?i)(all )?(values|speeds) (are|in) ", text
     )
-    if not is_heading or "," in text or _has_number_cell(next_line):
+    if "," in text or _has_number_cell(next_line):
+        return None
+    if not (is_heading or any(item.is_statement for item in titles.find_title_units(text))):
         return None
     return find_later_quantity(text, quantity)
 

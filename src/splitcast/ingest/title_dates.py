@@ -27,7 +27,9 @@ OTHER_EVENT_PATTERN = re.compile(
     r"|export|installation|creation|download|erstellt"
     r"|wartung|inbetriebnahme|seit)(?: was)?(?: (?:on|op|at|am|date|v))?$"
 )
-DATE_KEY_PATTERN = re.compile(rf"dat(?:e|um)|day|tag|zähl|\b(?:{COUNT_WORD}|period|from|start)\b")
+DATE_KEY_PATTERN = re.compile(
+    rf"dat(?:e|um)|day|tag|zähl|\b(?:{COUNT_WORD}|period|from|start)(?: on)?$"
+)
 WEEKDAY_PATTERN = re.compile(
     r"\b(?:(?:mon|tues?|wed(?:nes)?|thu(?:rs?)?|fri|sat(?:ur)?|sun)(?:day)?|mo|di|mi|do|fr|sa|so"
     r"|(?:mon|diens|donners|frei|sams|sonn)tag|mittwoch)\W{0,3}$",
@@ -65,10 +67,8 @@ def _find_label(before: str, above: str) -> str:
     is_own_cell = not _join_words(cells[-1]) and not DATE_KEY_PATTERN.search(label)
     is_labeled_above = len(cells) > 1 or above.rstrip(f'{DELIMITERS}" ').endswith(":")
     if is_own_cell and is_labeled_above and len(labels) >= len(cells):
-        upper_cell = labels[len(cells) - 1]
-        # "Version 3.2" and the cell beside "Status" are values, and no labels.
-        is_value = re.search(r"\d", upper_cell) or _join_words(labels[0]) in ("status", "quality")
-        if not is_value and OTHER_EVENT_PATTERN.search(upper_label := _join_words(upper_cell)):
+        upper_label = _join_words(labels[len(cells) - 1])
+        if OTHER_EVENT_PATTERN.search(upper_label):
             return upper_label
     return label
 

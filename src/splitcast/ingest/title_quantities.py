@@ -39,16 +39,13 @@ REMARK_PATTERN = re.compile(
     r"|request|separate\w*|keine?|nicht|ohne|geen|niet|pas|sans|sin)\b",
     re.IGNORECASE,
 )
-COUNT_REPORT_PATTERN = re.compile(
-    r"zählung|comptage|aforo|verkeerstelling|traffic counter|number of vehicles", re.IGNORECASE
-)
 VERB_PATTERN = re.compile(r"\b(?:is|are|was|were|will|has|have)\b", re.IGNORECASE)
 MEASUREMENT = f"(?:{NAMES['speed']}|{NAMES['occupancy']})"
 # After an English name of a quantity, any other word makes a compound such as "Speed camera".
 FOLLOWING_WORD = (
     rf"(?:{QUALIFIER}|survey|study|profile|(?:reading|measurement|record|result|statistic)s?"
-    r"|rates?|percent\w*|matrix|series|history|log|overview|analysis|trends?|output|levels?"
-    r"|monitoring|measured|averaged|recorded|of|over|between|along|across|each"
+    r"|rates?|percent\w*|matrix|series|history|log|overview|analysis|trends?|levels?"
+    r"|measured|averaged|recorded|of|over|between|along|across|each"
     rf"|at|on|in|for|by|per|from|and|\w+bound|{LOCATION}|{titles.MONTH}|\w*\d\w*|{titles.UNIT})"
 )
 # "High Speed Road", "Speed camera" and "Mean speed: 52"
@@ -74,8 +71,7 @@ def find_other_quantity(title: str, quantity: Quantity) -> Quantity | None:
     if quantity not in named:
         others |= {item.quantity for item in units} & named
         others |= _find_quantities(" ".join(headings)) - {quantity}
-    is_count_report = quantity == "flow" and COUNT_REPORT_PATTERN.search(title)
-    if not (names_quantity(title, quantity) or is_count_report):
+    if not names_quantity(title, quantity):
         # A word for flow, as in "Count station", also occurs above tables of other quantities.
         others |= _find_quantities(remove_remarks(title)) - {"flow"}
     return min(others, default=None)
