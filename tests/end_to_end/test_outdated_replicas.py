@@ -4,7 +4,7 @@ import resource
 import shutil
 import signal
 import time
-from contextlib import closing, suppress
+from contextlib import closing, contextmanager, suppress
 from datetime import datetime
 from functools import partial
 from importlib.resources import files
@@ -324,6 +324,33 @@ def test_file_with_a_writer_is_not_relied_on_and_applies_when_it_is_closed(site)
         wait_until(lambda: "trainer" in map(get_role, others), 20)
         file.write(separator + tail)
     wait_until(lambda: "second" in read_settings(path.parent).named_tokens, 5)
+
+
+@contextmanager
+def miss_annotation_in_open_file(site):
+    """Yield a replica whose annotations.toml has a writer, and lacks a committed closure."""
+    _, (edited, other) = wait_for_roles(site.replicas)
+    closure = {"kind": "closure", "detectors": ["a0"], "end": "2100-01-01T00:00:00Z"}
+    post_closure = partial(send_request, path="/v1/annotations", token=other.operator_token)
+    assert post_closure(edited, body=closure).status == 200
+    with (Path(edited.directory) / "annotations.toml").open("w"):
+        post_closure(other, body=closure | {"note": "second"})
+        wait_for_problem(edited, "replica_files_differ", edited)
+        yield edited
+
+
+def test_fault_of_an_open_file_names_its_cause(site):
+    with miss_annotation_in_open_file(site) as edited:
+        wait_for_problem(edited, "replica_disk_failed", edited)
+        problems = {x["code"]: x for x in get_json(edited, "/v1/status")["problem_details"]}
+    assert "replica_files_differ" in problems["replica_disk_failed"]["remedy"]
+    assert "open for writing" in problems["replica_files_differ"]["message"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LA1: posts wait for every file")
+def test_replica_with_open_annotations_accepts_readings(site):
+    with miss_annotation_in_open_file(site) as edited:
+        assert post_reading(edited, TIMESTAMP, 41).status == 200
 
 
 def test_replica_that_cannot_write_a_new_manifest_serves_no_forecast(site):

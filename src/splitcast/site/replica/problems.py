@@ -34,8 +34,9 @@ _FAULTS: dict[Fault, tuple[str, Severity, str, str]] = {
     "disk_failed": (
         "replica_disk_failed",
         "critical",
-        "cannot write to its disk",
-        "free space on that disk, or repair it",
+        "cannot write to its disk or to a shared file",
+        "free space on that disk, or repair it, unless that replica's replica_files_differ names "
+        "another cause",
     ),
     "no_neighbors": (
         "replica_no_neighbors",
