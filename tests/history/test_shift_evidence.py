@@ -445,7 +445,7 @@ def test_wrong_unit_of_speeds_that_is_corrected_in_a_jam_ends(lag_s):
     assert feed.compute_masked_share(NOON + DAY_S + 7 * HOUR_S, "speed") == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LR6: it equals the unit's end")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LR6, LB1: it equals the unit's end")
 def test_jam_at_the_typical_speeds_of_the_right_unit_ends_no_wrong_unit():
     feed = create_jam_in_a_wrong_unit("speed", NOON + DAY_S, np.full(16, 0.62))
     assert feed.compute_masked_share(NOON, "speed") == 1
@@ -502,3 +502,12 @@ def test_wrong_unit_of_speeds_that_begins_in_a_jam_is_masked(is_daily):
     feed.speed[rows, :12] *= factors[rows, None]
     feed.speed[feed.select_rows(NOON)] *= 1.609
     assert feed.compute_masked_share(NOON, "speed") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LR5, LB4: it equals the fault's end")
+def test_brief_drop_ends_no_wrong_scale_under_4():
+    feed = Feed(MONDAY, NOON + 3 * DAY_S, interval_s=900)
+    factors = np.interp(feed.times - NOON - DAY_S, [-900, 0, 6 * HOUR_S], [3.7, 1.5, 3.7])
+    rows = feed.select_rows(NOON)
+    feed.flow[rows] = np.round(feed.flow[rows] * factors[rows, None])
+    assert feed.compute_masked_share(NOON + 2 * DAY_S) == 1
