@@ -418,10 +418,8 @@ def test_staged_copy_with_the_revision_current_is_restored(site):
     assert not site.list_rejected_files()
 
 
-@pytest.mark.parametrize("is_restored", [False, True])
-def test_mounted_file_can_be_corrected_after_an_old_copy(site, monkeypatch, is_restored):
-    path, (token,) = site.directories[0] / "site.toml", read_write_tokens(site)
-    text, swap_content = path.read_text(), configuration_files.swap_content
+def prevent_replacement(monkeypatch, path):
+    swap_content = configuration_files.swap_content
 
     def swap_unless_mounted(target, *contents):
         if target == path:
@@ -429,6 +427,25 @@ def test_mounted_file_can_be_corrected_after_an_old_copy(site, monkeypatch, is_r
         return swap_content(target, *contents)
 
     monkeypatch.setattr(configuration_files, "swap_content", swap_unless_mounted)
+
+
+def test_token_that_was_added_to_a_mounted_old_copy_can_be_revoked(site, monkeypatch):
+    path, (token,) = site.directories[0] / "site.toml", read_write_tokens(site)
+    prevent_replacement(monkeypatch, path)
+    change_tokens(site, path.parent, NEW_TOKEN)
+    for added_tokens in (["third-token-" * 2], []):
+        edit_settings(path.parent, write_tokens=(*added_tokens, token))
+        with pytest.raises(OSError, match="busy"):
+            restart_site(site)
+        site.replicas[1].update_files(site.configuration)
+        assert set(read_settings(site.directories[1]).write_tokens) == {NEW_TOKEN, *added_tokens}
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_mounted_file_can_be_corrected_after_an_old_copy(site, monkeypatch, is_restored):
+    path, (token,) = site.directories[0] / "site.toml", read_write_tokens(site)
+    text = path.read_text()
+    prevent_replacement(monkeypatch, path)
     path.write_text(text.replace(token, NEW_TOKEN))
     site.update_files()
     path.write_text(text)

@@ -382,7 +382,8 @@ class ConfigurationFiles:
         """Return the edits of a file whose revision is `text`, and the causes of its conflicts."""
         edits, keys = rebase_edits(origin.values, origin.history, edited, current)
         values = documents.group_by_file(current.get_values()).get(name, {})
-        edits |= dict.fromkeys(origin.proposed_grants & (values.keys() - edited.keys()))
+        revocations: Edits = dict.fromkeys(origin.proposed_grants & (values.keys() - edited.keys()))
+        edits |= revocations
         if (revision := parse_revision(self._site_id, name, text)) is None:
             is_unverified = text != CURRENT_REVISION and edited != values
             if is_unverified and (
@@ -398,6 +399,7 @@ class ConfigurationFiles:
                 is_copy = has_revoked_grant(differences, current) or not is_second_save
             if is_copy:
                 edits, keys = rebase_copy(revision, differences, current)
+                edits |= revocations if text == origin.revision else {}
         return edits, list(map(documents.describe_key, keys))
 
     def _has_copied_settings(self, current: Configuration, name: str = "") -> bool:
