@@ -357,23 +357,40 @@ def test_archive_has_a_retired_detector_under_its_qualified_id(api):
     assert origins == ["07:27", "07:29", "07:30", "07:31"]
 
 
-@pytest.mark.parametrize("dropped_count", [1, 3])
-def test_series_shows_the_recovery_from_a_drop_that_outlasted_the_window(api, dropped_count):
+OLD_DAY = (ORIGIN // 86400 - 15) * 86400
+OLD_TIMES = np.arange(OLD_DAY - 22 * 86400, ORIGIN - 900, 900)
+
+
+def get_old_actuals(api, rates):
+    """Return detector a's actuals of OLD_DAY, if the counts at OLD_TIMES have these rates."""
     set_parameters(api.backend, history_days=10, interval_s=900)
-    day_start = (ORIGIN // 86400 - 15) * 86400
-    times = np.arange(day_start - 22 * 86400, ORIGIN - 900, 900)
-    rates = np.full((len(times), 3), 400)
-    rates[(times >= day_start - 12 * 86400) & (times < day_start), :dropped_count] = 40
     flows = np.random.default_rng(0).poisson(rates).astype(np.float32)
-    spike_time = day_start + 43200
-    flows[times == spike_time, 0] = 20_000
 
     def read_blocks(start, end):
-        rows = (times >= start) & (times < end)
-        yield ReadingBlock(times[rows], DETECTOR_IDS, {"flow": flows[rows]})
+        rows = (start <= OLD_TIMES) & (end > OLD_TIMES)
+        yield ReadingBlock(OLD_TIMES[rows], DETECTOR_IDS, {"flow": flows[rows]})
 
     api.backend.read_blocks = read_blocks
     api.backend.history.add_blocks(read_blocks(0, ORIGIN))
-    target = f"/v1/series?detector=a&start={day_start + 900}&end={day_start + 86400}"
-    actuals = dict(get_json(api, target, OPERATOR_TOKEN)["actual"])
-    assert len(actuals) == 94 and spike_time + 900 not in actuals
+    target = f"/v1/series?detector=a&start={OLD_DAY + 900}&end={OLD_DAY + 86400}"
+    return dict(get_json(api, target, OPERATOR_TOKEN)["actual"])
+
+
+@pytest.mark.parametrize("dropped_count", [1, 3])
+def test_series_shows_the_recovery_from_a_drop_that_outlasted_the_window(api, dropped_count):
+    rates = np.full((len(OLD_TIMES), 3), 400)
+    rates[10 * 96 : 22 * 96, :dropped_count] = 40
+    rates[22 * 96 + 48, 0] = 20_000
+    actuals = get_old_actuals(api, rates)
+    assert len(actuals) == 94 and OLD_DAY + 49 * 900 not in actuals
+
+
+LA2 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="LA2: it looks like a recovery")
+
+
+@pytest.mark.parametrize("later_rates", [(640, 640), pytest.param((800, 1600), marks=LA2)])
+def test_series_omits_a_past_wrong_unit_after_a_rise_of_the_level(api, later_rates):
+    rates = np.full((len(OLD_TIMES), 3), 400)
+    rates[22 * 96 : 23 * 96] *= 4
+    rates[24 * 96 :, 0], rates[30 * 96 :, 0] = later_rates
+    assert get_old_actuals(api, rates) == {}

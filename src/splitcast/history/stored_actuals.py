@@ -6,13 +6,13 @@ import msgspec
 
 from splitcast.history.history import History
 from splitcast.history.screening.closures import find_nearby_detectors
+from splitcast.history.screening.reference import TOLERANCES
 from splitcast.history.time_grid import DAY_S
 from splitcast.region.manifest import Link
 from splitcast.region.readings import ReadingBlock
 
 # Bounds the memory and time of a request. A larger site's level is estimated from a sample.
 MAX_SAMPLE_DETECTORS = 100
-MAX_PEAK_RATIO = 1.4  # between two histories; the smallest factor that screening masks
 
 BlockReader = Callable[[int, int], Iterable[ReadingBlock]]  # yields the readings in [start, end)
 
@@ -52,6 +52,7 @@ def screen_stored_readings(
     stored.add_blocks(read_blocks(start, end))
     # The days before start can all lie in a long drop or a wrong unit, which history has outlasted.
     peak, ceiling = history.get_level_limits(detector_id)
-    if peak > MAX_PEAK_RATIO * stored_peak or stored_peak > MAX_PEAK_RATIO * peak:
+    factor = TOLERANCES[parameters.target].level_factor  # a smaller difference masks nothing
+    if peak > factor * stored_peak or stored_peak > factor * peak:
         stored.unmask_levels(ceiling)
     return stored
