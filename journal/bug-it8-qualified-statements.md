@@ -1,6 +1,6 @@
 # IT8: More negated and scaled statements are misread
 
-State: fixed
+State: partly fixed
 
 **Found by** the independent tester `ingest-review`, a model.
 Examples are `Times in UTC,Disabled`, a `No` in the row below, and `Speed (0.1 km/h)`.

@@ -500,3 +500,34 @@ def test_footer_that_resembles_a_figure_is_refused(note):
 )
 def test_heading_with_a_remark_is_refused(text):
     assert describe_refusal(text)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IN23: the form is not known")
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"{TABLE} / Data generated in UTC",
+        f"{TABLE} / Flows in veh/h (see summary)",
+        f"Times in UTC,None / {TABLE}",
+        f"Flows in veh/h,not applicable / {TABLE}",
+        f"Times in UTC / No,Main / {TABLE}",
+        f"Speed resolution: 0.1 km/h per digit / {TABLE}",
+        "Speed monitoring report / time,a / @ 08:00,88",
+    ],
+)
+def test_statement_in_an_unknown_form_is_refused(text):
+    assert describe_refusal(text, parameters=BERLIN)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="LA7: it may be a statement")
+@pytest.mark.parametrize(
+    "text",
+    [
+        f"Software,Version 3.2 / Start time,@ / {DAILY_TABLE}",
+        f",Traffic Data Service / ,@ / {DAILY_TABLE}",
+        "Traffic counter with speed / time,a / @ 08:00,88",
+        f"{TABLE} / veh/h = count x 4",
+    ],
+)
+def test_ordinary_note_needs_no_option(text):
+    assert parse_table(text, BERLIN).accepted_count
