@@ -502,7 +502,7 @@ def test_heading_with_a_remark_is_refused(text):
     assert describe_refusal(text)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IN23: the form is not known")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="IN23, IN25, IT8, CZ1: unknown form")
 @pytest.mark.parametrize(
     "text",
     [
