@@ -1,11 +1,11 @@
-# LB4: A scale of 3.7 after an outage is accepted after 4 days
+# LB4: A masked scale of 3.7 is released on a Sunday night
 
-State: open, not reached
+State: fixed
 
-Found by the independent tester `last-b`, a model. It served 481 for 141. This case stayed masked before the fix of LR5.
+Found by the independent tester `last-b`, a model. It served 438 for 141 after a week.
 
-**Cause.** Not traced. A factor under 4 is close to the step that ends a shift, so one real drop or a poor reference can end it, and no later step starts another.
+**Cause.** The attempt at LR5 kept one more Saturday in the reference. One quiet row of the Sunday was then under the typical level, which clears the verdict.
 
-**Why the fix of LR5 stays.** Its bug is worse. Of 80 such faults after an outage of 9 days in LUZERN, 26 are flagged for under 90% of two weeks, against 49 without it.
+**Fix.** That attempt was undone. The weakness itself remains, as in 0.5.0: see LR5.
 
-**Test.** Expected to fail: tests/history/test_shift_evidence.py: `test_brief_drop_ends_no_wrong_scale_under_4`. It shows that weakness without an outage.
+**Test.** tests/history/test_shift_evidence.py: `test_quiet_sunday_night_ends_no_wrong_scale`, which failed without the fix.

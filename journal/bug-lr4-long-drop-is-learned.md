@@ -8,7 +8,7 @@ Found by the independent tester `longrun`, a model. It served 52 for 248, 12 day
 without nights.
 
 **Fix.** No day of a unit-sized drop is learned if the drop lasts beyond it, or has lasted for 18 hours. A drop that recurs across UTC midnight is learned
-from its second night on. The fix of LR5 also keeps the days before the drop.
+from its second night on.
 
 **Test.** tests/history/test_shift_evidence.py: `test_long_drop_is_not_learned`, of which 3 cases failed without the fix, and
 `test_nightly_drop_across_utc_midnight_is_learned`.

@@ -407,6 +407,7 @@ def create_long_fault(fault_end, end):
     return feed
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LR5: one day type is left")
 def test_masked_level_stays_masked_after_the_reference_days():
     feed = create_long_fault(np.inf, NOON + 40 * DAY_S)
     assert feed.compute_masked_share(NOON + 14 * DAY_S) == 1
@@ -504,10 +505,22 @@ def test_wrong_unit_of_speeds_that_begins_in_a_jam_is_masked(is_daily):
     assert feed.compute_masked_share(NOON, "speed") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LR5, LB4: it equals the fault's end")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LR5: it equals the fault's end")
 def test_brief_drop_ends_no_wrong_scale_under_4():
     feed = Feed(MONDAY, NOON + 3 * DAY_S, interval_s=900)
     factors = np.interp(feed.times - NOON - DAY_S, [-900, 0, 6 * HOUR_S], [3.7, 1.5, 3.7])
     rows = feed.select_rows(NOON)
     feed.flow[rows] = np.round(feed.flow[rows] * factors[rows, None])
     assert feed.compute_masked_share(NOON + 2 * DAY_S) == 1
+
+
+def test_quiet_sunday_night_ends_no_wrong_scale():
+    def compute_rates(times):
+        hours = (times - MONDAY) % (7 * DAY_S) / HOUR_S
+        return 300 * np.exp(np.interp(hours, [0, 8, 160, 168], np.log([0.2, 1, 1, 0.2])))
+
+    feed = Feed(MONDAY, MONDAY + 28 * DAY_S, 16, compute_rates, interval_s=900)
+    rows = feed.select_rows(MONDAY + 23 * DAY_S + 12 * HOUR_S)
+    feed.flow[rows] = np.round(feed.flow[rows] * 3.7)
+    assert feed.compute_flags() == {"implausible": feed.ids}
+    assert feed.load_history().get_screening_report(feed.end).scale_factors

@@ -121,8 +121,11 @@ class Screener:
             for row, checkpoint in self._checkpoints.items()
             if oldest_row <= row < start and (row % day_rows == 0 or row >= recent_row)
         } | {start: state}
-        days = self._list_reference_days(oldest_row, next(iter(self._checkpoints.values())))
-        self._summaries = {day: self._summaries[day] for day in days if day < start // day_rows}
+        self._summaries = {
+            day: summary
+            for day, summary in self._summaries.items()
+            if oldest_row // day_rows - REFERENCE_DAYS <= day < start // day_rows
+        }
         self.causes.advance_to(stop - 1)
         self.speed_causes.advance_to(stop - 1)
         confirmations = [
@@ -258,19 +261,6 @@ class Screener:
             np.copyto(speeds, self._readings["speed"].read_rows(rows), where=is_learned)
         return summarize_day(values, causes, speeds, ceiling)
 
-    def _list_reference_days(self, row: int, state: ScreeningState) -> list[int]:
-        """Return the summarized days from REFERENCE_DAYS before row on, and before state's shift.
-
-        Nothing is learned in a lasting shift, so only the days before it have both day types.
-        """
-        today = row // self._rows_per_day
-        shift_day = shift.first_row // self._rows_per_day if (shift := state.level.shift) else today
-        return [
-            day
-            for day in self._summaries
-            if day >= today - REFERENCE_DAYS or 0 <= shift_day - day <= REFERENCE_DAYS
-        ]
-
     def _begin_rows(
         self, row: int, state: ScreeningState, confirmations: list[Period]
     ) -> ScreeningState:
@@ -296,8 +286,7 @@ class Screener:
         elif state.reference is not None and row % self._rows_per_day:
             return state
         today = row // self._rows_per_day
-        is_lasting = state.level.shift and row - state.level.shift.first_row > self._rows_per_day
-        days = self._list_reference_days(row, state if is_lasting else self._empty_state)
+        days = [day for day in self._summaries if day >= today - REFERENCE_DAYS]
         # The empty last summary stands for today.
         empty = np.full((len(Statistics._fields), HOURS, self._width), np.nan, np.float32)
         summaries = np.array([*(self._summaries[day] for day in days), empty])
