@@ -394,3 +394,9 @@ def test_series_omits_a_past_wrong_unit_after_a_rise_of_the_level(api, later_rat
     rates[22 * 96 : 23 * 96] *= 4
     rates[24 * 96 :, 0], rates[30 * 96 :, 0] = later_rates
     assert get_old_actuals(api, rates) == {}
+
+
+def test_series_shows_the_recovery_from_an_uneven_drop(api):
+    rates = np.full((len(OLD_TIMES), 3), 400)
+    rates[10 * 96 : 22 * 96] = 220, 40, 40
+    assert len(get_old_actuals(api, rates)) == 95

@@ -507,12 +507,11 @@ def test_heading_with_a_remark_is_refused(text):
     "text",
     [
         f"{TABLE} / Data generated in UTC",
-        f"{TABLE} / Flows in veh/h (see summary)",
         f"Times in UTC,None / {TABLE}",
         f"Flows in veh/h,not applicable / {TABLE}",
         f"Times in UTC / No,Main / {TABLE}",
         f"Speed resolution: 0.1 km/h per digit / {TABLE}",
-        "Speed monitoring report / time,a / @ 08:00,88",
+        "Speed output / time,a / @ 08:00,88",
     ],
 )
 def test_statement_in_an_unknown_form_is_refused(text):
@@ -531,3 +530,23 @@ def test_statement_in_an_unknown_form_is_refused(text):
 )
 def test_ordinary_note_needs_no_option(text):
     assert parse_table(text, BERLIN).accepted_count
+
+
+@pytest.mark.parametrize(
+    "note",
+    [
+        "Values in veh/h: 0 = no data",
+        "Speeds in mph: 85th percentile",
+        "Speeds in mph (summary report)",
+        "Flows in veh/h (see summary)",
+    ],
+)
+def test_unit_before_a_legend_is_refused(note):
+    assert describe_refusal(f"{TABLE} / {note}", parameters=BERLIN)
+
+
+@pytest.mark.parametrize(
+    "title", ["Speed Monitoring Data", "Occupancy monitoring", "Speed monitoring report"]
+)
+def test_monitoring_report_is_not_stored_as_flows(title):
+    assert "--quantity" in describe_refusal(f"{title} / time,a / @ 08:00,88")

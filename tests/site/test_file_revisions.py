@@ -3,6 +3,7 @@
 import codecs
 import errno
 import os
+from contextlib import suppress
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -500,3 +501,20 @@ def test_early_copy_of_another_users_annotations_keeps_a_newer_closure(site, mon
         path.write_text(text)
         restart_site(site)
     assert len(read_annotations(site.directories[1])) == 2
+
+
+def test_token_that_a_mounted_old_copy_revoked_can_be_added_elsewhere(site, monkeypatch):
+    (mounted, other), (token,) = site.directories, read_write_tokens(site)
+    added_token = "third-token-" * 2
+    prevent_replacement(monkeypatch, mounted / "site.toml")
+    change_tokens(site, mounted, NEW_TOKEN)
+    for directory, tokens in (
+        (mounted, (added_token, token)),
+        (mounted, (token,)),
+        (other, (added_token, NEW_TOKEN)),
+    ):
+        edit_settings(directory, write_tokens=tokens)
+        for replica in site.replicas * 2:
+            with suppress(OSError):
+                replica.update_files(site.configuration)
+    assert added_token in read_settings(other).write_tokens

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable, Sequence
 
 import msgspec
+import numpy as np
 
 from splitcast.history.history import History
 from splitcast.history.screening.closures import find_nearby_detectors
@@ -48,11 +49,14 @@ def screen_stored_readings(
     )
     stored.set_annotations(history.annotations)
     stored.add_blocks(read_blocks(max(start - parameters.history_days * DAY_S, 0), start))
-    stored_peak, _ = stored.get_level_limits(detector_id)
+    stored_peaks = np.array([stored.get_level_limits(key)[0] for key in detector_ids])
     stored.add_blocks(read_blocks(start, end))
     # The days before start can all lie in a long drop or a wrong unit, which history has outlasted.
-    peak, ceiling = history.get_level_limits(detector_id)
+    peaks = np.array([history.get_level_limits(key)[0] for key in detector_ids])
     factor = TOLERANCES[parameters.target].level_factor  # a smaller difference masks nothing
-    if peak > factor * stored_peak or stored_peak > factor * peak:
-        stored.unmask_levels(ceiling)
+    is_changed = (peaks > factor * stored_peaks) | (stored_peaks > factor * peaks)
+    # A shift of the site masks every detector, whatever its own change.
+    is_shifted = 2 * is_changed.sum() >= (peaks + stored_peaks > 0).sum() > 0
+    if is_shifted or is_changed[detector_ids.index(detector_id)]:
+        stored.unmask_levels(history.get_level_limits(detector_id)[1])
     return stored

@@ -40,7 +40,7 @@ FIGURE_PATTERN = re.compile(
 # Whatever else the line has, this start is about the rows.
 DECLARATION_PATTERN = re.compile(
     rf"(?:alle? )?(?:{titles.SUBJECT}|values|figures|werte|angaben){titles.PREDICATE} in "
-    rf"{titles.ANY_UNIT}(?!{titles.SEPARATOR}\d[\d.]*(?:,|$)|: \d|.*summary)",
+    rf"{titles.ANY_UNIT}(?!{titles.SEPARATOR}\d[\d.]*(?:,|$)|: \d[\d.]* \(|.* in the summary)",
     re.IGNORECASE,
 )
 NEGATION_PATTERN = re.compile(r"(?:,|: | - | \()(?:no|false|off)\)?$", re.IGNORECASE)

@@ -45,6 +45,7 @@ MEASUREMENT = f"(?:{NAMES['speed']}|{NAMES['occupancy']})"
 FOLLOWING_WORD = (
     rf"(?:{QUALIFIER}|survey|study|profile|(?:reading|measurement|record|result|statistic)s?"
     r"|rates?|percent\w*|matrix|series|history|log|overview|analysis|trends?|levels?"
+    r"|monitoring(?! (?:station|site|point))"
     r"|measured|averaged|recorded|of|over|between|along|across|each"
     rf"|at|on|in|for|by|per|from|and|\w+bound|{LOCATION}|{titles.MONTH}|\w*\d\w*|{titles.UNIT})"
 )

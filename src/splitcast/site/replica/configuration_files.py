@@ -308,6 +308,11 @@ class ConfigurationFiles:
                 return documents.renumber_tokens(current.get_values(), edits)
 
             configuration = self._commit_plan(plan_edits)
+            if revision == origin.revision and origin.proposed_grants - edited.keys():
+                grants = origin.proposed_grants.intersection(edited)  # the others are revoked
+                origin = replace(origin, proposed_grants=grants)
+                with suppress(OSError):
+                    self._record_origin(name, origin)
         if (
             name == SETTINGS_FILE
             and edited is not None
