@@ -22,6 +22,6 @@ unknown word would refuse nearly every title.
 Tests: `tests/ingest/test_titles.py` (`test_title_in_an_unknown_spelling_is_refused`, `test_mention_needs_its_option`, and the expected
 failure `test_quantity_in_an_unknown_language_is_refused`).
 
-The tester `last-a`, a model, found more forms that give wrong values, as in 0.5.0: the footers `Data generated in UTC` and `Flows in veh/h (see summary)`, and the
-titles `Times in UTC,None`, `Flows in veh/h,not applicable`, `Speed resolution: 0.1 km/h per digit` and `Speed monitoring report`. Broader rules refused them, but
+The tester `last-a`, a model, found more forms that give wrong values, as in 0.5.0: the footer `Data generated in UTC`, and the
+titles `Times in UTC,None`, `Flows in veh/h,not applicable`, `Speed resolution: 0.1 km/h per digit` and `Speed output`. Broader rules refused them, but
 also ordinary files (IR5, LA7). `test_statement_in_an_unknown_form_is_refused` is expected to fail.

@@ -308,9 +308,9 @@ class ConfigurationFiles:
                 return documents.renumber_tokens(current.get_values(), edits)
 
             configuration = self._commit_plan(plan_edits)
-            if revision == origin.revision and origin.proposed_grants - edited.keys():
-                grants = origin.proposed_grants.intersection(edited)  # the others are revoked
-                origin = replace(origin, proposed_grants=grants)
+            revoked = origin.proposed_grants - edited.keys() - configuration.get_values().keys()
+            if revoked and revision == origin.revision:  # another replica may add them again
+                origin = replace(origin, proposed_grants=origin.proposed_grants - revoked)
                 with suppress(OSError):
                     self._record_origin(name, origin)
         if (
