@@ -518,3 +518,15 @@ def test_token_that_a_mounted_old_copy_revoked_can_be_added_elsewhere(site, monk
             with suppress(OSError):
                 replica.update_files(site.configuration)
     assert added_token in read_settings(other).write_tokens
+
+
+def test_token_from_before_a_mounted_old_copy_can_be_revoked(site, monkeypatch):
+    (mounted, other), (token,) = site.directories, read_write_tokens(site)
+    prevent_replacement(monkeypatch, mounted / "site.toml")
+    change_tokens(site, mounted, NEW_TOKEN)
+    for tokens in ((token, NEW_TOKEN), (token,)):
+        edit_settings(mounted, write_tokens=tokens)
+        for replica in site.replicas:
+            with suppress(OSError):
+                replica.update_files(site.configuration)
+    assert NEW_TOKEN not in read_settings(other).write_tokens

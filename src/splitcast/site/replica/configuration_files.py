@@ -374,8 +374,8 @@ class ConfigurationFiles:
         self, name: str, origin: Origin, edited: Values, revision: str | None
     ) -> Origin:
         """Their later deletion is a revocation, even if this process never learns of the commit."""
-        keys = {key for key in edited.keys() - origin.values.keys() if key.startswith(GRANT_PREFIX)}
-        if keys and revision in (origin.revision, CURRENT_REVISION):
+        keys = {key for key in edited if key.startswith(GRANT_PREFIX)}
+        if keys - origin.values.keys() and revision in (origin.revision, CURRENT_REVISION):
             origin = replace(origin, proposed_grants=origin.proposed_grants | keys)
             with suppress(OSError):  # on a full disk, the edit's revocations must still apply
                 self._record_origin(name, origin)
