@@ -37,3 +37,12 @@ The fixes after 2ea76d5 were timed against it on a shared machine:
 - A post at a replica with a full log takes 21 to 24 ms instead of 15 to 16, because each write verifies the log's pages (RP41).
 - A feed that corrects every sum of parts by a whole value takes 6 to 10 ms of CPU per post instead of 5 to 6 (SJ1).
 - In a new detector's first 3 hours, the error rises by a further 2 to 16% at low counts (FZ7).
+
+The fixes after 22b4bd3 were not benchmarked as a whole. Their own measurements, each from one run on a shared machine:
+
+- `/v1/series` takes 0.3 to 0.5 s instead of 0.02 s for a range before `history_days` (FU5).
+- A repeated post over 40 changes that mix parts and whole values takes 0.54 s of CPU instead of 0.27 s (ST54).
+- A 4 MB import at a follower takes 121 s instead of 110 s at 1 Mbit/s (PA5). A step reads its thread's CPU wait twice, for 14 µs each (SQ2).
+- Of 2,466 hard inputs, 43 more need an option, and 340 fewer are stored wrongly. A change from 15 to 5 minutes is rejected on 10 of 120 days instead of 4 (IR8).
+- A follower with a full or stalled disk stops serving at any change of the manifest (AL7).
+- Optional fields were added to version 3 of the reading store, checkpoint, replica log and replica wire, which no release has yet.
