@@ -31,3 +31,5 @@ Only the detection could be shorter. With 1.5 and 0.8 s, the simulated gap falls
 for 0.75 s, and a forecast at 5,000 detectors takes up to 0.7 s more.
 
 Test: `tests/replication/test_simulator.py::test_forecasts_are_renewed_within_two_seconds_while_the_trainer_fails`.
+
+A suspension of the whole region has the same effect: four forecasts lacked a confirmed reading 0.1 s after it ended.

@@ -692,3 +692,19 @@ def test_large_post_on_slow_uplinks_causes_no_election(monkeypatch):
     epoch = trainer.core.node.log.vote.epoch
     run_until(15)
     assert trainer.core.node.log.vote.epoch == epoch
+
+
+LD4 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="LD4: an election needs a write")
+
+
+@pytest.mark.parametrize("pause_end", [0, pytest.param(8, marks=LD4)])
+def test_replicas_serve_while_all_disks_stall(pause_end):
+    site, run_until, voters = start_site()
+    for each in voters:
+        each.stall_end = 20
+    run_until(5)
+    for each in voters:
+        each.pause_end = pause_end
+    run_until(15)
+    leases = [(each.ready.read_lease, each.read_clock(site.time)) for each in voters]
+    assert all(lease and now < lease.expiry for lease, now in leases)
