@@ -41,7 +41,10 @@ def test_links_resolve(page):
 
 @for_each_page
 def test_commands_and_options_exist(page):
-    for name, arguments in INVOCATION.findall(page.read_text()):
+    text = page.read_text()
+    if page.name == "CHANGELOG.md":  # the section of an earlier release has that release's options
+        text = text.split("\n## ")[1]
+    for name, arguments in INVOCATION.findall(text):
         assert name in COMMANDS
         parameters = main.import_command(COMMANDS[name]).params
         options = {"--help"}.union(*(parameter.opts for parameter in parameters))

@@ -29,7 +29,7 @@ RENEWAL_LEAD = 0.2
 # A new origin waits for its readings for a time in this range, which depends on the site. Otherwise
 # the site and all its neighbors would compute their forecasts twice at the start of each interval.
 ORIGIN_DELAY_RANGE_S = (2.0, 5.0)
-# An embedding of an older origin hardly helps: journal/bug-cf15-long-step-omits-neighbors.md.
+# An embedding of an older origin hardly helps: journal/bugs/bug-cf15-long-step-omits-neighbors.md.
 MAX_ORIGIN_LAG_S = 900
 
 

@@ -2,7 +2,7 @@
 
 A cluster is a detector's adjacent intervals that have misaligned rows. If its rows are parts, the
 flows of its aligned rows are a fraction of those of the whole intervals beside it. If the
-misaligned rows are extra, the flows are level (journal/bug-ix7-extra-rows-summed.md).
+misaligned rows are extra, the flows are level (journal/bugs/bug-ix7-extra-rows-summed.md).
 """
 
 from typing import NamedTuple

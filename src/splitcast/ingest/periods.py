@@ -2,7 +2,7 @@
 
 A gap is the time between two consecutive rows of a detector, including its rejected rows. Each
 detector has a base period, which is the interval or the finest that its gaps show. Spans of rows
-with a coarser spacing have that spacing as their period (journal/bug-in6-wrong-period.md).
+with a coarser spacing have that spacing as their period (journal/bugs/bug-in6-wrong-period.md).
 """
 
 import math

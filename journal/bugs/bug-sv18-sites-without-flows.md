@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Recorded in [model-site-adaptation.md](model-site-adaptation.md) and [leakage.md](leakage.md), by models.
+Recorded in [model-site-adaptation.md](../model-site-adaptation.md) and [leakage.md](../leakage.md), by models.
 
 **Cause and fix.** An unknown count was taken as 1e9. It is now 0, so such a site sends only means of 12 detectors, and zero gradients.
 `low_count = 0` lifts that. `test_detectors_without_flows_count_as_low_count_ones` shows it.

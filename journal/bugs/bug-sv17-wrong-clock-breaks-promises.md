@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Recorded in [step-rollback.md](step-rollback.md) and [peer-protocol.md](peer-protocol.md), by models.
+Recorded in [step-rollback.md](../step-rollback.md) and [peer-protocol.md](../peer-protocol.md), by models.
 
 The stale input is fixed by the echo of [SV4](bug-sv4-slow-link-hides-staleness.md), which needs no wall clock:
 `test_restart_with_a_wrong_wall_clock_behind_a_slow_link_uses_no_stale_input`.

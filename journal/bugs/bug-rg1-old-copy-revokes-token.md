@@ -7,6 +7,6 @@ that token with 401, and reported no problem. 0.5.0 does the same.
 
 Cause: Since RF3's fix, a missing token is no evidence of an old copy, so that a revocation by hand always applies.
 
-Fix: Each file now states its revision; see [file-revisions.md](file-revisions.md). It lists the tokens that the file had.
+Fix: Each file now states its revision; see [file-revisions.md](../file-revisions.md). It lists the tokens that the file had.
 
 Test: `tests/site/test_file_revisions.py::test_old_copy_revokes_no_newer_token`.

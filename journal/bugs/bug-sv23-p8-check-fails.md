@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Recorded in docs/verification.md and [transport-state-machine.md](transport-state-machine.md), by models.
+Recorded in docs/verification.md and [transport-state-machine.md](../transport-state-machine.md), by models.
 
 **The check.** In 8 of the last run's 11 failures, it took its closing poll from after the site's own next fault. It now uses no such
 poll, and counts a gap of over 1.5 s before that fault as time without updates.

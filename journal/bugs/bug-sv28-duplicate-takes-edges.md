@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Recorded in [transport-state-machine.md](transport-state-machine.md), and shown by the independent tester `known`, a model: the copy held an edge for 4.2 to 6.1 s.
+Recorded in [transport-state-machine.md](../transport-state-machine.md), and shown by the independent tester `known`, a model: the copy held an edge for 4.2 to 6.1 s.
 
 **Cause.** A new incarnation always replaced the open connection, and was recognized as a copy only when the original returned.
 

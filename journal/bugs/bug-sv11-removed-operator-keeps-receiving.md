@@ -2,7 +2,7 @@
 
 State: open, no fix possible
 
-Recorded in [manifest-revisions.md](manifest-revisions.md), and shown by the independent tester `known`, a model.
+Recorded in [manifest-revisions.md](../manifest-revisions.md), and shown by the independent tester `known`, a model.
 
 A removal changes only the maintainer's file. A site learns of it by `site join`, or is warned by a neighbor that has joined. If its only
 neighbor is the removed site, its files and every byte that it receives are the same with and without the removal, so it cannot act
