@@ -1,4 +1,4 @@
-"""Two sites of release 0.5.0 and their backups open whole. create_region_fixture.py wrote them."""
+"""Two sites of each release and their backups open whole. create_region_fixture.py wrote them."""
 
 import json
 from contextlib import ExitStack, closing
@@ -19,6 +19,8 @@ from tests.support.cluster import (
 )
 from tests.support.replicas import export_readings
 
+for_each_release = pytest.mark.parametrize("release", ["0.5.0", "0.6.0"])
+
 
 def list_parts(directory):
     with closing(ReadingStore(directory / "state", 60)) as store, store.open_records() as records:
@@ -35,8 +37,9 @@ def list_change_ids(listing):
 
 
 @pytest.mark.parametrize(("site_id", "names"), [("a", ["r1", "r2", "r3"]), ("b", ["b"])])
-def test_site_resumes_with_every_kind_of_record(tmp_path, site_id, names):
-    expected = extract_fixture("0.5.0-region", tmp_path)[site_id]
+@for_each_release
+def test_site_resumes_with_every_kind_of_record(tmp_path, release, site_id, names):
+    expected = extract_fixture(f"{release}-region", tmp_path)[site_id]
     tokens, port = expected["tokens"], reserve_ports(10)
     assert list_parts(tmp_path / names[0]) == [[[5]]]
     move = move_replica if len(names) > 1 else move_site
@@ -69,8 +72,9 @@ def test_site_resumes_with_every_kind_of_record(tmp_path, site_id, names):
 
 
 @pytest.mark.parametrize("site_id", ["a", "b"])
-def test_backup_restores_a_lost_site(tmp_path, site_id):
-    expected, directory = extract_fixture("0.5.0-region", tmp_path)[site_id], tmp_path / "new"
+@for_each_release
+def test_backup_restores_a_lost_site(tmp_path, release, site_id):
+    expected, directory = extract_fixture(f"{release}-region", tmp_path)[site_id], tmp_path / "new"
     run_command("site", "restore", directory, tmp_path / f"{site_id}.zip", "--restore-access")
     assert run_command("site", "export", directory).stdout == expected["backup_export"]
     assert [item.id for item in read_annotations(directory)] == [expected["annotation"]["id"]]
@@ -78,7 +82,8 @@ def test_backup_restores_a_lost_site(tmp_path, site_id):
 
 
 @pytest.mark.parametrize("options", [(), ("--overwrite",)])
-def test_backup_keeps_the_later_post_of_its_site(tmp_path, options):
-    expected, directory = extract_fixture("0.5.0-region", tmp_path)["b"], tmp_path / "b"
+@for_each_release
+def test_backup_keeps_the_later_post_of_its_site(tmp_path, release, options):
+    expected, directory = extract_fixture(f"{release}-region", tmp_path)["b"], tmp_path / "b"
     run_command("site", "restore", directory, tmp_path / "b.zip", *options)
     assert run_command("site", "export", directory).stdout == expected["export"]

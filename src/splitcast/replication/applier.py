@@ -28,13 +28,13 @@ class Retention(NamedTuple):
     max_byte_count: int = 32 << 20  # for a follower that is catching up
 
 
-class ApplyEntries(Struct, frozen=True, array_like=True, tag=True):
+class ApplyEntries(Struct, frozen=True, array_like=True, tag="ApplyEntries"):
     first_index: int
     entries: list[Entry]
     is_flushed: bool  # the result then has a mark
 
 
-class PreserveState(Struct, frozen=True, array_like=True, tag=True):
+class PreserveState(Struct, frozen=True, array_like=True, tag="PreserveState"):
     """Copy the reading store, apply `entries` to the copy, and keep that for the operator."""
 
     first_index: int
@@ -42,7 +42,7 @@ class PreserveState(Struct, frozen=True, array_like=True, tag=True):
     values: Values  # the configuration of the discarded log
 
 
-class InstallSnapshot(Struct, frozen=True, array_like=True, tag=True):
+class InstallSnapshot(Struct, frozen=True, array_like=True, tag="InstallSnapshot"):
     name: str
 
 

@@ -79,18 +79,18 @@ class Standing(IntEnum):
     VERIFIED = 3  # it has caught up, and its witness shows that it has lost no write since
 
 
-class _Message(Struct, frozen=True, array_like=True, tag=True):
+class _Message(Struct, frozen=True, array_like=True):
     epoch: int
 
 
-class VoteRequest(_Message, frozen=True):
+class VoteRequest(_Message, frozen=True, tag="VoteRequest"):
     is_prevote: bool  # changes no state, so that an isolated replica cannot raise the epoch
     sent_at: float
     last_entry: Position
     is_successor: bool = False  # the leader of the preceding epoch has handed over to the sender
 
 
-class Vote(_Message, frozen=True):
+class Vote(_Message, frozen=True, tag="Vote"):
     request: VoteRequest
     is_granted: bool
     standing: Standing
@@ -100,7 +100,7 @@ class Vote(_Message, frozen=True):
     admissions: dict[str, Position] = {}  # see `Log`
 
 
-class Append(_Message, frozen=True):
+class Append(_Message, frozen=True, tag="Append"):
     """Entries, or a heartbeat. Either asks the follower for a promise."""
 
     sent_at: float
@@ -122,7 +122,7 @@ class Append(_Message, frozen=True):
     fault: Fault | None = None  # the leader's
 
 
-class Acknowledgment(_Message, frozen=True):
+class Acknowledgment(_Message, frozen=True, tag="Acknowledgment"):
     """The answer to `Append`, and a request for a read lease and an access lease."""
 
     incarnation: int
@@ -142,7 +142,7 @@ class Acknowledgment(_Message, frozen=True):
     wall_time: float
 
 
-class AccessGrant(_Message, frozen=True):
+class AccessGrant(_Message, frozen=True, tag="AccessGrant"):
     """Permission to accept the tokens of one configuration, for `duration_s` from the request."""
 
     incarnation: int
@@ -153,7 +153,7 @@ class AccessGrant(_Message, frozen=True):
     configuration: Configuration | None  # None if the follower has this version
 
 
-class LeaseGrant(_Message, frozen=True):
+class LeaseGrant(_Message, frozen=True, tag="LeaseGrant"):
     """Permission to serve one forecast. Both durations count from `requested_at`."""
 
     incarnation: int
@@ -166,12 +166,12 @@ class LeaseGrant(_Message, frozen=True):
     forecast: bytes | None  # None if the follower has this version
 
 
-class MemberChange(Struct, frozen=True, array_like=True, tag=True):
+class MemberChange(Struct, frozen=True, array_like=True, tag="MemberChange"):
     name: str
     member: Member | None  # None removes it
 
 
-class Proposal(_Message, frozen=True):
+class Proposal(_Message, frozen=True, tag="Proposal"):
     """A request for an entry or, without content, a probe that shows the loss of earlier ones.
 
     The leader appends the numbered proposals of one process in their order, each at most once.
@@ -187,7 +187,7 @@ class Proposal(_Message, frozen=True):
     first_number: int = 0  # of the first earlier one for which a client still waits
 
 
-class Handover(_Message, frozen=True):
+class Handover(_Message, frozen=True, tag="Handover"):
     """The leader has resigned. The recipient has its whole log, and may campaign at once."""
 
     incarnation: int
@@ -197,7 +197,7 @@ class Handover(_Message, frozen=True):
     forecast: bytes | None  # None if no step is served
 
 
-class Removal(_Message, frozen=True):
+class Removal(_Message, frozen=True, tag="Removal"):
     """The recipient's removal from the group is committed."""
 
 

@@ -109,13 +109,13 @@ class RequestRecord(OperationResult, frozen=True):
         return OperationResult() + self
 
 
-class _Operation(Struct, frozen=True, kw_only=True, tag=True):
+class _Operation(Struct, frozen=True, kw_only=True):
     time: float  # the proposer's wall clock; the store reads no clock
     request_id: str = ""  # "" is no id; an operation with a known id gets the first result
     aliases: dict[str, str] = {}  # former detector ids, which are renamed in each written chunk
 
 
-class StoreReadings(_Operation, frozen=True, kw_only=True):
+class StoreReadings(_Operation, frozen=True, kw_only=True, tag="StoreReadings"):
     """Posted readings. If they overwrite a stored value, they form a change that can be undone.
 
     The operations with one request_id are one write, at the time of the first. Each adds the cells
@@ -132,7 +132,7 @@ class StoreReadings(_Operation, frozen=True, kw_only=True):
     stamp: int | None = None
 
 
-class JoinRepetition(_Operation, frozen=True, kw_only=True):
+class JoinRepetition(_Operation, frozen=True, kw_only=True, tag="JoinRepetition"):
     """Move what a split post has only repeated to the changes that wrote it, in a span's chunks.
 
     Until then it is a later write, since any of its operations might overwrite.
@@ -144,7 +144,7 @@ class JoinRepetition(_Operation, frozen=True, kw_only=True):
     is_last: bool
 
 
-class ImportReadings(_Operation, frozen=True, kw_only=True):
+class ImportReadings(_Operation, frozen=True, kw_only=True, tag="ImportReadings"):
     change_id: str
     description: str
     block: ReadingBlock
@@ -154,7 +154,7 @@ class ImportReadings(_Operation, frozen=True, kw_only=True):
     is_last: bool = True  # of its change
 
 
-class DeleteReadings(_Operation, frozen=True, kw_only=True):
+class DeleteReadings(_Operation, frozen=True, kw_only=True, tag="DeleteReadings"):
     change_id: str
     description: str
     start: int
@@ -164,7 +164,7 @@ class DeleteReadings(_Operation, frozen=True, kw_only=True):
     is_last: bool = True  # of its change
 
 
-class RevertChange(_Operation, frozen=True, kw_only=True):
+class RevertChange(_Operation, frozen=True, kw_only=True, tag="RevertChange"):
     """Undo or redo the part of a change that lies in a span of whole chunks."""
 
     change_id: str
@@ -174,7 +174,7 @@ class RevertChange(_Operation, frozen=True, kw_only=True):
     stamp: int = 0  # of a reversal that is copied from a backup
 
 
-class FinalizeChange(_Operation, frozen=True, kw_only=True):
+class FinalizeChange(_Operation, frozen=True, kw_only=True, tag="FinalizeChange"):
     """Discard what an undo or redo of a change would need, in a span of whole chunks."""
 
     change_id: str
@@ -182,7 +182,7 @@ class FinalizeChange(_Operation, frozen=True, kw_only=True):
     end: int
 
 
-class ExpireReadings(_Operation, frozen=True, kw_only=True):
+class ExpireReadings(_Operation, frozen=True, kw_only=True, tag="ExpireReadings"):
     """Delete the posted readings in a span of whole chunks."""
 
     start: int
@@ -190,7 +190,7 @@ class ExpireReadings(_Operation, frozen=True, kw_only=True):
     expiry_end: int = 0  # earlier readings have expired, if the proposer's clock is right
 
 
-class ShiftStamps(_Operation, frozen=True, kw_only=True):
+class ShiftStamps(_Operation, frozen=True, kw_only=True, tag="ShiftStamps"):
     """Move the stamps from `first_stamp` on above `saved_stamp`, in a span of whole chunks.
 
     An interrupted sequence keeps its own range, and the next one completes it.
@@ -203,7 +203,7 @@ class ShiftStamps(_Operation, frozen=True, kw_only=True):
     is_last: bool = False
 
 
-class MergeRecords(_Operation, frozen=True, kw_only=True):
+class MergeRecords(_Operation, frozen=True, kw_only=True, tag="MergeRecords"):
     """Add records of a backup. Changes come before the layers that refer to them."""
 
     stamp: int  # the backup's highest
@@ -219,7 +219,7 @@ class MergeRecords(_Operation, frozen=True, kw_only=True):
     screening_index: int = 0  # the number of earlier parts
 
 
-class RestoreValues(_Operation, frozen=True, kw_only=True):
+class RestoreValues(_Operation, frozen=True, kw_only=True, tag="RestoreValues"):
     """Import the values of a backup that differ, except over those that were posted after it."""
 
     change_id: str

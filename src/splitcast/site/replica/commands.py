@@ -11,40 +11,40 @@ from splitcast.replication.messages import Step
 from splitcast.storage.operations import Operation, OperationResult, encode_operation
 
 
-class _Command(Struct, frozen=True, array_like=True, tag=True):
+class _Command(Struct, frozen=True, array_like=True):
     pass
 
 
-class RecordAudit(_Command, frozen=True):
+class RecordAudit(_Command, frozen=True, tag="RecordAudit"):
     record: AuditRecord
 
 
-class ChangeReadings(_Command, frozen=True):
+class ChangeReadings(_Command, frozen=True, tag="ChangeReadings"):
     command_id: str  # by which its proposer finds the result
     operation: bytes  # has a request_id, so that a repeated proposal changes nothing
 
 
-class Barrier(_Command, frozen=True):
+class Barrier(_Command, frozen=True, tag="Barrier"):
     """Once its proposer has applied it, that replica's stores have every earlier command."""
 
     command_id: str
 
 
-class RecordLoss(_Command, frozen=True):
+class RecordLoss(_Command, frozen=True, tag="RecordLoss"):
     """The trainer's record of lost readings, which its successors must report too."""
 
     command_id: str
     content: bytes  # empty without a loss
 
 
-class ConfirmMerge(_Command, frozen=True):
+class ConfirmMerge(_Command, frozen=True, tag="ConfirmMerge"):
     """Only in the entries of log format 2. It has no effect."""
 
     command_id: str
     step_time: int  # Unix seconds
 
 
-class ChangeFile(_Command, frozen=True):
+class ChangeFile(_Command, frozen=True, tag="ChangeFile"):
     """Only in the entries of log format 1. `migration.py` applies it."""
 
     command_id: str

@@ -31,15 +31,15 @@ POLL_PERIOD_S = 0.1
 LOOPBACK_HOSTS = {"0.0.0.0": "127.0.0.1", "::": "::1"}
 
 
-class GetStatus(Struct, frozen=True, array_like=True, tag=True):
+class GetStatus(Struct, frozen=True, array_like=True, tag="GetStatus"):
     pass
 
 
-class VerifyStores(Struct, frozen=True, array_like=True, tag=True):
+class VerifyStores(Struct, frozen=True, array_like=True, tag="VerifyStores"):
     """It fails unless the replica's stores are complete and intact."""
 
 
-class ChangeConfiguration(Struct, frozen=True, array_like=True, tag=True):
+class ChangeConfiguration(Struct, frozen=True, array_like=True, tag="ChangeConfiguration"):
     """The reply has the current configuration, unless `change` has taken effect."""
 
     change: Change | None = None
