@@ -14,6 +14,7 @@ from splitcast.cli.progress import create_progress
 from splitcast.errors import InputError
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.detector_ids import split_detector_ids
+from splitcast.region.documents import get_document_directory
 from splitcast.region.local_time import parse_local_time
 from splitcast.region.manifest_file import MANIFEST_FILE
 from splitcast.region.readings import ReadingBlock, ReadingParts
@@ -51,7 +52,8 @@ class ReadingEditor:
 
     def _require_same_aliases(self) -> None:
         """A value under a former id would be hidden by an older one under the qualified id."""
-        if (data := (self._directory / MANIFEST_FILE).read_bytes()) != self._manifest_data:
+        data = (get_document_directory(self._directory) / MANIFEST_FILE).read_bytes()
+        if data != self._manifest_data:
             self._manifest_data = data
             aliases = load_site_configuration(self._directory).detector_aliases
             if not aliases.keys().isdisjoint(self.detector_ids):

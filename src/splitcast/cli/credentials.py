@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from splitcast.cli.options import directory_argument
 from splitcast.cluster import site_directory
 from splitcast.errors import InputError
+from splitcast.region.documents import get_document_directory
 from splitcast.region.manifest_file import validate_host
 from splitcast.region.membership import CARD_FILE, read_card
 from splitcast.region.replica_settings import read_replica_settings
@@ -90,7 +91,8 @@ def rotate_certificate(directory: Path, finish: bool) -> None:
 @click.option("--name", "names", multiple=True, help="Another host name of the API; repeatable.")
 def rotate_api_certificate(directory: Path, names: tuple[str, ...]) -> None:
     """Replace the API's self-signed HTTPS certificate."""
-    hosts = [*names, read_card(directory / CARD_FILE).host, read_settings(directory).api_host]
+    card = read_card(get_document_directory(directory) / CARD_FILE)
+    hosts = [*names, card.host, read_settings(directory).api_host]
     if replica := read_replica_settings(directory):
         hosts.append(replica.host)
     for host in hosts:

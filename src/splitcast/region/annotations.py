@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from splitcast.errors import InputError
+from splitcast.region.documents import get_document_directory
 from splitcast.region.files import read_toml
 
 ANNOTATIONS_FILE = "annotations.toml"
@@ -37,7 +38,7 @@ class AnnotationList(Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 def read_annotations(
     directory: Path, aliases: dict[str, str] | None = None
 ) -> tuple[Annotation, ...]:
-    path = directory / ANNOTATIONS_FILE
+    path = get_document_directory(directory) / ANNOTATIONS_FILE
     if not path.exists():
         return ()
     annotations = read_toml(path, AnnotationList, ANNOTATIONS_VERSION).annotations

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from splitcast.errors import InputError
 from splitcast.region.certificates import read_certificate
+from splitcast.region.documents import get_document_directory
 from splitcast.region.manifest import (
     UNSPECIFIED_UNIT,
     Manifest,
@@ -41,12 +42,13 @@ class Recipient:
 
 def review_manifest(directory: Path, manifest: Manifest) -> Manifest:
     """Return the site's excerpt of `manifest`, unless it misdescribes the site or its region."""
-    card = read_card(directory / CARD_FILE)
+    documents = get_document_directory(directory)
+    card = read_card(documents / CARD_FILE)
     remedy = f"have {directory / CARD_FILE} added with `splitcast region add`"
     entry = manifest.sites.get(card.site_id)
     if entry is None:
         raise InputError(f"the manifest does not list site {card.site_id!r}; {remedy}")
-    if read_certificate(directory / IDENTITY_FILE) not in entry.certificates:
+    if read_certificate(documents / IDENTITY_FILE) not in entry.certificates:
         raise InputError(f"the manifest lists another certificate for this site; {remedy}")
     # A shorter detector list would shrink the groups that the embeddings pool.
     if differences := set(entry.detectors) ^ set(card.detectors):
@@ -67,7 +69,7 @@ def review_manifest(directory: Path, manifest: Manifest) -> Manifest:
 
 def read_joined_parameters(directory: Path) -> RegionParameters | None:
     """Return None before the first join."""
-    path = directory / MANIFEST_FILE
+    path = get_document_directory(directory) / MANIFEST_FILE
     return read_manifest(path).parameters if path.exists() else read_recorded_parameters(directory)
 
 

@@ -5,6 +5,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from splitcast.region.documents import get_document_directory
 from splitcast.region.files import read_toml, write_toml
 
 DETAILS_VERSION = 1
@@ -24,7 +25,7 @@ class _DetailsDocument(Struct, kw_only=True, forbid_unknown_fields=True):
 
 def read_detector_details(site_directory: Path) -> dict[str, DetectorDetails]:
     """Return the details by detector id. A detector without any is absent."""
-    path = site_directory / DETAILS_FILE
+    path = get_document_directory(site_directory) / DETAILS_FILE
     return read_toml(path, _DetailsDocument, DETAILS_VERSION).detectors if path.exists() else {}
 
 

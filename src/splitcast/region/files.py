@@ -4,7 +4,7 @@ import fcntl
 import os
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import TypeVar
@@ -72,7 +72,12 @@ def sync_directory(directory: Path) -> None:
 
 
 def read_toml(
-    path: Path, document_type: type[Document], format_version: int, **defaults: object
+    path: Path,
+    document_type: type[Document],
+    format_version: int,
+    obsolete_keys: Container[str] = (),
+    /,
+    **defaults: object,
 ) -> Document:
     try:
         # rtoml is 7 times faster than tomllib, but keeps CRLF in strings such as certificates.
@@ -82,6 +87,7 @@ def read_toml(
                 f"{path} has format_version {document['format_version']}; "
                 f"this version of splitcast reads format_version {format_version}"
             )
+        document = {key: value for key, value in document.items() if key not in obsolete_keys}
         # rtoml's datetimes have a tzinfo that cannot be pickled, so they are converted from text.
         return msgspec.convert(defaults | msgspec.to_builtins(document), document_type)
     except OSError as error:

@@ -14,12 +14,13 @@ from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
 
 from msgspec import UNSET, Meta, Struct, UnsetType
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from splitcast.errors import InputError
 from splitcast.region.api_access import CorsOrigin, NamedToken, TokenName
 from splitcast.region.detector_details import DETAILS_FILE
 from splitcast.region.detector_ids import build_aliases
+from splitcast.region.documents import DOCUMENT_NAMES, get_document_directory
 from splitcast.region.files import PRIVATE_MODE, read_toml, write_toml
 from splitcast.region.manifest import (
     MANIFEST_VERSION,
@@ -39,6 +40,7 @@ API_CERTIFICATE_FILE = "api-certificate.pem"
 API_KEY_FILE = "api-key.pem"
 PENDING_API_KEY_FILE = "api-key.pending-{}.pem"  # with a digest of its certificate
 REPLICA_FILE = "replica.toml"
+LISTEN_FILE = "listen.toml"  # has a replica's LOCAL_SETTINGS
 SOURCES_FILE = "sources.toml"
 STATE_DIRECTORY = "state"
 PARAMETERS_FILE = f"{STATE_DIRECTORY}/parameters.toml"  # under which the stores were written
@@ -49,6 +51,7 @@ CONFIGURATION_FILES = (
     API_CERTIFICATE_FILE,
     API_KEY_FILE,
     REPLICA_FILE,
+    LISTEN_FILE,
     SOURCES_FILE,
     DETAILS_FILE,
 )
@@ -90,6 +93,15 @@ class SiteSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
         return self.https == "always" or (self.https == "auto" and not is_loopback(self.api_host))
 
 
+class ListenSettings(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    format_version: int = SETTINGS_VERSION
+    peer_host: str = "127.0.0.1"
+    peer_port: Port
+    api_host: str = "127.0.0.1"
+    api_port: Port
+    https: HttpsMode = "auto"
+
+
 @dataclass(frozen=True)
 class SiteConfiguration:
     directory: Path
@@ -110,7 +122,7 @@ class SiteConfiguration:
 
     @property
     def identity_path(self) -> Path:
-        return self.directory / IDENTITY_FILE
+        return get_document_directory(self.directory) / IDENTITY_FILE
 
     @cached_property
     def detector_aliases(self) -> dict[str, str]:
@@ -203,8 +215,16 @@ def compute_fingerprint(certificate_pem: str) -> str:
 
 
 def read_settings(directory: Path) -> SiteSettings:
-    path, tokens = directory / SETTINGS_FILE, _derive_operator_tokens(directory)
-    return read_toml(path, SiteSettings, SETTINGS_VERSION, operator_tokens=tokens)
+    documents = get_document_directory(directory)
+    defaults: dict[str, object] = {"operator_tokens": _derive_operator_tokens(documents)}
+    if documents != directory:
+        defaults |= asdict(read_toml(directory / LISTEN_FILE, ListenSettings, SETTINGS_VERSION))
+    return read_toml(documents / SETTINGS_FILE, SiteSettings, SETTINGS_VERSION, **defaults)
+
+
+def write_listen_settings(directory: Path, settings: SiteSettings) -> None:
+    fields = {name: getattr(settings, name) for name in LOCAL_SETTINGS}
+    write_toml(directory / LISTEN_FILE, ListenSettings(**fields))
 
 
 def _derive_operator_tokens(directory: Path) -> tuple[str, ...]:
@@ -229,7 +249,7 @@ def write_settings(directory: Path, settings: SiteSettings) -> None:
 
 def replace_derived_token(directory: Path, settings: SiteSettings) -> SiteSettings:
     """Return `settings` without an operator token that follows from the present peer key."""
-    derived_tokens = _derive_operator_tokens(directory)
+    derived_tokens = _derive_operator_tokens(get_document_directory(directory))
     tokens = (generate_token() if x in derived_tokens else x for x in settings.operator_tokens)
     return replace(settings, operator_tokens=tuple(tokens))
 
@@ -262,7 +282,7 @@ def load_site_configuration(
     directory: Path, settings: SiteSettings | None = None
 ) -> SiteConfiguration:
     settings = settings or read_settings(directory)
-    manifest_path = directory / MANIFEST_FILE
+    manifest_path = get_document_directory(directory) / MANIFEST_FILE
     if not manifest_path.exists():
         raise InputError(f"{manifest_path} does not exist; run `splitcast site join` first")
     manifest = read_manifest(manifest_path)
@@ -288,10 +308,11 @@ def read_recorded_parameters(directory: Path) -> RegionParameters | None:
 
 def get_configuration_version(directory: Path) -> Hashable:
     """Return a value that changes whenever a configuration file changes."""
-    versions = []
+    versions, documents = [], get_document_directory(directory)
     for name in CONFIGURATION_FILES:
         try:
-            status = os.stat(f"{directory}/{name}")  # runs on every step, and pathlib is slower
+            parent = documents if name in DOCUMENT_NAMES else directory
+            status = os.stat(f"{parent}/{name}")  # runs on every step, and pathlib is slower
         except OSError:
             continue
         versions.append((name, status.st_ino, status.st_ctime_ns, status.st_size))

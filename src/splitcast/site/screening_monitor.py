@@ -11,6 +11,7 @@ from splitcast.history.reports import ScreeningReport
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.problems import Problem
 from splitcast.region.annotations import ANNOTATIONS_FILE, Annotation, read_annotations
+from splitcast.region.documents import get_document_directory
 from splitcast.site.screening_file import ScreeningFile
 
 
@@ -30,7 +31,8 @@ class ScreeningMonitor:
     def apply_annotations(self) -> None:
         """Load annotations.toml if it has changed. An invalid one leaves the previous in force."""
         with self._lock:
-            history, path = self._get_history(), self._directory / ANNOTATIONS_FILE
+            history = self._get_history()
+            path = get_document_directory(self._directory) / ANNOTATIONS_FILE
             status = path.stat() if path.exists() else None
             version = (id(history), status and (status.st_ino, status.st_ctime_ns, status.st_size))
             if version != self._applied_version:
