@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from itertools import combinations, pairwise
+from itertools import chain, combinations, pairwise
 from typing import IO, NamedTuple
 from xml.etree.ElementTree import Element
 
@@ -12,6 +12,7 @@ from splitcast.ingest.xml_elements import iterate_records, join_text, parse_floa
 
 ALL_LANES = "allLanesCompleteCarriageway"
 PERIOD_AVERAGE = "arithmeticAverageOfSamplesInATimePeriod"
+MEDIAN = "medianOfSamplesInATimePeriod"
 ANY_LENGTH = (0.0, math.inf)
 MAX_LANE_COUNT = 200
 MAX_CLASS_GAP_M = 0.11  # classes such as "up to 5.6" and "from 5.7" are adjacent
@@ -23,6 +24,9 @@ class MeasurementSite(NamedTuple):
     flow_periods: dict[str, str | None]
     lane_speeds: list[tuple[str, str]]  # flow and speed indexes that the mean speed weighs
     flow_indexes: set[str]  # including those that are not counted
+    lane_occupancies: list[list[str]]  # the trafficConcentration indexes of each averaged lane
+    lengths: dict[str, tuple[float, float] | None]  # of the indexes that are for a vehicle class
+    methods: dict[str, str]  # of the indexes whose computationMethod is not PERIOD_AVERAGE
 
 
 SiteTable = dict[str, MeasurementSite]
@@ -54,14 +58,15 @@ def read_site_table(stream: IO[bytes], context: ReadContext) -> tuple[SiteTable,
 def _parse_site(record: Element) -> MeasurementSite:
     entries: dict[tuple[str, _Lanes], list[_Entry]] = defaultdict(list)  # by value type and lanes
     all_lanes = frozenset([ALL_LANES])
+    default_method = join_text(record.find("computationMethod")) or PERIOD_AVERAGE  # version 2
     for element in record.findall("measurementSpecificCharacteristics"):
         lane = frozenset(filter(None, map(join_text, element.iterfind(".//specificLane"))))
         lane = all_lanes if any(ALL_LANES in name for name in lane) else lane
         entry = _Entry(
             element.get("index", ""),
-            _parse_lengths(element),
+            parse_lengths(element.find(".//specificVehicleCharacteristics")),
             element.findtext(".//period"),
-            join_text(element.find(".//computationMethod")) or PERIOD_AVERAGE,
+            join_text(element.find(".//computationMethod")) or default_method,
         )
         entries[join_text(element.find(".//specificMeasurementValueType")), lane].append(entry)
     lanes = [lane for value_type, lane in entries if value_type == "trafficFlow"]
@@ -86,7 +91,22 @@ def _parse_site(record: Element) -> MeasurementSite:
             ]
     indexes = {entry.position for lane in lanes for entry in entries["trafficFlow", lane]}
     periods = periods if all(counted) else {}
-    return MeasurementSite(record.get("version"), periods, lane_speeds, indexes)
+    occupancies = {
+        lane: [entry.position for entry in group if entry.lengths == ANY_LENGTH]
+        for (value_type, lane), group in entries.items()
+        if value_type == "trafficConcentration"
+    }
+    total_occupancy = occupancies.get(all_lanes) or occupancies.get(frozenset())
+    all_entries = list(chain.from_iterable(entries.values()))
+    return MeasurementSite(
+        record.get("version"),
+        periods,
+        lane_speeds,
+        indexes,
+        [total_occupancy] if total_occupancy else list(occupancies.values()),
+        {entry.position: entry.lengths for entry in all_entries if entry.lengths != ANY_LENGTH},
+        {entry.position: entry.method for entry in all_entries if entry.method != PERIOD_AVERAGE},
+    )
 
 
 def _select_all_vehicles(entries: list[_Entry]) -> list[_Entry]:
@@ -112,9 +132,10 @@ def _rank_entry(entry: _Entry) -> tuple[bool, bool, str, float]:
     return entry.lengths != ANY_LENGTH, entry.method != PERIOD_AVERAGE, entry.method, period_s
 
 
-def _parse_lengths(entry: Element) -> tuple[float, float] | None:
+def parse_lengths(vehicles: Element | None) -> tuple[float, float] | None:
+    """Return the bounds of a VehicleCharacteristics, or None if it is not a length class."""
     minimum, maximum = ANY_LENGTH
-    for item in entry.findall(".//specificVehicleCharacteristics/*"):
+    for item in () if vehicles is None else vehicles:
         operator = join_text(item.find("comparisonOperator"))
         if item.tag == "lengthCharacteristic" and operator.startswith(("less", "greater")):
             length = parse_float(item.findtext("vehicleLength"), "vehicleLength")

@@ -1,7 +1,8 @@
 """Streams the records of an XML document, in bounded memory."""
 
+import math
 from collections.abc import Iterator
-from typing import IO
+from typing import IO, NamedTuple
 from xml.etree.ElementTree import Element, ParseError
 
 from defusedxml.ElementTree import iterparse
@@ -9,11 +10,25 @@ from defusedxml.ElementTree import iterparse
 from splitcast.errors import InputError
 from splitcast.ingest.cells import quote_text
 from splitcast.ingest.sample_set import ReadContext
+from splitcast.ingest.source import MAX_PERIOD_S
 
 MAX_DEPTH = 64
 MAX_RECORD_ELEMENT_COUNT = 20_000
 MAX_TAG_SIZE = 1 << 18
 CELLS_PER_ELEMENT = 3
+
+
+class Record(NamedTuple):
+    """One measurement in the stored units: vehicles per period, km/h and a fraction."""
+
+    detector_id: str = ""
+    timestamp: str = ""
+    period_s: int = 1
+    flow: float = math.nan
+    speed: float = math.nan
+    occupancy: float = math.nan
+    error: str = ""
+    cause: str = "malformed"  # of `error`
 
 
 class _TagSizeLimit:
@@ -79,3 +94,9 @@ def parse_float(text: str | None, name: str) -> float:
     except ValueError:
         pass
     raise ValueError(f"{name} is {quote_text(text) if text else 'missing'}; expected a number")
+
+
+def check_period(seconds: float) -> int:
+    if not 1 <= seconds <= MAX_PERIOD_S:
+        raise ValueError(f"the period of {seconds:g} s is not between 1 and {MAX_PERIOD_S} s")
+    return round(seconds)
