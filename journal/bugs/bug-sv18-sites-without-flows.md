@@ -1,6 +1,6 @@
 # SV18: the rules for low counts did not protect a site without flows; small quiet sites leak
 
-State: partly fixed
+State: partly fixed; the rest is a limit in docs/privacy.md
 
 Recorded in [model-site-adaptation.md](../model-site-adaptation.md) and [leakage.md](../leakage.md), by models.
 
@@ -23,3 +23,5 @@ of PEMS04, with a known encoder, 8,000 updates and one seed:
 
 The neighbor gains about a fifth above each threshold, and a site below it stops helping its neighbors. So the default stays.
 `test_embedding_of_a_small_quiet_site_does_not_follow_one_count` is expected to fail.
+
+Since 0.7.0 that test is `test_raised_low_count_hides_the_counts_just_above_the_default`, which checks the limit and its remedy.

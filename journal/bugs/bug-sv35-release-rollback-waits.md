@@ -1,6 +1,6 @@
 # SV35: going back a release stays at 503 beside an upgraded only neighbor
 
-State: open, no fix possible
+State: documented refusal (docs/operations.md)
 
 Found by the independent tester `membership`, a model.
 
@@ -10,3 +10,5 @@ code is kept for earlier programs. So it is that rule which excludes a fix; hear
 docs/operations.md now names `site force-recovery` for this case, which is no fix.
 
 `test_restored_site_serves_beside_an_only_neighbor_of_another_release` is expected to fail.
+
+Since 0.7.0 this wait is the rule, which `test_lost_or_restored_site_never_takes_its_step_from_its_clock_alone` checks: [recovery-without-a-neighbor.md](../recovery-without-a-neighbor.md).

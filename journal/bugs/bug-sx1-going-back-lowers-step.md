@@ -1,6 +1,6 @@
 # SX1: going back to 0.5.0 lowered the step
 
-State: partly fixed
+State: documented limit (docs/promises.md)
 
 Found by the independent tester `serving-changes`, a model: -10,365 steps in a region of 60 days.
 
@@ -17,3 +17,5 @@ After going back, 0.5.0 reads only its backup, its clock and neighbors of its ow
 `test_steps_stay_those_of_the_earlier_release_after_two_weeks` is expected to fail.
 
 **Test.** `test_upgraded_site_keeps_the_steps_of_its_earlier_release_for_two_weeks`.
+
+Since 0.7.0 going back to an earlier release is outside P5, and the 14 days are deleted: [recovery-without-a-neighbor.md](../recovery-without-a-neighbor.md).

@@ -1,23 +1,19 @@
 import json
+import random
 
+import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from splitcast.engine.checkpoint import Provenance, SavedState, pack_arrays
+from splitcast.engine.checkpoint import Checkpoint, Provenance, SavedState, pack_arrays
 from splitcast.engine.engine import Engine
 from splitcast.engine.recovery import POLL_INTERVAL_S
 from splitcast.engine.report import build_status
 from splitcast.history.history import History
 from splitcast.model.config import ModelConfig
 from splitcast.protocol.clock import Instant
-from splitcast.protocol.messages import (
-    WIRE_VERSION,
-    PeerRecord,
-    VersionError,
-    decode_frames,
-    decode_hello,
-)
+from splitcast.protocol.messages import PeerRecord, decode_frames
 from splitcast.region.manifest import RegionParameters
 from tests.support.engine import FIRST, INCARNATION, SECOND, EngineDriver
 
@@ -41,11 +37,6 @@ def test_site_without_current_state_needs_a_fresh_frame_of_a_serving_neighbor(pr
             driver.deliver_frame(FIRST, region_time=driver.now.monotonic + 9000, **fields)
             driver.run_steps()
     assert driver.get_forecast().step > 20_000
-
-
-def test_site_without_neighbors_serves_after_losing_its_state():
-    driver = EngineDriver(SavedState(Provenance.LOST), site_count=1).start_serving()
-    assert driver.get_forecast().step > 200
 
 
 def test_lost_site_resumes_above_the_step_that_its_neighbor_remembers():
@@ -165,7 +156,8 @@ def test_site_resumes_above_the_step_that_a_new_member_gave_it(age_days, provena
     served_step = max(driver.step, start_driver(SavedState(), age_s).start_serving().step)
     has_checkpoint = provenance in (Provenance.SAVED, Provenance.RESTORED)
     for checkpoint in (first_checkpoint, driver.engine.checkpoint) if has_checkpoint else (None,):
-        saved_state = SavedState(provenance, checkpoint)
+        is_forced = site_count == 1 and provenance is not Provenance.NEW
+        saved_state = SavedState(Provenance.SAVED if is_forced else provenance, checkpoint)
         restarted = start_driver(saved_state, age_s + 10, site_count=site_count)
         if site_count > 1:
             restarted.deliver_frame(FIRST)
@@ -250,18 +242,31 @@ def test_unanswered_start_with_a_wrong_wall_clock_does_not_move_the_step(driver)
     assert start_driver(saved_state, 30 * 86400).start_serving().step < driver.step + 100
 
 
-@pytest.mark.parametrize("provenance", [Provenance.LOST, Provenance.RESTORED])
-def test_site_without_neighbors_waits_while_its_wall_clock_is_provably_behind(driver, provenance):
-    checkpoint = driver.engine.checkpoint if provenance is Provenance.RESTORED else None
-    driver.run_steps(40)
-    error_s = 50 if checkpoint else 86400
-    restarted = start_driver(SavedState(provenance, checkpoint), -error_s, site_count=1)
-    restarted.run_steps(20)
+@pytest.mark.parametrize("seed", range(24))
+def test_lost_or_restored_site_never_takes_its_step_from_its_clock_alone(driver, seed):
+    """A neighbor of another wire version sends no frame, like an unreachable one."""
+    generator = random.Random(seed)
+    backup = start_driver(SavedState(), generator.choice((0, 7200))).start_serving()
+    checkpoint = backup.engine.checkpoint if seed % 2 else None
+    provenance = Provenance.RESTORED if checkpoint else Provenance.LOST
+    error_s = generator.choice((-1, 1)) * 10 ** generator.uniform(0, 8)
+    site_count = 1 + seed % 3
+    restarted = start_driver(SavedState(provenance, checkpoint), error_s, site_count=site_count)
+    restarted.run_steps(30)
     assert restarted.get_forecast() is None
-    assert "force-recovery" in restarted.engine.recovery.describe_wait()
-    assert "correct the clock" in restarted.engine.recovery.describe_wait()
-    restarted.now = Instant(restarted.now.monotonic, driver.now.wall + 10)
-    assert restarted.start_serving().step > driver.step
+    [problem] = build_status(restarted.engine, restarted.now).problem_details
+    assert problem.code == "recovering" and provenance in problem.message
+    assert "force-recovery" in problem.remedy and "clock" in problem.remedy
+    assert ("start a neighbor" in problem.remedy) == (site_count > 1)
+
+    driver.run_steps(40)
+    forced = start_driver(SavedState(Provenance.SAVED, checkpoint), 30, site_count=site_count)
+    assert forced.start_serving().step > driver.step
+
+
+@pytest.mark.parametrize("site_count", [1, 3])
+def test_new_site_serves_without_a_neighbor(site_count):
+    assert EngineDriver(SavedState(), site_count=site_count).start_serving().step > 200
 
 
 @pytest.mark.parametrize(("own_error_s", "neighbor_error_s"), [(0, -1.7e9), (-1.7e9, 0)])
@@ -275,27 +280,6 @@ def test_wall_clock_before_the_creation_does_not_hold_back_an_old_disk(
     wall = restarted.now.wall - own_error_s + neighbor_error_s
     restarted.deliver_frame(FIRST, region_time=0.0, wall=wall, serving=False)
     assert driver.step < restarted.start_serving().step < driver.step + 300
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="SV17: no disk, neighbor or clock has the served step",
-)
-def test_lost_site_without_neighbors_and_with_a_wrong_clock_resumes_above_its_step(driver):
-    lost = start_driver(SavedState(Provenance.LOST), -60, site_count=1)
-    assert lost.start_serving().step > driver.step
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="SV35: an edge between releases carries no clock"
-)
-def test_restored_site_serves_beside_an_only_neighbor_of_another_release():
-    driver = EngineDriver(SavedState(Provenance.RESTORED), site_count=2)
-    with pytest.raises(VersionError):
-        decode_hello(bytes([WIRE_VERSION + 1]))  # so no frame arrives
-    driver.run_steps(60)
-    assert driver.get_forecast() is not None
 
 
 @pytest.mark.xfail(
@@ -332,24 +316,21 @@ def test_neighbor_with_the_same_wrong_wall_clock_does_not_confirm_it():
     assert driver.start_serving().step < 220
 
 
-def test_upgraded_site_keeps_the_steps_of_its_earlier_release_for_two_weeks(driver, monkeypatch):
+@pytest.mark.parametrize("rate", [1, 1.001])
+def test_upgrade_never_lowers_the_step(driver, monkeypatch, rate):
+    """Release 0.6.0 omitted the drift margin until the `nominal_start_time` of its checkpoint."""
     age_s, created_at = 60 * 86400, driver.now.wall - 60 * 86400
 
     def create_parameters(**fields):
         return RegionParameters(**fields | {"created_at": int(created_at)})
 
     monkeypatch.setattr("tests.support.engine.RegionParameters", create_parameters)
-    earlier = replace(driver.engine.checkpoint, region_time=age_s, nominal_start_time=None)
+    times = {"region_time": rate * age_s, "justified_time": rate * age_s}
+    fields = msgspec.structs.asdict(driver.engine.checkpoint) | times
+    fields |= {"step": int(2 * rate * age_s), "nominal_start_time": driver.now.wall + 86400}
+    earlier = msgspec.msgpack.decode(msgspec.msgpack.encode(fields), type=Checkpoint)
     upgraded = EngineDriver(SavedState(Provenance.SAVED, earlier)).start_serving()
-    assert upgraded.step == pytest.approx(2 * age_s, abs=20)
-    for day_count, provenance, factor in (
-        (0.01, Provenance.SAVED, 1),
-        (0.01, Provenance.RESTORED, 1.001),
-        (15, Provenance.SAVED, 1.001),
-    ):
-        saved_state = SavedState(provenance, upgraded.engine.checkpoint)
-        step = start_driver(saved_state, day_count * 86400, site_count=1).start_serving().step
-        assert step == pytest.approx(2 * factor * (age_s + day_count * 86400), abs=20)
+    assert earlier.step < upgraded.step == pytest.approx(2.002 * age_s, abs=20)
 
 
 def test_blocked_neighbor_leaves_the_forecast_and_origin_of_a_replaced_engine():
@@ -371,15 +352,6 @@ def test_site_without_flows_reports_that_it_shares_less(low_count, is_reported):
     driver.history.has_quantity = lambda quantity: quantity == "speed"
     codes = [item.code for item in build_status(driver.engine, driver.now).problem_details]
     assert ("sharing_restricted" in codes) == is_reported
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SX1: 0.5.0 resumes below the jump")
-def test_steps_stay_those_of_the_earlier_release_after_two_weeks(driver):
-    earlier = replace(driver.engine.checkpoint, nominal_start_time=None)
-    upgraded = EngineDriver(SavedState(Provenance.SAVED, earlier)).start_serving()
-    upgraded.advance_time(15 * 86400)
-    upgraded.run_steps()
-    assert upgraded.step == pytest.approx(earlier.step + 2 * 15 * 86400, abs=20)
 
 
 def test_saved_step_is_served_at_once_with_changed_detectors(driver):
@@ -416,9 +388,3 @@ def test_saved_step_is_not_served_with_other_pretrained_weights(driver):
     restarted.engine.publish_step()
     assert restarted.get_forecast() is None
     assert restarted.start_serving().step > saved.step
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SY4: either clock may be wrong")
-def test_lone_site_serves_from_a_backup_whose_clock_was_ahead():
-    backup = start_driver(SavedState(), 7200, site_count=1).start_serving().engine.checkpoint
-    start_driver(SavedState(Provenance.RESTORED, backup), 60, site_count=1).start_serving()

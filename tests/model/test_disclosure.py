@@ -26,10 +26,10 @@ from tests.support.frames import LIVE, TRAINING, create_frame
 MONDAY_NOON = 1704715200
 
 
-def train_region(means):
+def train_region(means, **settings):
     """Site a has one detector per mean flow. NaN is a dead detector."""
     region = LockstepRegion(
-        {"a": len(means), "b": 6}, ModelConfig(local_fraction=0), history_days=4
+        {"a": len(means), "b": 6}, ModelConfig(local_fraction=0, **settings), history_days=4
     )
     flows = np.random.default_rng(0).poisson(
         generate_flows(len(means)) * np.nan_to_num(means) / 100
@@ -152,11 +152,11 @@ def test_group_with_one_newest_reading_withholds_its_live_channels():
     assert (encoding.embeddings[0, 0, :CHANNEL_COUNT] != 0).tolist() == [False] * 2 + [True] * 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SV18: counts just above low_count")
-def test_embedding_of_a_small_quiet_site_does_not_follow_one_count():
-    region, embeddings = train_region([10] * 6), set()
+@pytest.mark.parametrize(("low_count", "is_hidden"), [(5, False), (15, True)])
+def test_raised_low_count_hides_the_counts_just_above_the_default(low_count, is_hidden):
+    region, embeddings = train_region([10] * 6, low_count=low_count), set()
     for count in range(6, 15):
         add_flows(region.histories["a"], NOON + 300, [[count, 10, 10, 10, 10, 10]])
         live = region.models["a"].create_forecaster().encode_live(region.histories["a"], NOON + 300)
         embeddings.add(live.embeddings[0, 0, :2].tobytes())
-    assert len(embeddings) <= 2
+    assert (len(embeddings) <= 2) == is_hidden

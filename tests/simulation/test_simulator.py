@@ -40,6 +40,29 @@ def test_engines_are_replaced_during_disk_faults(seed, kind):
     assert run_schedule(replace(schedule, faults=faults)).violation is None
 
 
+@pytest.mark.parametrize("site_count", [1, 2])
+@pytest.mark.parametrize("kind", [FaultKind.EMPTY_DISK, FaultKind.RESTORED_DISK])
+@pytest.mark.parametrize("error_s", [-1.7e9, -8.0, 3600.0])
+def test_lost_state_and_a_wrong_clock_lower_no_step(site_count, kind, error_s):
+    faults = (
+        Fault(FaultKind.PARTITION, (0,), 11, 20),
+        Fault(FaultKind.WALL_JUMP, (0,), 12, 20, error_s),
+        Fault(kind, (0,), 12, 13),
+    )
+    simulator = create_simulator(site_count, *faults)
+    served_step, site = read_served_steps(simulator, 11.9)[0], simulator.sites["s000"]
+    simulator.run_until(19.9)
+    assert site.request_forecast() is None
+    simulator.run_to_completion()  # which forces the recovery of a site without neighbors
+    assert served_step < site.request_forecast().step < served_step + 200
+    assert not site.rollbacks.counts.total()
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_random_schedule_of_a_site_without_neighbors_violates_no_promise(seed):
+    assert run_schedule(generate_schedule(seed, 1, digest_model=True)).violation is None
+
+
 def test_quick_seeds_cover_every_fault_and_crash_point():
     faults = [fault for seed in range(40) for fault in generate_schedule(seed).faults]
     assert {fault.kind for fault in faults} == set(FaultKind)

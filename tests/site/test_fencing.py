@@ -16,8 +16,8 @@ def directory(tmp_path):
 
 
 def create_fence(directory, wall_time, is_legacy):
-    start_time = None if is_legacy else 0.0
-    checkpoint = SimpleNamespace(step=1, wall_time=wall_time, nominal_start_time=start_time)
+    justified_time = None if is_legacy else 0.0
+    checkpoint = SimpleNamespace(step=1, wall_time=wall_time, justified_time=justified_time)
     return Fence(directory, checkpoint)
 
 

@@ -1,5 +1,6 @@
 """`site run` and `site force-recovery`."""
 
+import time
 from contextlib import closing
 from pathlib import Path
 
@@ -9,6 +10,7 @@ from splitcast.cli.options import EXISTING_DIRECTORY
 from splitcast.cluster.process_title import COLOCATED_COUNT_VARIABLE
 from splitcast.engine.checkpoint import Provenance
 from splitcast.errors import CorruptStoreError, InputError
+from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import load_site_configuration
 from splitcast.site.process import run_site_process
@@ -33,8 +35,9 @@ def run_site(site_directory: Path, colocated_count: int | None) -> None:
 def force_recovery(site_directory: Path) -> None:
     """Let a stopped site with lost or restored state start without a serving neighbor.
 
-    Use it on one site when no site of the region is serving. The site then derives its step from
-    its wall clock; if that clock is behind, the served step can go backward.
+    Use it on a site without neighbors, or on one site when no site of the region is serving. The
+    site then derives its step from its wall clock; if that clock is behind, the served step can go
+    backward.
     """
     state_directory = load_site_configuration(site_directory).state_directory
     require_mounted_state(state_directory)
@@ -49,4 +52,8 @@ def force_recovery(site_directory: Path) -> None:
             )
     with lock_site_directory(site_directory), closing(CheckpointStore(state_directory)) as store:
         store.set_provenance(Provenance.SAVED)
-    click.echo("The site will serve without waiting for a neighbor.")
+    click.echo(
+        "The site will serve without waiting for a neighbor. Its step follows from this machine's "
+        f"clock, which shows {format_timestamp(int(time.time()))}; if that is wrong, correct it "
+        "before the start."
+    )

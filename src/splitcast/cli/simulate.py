@@ -21,7 +21,7 @@ MAX_SITE_COUNT = 2000
 @click.option("--seed", type=int, default=0, help="Seed of the first schedule; the rest count up.")
 @click.option(
     "--sites",
-    type=click.IntRange(2, MAX_SITE_COUNT),
+    type=click.IntRange(1, MAX_SITE_COUNT),
     show_default="2 to 6, by seed",
     help="Sites per schedule.",
 )

@@ -36,9 +36,8 @@ class Checkpoint(Struct, frozen=True, kw_only=True):
     origin_removal_count: int = 0
     own_origin: int = 0
     has_uncounted_removal: bool = False  # no serving neighbor has answered since a loss or restore
-    # The wall time from which the site follows the nominal time. Releases before 0.6.0 have none.
-    nominal_start_time: float | None = None
-    justified_time: float | None = None  # see protocol/clock.py; None stands for `region_time`
+    # See protocol/clock.py. Releases before 0.6.0 saved none, which stands for `region_time`.
+    justified_time: float | None = None
 
 
 class AuditRecord(Struct, frozen=True, array_like=True):

@@ -98,7 +98,7 @@ class Engine:
             model_state=pack_arrays(self.model.get_state()),
             region_time=0.0,
             wall_time=parameters.created_at,
-            nominal_start_time=0.0,
+            justified_time=0.0,
         )
         self.clock = RegionClock(
             parameters.step_period_s, self.checkpoint.region_time, now.monotonic
@@ -459,7 +459,6 @@ class Engine:
                 neighbor_id: now.monotonic + neighbor.clock_offset
                 for neighbor_id, neighbor in self.neighbors.items()
             },
-            nominal_start_time=self.recovery.nominal_start_time,
             justified_time=self.recovery.justified_time,
             replay_origins=self.publisher.replay_origins.origins,
             origin_removal_count=self.publisher.replay_origins.removal_count,

@@ -2,7 +2,7 @@
 
 listening   until every neighbor has answered or LISTEN_DURATION_S has passed; with lost or
             restored state, also until a serving neighbor has answered. It sends heartbeats.
-            A site without neighbors waits instead while its wall clock is before its last step.
+            A site without neighbors then waits until `site force-recovery` marks its state saved.
 caught up   `is_complete`: the clock is set, and steps run from `remembered_step` on.
 serving     `has_saved_step`: frames say so, and may end a neighbor's wait.
 """
@@ -13,16 +13,13 @@ from typing import NamedTuple
 
 from splitcast.engine.checkpoint import Checkpoint, Provenance
 from splitcast.engine.neighbor import Neighbor
-from splitcast.protocol.clock import MAX_START_TIME_S, Instant, RegionClock, extrapolate_region_time
+from splitcast.protocol.clock import Instant, RegionClock, extrapolate_region_time
 from splitcast.protocol.messages import PeerRecord
 
 LISTEN_DURATION_S = 2.0
 POLL_INTERVAL_S = 0.1  # at which a listening site reads its neighbors' answers
 RESUMED_LISTEN_DURATION_S = 0.45  # for the handshakes that a pause has held up
 MAX_ANSWER_DELAY_S = 10.0  # a wall clock that is further ahead of a frame may be wrong
-# The jump to the nominal time waits this long after an upgrade, because an earlier release would
-# resume below it if the site went back.
-UPGRADE_PERIOD_S = 14 * 86400.0
 
 
 class LostSpan(NamedTuple):
@@ -34,6 +31,8 @@ class LostSpan(NamedTuple):
 
 
 class Recovery:
+    """The start of one engine: what its neighbors have answered, and the step to resume at."""
+
     def __init__(
         self,
         clock: RegionClock,
@@ -52,16 +51,10 @@ class Recovery:
         justified_time = checkpoint.justified_time
         self.justified_time = checkpoint.region_time if justified_time is None else justified_time
         self._provenance = provenance
-        self.nominal_start_time = 0.0
-        if provenance is Provenance.SAVED:
-            start_time = checkpoint.nominal_start_time
-            self.nominal_start_time = (
-                now.wall + UPGRADE_PERIOD_S if start_time is None else start_time
-            )
         self._deadline = self._initial_deadline = now.monotonic + LISTEN_DURATION_S
         self._poll_time = now.monotonic
         self._answered_ids: set[str] = set()  # neighbors whose time was adopted
-        self._has_serving_answer = self._awaits_wall_clock = False
+        self._has_serving_answer = False
         self.remembered_step = 0  # the highest that a neighbor remembers of this site
         self.remembered_record = PeerRecord()  # of this site, with the highest epoch
         self.lost_span: LostSpan | None = None
@@ -71,7 +64,7 @@ class Recovery:
     def continue_from(self, previous: "Recovery") -> None:
         """Keep the progress of a replaced engine. Its answers may be from former neighbors."""
         self._deadline, self._initial_deadline = previous._deadline, previous._initial_deadline
-        self._poll_time, self.nominal_start_time = previous._poll_time, previous.nominal_start_time
+        self._poll_time = previous._poll_time
         self.remembered_step = previous.remembered_step
         self.remembered_record, self.lost_span = previous.remembered_record, previous.lost_span
         self._saved_step, self._saved_wall_time = previous._saved_step, previous._saved_wall_time
@@ -117,14 +110,7 @@ class Recovery:
             self._deadline = max(self._deadline, now.monotonic + RESUMED_LISTEN_DURATION_S)
         if len(self._answered_ids) < neighbor_count and now.monotonic < self._deadline:
             return False
-        if not self._has_serving_answer and self._needs_neighbor():
-            return False
-        self._awaits_wall_clock = (
-            self.lacks_steps()
-            and not self._neighbors
-            and now.wall < max(self._saved_wall_time, self._created_at)
-        )
-        if self._awaits_wall_clock:
+        if self._awaits_serving_neighbor():
             return False
         start_time = justified_time = self.get_nominal_time(now)
         is_remembered = self._has_serving_answer and self.remembered_step > 0
@@ -141,21 +127,23 @@ class Recovery:
         return True
 
     def get_nominal_time(self, now: Instant) -> float:
-        age_s = self._select_wall_time(now) - self._created_at
-        if 0 < self.nominal_start_time - now.wall <= 2 * UPGRADE_PERIOD_S:  # more is a clock error
-            return min(age_s, MAX_START_TIME_S)
-        return extrapolate_region_time(0.0, age_s)
+        return extrapolate_region_time(0.0, self._select_wall_time(now) - self._created_at)
 
-    def describe_wait(self) -> str:
-        if self._needs_neighbor() and not self._has_serving_answer:
-            return f"recovering: state was {self._provenance}; waiting for a serving neighbor"
-        if self._awaits_wall_clock:
-            return (
-                f"recovering: state was {self._provenance}, and the wall clock is before its last "
-                "step or the region's creation; correct the clock, or if it is right, stop the "
-                "site and run `splitcast site force-recovery`"
-            )
-        return "recovering: listening for neighbor clocks"
+    def describe_wait(self) -> tuple[str, str]:
+        """Return why the site does not serve yet, and the remedy."""
+        if not self._awaits_serving_neighbor():
+            return "recovering: listening for neighbor clocks", "wait a few seconds"
+        cause = f"recovering: state was {self._provenance}"
+        remedy = (
+            "check this machine's clock, stop the site, run `splitcast site force-recovery` and "
+            "start it again"
+        )
+        if not self._neighbors:
+            return f"{cause}, and the site has no neighbor that knows its last step", remedy
+        return (
+            f"{cause}; waiting for a serving neighbor",
+            f"start a neighbor of this release; if none can serve, {remedy}",
+        )
 
     def _select_wall_time(self, now: Instant) -> float:
         """Return the local wall time, unless it is far ahead of that of a neighbor.
@@ -167,9 +155,9 @@ class Recovery:
         wall = min((wall for wall in walls if wall >= earliest_wall), default=now.wall)
         return now.wall if earliest_wall <= now.wall <= wall + MAX_ANSWER_DELAY_S else wall
 
-    def _needs_neighbor(self) -> bool:
-        """A site without neighbors has only its wall clock to catch up with."""
-        return self.lacks_steps() and bool(self._neighbors)
+    def _awaits_serving_neighbor(self) -> bool:
+        """The wall clock alone cannot show how many steps the lost state had (P5)."""
+        return self.lacks_steps() and not self._has_serving_answer
 
     def lacks_steps(self) -> bool:
         return self._provenance in (Provenance.LOST, Provenance.RESTORED)

@@ -69,8 +69,7 @@ def _classify_neighbor(
 
 def _list_problems(engine: Engine) -> Iterator[Problem]:
     if not engine.recovery.is_complete:
-        remedy = "wait for a neighbor; if none is serving, see `splitcast site force-recovery`"
-        yield Problem("recovering", "critical", engine.recovery.describe_wait(), remedy)
+        yield Problem("recovering", "critical", *engine.recovery.describe_wait())
     if commit_error := engine.commit_error:
         message = f"training is suspended: {commit_error}"
         yield Problem("training_suspended", "critical", message, "free or replace the disk")

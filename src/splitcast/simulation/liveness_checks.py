@@ -66,7 +66,7 @@ def find_recovery_problem(site: SimulatedSite, schedule: Schedule, start_time: f
         return "does not serve"
     # A reduced budget need not fit a live embedding for every neighbor in every step.
     has_full_budget = schedule.budget_bytes_per_s >= DEFAULT_PEER_BUDGET
-    if has_full_budget and site.degraded_time >= start_time:
+    if has_full_budget and site.neighbor_ids and site.degraded_time >= start_time:
         return f"was not joint at {site.degraded_time:.2f} s"
     times = site.steps.gradient_times
     idle_ids = [key for key in site.neighbor_ids if times.get(key, 0.0) <= start_time]

@@ -61,7 +61,7 @@ class Fence:
 
     def __init__(self, directory: Path, checkpoint: Checkpoint) -> None:
         self._directory = directory
-        is_legacy = checkpoint.nominal_start_time is None  # saved by release 0.5.0 or earlier
+        is_legacy = checkpoint.justified_time is None  # saved by release 0.5.0 or earlier
         saved_at = int(checkpoint.wall_time) if is_legacy and checkpoint.step else 0
         self._legacy_time = update_legacy_time(directory, saved_at)
         self._notice_deadline = read_monotonic() + (NOTICE_TIMEOUT_S if checkpoint.step else 0)

@@ -32,7 +32,8 @@ from splitcast.storage.deltas import DeltaCoder, has_delta
 from splitcast.storage.environment import DATA_FILE, Environment
 from splitcast.storage.step_log import BASE_SIZE, FORMAT_VERSION, MAX_ENTRY_COUNT, LogEntry, StepLog
 
-CHECKPOINT_FORMAT_VERSION = 3  # 1 has no steps without an update, and 2 no replay origins
+# 1 has no steps without an update, 2 has no replay origins, and 3 has an unused field.
+CHECKPOINT_FORMAT_VERSION = 4
 AUDIT_RECORD_LIMIT = 3600
 MAP_SIZE = 1 << 30
 STATE_KEY = b"state"
@@ -131,8 +132,8 @@ class CheckpointStore:
     def set_provenance(self, provenance: Provenance) -> None:
         state = self.load()
         if (checkpoint := state.checkpoint) and state.provenance is Provenance.RESTORED:
-            # It may lack a jump (P5), and a replay region's newest reading.
-            checkpoint = replace(checkpoint, nominal_start_time=0.0, has_uncounted_removal=True)
+            # It may lack a replay region's newest reading.
+            checkpoint = replace(checkpoint, has_uncounted_removal=True)
         self._commit_state(SavedState(provenance, checkpoint), ())
 
     def mark_restored(self) -> None:
