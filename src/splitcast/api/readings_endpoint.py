@@ -47,6 +47,7 @@ class IngestReply(Struct):
     unknown_detectors: Annotated[list[str], describe("Ids that the site does not own")]
     read_columns: Annotated[dict[str, list[str]], describe("The columns or keys, by meaning")]
     ignored_columns: Annotated[list[str], describe("The other columns or keys")]
+    notes: Annotated[list[str], describe("Titles and footers of a table, which set no value")]
     units: Annotated[dict[str, str], describe("The units that the body states or proves")]
     duplicates: Annotated[int, describe("Rows that repeat a detector and interval")]
     overwritten: Annotated[

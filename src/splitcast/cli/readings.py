@@ -106,6 +106,8 @@ def _format_report(result: ParsedReadings) -> str:
         lines.append(f"{role}{unit} from {_format_names(labels)}")
     if result.facts.ignored_columns:
         lines.append(f"ignored columns: {_format_names(result.facts.ignored_columns)}")
+    if result.facts.notes:
+        lines.append(f"ignored notes: {_format_names(result.facts.notes)}")
     if coverage := result.compute_coverage():
         shares = coverage["detectors"]
         lines.append(

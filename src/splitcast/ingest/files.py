@@ -91,6 +91,8 @@ def read_readings_file(
         )
     if parsed.facts.ignored_columns:
         logger.warning("%s: ignored columns: %.500s", path, parsed.facts.ignored_columns)
+    if parsed.facts.notes:
+        logger.warning("%s: ignored notes: %.500s", path, parsed.facts.notes)
     for problem in parsed.describe_rejections():
         logger.warning("%s: %s", path, problem)
     if report_units:

@@ -79,6 +79,7 @@ class ParsedReadings:
                 role: _limit_texts(labels) for role, labels in self.facts.read_columns.items()
             },
             "ignored_columns": _limit_texts(self.facts.ignored_columns),
+            "notes": _limit_texts(self.facts.notes),
             "units": self.facts.units,
             "duplicates": self.duplicate_count,
             "ignored_values": dict(findings.ignored_counts),

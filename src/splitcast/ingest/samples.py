@@ -37,6 +37,14 @@ class Rejection(NamedTuple):
     message: str
 
 
+class Doubt(NamedTuple):
+    """Text in a table that may contradict the defaults with which the table was read."""
+
+    options: list[str]  # the fields of SourceDescription that nothing states
+    notes: list[str]
+    columns: dict[str, str]  # the value of each unread constant column, by label
+
+
 @dataclass(kw_only=True)
 class InputFacts:
     """What an input states about all of its samples."""
@@ -55,6 +63,8 @@ class InputFacts:
     is_matrix: bool = False  # a missing value is then an empty cell, not a rejected row
     read_columns: dict[str, list[str]] = field(default_factory=dict)  # labels by role
     ignored_columns: list[str] = field(default_factory=list)
+    notes: list[str] = field(default_factory=list)  # the first titles and footers
+    doubt: Doubt | None = None  # which refuses the input
     has_unread_columns: bool = False  # other than those that the description ignores
 
 

@@ -41,6 +41,10 @@ class SourceDescription(
     ignore_columns: Annotated[
         str | None, _describe("Columns A,B that mean nothing, whatever their names.")
     ] = None
+    ignore_notes: Annotated[
+        bool | None,
+        _describe("Use the default zone, units and quantity, whatever titles and footers say."),
+    ] = None
     detector_column: Annotated[
         str | None, _describe("Column with the detector id, or A,B for an id of several parts.")
     ] = None
