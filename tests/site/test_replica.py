@@ -62,7 +62,7 @@ async def start_replica(directory, stack):
     readings = stack.enter_context(closing(ReadingStore(directory / "state", 60)))
     records, settings = (SharedRecord(), SharedRecord()), read_replica_settings(directory)
     replica = Replica(
-        configuration, settings, server_channel, records, read_monotonic(), list, bool
+        configuration, settings, server_channel, records, read_monotonic(), list, bool, build_status
     )
     engine = SimpleNamespace(get_pending_fallback=lambda: FALLBACK)
     runtime = SimpleNamespace(engine=engine, stop_training=list)

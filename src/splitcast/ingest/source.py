@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Meta
 
 from splitcast.errors import InputError
+from splitcast.region.documents import get_document_directory
 from splitcast.region.files import read_toml, write_toml
 from splitcast.region.manifest import Quantity
 from splitcast.region.site_configuration import SOURCES_FILE
@@ -171,7 +172,7 @@ def read_description(path: Path) -> SourceDescription:
 
 
 def read_saved_descriptions(site_directory: Path) -> dict[str, SourceDescription]:
-    path = site_directory / SOURCES_FILE
+    path = get_document_directory(site_directory) / SOURCES_FILE
     return read_toml(path, _SavedDescriptions, SOURCE_VERSION).sources if path.exists() else {}
 
 

@@ -20,6 +20,7 @@ from splitcast.engine.checkpoint import Checkpoint
 from splitcast.engine.recovery import LISTEN_DURATION_S, Recovery
 from splitcast.errors import OutdatedSiteError, ReplicaUnavailableError
 from splitcast.protocol.messages import PeerRecord
+from splitcast.region.documents import get_document_directory
 from splitcast.region.files import replace_file
 from splitcast.region.replica_settings import record_replica_generation, update_legacy_time
 from splitcast.region.site_configuration import IDENTITY_FILE
@@ -114,7 +115,8 @@ class Fence:
 
 
 def _sign_message(directory: Path, message: bytes) -> bytes:
-    return hmac.digest((directory / IDENTITY_FILE).read_bytes(), message, "sha256")
+    key = (get_document_directory(directory) / IDENTITY_FILE).read_bytes()
+    return hmac.digest(key, message, "sha256")
 
 
 def _sign_nonce(directory: Path, epoch: int, nonce: int) -> int:

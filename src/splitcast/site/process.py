@@ -38,12 +38,13 @@ def run_site_process(directory: Path, colocated_count: int | None = None) -> Non
     """Run the site in `directory` until SIGINT or SIGTERM."""
     configure_process()
     with lock_site_directory(directory, LOCK_TIMEOUT_S) as lock_descriptor:
-        start_time, version = read_monotonic(), get_configuration_version(directory)
-        configuration = load_documents(load_site_configuration(directory), errors=[])
+        start_time = read_monotonic()
         if read_replica_settings(directory):
-            from splitcast.site.replica.repair import restore_intact_store
+            from splitcast.site.replica.repair import prepare_start
 
-            restore_intact_store(configuration)
+            prepare_start(directory)
+        version = get_configuration_version(directory)
+        configuration = load_documents(load_site_configuration(directory), errors=[])
         gc.freeze()  # a full collection would pause serving, and copy the shared pages
         priority = select_worker_priority(colocated_count)
         supervisor = WorkerSupervisor(directory, priority, lock_descriptor)

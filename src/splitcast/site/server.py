@@ -185,6 +185,7 @@ class SiteServer(ServerInterface):
                 started_at,
                 self._apply_access,
                 self._supervisor.is_worker_starved,
+                self.get_status,
             )
             self.channel.add_target(self.replica)
             self.replica.start_threads(partial(start_thread, self._stop_after_failure))

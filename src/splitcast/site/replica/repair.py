@@ -9,7 +9,7 @@ from pathlib import Path
 from splitcast.errors import CorruptStoreError, StorageError
 from splitcast.region.files import sync_directory
 from splitcast.region.replica_settings import ReplicaSettings, read_replica_settings
-from splitcast.region.site_configuration import SiteConfiguration
+from splitcast.region.site_configuration import SiteConfiguration, load_site_configuration
 from splitcast.replication.messages import Group
 from splitcast.site.replica.control import START_TIMEOUT_S, VerifyStores, list_members, send_request
 from splitcast.storage.readings import ReadingStore
@@ -48,6 +48,10 @@ def discard_corrupt_store(
             raise CorruptStoreError(f"{error}, and no running voter has an intact copy")
         time.sleep(RETRY_DELAY_S)
     set_store_aside(store, error)
+
+
+def prepare_start(directory: Path) -> None:
+    restore_intact_store(load_site_configuration(directory))
 
 
 def restore_intact_store(configuration: SiteConfiguration) -> None:

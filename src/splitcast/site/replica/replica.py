@@ -78,6 +78,7 @@ class Replica:
         started_at: float,
         on_settings: Callable[[], object],
         is_worker_starved: Callable[[], bool],
+        get_site_status: Callable[[], SiteStatus],
     ) -> None:
         """`records` are the worker's publication and the trainer lease.
 
