@@ -1,6 +1,7 @@
 """`site backup` and `site restore`."""
 
 import shlex
+import sys
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
@@ -19,6 +20,7 @@ from splitcast.cli.options import (
     allow_outdated_option,
     directory_argument,
 )
+from splitcast.cli.restore_report import DifferenceReport
 from splitcast.cli.signals import interrupt_on_termination
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.site_configuration import SETTINGS_FILE
@@ -31,7 +33,6 @@ from splitcast.storage.backup import (
     preview_restore,
     restore_backup,
 )
-from splitcast.storage.restoration import RestoredReadings
 from splitcast.storage.salvage import LossError, Losses
 from splitcast.storage.store_restore import ReadingsResult, StoreRestore
 
@@ -62,9 +63,6 @@ def back_up_site(directory: Path, destination: Path, allow_outdated: bool) -> No
     "--readings-only", is_flag=True, help="Keep the model. This works while the site is running."
 )
 @click.option(
-    "--overwrite", is_flag=True, help="Undo later deletions, and imports that changed values."
-)
-@click.option(
     "--accept-loss", is_flag=True, help="Replace a corrupt store although writes may be lost."
 )
 @click.option(
@@ -78,22 +76,43 @@ def restore_site(
     backup: Path,
     dry_run: bool,
     readings_only: bool,
-    overwrite: bool,
     accept_loss: bool,
     restore_access: bool,
 ) -> None:
     """Verify a backup and restore it into a stopped site or a new directory.
 
-    Stored readings and existing configuration are kept. A new directory gets new tokens, and its
-    neighbors must be approved again.
+    It fills gaps, and changes no stored value and no existing configuration. If the store then
+    differs from the backup, it writes the differences to files and exits with 1. A new directory
+    gets new tokens, and its neighbors must be approved again.
     """
+    report = DifferenceReport(directory, dry_run)
     if readings_only:
-        _restore_readings_only(directory, backup, dry_run, overwrite)
-        return
-    if dry_run:
-        result = preview_restore(backup, directory)
+        _restore_readings_only(directory, backup, dry_run, report)
     else:
-        restore = partial(restore_backup, backup, directory, overwrite, restore_access)
+        _restore_directory(directory, backup, dry_run, accept_loss, restore_access, report)
+    report.print_differences()
+    if report.has_differences and not dry_run:
+        sys.exit(1)
+
+
+def _restore_directory(
+    directory: Path,
+    backup: Path,
+    dry_run: bool,
+    accept_loss: bool,
+    restore_access: bool,
+    report: DifferenceReport,
+) -> None:
+    if dry_run:
+        result = preview_restore(backup, directory, report.write_differences)
+    else:
+        restore = partial(
+            restore_backup,
+            backup,
+            directory,
+            restore_access,
+            handle_differences=report.write_differences,
+        )
         try:
             result = restore(accept_loss=accept_loss, report_losses=_print_losses)
         except LossError as error:
@@ -101,7 +120,7 @@ def restore_site(
             require_consent("restore the site without those writes", "--accept-loss", False)
             result = restore(accept_loss=True)
     click.echo(f"{'Verified' if dry_run else 'Restored'} {_describe_backup(result.index)}")
-    _print_readings(result.readings, is_overwritten=overwrite and not dry_run)
+    _print_readings(result.readings, directory, dry_run)
     if dry_run and result.readings.losses:
         _print_losses(result.readings.losses)
         if result.readings.losses.needs_consent:
@@ -128,38 +147,31 @@ def restore_site(
         )
 
 
-def _restore_readings_only(directory: Path, backup: Path, dry_run: bool, overwrite: bool) -> None:
+def _restore_readings_only(
+    directory: Path, backup: Path, dry_run: bool, report: DifferenceReport
+) -> None:
     configuration = load_current_configuration(directory)
     with open_backup(backup, directory) as (index, store), open_editor(configuration) as editor:
-        restore = StoreRestore(configuration, store, backup, index.created_at.timestamp())
-        if dry_run or not overwrite:
-            preview = restore.preview_open_store(editor.store)
-            click.echo(f"Verified {_describe_backup(index)}")
-            _print_readings(preview, is_overwritten=False)
-            if dry_run:
-                return
-            assert preview.reverted
-            overwrite = preview.reverted.changes_stored_values
-            require_consent(
-                "change stored values", "--overwrite", not (overwrite or preview.replaced_count)
-            )
-        readings = restore.restore_open_store(editor.store, editor.writer, overwrite)
-    click.echo(f"Restored the readings of {_describe_backup(index)}")
-    _print_readings(readings, is_overwritten=True)
+        restore = StoreRestore(configuration, store, backup, report.write_differences)
+        if dry_run:
+            readings = restore.preview_open_store(editor.store)
+        else:
+            readings = restore.restore_open_store(editor.store, editor.writer)
+    click.echo(f"{'Verified' if dry_run else 'Restored the readings of'} {_describe_backup(index)}")
+    _print_readings(readings, directory, dry_run)
 
 
-def _print_readings(readings: ReadingsResult, is_overwritten: bool) -> None:
+def _print_readings(readings: ReadingsResult, directory: Path, dry_run: bool) -> None:
     if readings.losses:
         click.echo(f"The intact records move to a new store, because {readings.corruption}.")
-    if readings.merged.added:
-        click.echo(f"Gaps that the backup fills: {readings.merged.added:,} readings.")
-    if readings.replaced_count:
-        click.echo(
-            f"{'It' if is_overwritten else 'With --overwrite, it'} replaces "
-            f"{readings.replaced_count:,} stored readings, which it has corrected or deleted."
-        )
-    if readings.reverted:
-        _print_reversal(readings.reverted, is_overwritten)
+    if readings.is_copy:
+        click.echo("The site had no readings, so its store is a copy of the backup's.")
+        return
+    text = f"From the backup: {describe_counts(readings.filled)}."
+    if (change_id := readings.filled.change_id) and not dry_run:
+        command = shlex.join(["site", "undo", str(directory), change_id])
+        text += f" `splitcast {command}` reverses it."
+    click.echo(f"Dry run. {text}" if dry_run else text)
 
 
 def _print_losses(losses: Losses) -> None:
@@ -183,30 +195,6 @@ def _describe_losses(losses: Losses) -> Iterator[str]:
         yield f"The last {losses.commit_count:,} commits may be lost; repeat the last writes."
     if not losses.is_complete:
         yield "The store's index is corrupt, so others may be lost too; check `site export`."
-
-
-def _print_reversal(readings: RestoredReadings, is_done: bool) -> None:
-    undo, redo = ("Undid", "Redid") if is_done else ("--overwrite undoes", "--overwrite redoes")
-    for change in readings.reverted_changes:
-        click.echo(
-            f"{redo if change.is_undone else undo} {change.kind} {change.change_id} "
-            f"({describe_counts(change)})."
-        )
-    for change in readings.kept_changes:
-        click.echo(
-            f"Later posts stay ({describe_counts(change)}). Unless they are corrections, "
-            f"pass {change.change_id} to `splitcast site undo`."
-        )
-    result = readings.result
-    if is_done and result.change_id:
-        click.echo(f"From the backup, as change {result.change_id}: {describe_counts(result)}.")
-    elif result.change_id:
-        click.echo(
-            f"{result.added + result.overwritten:,} stored readings differ from the backup, and "
-            "stay unless you pass --overwrite."
-        )
-    if result.kept:
-        click.echo(f"{result.kept:,} readings of the backup keep the values of later posts.")
 
 
 def _describe_backup(index: BackupIndex) -> str:

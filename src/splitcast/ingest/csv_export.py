@@ -70,10 +70,13 @@ def write_csv(
     stream: IO[bytes],
     quantities: Sequence[Quantity] = QUANTITIES,
     constant_columns: Mapping[str, str] | None = None,
+    has_header: bool = True,
 ) -> None:
     """Format each distinct cell once, and assemble the lines as fields padded with NUL bytes."""
     constants = constant_columns or {}
-    _write_all(stream, f"timestamp,detector_id,{','.join([*quantities, *constants])}\n".encode())
+    if has_header:
+        header = ",".join(["timestamp", "detector_id", *quantities, *constants])
+        _write_all(stream, f"{header}\n".encode())
     line_end = f"{','.join(['', *constants.values()])}\n".encode()
     for block in blocks:
         arrays = {name: block.values[name] for name in quantities if name in block.values}

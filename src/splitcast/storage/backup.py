@@ -44,7 +44,12 @@ from splitcast.storage.environment import require_stores
 from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.salvage import Losses
-from splitcast.storage.store_restore import SCREENING_NAME, ReadingsResult, StoreRestore
+from splitcast.storage.store_restore import (
+    SCREENING_NAME,
+    DifferenceHandler,
+    ReadingsResult,
+    StoreRestore,
+)
 
 FORMAT_VERSION = 2  # version 1 has neither a weights file nor a screening file
 INDEX_NAME = "backup.json"
@@ -149,11 +154,16 @@ def open_backup(
             yield index, store
 
 
-def preview_restore(backup_path: Path, site_directory: Path) -> RestoreResult:
+def preview_restore(
+    backup_path: Path, site_directory: Path, handle_differences: DifferenceHandler
+) -> RestoreResult:
     """Verify a backup and return what `restore_backup` would do. The site may be running."""
     with tempfile.TemporaryDirectory(prefix="splitcast-backup-") as temporary_name:
         staging = Path(temporary_name)
-        with _stage_restore(backup_path, site_directory, staging) as (result, readings):
+        with _stage_restore(backup_path, site_directory, staging, handle_differences) as (
+            result,
+            readings,
+        ):
             result.readings = readings.preview_store()
     return result
 
@@ -161,14 +171,14 @@ def preview_restore(backup_path: Path, site_directory: Path) -> RestoreResult:
 def restore_backup(
     backup_path: Path,
     site_directory: Path,
-    overwrite: bool = False,
     restore_access: bool = False,
     accept_loss: bool = False,
     report_losses: Callable[[Losses], None] = lambda _: None,
+    handle_differences: DifferenceHandler = lambda *_: None,
 ) -> RestoreResult:
     """Restore into a stopped site's directory, or a new one. Nothing in it is lost.
 
-    Stored readings get the backup's values only with `overwrite`. Existing configuration stays.
+    Stored values and existing configuration stay; `handle_differences` gets what still differs.
     Settings from the backup keep their tokens and approvals only with `restore_access`, since
     those may have been revoked later. Without `accept_loss`, it may raise LossError.
     `report_losses` runs before a corrupt store is replaced, since no repetition could name them.
@@ -200,10 +210,11 @@ def restore_backup(
 
         # The stores come first: until the configuration is complete, a new site cannot start.
         owner = site_directory.stat()
-        with _stage_restore(backup_path, site_directory, staging) as (result, readings):
-            result.readings = readings.restore_store(
-                overwrite, accept_loss, create_archive, report_losses
-            )
+        with _stage_restore(backup_path, site_directory, staging, handle_differences) as (
+            result,
+            readings,
+        ):
+            result.readings = readings.restore_store(accept_loss, create_archive, report_losses)
         if result.weights_path:
             _set_weights_source(staging, result.weights_path)
         if SETTINGS_FILE in result.restored_files and not restore_access:
@@ -359,7 +370,7 @@ def _check_same_site(staging: Path, site_directory: Path) -> SiteConfiguration:
 
 @contextmanager
 def _stage_restore(
-    backup_path: Path, site_directory: Path, staging: Path
+    backup_path: Path, site_directory: Path, staging: Path, handle_differences: DifferenceHandler
 ) -> Iterator[tuple[RestoreResult, StoreRestore]]:
     index = _extract_backup(backup_path, staging)
     weights_source = _read_weights_source(staging)
@@ -383,7 +394,7 @@ def _stage_restore(
     with closing(_open_readings(restored)) as backup:
         yield (
             result,
-            StoreRestore(configuration, backup, backup_path, index.created_at.timestamp(), staging),
+            StoreRestore(configuration, backup, backup_path, handle_differences, staging),
         )
 
 
@@ -407,7 +418,7 @@ def _create_readings_mark(site_directory: Path, readings: ReadingsResult) -> Rea
         mark.missing_version * (readings.backup_version < mark.missing_version),
     )
     # An interrupted restore leaves the backup's readings without checkpoints.
-    was_absent = readings.reverted is None or not (has_checkpoints or has_own_readings)
+    was_absent = readings.is_copy or not (has_checkpoints or has_own_readings)
     return ReadingsMark(readings.version, 0.0 if was_absent else complete_until, missing_version)
 
 

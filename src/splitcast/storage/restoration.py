@@ -1,275 +1,350 @@
-"""Combines the readings of a backup with those of a site, by operations that can be repeated.
+"""Fills the gaps of a reading store from a backup, and finds the readings that still differ.
 
-A merge gives the store the writes of both, in the order of their stamps. With the operator's
-consent the backup's values then win, except over readings that were posted after it (P9).
+Nothing decides which of the two histories is later. A stored value stays, and so does the absence
+of a reading that was deleted or undone. See journal/restore-fills-gaps.md.
 """
 
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
-from functools import partial
-from pathlib import Path
+from itertools import groupby
 
-from msgspec import msgpack
+import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
+from splitcast.region.readings import ReadingBlock, ReadingParts, sum_parts
 from splitcast.storage.changes import (
-    ChangePlanner,
     OperationWriter,
+    add_aliases,
     create_change_id,
     limit_text,
     run_operations,
 )
-from splitcast.storage.chunks import Chunk, count_differences
-from splitcast.storage.layers import Layer, compute_readings, has_imported_content
-from splitcast.storage.migration import MAX_LEGACY_STAMP
-from splitcast.storage.operations import (
-    UNDO_PERIOD_DAYS,
-    Change,
-    LegacyFork,
-    MergeRecords,
-    OperationResult,
-    RestoreValues,
-    Session,
+from splitcast.storage.chunks import (
+    EMPTY_BLOCK,
+    TOMBSTONE,
+    Chunk,
+    expand_block,
+    find_readings,
+    merge_blocks,
+    select_rows,
+    unite_axes,
 )
-from splitcast.storage.readings import MAX_CHUNKS_PER_TRANSACTION, ReadingStore
-from splitcast.storage.records import LAYERS_PREFIX, MAX_SESSION_COUNT, Metadata
-from splitcast.storage.stamps import NO_STAMP, POST_BIT, STAMP_STEP, decode_chunk
+from splitcast.storage.layers import (
+    WHOLE_INTERVALS,
+    Layer,
+    compute_readings,
+    has_imported_content,
+    rename_layers,
+    select_valid_cells,
+)
+from splitcast.storage.operations import ImportReadings, MergeRecords, OperationResult
+from splitcast.storage.readings import ReadingStore
 
-MAX_BATCH_BYTES = 2 << 20
-MAX_BATCH_RECORD_COUNT = 1000
+MAX_SHARED_SCREENING_BYTES = 15 << 20  # fits into one command of the replicas' log
 
-_Content = tuple[Chunk | None, list[Layer]]
+Mask = NDArray[np.bool_]  # [time, detector]
 
 
 @dataclass(frozen=True)
-class RestoredReadings:
-    reverted_changes: list[Change]  # as they were before the restore
-    kept_changes: list[Change]  # later posts that overwrote readings
-    result: OperationResult  # of importing the values that still differed
+class ChunkComparison:
+    """The readings of one chunk in the store and in the backup, on the same axes."""
 
-    @property
-    def changes_stored_values(self) -> bool:
-        return bool(self.reverted_changes or self.result.change_id)
+    index: int
+    stored: ReadingBlock
+    saved: ReadingBlock
+    is_different: Mask  # a value or a part of the reading has two values
+    is_deleted_in_store: Mask  # the store lacks a value because of a deletion or an undo
+    is_deleted_in_backup: Mask  # the backup lacks the whole reading for that reason
+
+
+@dataclass(frozen=True)
+class _Fill:
+    """What the store gets in one chunk."""
+
+    index: int
+    block: ReadingBlock
+    parts: tuple[ReadingParts, ...]
+    imported: bool
+    overwrite: bool
 
 
 class Restoration:
-    """Restores the planner's store through `writer`. Readings before `expiry_end` have expired."""
+    """Restores `store` from `backup`. Posted readings before `expiry_end` have expired."""
+
+    def __init__(
+        self, store: ReadingStore, backup: ReadingStore, aliases: dict[str, str], expiry_end: int
+    ) -> None:
+        self._store, self._backup = store, backup
+        self._aliases, self._expiry_end = aliases, expiry_end
+
+    def fill_gaps(
+        self,
+        writer: OperationWriter,
+        description: str,
+        corrupt_spans: Sequence[tuple[int, int]] = (),
+        screening: bytes = b"",
+    ) -> OperationResult:
+        """Import what the store lacks, as one change. It continues an interrupted one.
+
+        In `corrupt_spans` the backup's values also replace stored ones. If the change has any
+        content, the site reloads its history with the snapshot `screening`.
+        """
+        description = limit_text(description)
+        unfinished_ids = [
+            change.change_id
+            for change in self._store.list_changes()
+            if change.is_unfinished and not change.is_undone and change.description == description
+        ]
+        last = ImportReadings(
+            time=time.time(),
+            change_id=unfinished_ids[-1] if unfinished_ids else create_change_id(),
+            description=description,
+            block=EMPTY_BLOCK,
+        )
+        fills = (
+            fill
+            for pair in self._read_chunk_pairs()
+            if (fill := pair.select_fill(any(a <= pair.start < b for a, b in corrupt_spans)))
+        )
+        operations = self._plan_imports(fills, replace(last, is_last=False))
+        result = run_operations(add_aliases(writer, self._aliases), operations)
+        if not (result.change_id or unfinished_ids):
+            return result
+        run_operations(writer, [*_plan_screening(screening), replace(last, time=time.time())])
+        return replace(result, change_id=last.change_id)
+
+    def compare_chunks(self) -> Iterator[ChunkComparison]:
+        """Yield the chunks that differ, in time order. A gap is no difference."""
+        for pair in self._read_chunk_pairs():
+            item = pair.compare_readings()
+            if (item.is_different | item.is_deleted_in_store | item.is_deleted_in_backup).any():
+                yield item
+
+    def _read_chunk_pairs(self) -> Iterator["_ChunkPair"]:
+        sources = self._store, self._backup
+        undone_ids = [_read_undone_ids(source) for source in sources]
+        with self._backup.open_records() as records:
+            indexes = set(records.list_chunk_indexes())
+        with self._store.open_records() as records:  # a finalized undo leaves no chunk in a backup
+            indexes.update(records.list_chunk_indexes() if undone_ids[1] else ())
+        for index in sorted(indexes):
+            stored, saved = (self._read_layers(source, index) for source in sources)
+            start = index * self._store.chunk_span_s
+            is_expired = 0 != self._expiry_end > start and not has_imported_content(saved)
+            if stored or (saved and not is_expired):
+                yield _ChunkPair(index, start, self._store.interval_s, stored, saved, *undone_ids)
+
+    def _read_layers(self, source: ReadingStore, index: int) -> list[Layer]:
+        with source.open_records() as records:
+            layers = records.read_layers(index, records.read_chunk(index))
+        return [layer for layer in rename_layers(layers, self._aliases) if not layer.is_undone]
+
+    def _plan_imports(
+        self, fills: Iterable[_Fill], template: ImportReadings
+    ) -> Iterator[ImportReadings]:
+        """Merge chunks into operations of bounded size. A reading and its parts share one."""
+        store = self._store
+
+        def get_span_s(fill: _Fill) -> int:
+            span_s = store.get_transaction_span_s(len(fill.block.detector_ids))
+            row_count = 1 + sum(store.interval_s // item.period_s for item in fill.parts)
+            return max(span_s // store.interval_s // row_count, 1) * store.interval_s
+
+        def get_batch_key(fill: _Fill) -> tuple[bool, bool, int, int]:
+            span_s = get_span_s(fill)
+            return fill.imported, fill.overwrite, span_s, fill.index * store.chunk_span_s // span_s
+
+        for (imported, overwrite, span_s, _), group in groupby(fills, get_batch_key):
+            batch = list(group)
+            block = merge_blocks([fill.block for fill in batch])
+            parts = [item for fill in batch for item in fill.parts]
+            times = [block.timestamps, *(item.block.timestamps for item in parts)]
+            starts = np.unique(np.concatenate(times) // span_s * span_s).tolist()
+            for start in starts:
+                yield replace(
+                    template,
+                    time=time.time(),
+                    block=_select_span(block, start, start + span_s),
+                    parts=tuple(
+                        ReadingParts(item.period_s, rows)
+                        for item in parts
+                        if len((rows := _select_span(item.block, start, start + span_s)).timestamps)
+                    ),
+                    imported=imported,
+                    overwrite=overwrite,
+                )
+
+
+class _ChunkContent:
+    """One side's readings of a chunk, on the axes of the empty block `axes`."""
+
+    def __init__(
+        self, layers: list[Layer], other_undone_ids: set[str], axes: ReadingBlock, interval_s: int
+    ) -> None:
+        def expand_chunk(chunk: Chunk | None) -> ReadingBlock:
+            return _expand_like(chunk.get_block() if chunk else axes, axes)
+
+        self.is_imported = has_imported_content(layers)
+        self.readings = expand_chunk(compute_readings(layers, interval_s))
+        # The readings without the changes that the other side has undone.
+        kept_layers = [layer for layer in layers if layer.change_id not in other_undone_ids]
+        self.kept_readings = self.readings
+        if len(kept_layers) < len(layers):
+            self.kept_readings = expand_chunk(compute_readings(kept_layers, interval_s))
+        self.has_tombstone = np.zeros_like(find_readings(axes))
+        for layer in (item for item in layers if item.period_s == WHOLE_INTERVALS):
+            for values in expand_chunk(layer.content).values.values():
+                self.has_tombstone |= values == TOMBSTONE
+        self.parts: dict[int, ReadingBlock] = {
+            period_s: select_valid_cells(kept_layers, period_s, interval_s)
+            for period_s in sorted({item.period_s for item in kept_layers if item.period_s > 0})
+        }
+
+    def find_deleted_readings(self, other: "_ChunkContent") -> Mask:
+        """Return where this side lacks a value of `other` because of a deletion or an undo."""
+        is_deleted = np.zeros_like(self.has_tombstone)
+        for quantity, values in other.readings.values.items():
+            is_absent = np.isfinite(values) & np.isnan(self.readings.values[quantity])
+            is_undone = values != other.kept_readings.values[quantity]
+            is_deleted |= is_absent & (self.has_tombstone | is_undone)
+        return is_deleted
+
+
+class _ChunkPair:
+    """One chunk of the store and of the backup, each given as its layers that are not undone."""
 
     def __init__(
         self,
-        planner: ChangePlanner,
-        writer: OperationWriter,
-        backup: ReadingStore,
-        backup_time: float,
-        expiry_end: int,
+        index: int,
+        start: int,
+        interval_s: int,
+        stored_layers: list[Layer],
+        saved_layers: list[Layer],
+        stored_undone_ids: set[str],
+        saved_undone_ids: set[str],
     ) -> None:
-        self._planner, self._store, self._writer = planner, planner.store, writer
-        self._backup, self._backup_time, self._expiry_end = backup, backup_time, expiry_end
-        self._fork = _find_legacy_fork(self._store, backup, backup_time)
-        with backup.open_records() as records:
-            self._metadata = saved = records.metadata
-            self._create_merge = partial(
-                MergeRecords,
-                stamp=saved.stamp,
-                history_id=saved.history_id,
-                fork=self._fork,
-            )
-            self._indexes = set(records.list_chunk_indexes())
-            self._changes = {item.change_id: item for item in records.list_changes()}
-            self._final_changes = {item.change_id: item for item in records.list_final_changes()}
+        self._index, self.start, self._interval_s = index, start, interval_s
+        blocks = [layer.content.get_block() for layer in (*saved_layers, *stored_layers)]
+        times, detector_ids = unite_axes(blocks)
+        times = np.unique(times // interval_s * interval_s)
+        missing = np.full((len(times), len(detector_ids)), np.nan, np.float32)
+        quantities = (quantity for block in blocks for quantity in block.values)
+        self._axes = ReadingBlock(times, detector_ids, dict.fromkeys(quantities, missing))
+        self._stored = _ChunkContent(stored_layers, saved_undone_ids, self._axes, interval_s)
+        self._saved = _ChunkContent(saved_layers, stored_undone_ids, self._axes, interval_s)
 
-    def is_unfinished(self) -> bool:
-        return _read_metadata(self._store).is_restoring
-
-    def merge_backup(self, lost_spans: Sequence[tuple[int, int]] = ()) -> OperationResult:
-        """Add the writes that the store lacks. They replace values only if those are older.
-
-        The store's values in `lost_spans` are outdated, so their replacement is not counted.
-        """
-        self._shift_later_writes()
-        result = self._writer(
-            self._create_merge(time=time.time(), sessions=self._metadata.sessions)
+    def compare_readings(self) -> ChunkComparison:
+        stored, saved = self._stored, self._saved
+        is_different = _find_conflicts(stored.readings, saved.readings)
+        is_pending = ~find_readings(stored.readings) & find_readings(saved.readings)
+        is_deleted = stored.find_deleted_readings(saved) & ~is_different
+        return ChunkComparison(
+            self._index,
+            stored.readings,
+            saved.readings,
+            is_different | (is_pending & self._find_part_conflicts() & ~is_deleted),
+            is_deleted,
+            saved.find_deleted_readings(stored) & ~find_readings(saved.readings),
         )
-        with self._store.open_records() as records:
-            changes = {item.change_id: item for item in records.list_changes()}
-            final_ids = {item.change_id for item in records.list_final_changes()}
-            request_ids = dict(records.read_requests()).keys()
-        for change_id, change in changes.items():
-            saved = self._changes.get(change_id)
-            newer = saved if saved and saved.reversal_stamp > change.reversal_stamp else None
-            state = newer or self._final_changes.get(change_id)
-            if state and state.is_undone != change.is_undone:
-                result += self._revert_change(change, newer.reversal_stamp if newer else 0)
-            if change_id in self._final_changes:  # no undo could remove the backup's copy of it
-                run_operations(self._writer, self._planner.plan_finalization(change, time.time()))
-        with self._backup.open_records() as records:
-            requests = [item for item in records.read_requests() if item[0] not in request_ids]
-        requests.reverse()
-        new_finals = [item for key, item in self._final_changes.items() if key not in final_ids]
-        new_changes = [
-            item
-            for key, item in self._changes.items()
-            if key not in final_ids
-            if key not in changes or replace(item, stamp=0) != replace(changes[key], stamp=0)
-        ]
-        record_count = max(len(requests), len(new_finals), len(new_changes))
-        for offset in range(0, record_count, MAX_BATCH_RECORD_COUNT):
-            batch = slice(offset, offset + MAX_BATCH_RECORD_COUNT)
-            self._writer(
-                self._create_merge(
-                    time=time.time(),
-                    changes=new_changes[batch],
-                    final_changes=new_finals[batch],
-                    requests=requests[batch],
-                )
-            )
-        with self._backup.open_records() as records:
-            lost = {index for span in lost_spans for index in records.list_chunk_indexes(*span)}
-        for indexes in (lost, self._indexes - lost):
-            for layers in self._batch_layers(indexes, _has_other_layers):
-                counts = self._writer(self._create_merge(time=time.time(), layers=layers))
-                result += OperationResult(added=counts.added) if indexes is lost else counts
-        return result
 
-    def revert_to_backup(self, backup_path: Path) -> RestoredReadings:
-        """After a merge, give the store the backup's values, by changes that can be undone.
-
-        A later import that overwrote readings is undone as a whole, since its other rows are as
-        suspect. Later imports that only added readings stay.
-        """
-        reverted, kept, later_imports = [], [], []
-        for change in self._store.list_changes():
-            saved = self._changes.get(change.change_id)
-            if change.change_id in self._final_changes:
-                continue
-            if saved and (change.kind != "post" or change.updated_at == saved.updated_at):
-                reverted += [change] * (saved.is_undone != change.is_undone)
-            elif change.is_undone:
-                continue
-            elif change.kind == "post":
-                kept.append(change)
-            elif change.kind == "delete" or change.overwritten:
-                reverted.append(change)
-            else:
-                later_imports.append(change)
-        for change in reversed(reverted):
-            self._revert_change(change)
-        for position, change in enumerate(later_imports):
-            if self._covers_other_values(change, later_imports[position + 1 :]):
-                self._revert_change(change)
-                reverted.append(change)
-        create_operation = partial(
-            RestoreValues,
-            change_id=create_change_id(),
-            description=limit_text(f"restore {backup_path.name}"),
+    def select_fill(self, overwrite: bool) -> _Fill | None:
+        stored, saved, comparison = self._stored, self._saved, self.compare_readings()
+        is_allowed = ~comparison.is_deleted_in_store & (overwrite | ~comparison.is_different)
+        # Importing equal values too exempts the chunk from retention, as it is in the backup.
+        includes_equal = saved.is_imported and not stored.is_imported
+        values = {}
+        for quantity, array in saved.readings.values.items():
+            is_new = includes_equal | (array != stored.readings.values[quantity])
+            values[quantity] = np.where(is_allowed & is_new, array, np.float32(np.nan))
+        block = _remove_empty_rows(
+            ReadingBlock(self._axes.timestamps, self._axes.detector_ids, values)
         )
-        operations = (
-            create_operation(time=time.time(), layers=layers)
-            for layers in self._batch_layers(self._indexes, _has_other_values)
-        )
-        return RestoredReadings(reverted, kept, run_operations(self._writer, operations))
+        is_gap = is_allowed & ~(find_readings(stored.readings) | stored.has_tombstone)
+        parts = tuple(self._select_missing_parts(is_gap & ~self._find_part_conflicts()))
+        if not (len(block.timestamps) or parts):
+            return None
+        return _Fill(self._index, block, parts, saved.is_imported, overwrite)
 
-    def _shift_later_writes(self) -> None:
-        """Stamps stay ahead after a clock was, so the backup's may exceed those of later writes."""
-        if _read_metadata(self._store).pending_shift:
-            run_operations(self._writer, self._planner.plan_shift(0, 0))
-        own, saved, now = _read_metadata(self._store), self._metadata, time.time()
-        is_truncated = len(saved.sessions) == MAX_SESSION_COUNT
-        saved_times = {session.time for session in saved.sessions}  # a shift changes their stamps
-        sessions = [
-            session
-            for session in own.sessions
-            if session.time not in saved_times
-            if not is_truncated or session.stamp > saved.sessions[0].stamp
-        ]
-        if own.history_id not in (0, saved.history_id):
-            sessions.append(Session(own.history_id, own.history_id / 1e9))
-        stamps = [item.stamp for item in sessions if not item.time < self._backup_time <= now]
-        if stamps and min(stamps) <= saved.stamp:
-            first_stamp = min(stamps) - STAMP_STEP + 2 * POST_BIT  # a late post's may be that low
-            run_operations(self._writer, self._planner.plan_shift(first_stamp, saved.stamp))
+    def _find_part_conflicts(self) -> Mask:
+        has_conflict = np.zeros_like(self._stored.has_tombstone)
+        for _, stored, saved in self._align_parts():
+            rows = self._find_interval_rows(saved)
+            np.logical_or.at(has_conflict, rows, _find_conflicts(stored, saved))
+        return has_conflict
 
-    def _revert_change(self, change: Change, stamp: int = 0) -> OperationResult:
-        operations = self._planner.plan_reversal(change, not change.is_undone, stamp)
-        return run_operations(self._writer, operations)
+    def _select_missing_parts(self, is_gap: Mask) -> Iterator[ReadingParts]:
+        """Omit the parts whose sum, together with the stored ones, would contradict the backup."""
+        for period_s, stored, saved in self._align_parts():
+            all_parts = ReadingParts(period_s, merge_blocks([saved, stored]))
+            sums = _expand_like(sum_parts(all_parts, self._interval_s), self._axes)
+            is_allowed = is_gap & ~_find_conflicts(sums, self._saved.readings)
+            is_allowed = is_allowed[self._find_interval_rows(saved)]
+            values = {
+                key: np.where(is_allowed & np.isnan(stored.values[key]), array, np.float32(np.nan))
+                for key, array in saved.values.items()
+            }
+            block = _remove_empty_rows(ReadingBlock(saved.timestamps, saved.detector_ids, values))
+            if len(block.timestamps):
+                yield ReadingParts(period_s, block)
 
-    def _covers_other_values(self, change: Change, later_changes: list[Change]) -> bool:
-        """An import overwrote nothing if a deletion or an equal import had done so before it."""
-        ignored_ids, interval_s = {item.change_id for item in later_changes}, self._store.interval_s
-        with self._store.open_records() as records:
-            indexes = records.list_indexes(LAYERS_PREFIX, change.start, change.end)
-        for index in indexes:
-            _, layers = _read_content(self._store, index)
-            layers = [layer for layer in layers if layer.change_id not in ignored_ids]
-            others = [layer for layer in layers if layer.change_id != change.change_id]
-            if 0 < len(others) < len(layers):
-                before, after = (compute_readings(each, interval_s) for each in (others, layers))
-                if count_differences(before, after).overwritten:
-                    return True
-        return False
+    def _align_parts(self) -> Iterator[tuple[int, ReadingBlock, ReadingBlock]]:
+        """Yield each period of the backup's parts, with the stored and the saved ones."""
+        for period_s, saved in self._saved.parts.items():
+            stored = self._stored.parts.get(period_s, EMPTY_BLOCK)
+            times, detector_ids = unite_axes([saved, stored])[0], self._axes.detector_ids
+            missing = np.full((len(times), len(detector_ids)), np.nan, np.float32)
+            values = dict.fromkeys([*saved.values, *stored.values], missing)
+            axes = ReadingBlock(times, detector_ids, values)
+            yield period_s, _expand_like(stored, axes), _expand_like(saved, axes)
 
-    def _batch_layers(
-        self, indexes: set[int], is_selected: Callable[[_Content, _Content], bool]
-    ) -> Iterator[dict[int, bytes]]:
-        """Yield the backup's layers of the chunks for which is_selected(saved, stored) holds."""
-        batch: dict[int, bytes] = {}
-        for index in sorted(indexes):
-            saved, stored = (_read_content(each, index) for each in (self._backup, self._store))
-            is_old = self._expiry_end and index * self._store.chunk_span_s < self._expiry_end
-            if is_old and not (stored[1] or has_imported_content(saved[1])):
-                continue
-            if is_selected(saved, stored):
-                data = msgpack.encode(saved[1])
-                byte_count = sum(map(len, batch.values())) + len(data)
-                if batch and (
-                    len(batch) == MAX_CHUNKS_PER_TRANSACTION or byte_count > MAX_BATCH_BYTES
-                ):
-                    yield batch
-                    batch = {}
-                batch[index] = data
-        if batch:
-            yield batch
+    def _find_interval_rows(self, parts: ReadingBlock) -> NDArray[np.intp]:
+        return self._axes.timestamps.searchsorted(parts.timestamps, "right") - 1
 
 
-def _find_legacy_fork(
-    store: ReadingStore, backup: ReadingStore, backup_time: float
-) -> LegacyFork | None:
-    """An older copy has no reading of format 2 after the backup's newest."""
-    start, stamps = (backup.get_latest_timestamp(int(backup_time)) or 0) + 1, []
+def select_cells(block: ReadingBlock, mask: Mask) -> ReadingBlock:
+    values = {key: np.where(mask, array, np.float32(np.nan)) for key, array in block.values.items()}
+    return ReadingBlock(block.timestamps, block.detector_ids, values)
+
+
+def _expand_like(block: ReadingBlock, axes: ReadingBlock) -> ReadingBlock:
+    """Return `block` on the axes of the empty block `axes`, and with all of its quantities."""
+    values = expand_block(block, axes.timestamps, axes.detector_ids).values if block.values else {}
+    return ReadingBlock(axes.timestamps, axes.detector_ids, axes.values | values)
+
+
+def _find_conflicts(first: ReadingBlock, second: ReadingBlock) -> Mask:
+    """Return where two blocks with equal axes and quantities have two values of a quantity."""
+    has_conflict = np.zeros((len(first.timestamps), len(first.detector_ids)), np.bool_)
+    for quantity, values in first.values.items():
+        has_conflict |= (values < second.values[quantity]) | (values > second.values[quantity])
+    return has_conflict
+
+
+def _remove_empty_rows(block: ReadingBlock) -> ReadingBlock:
+    return select_rows(block, np.flatnonzero(find_readings(block).any(axis=1)))
+
+
+def _select_span(block: ReadingBlock, start: int, end: int) -> ReadingBlock:
+    return select_rows(block, slice(*block.timestamps.searchsorted([start, end])))
+
+
+def _read_undone_ids(store: ReadingStore) -> set[str]:
     with store.open_records() as records:
-        indexes = records.list_chunk_indexes(start)
-    for index in indexes:
-        block = decode_chunk(_read_content(store, index)[0])
-        for array in (each[block.timestamps >= start] for each in block.stamps.values()):
-            stamps.append(int(array.min(initial=MAX_LEGACY_STAMP, where=array != NO_STAMP)))
-    if (stamp := min(stamps, default=MAX_LEGACY_STAMP)) == MAX_LEGACY_STAMP:
-        return None
-    undo_period_s = UNDO_PERIOD_DAYS * 86_400 if _read_metadata(backup).format_version > 1 else 0
-    return LegacyFork(stamp - stamp % STAMP_STEP, backup_time - undo_period_s)
-
-
-def _read_metadata(store: ReadingStore) -> Metadata:
-    with store.open_records() as records:
-        return records.metadata
-
-
-def _read_content(store: ReadingStore, index: int) -> _Content:
-    with store.open_records() as records:
-        chunk = records.read_chunk(index)
-        return chunk, records.read_layers(index, chunk)
-
-
-def _has_other_layers(saved: _Content, stored: _Content) -> bool:
-    def encode_layers(layers: list[Layer]) -> set[bytes]:
-        return {
-            msgpack.encode((item.change_id, item.period_s, replace(item.content, version=0)))
-            for item in layers
+        return {item.change_id for item in records.list_changes() if item.is_undone} | {
+            item.change_id for item in records.list_final_changes() if item.is_undone
         }
 
-    return not encode_layers(saved[1]) <= encode_layers(stored[1])
 
-
-def _has_other_values(saved: _Content, stored: _Content) -> bool:
-    differences = count_differences(stored[0], saved[0])
-    return bool(differences.added or differences.overwritten)
+def _plan_screening(snapshot: bytes) -> Iterator[MergeRecords]:
+    offsets = range(0, len(snapshot), MAX_SHARED_SCREENING_BYTES)
+    for index, offset in enumerate(offsets):
+        part = snapshot[offset : offset + MAX_SHARED_SCREENING_BYTES]
+        operation = MergeRecords(time=time.time(), stamp=0, screening_index=index)
+        is_last = offset == offsets[-1]
+        yield (
+            replace(operation, screening=part)
+            if is_last
+            else replace(operation, screening_part=part)
+        )

@@ -24,15 +24,12 @@ from splitcast.storage.layers import (
     Layer,
     combine_layers,
     compute_readings,
-    rename_layers,
 )
 from splitcast.storage.operations import LOST_CHANGE_DESCRIPTION, Change, FinalChange, RequestRecord
 from splitcast.storage.page_scan import PageScanner, ScannedValue
 from splitcast.storage.readings import MAX_CHUNKS_PER_TRANSACTION, ReadingStore
 from splitcast.storage.records import Metadata, Records, StoredLayers, decode_integer, get_key
-from splitcast.storage.restore_selection import remove_saved_cells
 from splitcast.storage.stamps import (
-    STAMP_STEP,
     find_newest_stamp,
     rename_detectors,
 )
@@ -51,13 +48,14 @@ class Losses(NamedTuple):
     commit_count: int  # the newest
     is_complete: bool  # false if a part of the index is lost, which may have had further records
     version: int  # that the corrupt store had
+    outdated_spans: list[tuple[int, int]]  # the `reading_spans` whose salvaged values may be old
 
     @property
     def needs_consent(self) -> bool:
         """Whether the new store omits corrupt data that readings or keys depend on.
 
-        Unreadable history alone changes no reading, and a newer backup can still supply it. Commits
-        that an intact file lacks are not omitted either, and the site reports them.
+        Unreadable history alone changes no reading. Commits that an intact file lacks are not
+        omitted either, and the site reports them.
         """
         return bool(self.reading_spans or self.record_count or not self.is_complete)
 
@@ -87,12 +85,13 @@ def salvage_store(
         salvage = _Salvage(file.fileno(), target, backup, aliases)
         salvage.copy_records()
     return Losses(
-        _list_spans(salvage.lost_indexes, target.chunk_span_s),
+        _list_spans(salvage.lost_indexes | salvage.deletion_indexes, target.chunk_span_s),
         _list_spans(salvage.history_indexes, target.chunk_span_s),
         salvage.corrupt_record_count,
         max(CommitMarker(directory).read_id() - salvage.scanner.commit_id, 0),
         salvage.scanner.has_intact_tree,
         salvage.version,
+        _list_spans(salvage.lost_indexes, target.chunk_span_s),
     )
 
 
@@ -108,6 +107,7 @@ class _Salvage:
         self.versions: dict[int, int] = {}  # by chunk index, from the keys that have them
         self.lost_indexes: set[int] = set()
         self.history_indexes: set[int] = set()
+        self.deletion_indexes: set[int] = set()  # whose lost history may have deleted readings
         self.corrupt_record_count = 0
         for value in self.scanner.scan_values():
             self._add_value(value)
@@ -201,8 +201,8 @@ class _Salvage:
             self.history_indexes.add(index)
         if (is_expected or stored) and not is_current:
             self.lost_indexes.add(index)
-        if index in self.history_indexes or not self.scanner.has_intact_tree:
-            return [*self._reconcile_chunk(records, index, chunk), *layers]
+        if index in self.history_indexes and self._lacks_saved_readings(index, chunk):
+            self.deletion_indexes.add(index)
         return [Layer("", chunk), *layers] if chunk else layers
 
     def _read_saved_chunk(self, index: int, version: int) -> Chunk | None:
@@ -215,21 +215,11 @@ class _Salvage:
             return chunk if compute_checksum(msgpack.encode(chunk)) == checksum else None
         return chunk if saved.version == version else None
 
-    def _reconcile_chunk(self, records: Records, index: int, chunk: Chunk | None) -> list[Layer]:
-        """Return the layers that give the readings `chunk` together with those of the backup."""
-        interval_s = records.interval_s
+    def _lacks_saved_readings(self, index: int, chunk: Chunk | None) -> bool:
         with self._backup.open_records() as backup:
-            layers = backup.read_layers(index, backup.read_chunk(index))
-            has_history = backup.has_key(get_key(keys.LAYERS_PREFIX, index))
-        layers = [each for item in layers if (each := records.adopt_layer(item, []))]
-        layers = rename_layers(layers, self._aliases)
-        saved = compute_readings(layers, interval_s)
-        chunk = chunk and rename_detectors(chunk, self._aliases)
-        if index in self.history_indexes and count_differences(chunk, saved).added:
-            self.lost_indexes.add(index)  # the lost record may have deleted them
-        if chunk and has_history:
-            chunk = remove_saved_cells(chunk, saved, (self.version + 1) * STAMP_STEP)
-        return [Layer("", chunk)] if chunk else []
+            saved = backup.read_chunk(index)
+        chunks = (each and rename_detectors(each, self._aliases) for each in (chunk, saved))
+        return bool(count_differences(*chunks).added)
 
     def _add_value(self, value: ScannedValue) -> None:
         key, prefix = value.key, value.key[:1]

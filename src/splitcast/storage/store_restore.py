@@ -12,87 +12,141 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field
-from functools import partial
 from pathlib import Path
 
-from splitcast.errors import CorruptStoreError, InputError
+from splitcast.errors import CorruptStoreError
 from splitcast.region.files import sync_directory
+from splitcast.region.manifest import RegionParameters
 from splitcast.region.site_configuration import SiteConfiguration
 from splitcast.storage.aliases import find_stored_aliases, read_merged_layers
-from splitcast.storage.changes import ChangePlanner, OperationWriter, add_aliases
+from splitcast.storage.changes import OperationWriter
+from splitcast.storage.chunks import EMPTY_BLOCK
 from splitcast.storage.environment import DATA_FILE, has_store, replace_data_file
 from splitcast.storage.lock import lock_store
-from splitcast.storage.operations import MergeRecords, OperationResult
+from splitcast.storage.operations import ImportReadings, Operation, OperationResult, StoreReadings
 from splitcast.storage.readings import ReadingStore
-from splitcast.storage.restoration import Restoration, RestoredReadings
+from splitcast.storage.restoration import ChunkComparison, Restoration
 from splitcast.storage.salvage import LossError, Losses, salvage_store
 
 SCREENING_NAME = "screening.msgpack"
-MAX_SHARED_SCREENING_BYTES = 15 << 20  # fits into one command of the replicas' log
+
+DifferenceHandler = Callable[[Iterator[ChunkComparison], RegionParameters], None]
 
 
 @dataclass
 class ReadingsResult:
-    merged: OperationResult = field(default_factory=OperationResult)
-    reverted: RestoredReadings | None = None  # what `overwrite` does or would do after the merge
+    filled: OperationResult = field(default_factory=OperationResult)
+    is_copy: bool = False  # the store was absent or empty, and is now a copy of the backup's
     corruption: str | None = None  # why the store is replaced
     losses: Losses | None = None
     source_version: int = 0  # the higher of the versions of the store and the backup
     backup_version: int = 0
     version: int = 0  # of the restored store
 
-    @property
-    def replaced_count(self) -> int:
-        """The stored readings that the backup has corrected or deleted."""
-        return self.merged.overwritten + self.merged.deleted
-
 
 class StoreRestore:
-    """Copies of the store are made in `temporary_directory`, or else in TMPDIR."""
+    """Copies of the store are made in `temporary_directory`, or else in TMPDIR.
+
+    `handle_differences` gets the chunks in which the resulting store differs from the backup.
+    """
 
     def __init__(
         self,
         configuration: SiteConfiguration,
         backup: ReadingStore,
         backup_path: Path,
-        backup_time: float,
+        handle_differences: DifferenceHandler,
         temporary_directory: Path | None = None,
     ) -> None:
         self._configuration, self._backup, self._backup_path = configuration, backup, backup_path
-        self._backup_time, self._temporary_directory = backup_time, temporary_directory
+        self._handle_differences = handle_differences
+        self._temporary_directory = temporary_directory
         self._directory = configuration.state_directory / "readings"
 
     def restore_open_store(
-        self,
-        store: ReadingStore,
-        writer: OperationWriter,
-        overwrite: bool = True,
-        losses: Losses | None = None,
+        self, store: ReadingStore, writer: OperationWriter, losses: Losses | None = None
     ) -> ReadingsResult:
+        """Fill the gaps of `store` through `writer`."""
         configuration, result = self._configuration, ReadingsResult()
         result.source_version = store.get_version()
         aliases = find_stored_aliases(configuration, read_merged_layers(store, self._backup))
-        restoration = Restoration(
-            ChangePlanner(
-                store, len(configuration.manifest.sites[configuration.site_id].detectors)
-            ),
-            add_aliases(writer, aliases),
-            self._backup,
-            self._backup_time,
-            store.compute_expiry_end(configuration.settings.retention_days),
+        expiry_end = store.compute_expiry_end(configuration.settings.retention_days)
+        restoration = Restoration(store, self._backup, aliases, expiry_end)
+        result.filled = restoration.fill_gaps(
+            writer,
+            f"restore {self._backup_path.name}",
+            losses.outdated_spans if losses else (),
+            b"" if losses else self._read_screening(store),
         )
-        was_interrupted = restoration.is_unfinished()
-        result.merged = restoration.merge_backup(losses.reading_spans if losses else ())
-        result.reverted = restoration.revert_to_backup(self._backup_path) if overwrite else None
-        if restoration.is_unfinished():
-            lacked_readings = (was_interrupted or result.merged.added) and not losses
-            content = self._read_screening(store) if lacked_readings else b""
-            size = MAX_SHARED_SCREENING_BYTES
-            *parts, last = [content[x : x + size] for x in range(0, len(content) or 1, size)]
-            create_operation = partial(MergeRecords, time=time.time(), stamp=0)
-            for index, part in enumerate(parts):
-                writer(create_operation(screening_part=part, screening_index=index))
-            writer(create_operation(screening=last, screening_index=len(parts)))
+        self._handle_differences(restoration.compare_chunks(), configuration.manifest.parameters)
+        return result
+
+    def preview_open_store(self, store: ReadingStore) -> ReadingsResult:
+        def preview_import(operation: Operation) -> OperationResult:
+            is_import = isinstance(operation, ImportReadings)
+            return store.preview_operation(operation) if is_import else OperationResult()
+
+        return self.restore_open_store(store, preview_import)
+
+    def preview_store(self) -> ReadingsResult:
+        if not has_store(self._directory):
+            return ReadingsResult(is_copy=True)
+        if corruption := self._find_corruption():
+            with self._create_store() as copy:
+                result = self._fill_salvaged_store(copy, self._salvage_store(copy))
+            result.corruption = corruption
+            return result
+        with closing(self._open_store()) as store:
+            return (
+                ReadingsResult(is_copy=True) if _is_empty(store) else self.preview_open_store(store)
+            )
+
+    def restore_store(
+        self,
+        accept_loss: bool,
+        create_archive: Callable[[], Path],
+        report_losses: Callable[[Losses], None],
+    ) -> ReadingsResult:
+        """`create_archive` returns the directory in which a corrupt store is kept."""
+        if not has_store(self._directory) and self._link_backup():
+            result = ReadingsResult(is_copy=True)
+        elif corruption := self._find_corruption():
+            with lock_store(self._directory, fcntl.LOCK_EX), self._create_store() as copy:
+                losses = self._salvage_store(copy)
+                if losses.needs_consent and not accept_loss:
+                    raise LossError(losses)
+                result = self._fill_salvaged_store(copy, losses)
+                report_losses(losses)
+                self._archive_store(create_archive() / self._directory.name)
+                self._replace_store(self._backup if result.is_copy else copy)
+            result.corruption, result.source_version = corruption, losses.version
+        else:
+            with closing(self._open_store()) as store:
+                with lock_store(self._directory, fcntl.LOCK_EX):
+                    if is_empty := _is_empty(store):
+                        self._replace_store(self._backup)
+                result = (
+                    ReadingsResult(is_copy=True)
+                    if is_empty
+                    else self.restore_open_store(store, store.apply_operation)
+                )
+        with closing(self._open_store()) as store:
+            # An empty post writes the commit marker, which a replaced store lacks.
+            store.apply_operation(StoreReadings(time=time.time(), block=EMPTY_BLOCK))
+            result.version = store.get_version()
+        result.backup_version = self._backup.get_version()
+        result.source_version = max(result.source_version, result.backup_version)
+        return result
+
+    def _salvage_store(self, target: ReadingStore) -> Losses:
+        aliases = self._configuration.detector_aliases
+        return salvage_store(self._directory, target, self._backup, aliases)
+
+    def _fill_salvaged_store(self, store: ReadingStore, losses: Losses) -> ReadingsResult:
+        result = ReadingsResult(is_copy=True)
+        if not _is_empty(store):
+            result = self.restore_open_store(store, store.apply_operation, losses)
+        result.losses = losses
         return result
 
     def _read_screening(self, store: ReadingStore) -> bytes:
@@ -103,76 +157,6 @@ class StoreRestore:
         )
         window_s = self._configuration.manifest.parameters.history_days * 86_400
         return path.read_bytes() if own - saved < window_s and path.exists() else b""
-
-    def preview_open_store(
-        self, store: ReadingStore, losses: Losses | None = None
-    ) -> ReadingsResult:
-        with self._create_store(store) as copy:
-            return self.restore_open_store(copy, copy.apply_operation, losses=losses)
-
-    def preview_store(self) -> ReadingsResult:
-        if not has_store(self._directory):
-            return ReadingsResult()
-        if corruption := self._find_corruption():
-            with self._create_store() as copy:
-                losses = salvage_store(
-                    self._directory, copy, self._backup, self._configuration.detector_aliases
-                )
-                result = self.restore_open_store(copy, copy.apply_operation, losses=losses)
-            return ReadingsResult(result.merged, result.reverted, corruption, losses)
-        with closing(self._open_store()) as store:
-            return self.preview_open_store(store)
-
-    def restore_store(
-        self,
-        overwrite: bool,
-        accept_loss: bool,
-        create_archive: Callable[[], Path],
-        report_losses: Callable[[Losses], None],
-    ) -> ReadingsResult:
-        """`create_archive` returns the directory for a store that is corrupt or loses values."""
-        if not has_store(self._directory) and self._link_backup():
-            result = ReadingsResult()
-        elif corruption := self._find_corruption():
-            with lock_store(self._directory, fcntl.LOCK_EX), self._create_store() as copy:
-                losses = salvage_store(
-                    self._directory, copy, self._backup, self._configuration.detector_aliases
-                )
-                if losses.needs_consent and not accept_loss:
-                    raise LossError(losses)
-                result = self._restore_with_consent(copy, overwrite, losses=losses)
-                report_losses(losses)
-                self._replace_store(copy, create_archive() / self._directory.name)
-            result.corruption, result.losses = corruption, losses
-            result.source_version = losses.version
-        else:
-            with closing(self._open_store()) as store:
-                result = self._restore_with_consent(store, overwrite, create_archive)
-        with closing(self._open_store()) as store:
-            store.apply_operation(MergeRecords(time=time.time(), stamp=0))  # writes the marker
-            result.version = store.get_version()
-        result.backup_version = self._backup.get_version()
-        result.source_version = max(result.source_version, result.backup_version)
-        return result
-
-    def _restore_with_consent(
-        self,
-        store: ReadingStore,
-        overwrite: bool,
-        create_archive: Callable[[], Path] | None = None,
-        losses: Losses | None = None,
-    ) -> ReadingsResult:
-        preview = self.preview_open_store(store, losses)
-        if preview.replaced_count and not overwrite:
-            raise InputError(
-                f"nothing was changed, because the backup would replace {preview.replaced_count:,} "
-                "stored readings that it has corrected or deleted; pass --overwrite to agree"
-            )
-        if preview.replaced_count and create_archive:
-            store.environment.copy_snapshot(create_archive() / self._directory.name)
-        result = self.restore_open_store(store, store.apply_operation, overwrite, losses)
-        result.reverted = result.reverted or preview.reverted
-        return result
 
     def _find_corruption(self) -> str | None:
         """Any other failure says nothing about the content, and so ends the restore."""
@@ -193,12 +177,14 @@ class StoreRestore:
             return True
         return False
 
-    def _replace_store(self, source: ReadingStore, archive_directory: Path) -> None:
+    def _archive_store(self, archive_directory: Path) -> None:
         archive_directory.mkdir(mode=0o700)
         for path in self._directory.glob("*.mdb"):
             sync_directory(Path(shutil.copy(path, archive_directory)))  # it syncs a file too
         for path in (archive_directory, *archive_directory.parents[:2]):
             sync_directory(path)
+
+    def _replace_store(self, source: ReadingStore) -> None:
         with self._copy_data(source) as data_path:
             replace_data_file(self._directory, data_path)
 
@@ -212,14 +198,18 @@ class StoreRestore:
             yield directory / DATA_FILE
 
     @contextmanager
-    def _create_store(self, source: ReadingStore | None = None) -> Iterator[ReadingStore]:
-        with tempfile.TemporaryDirectory(
-            prefix="splitcast-", dir=self._temporary_directory
-        ) as name:
-            if source:
-                source.environment.copy_snapshot(Path(name, self._directory.name))
-            with closing(ReadingStore(Path(name), self._backup.interval_s)) as store:
-                yield store
+    def _create_store(self) -> Iterator[ReadingStore]:
+        with (
+            tempfile.TemporaryDirectory(prefix="splitcast-", dir=self._temporary_directory) as name,
+            closing(ReadingStore(Path(name), self._backup.interval_s)) as store,
+        ):
+            yield store
 
     def _open_store(self) -> ReadingStore:
         return ReadingStore(self._directory.parent, self._backup.interval_s)
+
+
+def _is_empty(store: ReadingStore) -> bool:
+    """Return whether `store` has no parts, and has never had a reading."""
+    with store.open_records() as records:
+        return not (records.metadata.version or records.list_chunk_indexes())
