@@ -8,6 +8,7 @@ against its original content after every reversal.
 
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -46,7 +47,7 @@ def compute_digest(store, end):
     return [digest.hexdigest() for digest in digests.values()]
 
 
-def time_command(label, store, detector_ids, *arguments):
+def time_command(label, store, detector_ids, *arguments, exit_code=0):
     """Print the command's cost, and the slowest write of a reading while it ran."""
     is_finished, latencies_s = threading.Event(), [0.0]
 
@@ -73,7 +74,9 @@ def time_command(label, store, detector_ids, *arguments):
     is_finished.set()
     if store:
         writer.join()
-    assert status == 0, f"{label} exited with wait status {status}"
+    assert os.waitstatus_to_exitcode(status) == exit_code, (
+        f"{label} exited with wait status {status}"
+    )
     report = {
         "command": label,
         "wall_s": round(wall_s, 2),
@@ -130,8 +133,10 @@ def main(detector_count, day_count):
             time_command("undo", *feed, "undo", site, change_id)
             assert compute_digest(store, end) == expected
             time_command("redo", *feed, "redo", site, change_id)
-            options = ("--readings-only", "--overwrite")
-            time_command("restore readings", *feed, "restore", site, backup, *options)
+            arguments = "restore", site, backup, "--readings-only"
+            time_command("restore with differences", *feed, *arguments, exit_code=1)
+            time_command("second undo", *feed, "undo", site, change_id)
+            time_command("restore readings", *feed, *arguments)
             assert compute_digest(store, end) == expected
             for label, first in (("delete a day", end - DAY_S), ("delete all", start)):
                 times = [f"{np.datetime64(moment, 's')}Z" for moment in (first, end)]
@@ -141,7 +146,13 @@ def main(detector_count, day_count):
                     f"undo {label}", *feed, "undo", site, store.list_changes()[-1].change_id
                 )
                 assert compute_digest(store, end) == expected
-        time_command("restore", None, (), "restore", site, backup, "--overwrite")
+        shutil.rmtree(site / "state/readings")
+        with closing(ReadingStore(site / "state", 60)) as store:
+            arguments = "restore", site, backup, "--readings-only"
+            time_command("restore into gaps", store, detector_ids, *arguments)
+            assert compute_digest(store, end) == expected
+        shutil.rmtree(site / "state")
+        time_command("restore", None, (), "restore", site, backup)
 
 
 if __name__ == "__main__":

@@ -19,8 +19,6 @@ from splitcast.errors import InputError
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.manifest_file import MANIFEST_FILE
 from splitcast.region.readings import ReadingParts
-from splitcast.region.site_configuration import load_site_configuration
-from splitcast.site.history_loader import create_history_loader
 from splitcast.site.loss_monitor import LossMonitor
 from splitcast.site.replica.editing import ReadingWriter
 from splitcast.storage.changes import ChangePlanner, plan_post, run_operations
@@ -28,11 +26,11 @@ from splitcast.storage.checkpoints import CheckpointStore
 from splitcast.storage.checksums import add_checksum
 from splitcast.storage.commit_marker import open_version_marker
 from splitcast.storage.lock import lock_site_directory
-from splitcast.storage.operations import decode_operation, encode_operation
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.records import Metadata
 from tests.support.cluster import COMMAND, create_region, run_command, start_command, wait_until
 from tests.support.readings import START, create_block, create_flows, create_sites, get_cells
+from tests.support.restore import invoke_site_command
 
 WRONG_ZONE = ("--time-zone", "Europe/Amsterdam")
 
@@ -93,66 +91,6 @@ def test_wrong_import_is_counted_needs_consent_and_can_be_undone(site, tmp_path)
         invoke_command("redo", site, "x")
 
 
-def test_restore_reverses_a_wrong_import_and_keeps_later_readings(site, tmp_path):
-    expected = export_readings(site) + "2024-03-14T11:20:00Z,a,7,,\n2024-03-14T11:21:00Z,a,8,,\n"
-    invoke_command("backup", site, tmp_path / "backup.zip")
-    invoke_command("import", site, tmp_path / "history.csv", *WRONG_ZONE, "--overwrite")
-    with closing(ReadingStore(site / "state", 60)) as store:
-        store.write_block(create_block([200], flow=7), imported=False)
-    (tmp_path / "later.csv").write_text("timestamp,detector_id,flow\n2024-03-14T11:21:00Z,a,8\n")
-    invoke_command("import", site, tmp_path / "later.csv")
-    stored, arguments = export_readings(site), ("restore", site, tmp_path / "backup.zip")
-    for options in (["--dry-run"], ["--dry-run", "--overwrite"], []):
-        assert "--overwrite undoes import" in invoke_command(*arguments, *options)
-    with pytest.raises(InputError, match="pass --overwrite"):
-        invoke_command(*arguments, "--readings-only")
-    assert export_readings(site) == stored
-    assert "Undid import" in invoke_command(*arguments, "--overwrite")
-    assert export_readings(site) == expected
-
-
-def test_restore_over_an_older_store_does_not_bring_back_deleted_readings(site, tmp_path):
-    old_site = shutil.copytree(site, tmp_path / "old")
-    invoke_command("delete", site, "--detectors", "b", "--yes")
-    invoke_command("backup", site, tmp_path / "backup.zip")
-    invoke_command("restore", old_site, tmp_path / "backup.zip", "--overwrite")
-    assert export_readings(old_site) == export_readings(site)
-    assert [change["kind"] for change in list_changes(old_site)] == ["import", "delete"]
-
-
-def test_restore_names_a_loss_and_stops_without_consent(site, tmp_path):
-    expected, path = export_readings(site), site / "state/readings/data.mdb"
-    invoke_command("backup", site, tmp_path / "backup.zip")
-    with closing(ReadingStore(site / "state", 60)) as store:
-        store.write_block(create_block([2000], flow=123.456), imported=False)
-    path.write_bytes(data := path.read_bytes().replace(np.float32(123.456).tobytes(), bytes(4)))
-    arguments = "restore", site, tmp_path / "backup.zip"
-    assert "needs --accept-loss" in invoke_command(*arguments, "--dry-run")
-    result = run_command("site", *arguments, check=False)
-    assert (result.returncode, path.read_bytes()) == (1, data)
-    assert "The readings from 2024-03-15T17" in result.stdout and "--accept-loss" in result.stderr
-    invoke_command(*arguments, "--accept-loss")
-    assert export_readings(site) == expected
-
-
-@pytest.mark.parametrize("options", [[], ["--readings-only"]])
-@pytest.mark.parametrize(("minute", "expected"), [(2000, b"saved"), (200_000, b"own")])
-def test_recreated_store_gets_the_screening_snapshot_of_the_backup(
-    site, tmp_path, options, minute, expected
-):
-    (path := site / "state/screening.msgpack").write_bytes(b"saved")
-    invoke_command("backup", site, tmp_path / "backup.zip")
-    shutil.rmtree(site / "state/readings")
-    path.write_bytes(b"own")
-    with closing(ReadingStore(site / "state", 60)) as store:
-        store.write_block(create_block([minute], flow=7), imported=False)
-    invoke_command("restore", site, tmp_path / "backup.zip", *options)
-    with closing(ReadingStore(site / "state", 60)) as store:
-        create_history_loader(load_site_configuration(site), store)
-        assert path.read_bytes() == expected
-        assert store.get_rewrite_version() or not options or expected == b"own"
-
-
 @pytest.mark.parametrize("options", [[], ["--dry-run"]])
 def test_import_refuses_an_empty_state_directory(site, tmp_path, monkeypatch, options):
     shutil.rmtree(site / "state")
@@ -180,24 +118,6 @@ def test_import_does_not_hide_a_rollback(site, tmp_path):
         closing(ReadingStore(site / "state", 60)) as store,
     ):
         assert LossMonitor(checkpoints, store, None).loss
-
-
-def test_repeated_restore_supplies_the_screening_snapshot(site, tmp_path, monkeypatch):
-    (site / "state/screening.msgpack").write_bytes(b"saved")
-    invoke_command("backup", site, tmp_path / "backup.zip")
-    shutil.rmtree(site / "state/readings")
-    apply_operation = ReadingWriter.apply_operation
-
-    def apply_and_fail(writer, operation):
-        if (result := apply_operation(writer, operation)).added:
-            raise InputError("interrupted")
-        return result
-
-    with monkeypatch.context() as patch, pytest.raises(InputError, match="interrupted"):
-        patch.setattr(ReadingWriter, "apply_operation", apply_and_fail)
-        invoke_command("restore", site, tmp_path / "backup.zip", "--readings-only")
-    invoke_command("restore", site, tmp_path / "backup.zip", "--readings-only")
-    assert (site / "state/screening-restored.msgpack").read_bytes() == b"saved"
 
 
 @pytest.mark.xfail(strict=True, raises=InputError, reason="SG6: it looks like a mount point")
@@ -269,24 +189,6 @@ def test_posted_part_corrects_an_interval_that_was_imported_in_parts(site, tmp_p
         assert get_cells(*store.read_blocks())[0, "a"] == 45
 
 
-def test_restore_keeps_corrections_that_are_posted_while_it_runs(site, tmp_path, monkeypatch):
-    invoke_command("backup", site, tmp_path / "backup.zip")
-    shutil.rmtree(site / "state/readings")
-    apply_operation, corrections = ReadingWriter.apply_operation, {}
-
-    def post_and_apply(writer, operation):
-        block = create_block([len(corrections)], flow=777)
-        apply_operation(writer, plan_post(block))
-        corrections.update(get_cells(block))
-        return apply_operation(writer, operation)
-
-    monkeypatch.setattr(ReadingWriter, "apply_operation", post_and_apply)
-    invoke_command("restore", site, tmp_path / "backup.zip", "--readings-only", "--overwrite")
-    with closing(ReadingStore(site / "state", 60)) as store:
-        cells = get_cells(*store.read_blocks())
-    assert len(cells) == 360 and corrections.items() <= cells.items()
-
-
 @pytest.mark.parametrize("command", ["backup", "export", "changes"])
 def test_reading_command_refuses_an_empty_state_directory(site, tmp_path, command):
     shutil.rmtree(site / "state")
@@ -318,25 +220,6 @@ def test_command_at_a_stopped_site_holds_no_write_transaction(site, monkeypatch)
     """If it were suspended in one, the site could not start."""
     monkeypatch.delattr("splitcast.storage.environment.Environment.begin_write")
     assert "180 readings deleted" in invoke_command("delete", site, "--detectors", "a", "--yes")
-
-
-def test_large_screening_snapshot_is_restored_only_through_operations(site, tmp_path, monkeypatch):
-    monkeypatch.setattr("splitcast.storage.store_restore.MAX_SHARED_SCREENING_BYTES", 2)
-    (site / "state/screening.msgpack").write_bytes(b"saved")
-    invoke_command("backup", site, tmp_path / "backup.zip")
-    shutil.rmtree(site / "state/readings")
-    ReadingStore(site / "state", 60).close()
-    apply_operation = ReadingWriter.apply_operation
-    with closing(ReadingStore(tmp_path / "replica", 60)) as replica:
-
-        def replicate_operation(writer, operation):
-            replica.apply_operation(decode_operation(encode_operation(operation)))
-            return apply_operation(writer, operation)
-
-        monkeypatch.setattr(ReadingWriter, "apply_operation", replicate_operation)
-        invoke_command("restore", site, tmp_path / "backup.zip", "--readings-only")
-    for directory in (site / "state", tmp_path / "replica"):
-        assert [path.read_bytes() for path in directory.glob("screening-restored*")] == [b"saved"]
 
 
 def test_later_deletion_joins_no_interrupted_one(site):
@@ -393,7 +276,8 @@ def test_retired_detector_keeps_its_readings_under_both_ids(site, tmp_path):
     for _ in range(2):
         assert read_rows() == expected
         assert read_rows("--detectors", "north/a") == read_rows("--detectors", "a") == expected
-        invoke_command("restore", site, tmp_path / "backup.zip")
+        result = invoke_site_command("restore", site, tmp_path / "backup.zip")
+        assert "10 readings of the backup stay deleted" in result.output
     invoke_command("delete", site, "--detectors", "north/a", "--yes")
     assert read_rows() == []
 

@@ -18,6 +18,7 @@ from splitcast.storage.lock import announce_release, lock_site_directory
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.writer_process import WriterProcess
 from tests.support.readings import START, create_block, create_flows, create_sites, get_cells
+from tests.support.restore import restore_and_compare
 
 
 def open_fixture(directory):
@@ -103,9 +104,25 @@ def post_second_part(store, detector_id):
     return get_cells(*store.read_blocks()).get((0, detector_id))
 
 
-def test_older_backup_does_not_redo_an_undone_import(site):
+@pytest.mark.parametrize("stage", ["recreated", "4"])
+def test_import_whose_undo_left_no_trace_returns_as_a_change_that_can_be_undone(site, stage):
+    """Neither a recreated store nor one in which format 2 has finalized the undo knows of it."""
+    if stage == "4":
+        copy_stage(site, stage)
     with open_store(site) as store:
         store.write_block(create_block([500], flow=1), imported=False)
+        expected = get_cells(*store.read_blocks())
+    change_id = restore_backup(site.with_name("1.zip"), site).readings.filled.change_id
+    with open_store(site) as store:
+        assert get_cells(*store.read_blocks())[100, "b"] == 99
+        planner = ChangePlanner(store, 1)
+        run_operations(
+            store.apply_operation, planner.plan_reversal(planner.find_change(change_id), True)
+        )
+        assert get_cells(*store.read_blocks()) == expected
+
+
+def test_older_backup_does_not_redo_an_undone_import(site):
     for name in ("2.zip", "1.zip"):
         restore_backup(site.with_name(name), site)
     with open_store(site) as store:
@@ -116,7 +133,7 @@ def test_salvage_keeps_a_value_that_the_backup_has_in_an_undone_import(site):
     copy_stage(site, "3")
     with open_store(site) as store, store.environment.begin_write() as transaction:
         transaction.put([key for key, _ in transaction.cursor() if key[:1] == b"l"][1], b"x")
-    restore_backup(site.with_name("1.zip"), site)
+    restore_backup(site.with_name("1.zip"), site, accept_loss=True)
     with open_store(site) as store:
         assert get_cells(*store.read_blocks(START + 6000, end=START + 6060)) == {(100, "a"): 1}
 
@@ -129,19 +146,9 @@ def test_undo_removes_a_pending_part(site):
         assert post_second_part(store, "b") is None
 
 
-def test_corrected_part_of_the_backup_replaces_that_of_an_older_store(site):
+def test_corrected_part_of_the_backup_is_reported_for_an_older_store(site):
     copy_stage(site, "1")
-    restore_backup(site.with_name("2.zip"), site, overwrite=True)
-    with open_store(site) as store:
-        assert post_second_part(store, "a") == 11
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ST13: format 2 kept no trace of it")
-def test_older_backup_does_not_revive_what_format_2_has_finalized_as_undone(site):
-    copy_stage(site, "4")
-    restore_backup(site.with_name("1.zip"), site)
-    with open_store(site) as store:
-        assert (100, "b") not in get_cells(*store.read_blocks())
+    assert restore_and_compare(site.with_name("2.zip"), site)[0] == (905, 11)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="SE2: format 2 has no part's origin")
@@ -161,32 +168,26 @@ def test_undo_keeps_the_pending_part_of_a_later_post(store):
     assert get_cells(*store.read_blocks()).get((-100, "b")) == 12
 
 
-@pytest.mark.parametrize("overwrite", [False, True])
-def test_restore_keeps_a_post_of_format_2_that_the_backup_never_had(site, overwrite):
+def test_restore_keeps_a_post_of_format_2_that_the_backup_never_had(site):
     with open_store(site) as store:
         store.write_block(create_block([0, 1], flow=1), imported=False)
     backup_path = create_backup(site, site.parent)[0]
     copy_stage(site, "2")
-    restore_backup(backup_path, site, overwrite)
+    assert restore_and_compare(backup_path, site)[0] == (11, 1)
     with open_store(site) as store:
         assert get_cells(*store.read_blocks(end=START + 120)) == {(0, "a"): 11, (1, "a"): 1}
 
 
-def test_undo_of_an_import_of_format_2_uncovers_the_value_of_the_backup(site):
+def test_import_of_format_2_that_covers_a_value_of_the_backup_is_reported(site):
     with open_store(site) as store:
         store.write_block(create_block([100], "b", flow=3), imported=False)
     backup_path = create_backup(site, site.parent)[0]
     copy_stage(site, "1")
-    restore_backup(backup_path, site)
-    with open_store(site) as store:
-        assert get_cells(*store.read_blocks())[100, "b"] == 99
-        operations = ChangePlanner(store, 1).plan_reversal(store.list_changes()[-1], True)
-        run_operations(store.apply_operation, operations)
-        assert get_cells(*store.read_blocks()).get((100, "b")) == 3
+    assert restore_and_compare(backup_path, site) == {100: (99, 3)}
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
-def test_backup_that_has_corrected_a_value_of_format_2_replaces_it(site, is_deleted):
+def test_backup_that_has_corrected_a_value_of_format_2_reports_it(site, is_deleted):
     copy_stage(site, "4" if is_deleted else "2")
     with open_store(site) as store:
         if is_deleted:  # the post then discards the deleted value
@@ -195,9 +196,8 @@ def test_backup_that_has_corrected_a_value_of_format_2_replaces_it(site, is_dele
         store.write_block(create_block([0], flow=1), imported=False)
     backup_path = create_backup(site, site.parent)[0]
     copy_stage(site, "4" if is_deleted else "1")
-    restore_backup(backup_path, site, overwrite=True)
-    with open_store(site) as store:
-        assert get_cells(*store.read_blocks())[0, "a"] == 1
+    stored_flow, saved_flow = restore_and_compare(backup_path, site)[0]
+    assert stored_flow > saved_flow == 1
 
 
 def test_command_does_not_convert_the_store_of_a_running_earlier_release(site):
@@ -219,7 +219,7 @@ def test_command_does_not_convert_the_store_of_a_running_earlier_release(site):
         os.close(descriptor)
 
 
-def test_backup_without_undo_history_corrects_an_older_copy(site):
+def test_backup_without_undo_history_reports_its_correction_of_an_older_copy(site):
     """Format 1 kept no trace of a replaced value."""
     copy_stage(site, "4")
     with open_store(site) as store:
@@ -227,6 +227,5 @@ def test_backup_without_undo_history_corrects_an_older_copy(site):
         run_operations(store.apply_operation, ChangePlanner(store, 1).plan_retention(0, 4e9))
     backup_path = create_backup(site, site.parent)[0]
     copy_stage(site, "4")
-    restore_backup(backup_path, site, overwrite=True)
-    with open_store(site) as store:
-        assert get_cells(*store.read_blocks())[0, "a"] == 1
+    stored_flow, saved_flow = restore_and_compare(backup_path, site)[0]
+    assert stored_flow > saved_flow == 1

@@ -81,9 +81,10 @@ def test_backup_restores_a_lost_site(tmp_path, release, site_id):
     assert list_parts(directory) == [[[5]]]
 
 
-@pytest.mark.parametrize("options", [(), ("--overwrite",)])
+@pytest.mark.parametrize("options", [(), ("--readings-only",)])
 @for_each_release
 def test_backup_keeps_the_later_post_of_its_site(tmp_path, release, options):
     expected, directory = extract_fixture(f"{release}-region", tmp_path)["b"], tmp_path / "b"
-    run_command("site", "restore", directory, tmp_path / "b.zip", *options)
+    result = run_command("site", "restore", directory, tmp_path / "b.zip", *options, check=False)
+    assert (result.returncode, result.stderr) == ("different.csv" in result.stdout, "")
     assert run_command("site", "export", directory).stdout == expected["export"]

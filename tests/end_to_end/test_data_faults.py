@@ -97,7 +97,10 @@ def test_running_site_follows_an_overwrite_an_undo_a_deletion_and_a_restore(
     assert (
         wait_until_reported(cluster, site, "feed_stopped")["message"] == f"no readings since {end}"
     )
-    run_command("site", "restore", site, tmp_path / "backup.zip", "--readings-only", "--overwrite")
+    arguments = "site", "restore", site, tmp_path / "backup.zip", "--readings-only"
+    assert run_command(*arguments, check=False).returncode == 1
+    (path,) = site.glob("state/differences-*/deleted-in-store.csv")
+    run_command("site", "import", site, path, "--overwrite")
     assert run_command("site", "export", site).stdout == expected
     wait_until(lambda: cluster.get_status("a")["latest_reading"] == latest)
     assert get_problem(cluster, "feed_stopped") is None

@@ -2,7 +2,6 @@
 
 import copy
 import random
-import shutil
 from contextlib import closing
 from dataclasses import dataclass, field
 from itertools import accumulate, takewhile
@@ -11,13 +10,11 @@ from unittest.mock import patch
 
 import numpy as np
 
-from splitcast.errors import InputError
 from splitcast.region.readings import ReadingBlock, ReadingParts
 from splitcast.storage import posts
 from splitcast.storage.backup import create_backup, restore_backup
 from splitcast.storage.changes import ChangePlanner, run_operations
 from splitcast.storage.readings import ReadingStore
-from splitcast.storage.salvage import LossError
 from tests.support.readings import START, get_cells
 
 MINUTES = (0, 1, 2, 40, 41, 100)  # in three chunks
@@ -125,16 +122,6 @@ class Model:
             values |= set(Model(kept, late_writes=self.late_writes).get_values().values())
         return last.change_id if len(values) > 1 else None
 
-    def merge_model(self, other):
-        self.request_orders = other.request_orders | self.request_orders
-        for change_id, reversal in other.reversals.items():
-            if change_id not in self.final_ids:
-                self.reversals[change_id] = max(reversal, self.reversals.get(change_id, reversal))
-        for change_id in other.final_ids - self.final_ids:
-            self.reversals[change_id] = other.reversals.get(change_id, (0, False))
-        self.late_writes |= other.late_writes
-        self.writes |= other.writes
-
 
 class Scenario:
     def __init__(self, site, seed, minutes=MINUTES):
@@ -156,9 +143,7 @@ class Scenario:
             self.delete_readings: 2,
             self.revert_change: 4,
             self.run_retention: 1,
-            self.back_up_site: 1,
-            self.restore_site: 3,
-            self.repair_record: 2,
+            self.restore_own_backup: 2,
         }
         (action,) = self._random.choices(list(weights), weights.values())
         self.history.append([action.__name__])
@@ -263,121 +248,17 @@ class Scenario:
         model.final_ids |= final_ids
         self._discard_final_writes()
 
-    def back_up_site(self):
-        path = self._site.with_name(f"{len(self.history)}.zip")
-        create_backup(self._site, path)
-        shutil.copytree(self._site / "state/readings", path.with_suffix(""))
-        self._backups.append((path, copy.deepcopy(self._model)))
-
-    def repair_record(self):
-        """Any backup leaves only the losses that it names, and the newest leaves none."""
-        self.back_up_site()
-        (path, _), (newest_path, _) = self._random.choice(self._backups), self._backups[-1]
+    def restore_own_backup(self):
+        """Whatever has happened since a backup, restoring it leaves the model's values."""
+        self._backups.append(self._site.with_name(f"{len(self.history)}.zip"))
+        create_backup(self._site, self._backups[-1])
+        path = self._random.choice(self._backups)
+        self.history[-1] += [path.name]
         with self._open_store() as store, store.environment.begin_write() as transaction:
-            prefix = self._random.choice([b"c", b"c", b"l", b"l", b"f", b"h", b"m", b"r"])
-            if not (records := [item for item in transaction.cursor() if item[0][:1] == prefix]):
-                return
-            key, value = self._random.choice(records)
-            transaction.put(key, value[:-1] + bytes([value[-1] ^ 1]))
-        self.history[-1] += [path.name, key]
-        try:
-            restore_backup(path, self._site)
-            spans, record_count = [], 0
-        except LossError:
-            assert path != newest_path, self.history
-            try:
-                losses = restore_backup(path, self._site, accept_loss=True).readings.losses
-            except InputError:  # only the lost record says that a change of `path` was undone
-                assert prefix == b"f" and self._model.is_undone(key[1:].decode()), self.history
-                losses = restore_backup(newest_path, self._site).readings.losses
-            spans, record_count = losses.reading_spans, losses.record_count
-        for (minute, _), _ in self._read_values().items() ^ self._model.get_values().items():
-            is_named = any(start <= START + 60 * minute < end for start, end in spans)
-            assert is_named or (prefix == b"f" and record_count), self.history
-        restore_backup(newest_path, self._site, overwrite=True)
-
-    def restore_site(self):
-        if not self._backups:
-            return
-        path, saved = self._random.choice(self._backups)
-        fault = self._random.choice(["none", "none", "damage", "loss", "rollback"])
-        overwrite = self._random.random() < 0.5
-        self.history[-1] += [path.name, fault, overwrite]
-        self._apply_fault(fault, path)
-        self.history.append(["restore_backup"])
-        restore_time = self.now
-        before = self._model.get_values()
-        self._model.merge_model(saved)
-        try:
-            restore_backup(path, self._site, overwrite)
-        except InputError:
-            assert fault in ("rollback", "loss") and not overwrite, self.history
-            if fault == "loss":  # only an interval with parts of both sides may need consent
-                changed = before.items() - self._model.get_values().items()
-                parts = [
-                    item for item in self._model.list_active_writes() if item.offset_s is not None
-                ]
-                assert changed, self.history
-                for cell, _ in changed:
-                    assert {item in saved.writes for item in parts if item.cell == cell} == {
-                        False,
-                        True,
-                    }
-            assert self._read_values() == before
-            restore_backup(path, self._site, overwrite := True)
-        assert overwrite or before.items() <= self._model.get_values().items(), self.history
-        self._model.final_ids |= saved.final_ids
-        assert self._model.final_ids.isdisjoint(self._read_changes()), self.history
-        self._discard_final_writes()
-        if overwrite:
-            self._revert_model(saved, restore_time)
-
-    def _apply_fault(self, fault, backup_path):
-        directory = self._site / "state/readings"
-        if fault == "damage":  # of a record that the others make redundant
-            with self._open_store() as store, store.environment.begin_write() as transaction:
-                keys = [key for key, _ in transaction.cursor() if key[:1] in (b"m", b"q", b"v")]
-                if len(keys) > 1:
-                    transaction.delete(self._random.choice(keys))
-        elif fault != "none":
-            shutil.rmtree(directory)
-            self._model = Model()
-            # The history after the backup is abandoned, with its backups.
-            count = [path for path, _ in self._backups].index(backup_path) + 1
-            del self._backups[count:]
-            if fault == "rollback":
-                path, model = self._random.choice(self._backups)
-                self.history[-1] += [path.name]
-                shutil.copytree(path.with_suffix(""), directory)
-                self._model = copy.deepcopy(model)
-            for _ in range(self._random.choice([0, 1, 2, 4])):
-                self._post_values(self._create_values(self._random.choice(OFFSETS)), "")
-
-    def _revert_model(self, saved, restore_time):
-        """Copy the reversals of a restore, and check that they affect no later post."""
-        model, order = self._model, len(self.history)
-        later_writes = model.writes - saved.writes
-        later_posts = {write for write in later_writes if write.kind == "post"}
-        known_ids, restore_id = {write.change_id for write in model.writes}, None
-        for change in self._list_changes():
-            if change.is_undone != model.is_undone(change.change_id):
-                assert change.change_id not in {write.change_id for write in later_posts}
-                model.reversals[change.change_id] = order, change.is_undone
-            if change.change_id not in known_ids and restore_time < change.created_at <= self.now:
-                restore_id = change.change_id
-        current = model.replay_writes()
-        posted = {write.cell for write in later_posts if not model.is_undone(write.change_id)}
-        stored, restored = self._read_values(), {}
-        for cell, (value, saved_write) in saved.replay_writes().items():
-            own_value, write = current.get(cell, (None, None))
-            # An import that repeats a later post's value may stay.
-            is_kept = write in later_posts or (cell in posted and stored.get(cell, -1) == own_value)
-            # A retried row has the time of its first attempt, which may precede the backup's value.
-            is_kept = is_kept and write.order >= saved_write.order
-            if own_value != value and not is_kept:
-                restored[cell, None] = value
-        self.history[-1] += [restored, restore_id]
-        model.add_writes(order + 0.5, "import", restore_id, restored)
+            keys = [key for key, _ in transaction.cursor() if key[:1] in (b"m", b"q", b"v")]
+            if len(keys) > 1 and self._random.random() < 0.3:  # the other records imply these
+                transaction.delete(self._random.choice(keys))
+        assert restore_backup(path, self._site).readings.filled.change_id is None, self.history
 
     def _discard_final_writes(self):
         model = self._model

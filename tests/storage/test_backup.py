@@ -35,6 +35,7 @@ from splitcast.storage.lock import lock_site_directory
 from splitcast.storage.readings import ReadingStore
 from splitcast.storage.salvage import LossError
 from tests.support.readings import START, create_block, create_flows, create_sites, get_cells
+from tests.support.restore import restore_and_compare
 
 
 @pytest.fixture(scope="module")
@@ -122,21 +123,17 @@ def test_restore_fills_the_gaps_of_a_store_that_was_created_anew(site, backup_pa
 def test_restore_keeps_newer_readings_and_configuration(site, backup_path):
     write_flow(site, [1, 100], 7)
     write_settings(site, replace(read_settings(site), blocked_neighbors=("south",)))
-    result = restore_backup(backup_path, site)
+    assert restore_and_compare(backup_path, site) == {1: (7, 5)}
     assert read_flows(site / "state") == {0: 5, 1: 7, 100: 7}
-    assert [change.overwritten for change in result.readings.reverted.kept_changes] == [1]
     assert read_settings(site).blocked_neighbors == ("south",)
 
 
-def test_older_state_does_not_undo_a_correction_in_the_backup(site, tmp_path):
+def test_correction_in_the_backup_of_an_older_store_is_reported(site, tmp_path):
     old_site = shutil.copytree(site, tmp_path / "old")
     write_flow(site, [1, 2], 7)
     backup_path = create_backup(site, tmp_path)[0]
-    with pytest.raises(InputError, match="would replace 1 stored readings"):
-        restore_backup(backup_path, old_site)
-    assert read_flows(old_site / "state") == {0: 5, 1: 5}
-    restore_backup(backup_path, old_site, overwrite=True)
-    assert read_flows(old_site / "state") == {0: 5, 1: 7, 2: 7}
+    assert restore_and_compare(backup_path, old_site) == {1: (5, 7)}
+    assert read_flows(old_site / "state") == {0: 5, 1: 5, 2: 7}
 
 
 def test_restore_salvages_the_intact_chunks_of_a_corrupt_store(site, backup_path):
@@ -156,17 +153,6 @@ def test_restore_keeps_a_correction_in_an_intact_chunk_of_a_corrupt_store(site, 
     corrupt_flow(site, 123.456)
     restore_backup(backup_path, site, accept_loss=True)
     assert read_flows(site / "state") == {0: 5, 1: 7}
-
-
-def test_backup_wins_over_a_finalized_import_but_not_over_a_finalized_post(site, backup_path):
-    write_flow(site, [1, 2], 7)
-    with closing(ReadingStore(site / "state", 60)) as store:
-        planner = ChangePlanner(store, 1)
-        run_operations(store.apply_operation, planner.plan_import([create_block([0], flow=9)], ""))
-        run_operations(store.apply_operation, planner.plan_retention(0, time.time() + 100 * 86_400))
-    result = restore_backup(backup_path, site, overwrite=True).readings.reverted.result
-    assert (result.overwritten, result.kept) == (1, 1)
-    assert read_flows(site / "state") == {0: 5, 1: 7, 2: 7}
 
 
 def test_restore_keeps_an_unreadable_store(site, backup_path):
@@ -242,31 +228,9 @@ def run_plan(site, create_plan):
         return run_operations(store.apply_operation, create_plan(ChangePlanner(store, 1)))
 
 
-@pytest.mark.parametrize("is_deleted", [False, True])
-def test_overwrite_undoes_an_import_that_covers_what_it_uncovers(site, backup_path, is_deleted):
-    write_flow(site, [2], 7)
-    wrong = [create_block(range(4), flow=99)]
-    if is_deleted:
-        run_plan(site, lambda planner: planner.plan_deletion(None, None, None))
-    for _ in range(1 if is_deleted else 3):
-        run_plan(site, lambda planner: planner.plan_import(wrong, ""))
-    restore_backup(backup_path, site, overwrite=True)
-    assert read_flows(site / "state") == {0: 5, 1: 5, 2: 7}
-
-
-def test_restore_names_a_later_post_that_extended_a_change_of_the_backup(site, tmp_path):
-    write_flow(site, [1], 6)
-    backup_path = create_backup(site, tmp_path)[0]
-    write_flow(site, [0, 1], 99)
-    (change,) = restore_backup(backup_path, site, overwrite=True).readings.reverted.kept_changes
-    run_plan(site, lambda planner: planner.plan_reversal(change, True))
-    restore_backup(backup_path, site, overwrite=True)
-    assert read_flows(site / "state") == {0: 5, 1: 6}
-
-
 def test_restore_brings_expired_readings_back_only_for_a_longer_retention(site, backup_path):
     run_plan(site, lambda planner: planner.plan_retention(START + 86_400, START))
-    restore_backup(backup_path, site, overwrite=True)
+    restore_backup(backup_path, site)
     assert read_flows(site / "state") == {}
     write_settings(site, replace(read_settings(site), retention_days=36_500))
     restore_backup(backup_path, site)
@@ -357,12 +321,13 @@ def test_later_post_stays_although_the_clock_of_the_backup_was_ahead(
         shutil.copytree(tmp_path / copy_name, site / "state/readings")
     write_flow(site, [2], 7)
     for flow in (8, 9):
-        restore_backup(backup_path, site, overwrite=True)
+        differences = restore_and_compare(backup_path, site)
         write_flow(site, [3], flow)
-        assert read_flows(site / "state") == {0: 5, 1: 5, 2: 7, 3: flow}
+        stale_flow = 99 if copy_name == "after the jump" else 5
+        assert read_flows(site / "state") == {0: 5, 1: stale_flow, 2: 7, 3: flow}
+        assert (differences[2], differences.get(1, (5, 5))) == ((7, 5), (stale_flow, 5))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ST41: no date is provably wrong")
 def test_later_post_stays_once_the_wrong_date_of_the_backup_has_passed(site, tmp_path, monkeypatch):
     old_site = shutil.copytree(site, tmp_path / "old")
     with monkeypatch.context() as patch:
@@ -371,33 +336,8 @@ def test_later_post_stays_once_the_wrong_date_of_the_backup_has_passed(site, tmp
         backup_path = create_backup(site, tmp_path)[0]
     write_flow(old_site, [2], 7)
     monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 2 * 86_400)
-    restore_backup(backup_path, old_site, overwrite=True)
+    assert restore_and_compare(backup_path, old_site) == {2: (7, 5)}
     assert read_flows(old_site / "state")[2] == 7
-
-
-def test_shift_of_later_posts_can_be_interrupted_at_any_operation(site, tmp_path, monkeypatch):
-    old_site, apply_operation = (
-        shutil.copytree(site, tmp_path / "old"),
-        ReadingStore.apply_operation,
-    )
-    with monkeypatch.context() as patch:
-        patch.setattr(time, "time", lambda: time.time_ns() / 1e9 + 86_400)
-        write_flow(site, [2, 3, 5000], 5)
-    backup_path = create_backup(site, tmp_path)[0]
-    write_flow(old_site, [2, 5000], 7)
-    for limit in range(7):
-        copy, counter = shutil.copytree(old_site, tmp_path / str(limit)), itertools.count(-limit)
-
-        def interrupt_operation(store, operation, copy=copy, counter=counter):
-            if store.environment.directory == copy / "state/readings" and not next(counter):
-                raise KeyboardInterrupt
-            return apply_operation(store, operation)
-
-        monkeypatch.setattr(ReadingStore, "apply_operation", interrupt_operation)
-        with pytest.raises(KeyboardInterrupt):
-            restore_backup(backup_path, copy, overwrite=True)
-        restore_backup(backup_path, copy)
-        assert read_flows(copy / "state") == {0: 5, 1: 5, 2: 7, 3: 5, 5000: 7}
 
 
 @pytest.fixture
@@ -437,19 +377,17 @@ def test_a_lost_weights_file_is_reported_and_prevents_no_backup(site, weights_pa
 
 
 @pytest.mark.parametrize("aliases", [{}, {"a": "north/a"}])
-def test_undo_history_of_the_backup_replaces_a_corrupt_one(site, tmp_path, monkeypatch, aliases):
+def test_corrupt_undo_history_changes_no_reading(site, tmp_path, monkeypatch, aliases):
     run_plan(site, lambda planner: planner.plan_import([create_block([0, 1], flow=99)], ""))
     backup_path = create_backup(site, tmp_path)[0]
     monkeypatch.setattr("splitcast.region.site_configuration.build_aliases", lambda *_: aliases)
     with closing(ReadingStore(site / "state", 60)) as store:
         block = create_block([1], [aliases.get("a", "a")], flow=7)
         store.apply_operation(replace(plan_post(block), aliases=aliases))
-        change = store.list_changes()[0]
         with store.environment.begin_write() as transaction:
             transaction.put(next(key for key, _ in transaction.cursor() if key[:1] == b"l"), b"x")
-    restore_backup(backup_path, site)
-    run_plan(site, lambda planner: planner.plan_reversal(change, True))
-    assert read_flows(site / "state") == {0: 5, 1: 7}
+    assert restore_backup(backup_path, site).readings.losses.history_spans
+    assert read_flows(site / "state") == {0: 99, 1: 7}
 
 
 def test_repair_of_an_overwritten_chunk_needs_no_consent(site, tmp_path):
@@ -484,7 +422,7 @@ def test_lost_overwrite_needs_consent_but_reverts_no_other_change(site, tmp_path
     corrupt_flow(site, 123.456)
     expected_files = read_files(site, "**/[!l]*")  # without LMDB's lock files
     with pytest.raises(LossError):
-        restore_backup(backup_path, site, overwrite=True)
+        restore_backup(backup_path, site)
     assert expected_files.items() <= read_files(site, "**/*").items()
     assert not list(site.glob("state/replaced-*"))
     restore_backup(backup_path, site, accept_loss=True)
@@ -515,16 +453,6 @@ def test_corrupt_record_that_the_backup_has_is_no_loss(site, tmp_path, prefix):
     assert restore_backup(backup_path, site).readings.losses[:5] == ([], [], 0, 0, True)
 
 
-def test_newer_backup_supplies_the_undo_history_that_a_salvage_lacked(site, backup_path, tmp_path):
-    write_flow(site, [1], 99)
-    create_backup(site, tmp_path / "newer.zip")
-    corrupt_record(site, b"l")
-    assert restore_backup(backup_path, site).readings.losses.history_spans
-    restore_backup(tmp_path / "newer.zip", site)
-    undo_last_change(site)
-    assert read_flows(site / "state") == {0: 5, 1: 5}
-
-
 @pytest.mark.parametrize("fault", ["corruption", "loss", "loss and a part"])
 def test_outdated_parts_of_the_backup_replace_no_later_value(site, tmp_path, fault):
     def post_part(offset_s, flow):
@@ -544,18 +472,6 @@ def test_outdated_parts_of_the_backup_replace_no_later_value(site, tmp_path, fau
     restore_backup(backup_path, site)
     post_part(150, 1)
     assert read_flows(site / "state")[2] == 3
-
-
-def test_rolled_back_store_adopts_the_undo_and_the_redo_of_two_backups(site, tmp_path):
-    run_plan(site, lambda planner: planner.plan_import([create_block([2], flow=7)], ""))
-    old_site = shutil.copytree(site, tmp_path / "old")
-    undo_last_change(site)
-    create_backup(site, tmp_path / "undone.zip")
-    run_plan(site, lambda planner: planner.plan_reversal(planner.store.list_changes()[0], False))
-    create_backup(site, tmp_path / "redone.zip")
-    restore_backup(tmp_path / "undone.zip", old_site, overwrite=True)
-    restore_backup(tmp_path / "redone.zip", old_site)
-    assert read_flows(old_site / "state") == {0: 5, 1: 5, 2: 7}
 
 
 @pytest.mark.parametrize("second_command", ["write", "2.zip", "3.zip"])
@@ -579,28 +495,12 @@ def test_only_a_complete_backup_ends_a_loss_before_the_start(site, tmp_path, sec
         assert bool(LossMonitor(checkpoints, store, None).loss) == (second_command != "3.zip")
 
 
-def test_overwrite_keeps_a_retried_row_that_is_older_than_an_undone_import(site, tmp_path):
-    def post_rows(minutes):
-        operation = replace(plan_post(create_block(minutes, flow=7)), request_id="key")
-        run_plan(site, lambda _: [operation])
-
-    post_rows([2])
-    run_plan(site, lambda planner: planner.plan_import([create_block([1], flow=99)], ""))
-    undo_last_change(site)
-    backup_path = create_backup(site, tmp_path)[0]
-    post_rows([1, 2])
-    restore_backup(backup_path, site, overwrite=True)
-    assert read_flows(site / "state") == {0: 5, 1: 7, 2: 7}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ST46: the import counts as a post")
-def test_overwrite_replaces_a_finalized_import_that_equals_a_corrected_post(site, tmp_path):
+def test_finalized_import_that_equals_a_corrected_post_is_reported(site, tmp_path):
     write_flow(site, [1], 7)
     backup_path = create_backup(site, tmp_path)[0]
     run_plan(site, lambda planner: planner.plan_import([create_block([1], flow=5)], ""))
     run_plan(site, lambda planner: planner.plan_finalization(planner.store.list_changes()[-1], 0))
-    restore_backup(backup_path, site, overwrite=True)
-    assert read_flows(site / "state")[1] == 7
+    assert restore_and_compare(backup_path, site) == {1: (5, 7)}
 
 
 def test_generation_starts_before_the_settings_are_restored(backup_path, tmp_path, monkeypatch):
@@ -615,27 +515,6 @@ def test_generation_starts_before_the_settings_are_restored(backup_path, tmp_pat
     assert (tmp_path / "new/.generation.toml").exists()
 
 
-@pytest.mark.parametrize(("is_corrected", "expected"), [(False, 3), (True, 7)])
-def test_restored_barrier_covers_only_the_parts_of_the_backup(
-    site, tmp_path, is_corrected, expected
-):
-    def post_part(directory, offset_s, flow):
-        part = ReadingParts(30, create_flows({(START + offset_s, "a"): flow}))
-        run_plan(directory, lambda _: [plan_post(create_block([]), [part])])
-
-    post_part(site, 120, 90)
-    old_site = shutil.copytree(site, tmp_path / "old")
-    post_part(site, 150, 1)
-    backup_path = create_backup(site, tmp_path)[0]
-    if is_corrected:
-        shutil.rmtree(old_site / "state/readings")
-        post_part(old_site, 120, 2)
-    write_flow(old_site, [2], 3)
-    restore_backup(backup_path, old_site)
-    post_part(old_site, 150, 5)
-    assert read_flows(old_site / "state")[2] == expected
-
-
 def create_parts(flows):
     """`flows` is keyed by the offset in minute 2."""
     cells = {(START + 120 + offset_s, "a"): flow for offset_s, flow in flows.items()}
@@ -646,16 +525,90 @@ def post_parts(site, flows):
     run_plan(site, lambda _: [plan_post(create_block([]), create_parts(flows))])
 
 
-@pytest.mark.parametrize(("first", "last", "expected"), [(90, {30: 1}, 3), (2, {0: 4}, 5)])
-def test_parts_across_a_restore_give_the_same_sum_as_without_the_loss(site, first, last, expected):
-    post_parts(site, {0: 90, 30: 1})
+@pytest.mark.parametrize(
+    ("saved", "stored", "differences", "restored", "later", "expected"),
+    [
+        ({0: 90, 30: 1}, {}, {}, 91, {0: 4}, 5),
+        ({0: 90}, {}, {}, None, {30: 1}, 91),
+        ({0: 90}, {30: 1}, {}, 91, {0: 4}, 5),
+        ({0: 90, 30: 1}, {0: 90}, {}, 91, {0: 4}, 5),
+        ({0: 90, 30: 1}, {0: 4}, {2: (None, 91)}, None, {30: 2}, 6),
+        ({0: 90}, {0: 4}, {}, None, {30: 1}, 5),
+    ],
+)
+def test_parts_fill_a_gap_unless_a_stored_one_differs(
+    site, saved, stored, differences, restored, later, expected
+):
+    post_parts(site, saved)
     backup_path = create_backup(site, site.parent)[0]
     shutil.rmtree(site / "state/readings")
-    post_parts(site, {0: first})
-    write_flow(site, [2], 3)
-    restore_backup(backup_path, site)
-    post_parts(site, last)
+    write_flow(site, [100], 1)
+    if stored:
+        post_parts(site, stored)
+    assert restore_and_compare(backup_path, site) == differences
+    assert read_flows(site / "state").get(2) == restored
+    post_parts(site, later)
     assert read_flows(site / "state")[2] == expected
+
+
+def test_restore_revives_no_deleted_part(site):
+    post_parts(site, {0: 90})
+    backup_path = create_backup(site, site.parent)[0]
+    run_plan(site, lambda planner: planner.plan_deletion(START + 120, None, None))
+    restore_backup(backup_path, site)
+    post_parts(site, {30: 1})
+    assert read_flows(site / "state") == {0: 5, 1: 5}
+
+
+@pytest.mark.parametrize("is_final", [False, True])
+@pytest.mark.parametrize("is_undone_in_store", [False, True])
+@pytest.mark.parametrize("kind", ["import", "post"])
+def test_undo_on_either_side_is_reported(site, tmp_path, kind, is_undone_in_store, is_final):
+    block = create_block([1, 100], flow=7)
+    run_plan(site, lambda x: [plan_post(block)] if kind == "post" else x.plan_import([block], ""))
+    other_site = shutil.copytree(site, tmp_path / "other")
+    undo_last_change(site)
+    if is_final:
+        run_plan(site, lambda planner: planner.plan_retention(0, 4e9))
+    source, target = (other_site, site) if is_undone_in_store else (site, other_site)
+    expected = read_flows(target / "state")
+    differences = restore_and_compare(create_backup(source, tmp_path)[0], target)
+    assert read_flows(target / "state") == expected
+    assert differences == (
+        {1: (5, 7), 100: (None, 7)} if is_undone_in_store else {1: (7, 5), 100: (7, None)}
+    )
+
+
+def test_empty_store_becomes_a_copy_with_the_undo_history(site, tmp_path):
+    write_flow(site, [1], 7)
+    backup_path = create_backup(site, tmp_path)[0]
+    shutil.rmtree(site / "state/readings")
+    assert read_flows(site / "state") == {}
+    assert restore_backup(backup_path, site).readings.is_copy
+    undo_last_change(site)
+    assert read_flows(site / "state") == {0: 5, 1: 5}
+
+
+@pytest.mark.parametrize("is_imported", [False, True])
+def test_filled_and_equal_readings_expire_like_those_of_the_backup(site, tmp_path, is_imported):
+    with closing(ReadingStore(site / "state", 60)) as store:
+        store.write_block(create_block([0, 1, 100], flow=5), imported=is_imported)
+    backup_path = create_backup(site, tmp_path)[0]
+    shutil.rmtree(site / "state/readings")
+    write_flow(site, [0, 1], 5)
+    restore_backup(backup_path, site)
+    run_plan(site, lambda planner: planner.plan_retention(START + 86_400, 4e9))
+    assert read_flows(site / "state") == ({0: 5, 1: 5, 100: 5} if is_imported else {})
+
+
+def test_backup_replaces_the_older_copy_of_a_corrupt_chunk(site, tmp_path):
+    old_site = shutil.copytree(site, tmp_path / "old")
+    write_flow(site, [1, 100], 7)
+    backup_path = create_backup(site, tmp_path)[0]
+    write_flow(old_site, [3, 100], 2), write_flow(old_site, [2], 123.456)
+    corrupt_flow(old_site, 123.456)
+    assert restore_and_compare(backup_path, old_site, accept_loss=True) == {100: (2, 7)}
+    assert read_flows(old_site / "state") == {0: 5, 1: 7, 3: 2, 100: 2}
 
 
 def test_import_keeps_posted_parts_of_an_equal_sum(site):
@@ -676,55 +629,39 @@ def test_backup_keeps_a_file_that_is_created_while_it_runs(site, tmp_path, monke
     assert path.read_text() == "other"
 
 
-def test_newer_backup_finalizes_the_undone_import_that_an_older_one_revived(site, tmp_path):
-    run_plan(site, lambda planner: planner.plan_import([create_block([2], flow=7)], ""))
-    create_backup(site, tmp_path / "older.zip")
-    undo_last_change(site)
-    run_plan(site, lambda planner: planner.plan_retention(0, 4e9))
-    create_backup(site, tmp_path / "newer.zip")
-    corrupt_record(site, b"f")
-    restore_backup(tmp_path / "older.zip", site, accept_loss=True)
-    restore_backup(tmp_path / "newer.zip", site, overwrite=True)
-    assert read_flows(site / "state") == {0: 5, 1: 5}
-    with closing(ReadingStore(site / "state", 60)) as store:
-        assert store.list_changes() == []
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="SK5: it needs --overwrite")
 def test_parts_of_the_backup_invalidate_no_later_sum(site, tmp_path):
     post_parts(site, {0: 90, 30: 1})
     backup_path = create_backup(site, tmp_path)[0]
     shutil.rmtree(site / "state/readings")
     post_parts(site, {0: 5}), write_flow(site, [2], 3), post_parts(site, {30: 6})
-    restore_backup(backup_path, site)
+    assert restore_and_compare(backup_path, site) == {2: (11, 91)}
     assert read_flows(site / "state")[2] == 11
 
 
-def test_repeated_part_in_an_older_copy_replaces_no_correction_of_the_backup(site, tmp_path):
+def test_repeated_part_in_an_older_copy_hides_no_correction_of_the_backup(site, tmp_path):
     post_parts(site, {0: 90, 30: 1})
     old_site = shutil.copytree(site, tmp_path / "old")
     write_flow(site, [2], 3)
     backup_path = create_backup(site, tmp_path)[0]
     post_parts(old_site, {30: 1})
-    restore_backup(backup_path, old_site, overwrite=True)
-    assert read_flows(old_site / "state")[2] == 3
+    assert restore_and_compare(backup_path, old_site) == {2: (91, 3)}
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="ST55: it needs --overwrite")
-def test_restore_completes_a_pending_correction_without_consent(site, tmp_path):
+def test_pending_correction_stays_pending_after_a_restore(site, tmp_path):
     post_parts(site, {0: 90, 30: 1})
     backup_path = create_backup(site, tmp_path)[0]
     shutil.rmtree(site / "state/readings")
     write_flow(site, [2], 91), post_parts(site, {0: 4})
-    restore_backup(backup_path, site)
+    assert restore_and_compare(backup_path, site) == {}
+    assert read_flows(site / "state")[2] == 91
+    post_parts(site, {30: 1})
     assert read_flows(site / "state")[2] == 5
 
 
-def test_correction_that_an_older_copy_got_again_invalidates_its_part(site, tmp_path):
+def test_sum_that_replaced_a_correction_in_an_older_copy_is_reported(site, tmp_path):
     post_parts(site, {0: 90})
     old_site = shutil.copytree(site, tmp_path / "old")
     post_parts(site, {30: 1}), write_flow(site, [2], 3)
     backup_path = create_backup(site, tmp_path)[0]
     write_flow(old_site, [2], 3), post_parts(old_site, {30: 1})
-    restore_backup(backup_path, old_site, overwrite=True)
-    assert read_flows(old_site / "state")[2] == 3
+    assert restore_and_compare(backup_path, old_site) == {2: (91, 3)}

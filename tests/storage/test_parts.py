@@ -1,9 +1,7 @@
-"""Sums of parts, compared with a second store that had no loss and never got the undone posts."""
+"""Sums of parts, compared with a second store that never got the undone posts."""
 
 import random
-import time
 from contextlib import ExitStack, closing
-from functools import partial
 from itertools import count
 
 import numpy as np
@@ -16,7 +14,6 @@ from splitcast.storage.layers import BARRIERS, Layer, compute_readings
 from splitcast.storage.migration import LegacyParts, convert_chunk, convert_parts
 from splitcast.storage.operations import StoreReadings
 from splitcast.storage.readings import ReadingStore
-from splitcast.storage.restoration import Restoration
 from splitcast.storage.stamps import set_stamp
 from tests.support.readings import START, create_block, create_flows, get_cells
 
@@ -75,29 +72,6 @@ def compare_further_posts(generator, store, reference):
         content = create_content(generator)
         post_content(store, content), post_content(reference, content)
         assert read_values(store) == read_values(reference)
-
-
-@pytest.mark.parametrize("seed", range(10))
-def test_restored_store_equals_one_that_lost_nothing(create_store, monkeypatch, seed):
-    def write_contents(*stores):
-        for _ in range(generator.randint(2, 6)):
-            content = create_content(generator)
-            monkeypatch.setattr(time, "time", partial(float, time.time() + 1))
-            write_content = generator.choice([post_content, post_content, import_content])
-            for store in stores:
-                write_content(store, content)
-
-    generator, reference = random.Random(seed), create_store()
-    write_contents(reference)
-    store = create_store(reference if seed % 2 else None)  # rolled back, or lost
-    write_contents(reference)
-    backup, backup_time = create_store(reference), time.time() + 0.5
-    write_contents(store, reference)
-    if seed % 3 == 0:
-        finalize_changes(store), finalize_changes(backup)
-    planner = ChangePlanner(store, 1)
-    Restoration(planner, store.apply_operation, backup, backup_time, 0).merge_backup()
-    compare_further_posts(generator, store, reference)
 
 
 @pytest.mark.parametrize("seed", range(5))

@@ -153,10 +153,7 @@ def _restore_readings_only(
     configuration = load_current_configuration(directory)
     with open_backup(backup, directory) as (index, store), open_editor(configuration) as editor:
         restore = StoreRestore(configuration, store, backup, report.write_differences)
-        if dry_run:
-            readings = restore.preview_open_store(editor.store)
-        else:
-            readings = restore.restore_open_store(editor.store, editor.writer)
+        readings = restore.restore_open_store(editor.store, None if dry_run else editor.writer)
     click.echo(f"{'Verified' if dry_run else 'Restored the readings of'} {_describe_backup(index)}")
     _print_readings(readings, directory, dry_run)
 

@@ -128,7 +128,7 @@ class DifferenceReport:
 
 
 class _DeletionSpans:
-    """Joins the backup's deleted readings into spans that contain no other stored reading."""
+    """Joins the backup's deleted readings into spans that contain no other reading of either."""
 
     def __init__(self, interval_s: int) -> None:
         self._interval_s = interval_s
@@ -136,7 +136,8 @@ class _DeletionSpans:
         self._open_indexes: dict[str, int] = {}  # the chunk in which the last span may continue
 
     def add_chunk(self, item: ChunkComparison) -> None:
-        has_reading, is_deleted = find_readings(item.stored), item.is_deleted_in_backup
+        has_reading = find_readings(item.stored) | find_readings(item.saved)
+        is_deleted = item.is_deleted_in_backup
         for column in np.flatnonzero(is_deleted.any(axis=0)):
             detector_id = item.stored.detector_ids[column]
             spans, is_open = (

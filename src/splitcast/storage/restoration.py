@@ -115,10 +115,13 @@ class Restoration:
         run_operations(writer, [*_plan_screening(screening), replace(last, time=time.time())])
         return replace(result, change_id=last.change_id)
 
-    def compare_chunks(self) -> Iterator[ChunkComparison]:
-        """Yield the chunks that differ, in time order. A gap is no difference."""
+    def compare_chunks(self, includes_gaps: bool) -> Iterator[ChunkComparison]:
+        """Yield the chunks that differ, in time order.
+
+        After `fill_gaps`, a gap remains only in a reading for which a concurrent post conflicted.
+        """
         for pair in self._read_chunk_pairs():
-            item = pair.compare_readings()
+            item = pair.compare_readings(includes_gaps)
             if (item.is_different | item.is_deleted_in_store | item.is_deleted_in_backup).any():
                 yield item
 
@@ -235,16 +238,20 @@ class _ChunkPair:
         self._stored = _ChunkContent(stored_layers, saved_undone_ids, self._axes, interval_s)
         self._saved = _ChunkContent(saved_layers, stored_undone_ids, self._axes, interval_s)
 
-    def compare_readings(self) -> ChunkComparison:
+    def compare_readings(self, includes_gaps: bool = False) -> ChunkComparison:
         stored, saved = self._stored, self._saved
-        is_different = _find_conflicts(stored.readings, saved.readings)
-        is_pending = ~find_readings(stored.readings) & find_readings(saved.readings)
-        is_deleted = stored.find_deleted_readings(saved) & ~is_different
+        has_conflict = _find_conflicts(stored.readings, saved.readings)
+        is_deleted = stored.find_deleted_readings(saved) & ~has_conflict
+        has_gap = np.zeros_like(has_conflict)
+        for quantity, values in saved.readings.values.items():
+            has_gap |= np.isfinite(values) & np.isnan(stored.readings.values[quantity])
+        if not includes_gaps:
+            has_gap &= self._find_part_conflicts()
         return ChunkComparison(
             self._index,
             stored.readings,
             saved.readings,
-            is_different | (is_pending & self._find_part_conflicts() & ~is_deleted),
+            has_conflict | (has_gap & ~is_deleted),
             is_deleted,
             saved.find_deleted_readings(stored) & ~find_readings(saved.readings),
         )

@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from splitcast.errors import CorruptStoreError
@@ -64,29 +65,23 @@ class StoreRestore:
         self._directory = configuration.state_directory / "readings"
 
     def restore_open_store(
-        self, store: ReadingStore, writer: OperationWriter, losses: Losses | None = None
+        self, store: ReadingStore, writer: OperationWriter | None, losses: Losses | None = None
     ) -> ReadingsResult:
-        """Fill the gaps of `store` through `writer`."""
+        """Fill the gaps of `store` through `writer`. Without one, only count them."""
         configuration, result = self._configuration, ReadingsResult()
         result.source_version = store.get_version()
         aliases = find_stored_aliases(configuration, read_merged_layers(store, self._backup))
         expiry_end = store.compute_expiry_end(configuration.settings.retention_days)
         restoration = Restoration(store, self._backup, aliases, expiry_end)
         result.filled = restoration.fill_gaps(
-            writer,
+            writer or partial(_preview_import, store),
             f"restore {self._backup_path.name}",
             losses.outdated_spans if losses else (),
             b"" if losses else self._read_screening(store),
         )
-        self._handle_differences(restoration.compare_chunks(), configuration.manifest.parameters)
+        comparisons = restoration.compare_chunks(includes_gaps=writer is not None)
+        self._handle_differences(comparisons, configuration.manifest.parameters)
         return result
-
-    def preview_open_store(self, store: ReadingStore) -> ReadingsResult:
-        def preview_import(operation: Operation) -> OperationResult:
-            is_import = isinstance(operation, ImportReadings)
-            return store.preview_operation(operation) if is_import else OperationResult()
-
-        return self.restore_open_store(store, preview_import)
 
     def preview_store(self) -> ReadingsResult:
         if not has_store(self._directory):
@@ -98,7 +93,9 @@ class StoreRestore:
             return result
         with closing(self._open_store()) as store:
             return (
-                ReadingsResult(is_copy=True) if _is_empty(store) else self.preview_open_store(store)
+                ReadingsResult(is_copy=True)
+                if _is_empty(store)
+                else self.restore_open_store(store, None)
             )
 
     def restore_store(
@@ -207,6 +204,11 @@ class StoreRestore:
 
     def _open_store(self) -> ReadingStore:
         return ReadingStore(self._directory.parent, self._backup.interval_s)
+
+
+def _preview_import(store: ReadingStore, operation: Operation) -> OperationResult:
+    is_import = isinstance(operation, ImportReadings)
+    return store.preview_operation(operation) if is_import else OperationResult()
 
 
 def _is_empty(store: ReadingStore) -> bool:
