@@ -1,6 +1,6 @@
 # SG6: the first import is refused if `state/` is a bind mount or a link
 
-State: partly fixed
+State: documented refusal
 
 Found by the independent tester `store-third`, a model.
 
@@ -12,3 +12,4 @@ Found by the independent tester `store-third`, a model.
   disk that is absent. Their files are equal, and the second loses the import at the mount.
 - **Tests:** `test_first_import_into_a_bind_mount` in tests/cli/test_state_mounts.py.
   `test_first_import_through_a_link_to_an_empty_directory` in tests/cli/test_changes.py, which is expected to fail.
+- **In 0.7.0:** docs/backups.md states the refusal and its remedies, and `test_link_to_an_empty_directory_is_refused_until_the_site_has_stores` replaces the expected failure.

@@ -1,6 +1,6 @@
 # SK5: a backup's parts invalidate a later sum
 
-State: open, attempt failed
+State: fixed
 
 Found by the independent tester `store-review`, a model.
 
@@ -9,3 +9,4 @@ Found by the independent tester `store-review`, a model.
 - **Attempt:** an exemption for such sums dropped confirmed corrections (SK15, SL4), and was undone. The restore asks first, and then gives what a
   store without the loss has.
 - **Test:** `test_parts_of_the_backup_invalidate_no_later_sum` in tests/storage/test_backup.py, which is expected to fail.
+- **In 0.7.0:** A restore adds no part to a reading that the store has, so the sum 11 stays, and the backup's 91 is reported. The test is no longer expected to fail. See ../restore-fills-gaps.md.

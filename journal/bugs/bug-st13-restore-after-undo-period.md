@@ -1,6 +1,6 @@
 # ST13: after 90 days, a restore reverts deletions and corrections
 
-State: partly fixed
+State: fixed, but for a documented limit
 
 Found by the independent tester `review`, a model.
 
@@ -13,3 +13,4 @@ Found by the independent tester `review`, a model.
   import x. One store undoes and finalizes x. Another is rolled back to before x, and then imports, undoes and finalizes y. On 0.5.0 both
   have the same bytes in every record, and only the second must get x from the backup.
   `test_older_backup_does_not_revive_what_format_2_has_finalized_as_undone` is expected to fail.
+- **In 0.7.0:** What 0.5.0 has finalized is a limit in docs/backups.md. Such readings return as a change that can be undone (`test_import_whose_undo_left_no_trace_returns_as_a_change_that_can_be_undone`). See ../restore-fills-gaps.md.

@@ -1,6 +1,6 @@
 # ST41: a backup whose clock was ahead wins over later posts
 
-State: partly fixed
+State: fixed
 
 Found by the model that wrote the write stamps, from their design.
 
@@ -15,3 +15,4 @@ Found by the model that wrote the write stamps, from their design.
   and 64 later commands or starts displace it. The restore counts the readings, needs consent, and keeps a copy of a stopped site's store.
 - **Tests:** `test_later_post_stays_although_the_clock_of_the_backup_was_ahead` in tests/storage/test_backup.py.
   `test_later_post_stays_once_the_wrong_date_of_the_backup_has_passed` is expected to fail.
+- **In 0.7.0:** A restore no longer orders two histories. The later post stays, and the backup's value is reported. The test is no longer expected to fail. See ../restore-fills-gaps.md.

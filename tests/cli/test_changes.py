@@ -120,11 +120,14 @@ def test_import_does_not_hide_a_rollback(site, tmp_path):
         assert LossMonitor(checkpoints, store, None).loss
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="SG6: it looks like a mount point")
-def test_first_import_through_a_link_to_an_empty_directory(site, tmp_path):
+def test_link_to_an_empty_directory_is_refused_until_the_site_has_stores(site, tmp_path):
     shutil.rmtree(site / "state")
     (tmp_path / "volume").mkdir()
     (site / "state").symlink_to(tmp_path / "volume")
+    with pytest.raises(InputError, match="start the site first"):
+        invoke_command("import", site, tmp_path / "history.csv")
+    assert not list(tmp_path.glob("volume/**/*.mdb"))
+    CheckpointStore(site / "state").close()
     assert "readings added" in invoke_command("import", site, tmp_path / "history.csv")
 
 
