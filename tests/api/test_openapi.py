@@ -1,3 +1,5 @@
+import json
+
 import jsonschema
 import pytest
 
@@ -83,3 +85,9 @@ def test_operation_ids_are_unique_and_the_key_header_is_described(document):
     assert len(set(ids)) == len(ids) and all(map(str.isidentifier, ids))
     parameters = document["paths"]["/v1/readings"]["post"]["parameters"]
     assert [item["name"] for item in parameters if item["in"] == "header"] == ["Idempotency-Key"]
+
+
+def test_tuples_have_no_boolean_schema_that_client_generators_reject(document):
+    assert '"items": false' not in json.dumps(document)
+    link = document["components"]["schemas"]["DetectorList"]["properties"]["links"]["items"]
+    assert link["maxItems"] == len(link["prefixItems"]) == 2

@@ -165,6 +165,19 @@ def test_replaced_key_of_an_approved_neighbor_needs_approval():
         join_region("b", "--yes")
 
 
+@pytest.mark.parametrize("options", ["", "--yes"])
+def test_older_manifest_cannot_bring_back_a_removed_site(options):
+    older = MANIFEST.read_bytes()
+    invoke(membership.remove_site, f"{MANIFEST} b")
+    join_region("a")
+    join_region("a")  # the same revision is allowed
+    joined = Path("a/region.toml").read_bytes()
+    MANIFEST.write_bytes(older)
+    with pytest.raises(InputError, match="revision 4, but this site has joined revision 5"):
+        join_region("a", options)
+    assert (get_peers("a"), Path("a/region.toml").read_bytes()) == ({}, joined)
+
+
 def test_two_sites_cannot_share_a_certificate():
     card = replace(read_card(Path("b/card.toml")), site_id="copy", detectors=("copy1",))
     write_toml(Path("c/card.toml"), card)

@@ -6,6 +6,7 @@ from click.testing import CliRunner
 
 from splitcast.cli.evaluate import run_evaluation
 from splitcast.cli.leakage import report_leakage
+from splitcast.errors import InputError
 from tests.support.backtest import write_inputs
 
 
@@ -13,6 +14,36 @@ def invoke_command(command, readings_path, *arguments):
     inputs = [f"--topology={readings_path.parent}", f"--readings={readings_path}"]
     arguments = [*inputs, "--initial-updates=10", *arguments]
     return CliRunner().invoke(command, arguments, catch_exceptions=False)
+
+
+def remove_site_readings(path, rows):
+    """Remove `rows` of site b."""
+    arrays = dict(np.load(path))
+    arrays["flow"][rows, 3:] = np.nan
+    np.savez(path, **arrays)
+    return path
+
+
+@pytest.mark.parametrize(
+    ("command", "rows", "arguments"),
+    [
+        (run_evaluation, slice(None), ["--variants=persistence"]),
+        (run_evaluation, slice(-96), ["--variants=persistence", "--span=middle"]),
+        (run_evaluation, slice(96, None), ["--variants=persistence", "--case=new"]),
+        (report_leakage, slice(None), []),
+        (report_leakage, slice(96, None), []),
+    ],
+)
+def test_site_without_readings_is_named(tmp_path, command, rows, arguments):
+    path = remove_site_readings(write_inputs(tmp_path, hours=12 * 24), rows)
+    with pytest.raises(InputError, match=r"sites have no flow readings .*: b;"):
+        invoke_command(command, path, *arguments)
+
+
+def test_site_whose_readings_begin_in_the_scored_span_is_scored(tmp_path):
+    path = remove_site_readings(write_inputs(tmp_path), slice(-24))
+    result = invoke_command(run_evaluation, path, "--json", "--variants=joint,local")
+    assert min(json.loads(result.stdout)["sites"]["b"]["mae"]["joint"]) > 0
 
 
 def test_json_has_every_variant_and_slice(tmp_path):

@@ -15,6 +15,14 @@ _TOKEN_DESCRIPTIONS = {
     "write": "Posts readings, and gets nothing",
     "operator": "Gets what a read token gets, and everything that contains readings",
 }
+_FORM_SCHEMA = {
+    "type": "object",
+    "properties": {
+        name: {"type": "string", "format": "binary", "description": description}
+        for name, description in (("data", "The readings"), ("table", "A DATEX II site table"))
+    },
+    "required": ["data"],
+}
 
 
 class Error(msgspec.Struct):
@@ -29,6 +37,7 @@ def build_openapi_document(endpoints: Sequence[Endpoint]) -> JsonObject:
     references, components = msgspec.json.schema_components(
         types + query_types, ref_template="#/components/schemas/{name}"
     )
+    _remove_boolean_items(components)
     schemas = dict(zip(types + query_types, references, strict=True))
     paths: dict[str, JsonObject] = {}
     for endpoint in endpoints:
@@ -50,6 +59,16 @@ def build_openapi_document(endpoints: Sequence[Endpoint]) -> JsonObject:
         "paths": paths,
         "components": {"securitySchemes": security_schemes, "schemas": components},
     }
+
+
+def _remove_boolean_items(node: object) -> None:
+    """Client generators reject the `items: false` of a tuple, and its maxItems says the same."""
+    if isinstance(node, dict):
+        if node.get("items") is False:
+            del node["items"]
+        node = list(node.values())
+    for child in node if isinstance(node, list) else ():
+        _remove_boolean_items(child)
 
 
 def _describe_operation(endpoint: Endpoint, schemas: dict[Any, JsonObject]) -> JsonObject:
@@ -95,4 +114,7 @@ def _describe_parameters(query_schema: JsonObject) -> list[JsonObject]:
 
 def _describe_content(json_schema: JsonObject | None, other_types: Iterable[str]) -> JsonObject:
     content: JsonObject = {"application/json": {"schema": json_schema}} if json_schema else {}
-    return content | {name: {} for name in other_types}
+    return content | {
+        name: {"schema": _FORM_SCHEMA if name == "multipart/form-data" else {"type": "string"}}
+        for name in other_types
+    }

@@ -28,6 +28,7 @@ from splitcast.region.approval import (
 )
 from splitcast.region.certificates import is_missing_api_host
 from splitcast.region.detector_details import DetectorDetails, write_detector_details
+from splitcast.region.manifest import Manifest
 from splitcast.region.manifest_file import MANIFEST_FILE, read_manifest
 from splitcast.region.membership import CARD_FILE, SiteCard, read_card
 from splitcast.region.replica_settings import read_replica_settings
@@ -171,17 +172,16 @@ def join_region(directory: Path, manifest_path: Path, approve: tuple[str, ...], 
     """Review a manifest and approve the neighbors that get embeddings."""
     manifest = read_manifest(manifest_path)
 
-    def review_files(files: Path) -> tuple[int, str | None, str, list[Recipient]]:
-        path, excerpt = files / MANIFEST_FILE, review_manifest(files, manifest)
+    def review_files(files: Path) -> tuple[str | None, str, list[Recipient]]:
+        excerpt = _review_newer_manifest(files, manifest)
         joined = read_joined_parameters(files)
         return (
-            read_manifest(path).revision if path.exists() else 0,
             joined.speed_unit if joined else None,
             excerpt.parameters.speed_unit,
             list_recipients(read_settings(files), excerpt),
         )
 
-    joined_revision, joined_unit, speed_unit, recipients = edit_site(directory, review_files)
+    joined_unit, speed_unit, recipients = edit_site(directory, review_files)
     if joined_unit not in (None, manifest.parameters.speed_unit):
         click.echo(
             f"Note: speed_unit is {manifest.parameters.speed_unit} in the manifest, and was "
@@ -189,9 +189,6 @@ def join_region(directory: Path, manifest_path: Path, approve: tuple[str, ...], 
             f"have another unit, set that in {directory / MANIFEST_FILE}.",
             err=True,
         )
-    if manifest.revision < joined_revision:
-        message = f"Note: revision {manifest.revision} is older than the joined {joined_revision}."
-        click.echo(message, err=True)
     click.echo(f"Recipients of embeddings and gradients:{'' if recipients else ' none'}")
     for recipient in recipients:
         click.echo(f"  {recipient.state:<8}  {recipient.site_id} at {recipient.address}")
@@ -210,8 +207,20 @@ def join_region(directory: Path, manifest_path: Path, approve: tuple[str, ...], 
         if yes or click.confirm(f"Approve {recipient.site_id} ({recipient.fingerprint})?"):
             selected.add(recipient.fingerprint)
     _change_peers(
-        directory, lambda files: install_manifest(files, review_manifest(files, manifest), selected)
+        directory,
+        lambda files: install_manifest(files, _review_newer_manifest(files, manifest), selected),
     )
+
+
+def _review_newer_manifest(files: Path, manifest: Manifest) -> Manifest:
+    """Like review_manifest, but refuse an older revision, which may list removed members."""
+    path, excerpt = files / MANIFEST_FILE, review_manifest(files, manifest)
+    if path.exists() and manifest.revision < (joined_revision := read_manifest(path).revision):
+        raise InputError(
+            f"the manifest has revision {manifest.revision}, but this site has joined revision "
+            f"{joined_revision}; get the current manifest from its maintainer; nothing was changed"
+        )
+    return excerpt
 
 
 @click.command()

@@ -12,7 +12,7 @@ from msgspec import structs
 from splitcast.errors import InputError
 from splitcast.evaluation.baselines import predict_baselines
 from splitcast.evaluation.cases import Backtest, split_case
-from splitcast.evaluation.dataset import Dataset, build_dataset
+from splitcast.evaluation.dataset import Dataset, build_dataset, check_site_readings
 from splitcast.evaluation.feeds import HIDDEN_S
 from splitcast.evaluation.forecasts import Forecasts
 from splitcast.evaluation.parallel import Frames, Job, ProgressCallback, SiteProgram, run_jobs
@@ -79,7 +79,9 @@ def load_inputs(
     )
     validate_parameters(parameters)
     manifest = build_manifest(topology, parameters)
-    return manifest, build_dataset(manifest, block)
+    dataset = build_dataset(manifest, block)
+    check_site_readings(manifest, dataset, f"in {readings_path}")
+    return manifest, dataset
 
 
 def run_backtest(

@@ -7,7 +7,7 @@ import numpy as np
 from msgspec import structs
 
 from splitcast.errors import InputError
-from splitcast.evaluation.dataset import Dataset, restrict_manifest
+from splitcast.evaluation.dataset import Dataset, check_site_readings, restrict_manifest
 from splitcast.evaluation.schedule import Schedule
 from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.model.config import ModelConfig
@@ -46,9 +46,11 @@ class Backtest:
 
 def split_case(backtest: Backtest, case: str) -> list[Backtest]:
     """Return the backtests of `case`. No two of them score the same site."""
-    if case == "mature":
-        return [backtest]
     dataset, end_row = backtest.dataset, backtest.schedule.scored_rows.stop
+    if case == "mature":
+        span_name = "up to the end of the scored span"
+        check_site_readings(backtest.manifest, dataset.select_rows(0, end_row), span_name)
+        return [backtest]
     day_rows = DAY_S // dataset.parameters.interval_s
     history_rows, scored_count = (count * day_rows for count in CASE_DAYS[case])
     if end_row < history_rows + scored_count:
@@ -64,6 +66,8 @@ def split_case(backtest: Backtest, case: str) -> list[Backtest]:
             backtest.schedule, training_row_count=history_rows, scored_rows=scored_rows
         ),
     )
+    span_name = f"in the {sum(CASE_DAYS[case])} days that case {case!r} uses"
+    check_site_readings(window.manifest, window.dataset, span_name)
     site_ids = list(backtest.manifest.sites)
     member_ids = site_ids[:: -(-len(site_ids) // MAX_MEMBER_COUNT)]
     if case == "small":

@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass, replace
+from itertools import compress
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
@@ -122,6 +123,22 @@ def build_dataset(manifest: Manifest, block: ReadingBlock) -> Dataset:
         values[name][np.ix_(rows, columns)] = array[:, block_columns]
     start = int(intervals[0]) * parameters.interval_s
     return Dataset(parameters, start, detector_ids, values, manifest.links)
+
+
+def check_site_readings(manifest: Manifest, dataset: Dataset, span_name: str) -> None:
+    """Raise InputError if a site has no value of the target in `dataset`.
+
+    Its neighbors would train and be scored against embeddings that describe nothing.
+    """
+    has_reading = np.isfinite(dataset.target_values).any(axis=0)
+    present_ids = set(compress(dataset.detector_ids, has_reading))
+    if names := [
+        key for key, site in manifest.sites.items() if present_ids.isdisjoint(site.detectors)
+    ]:
+        raise InputError(
+            f"these sites have no {dataset.parameters.target} readings {span_name}: "
+            f"{', '.join(names)}; add their readings, or remove them from the topology"
+        )
 
 
 def restrict_manifest(manifest: Manifest, site_detectors: dict[str, tuple[str, ...]]) -> Manifest:

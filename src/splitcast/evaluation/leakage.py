@@ -10,7 +10,7 @@ import numpy as np
 from splitcast.errors import InputError
 from splitcast.evaluation.backtest import plan_jobs
 from splitcast.evaluation.cases import Backtest
-from splitcast.evaluation.dataset import Dataset
+from splitcast.evaluation.dataset import Dataset, check_site_readings, restrict_manifest
 from splitcast.evaluation.inversion import invert_encoder
 from splitcast.evaluation.leakage_cases import CASES, build_case, choose_edge
 from splitcast.evaluation.leakage_observer import Observations, observe_neighbor
@@ -57,6 +57,12 @@ def measure_leakage(
     row_count = day_count * day_rows
     dataset = dataset.select_rows(0, row_count)
     site_id, observer_id = choose_edge(manifest, site_id)
+    pair = restrict_manifest(
+        manifest, {name: manifest.sites[name].detectors for name in (site_id, observer_id)}
+    )
+    first_day = max(0, day_count - ATTACKED_DAYS)
+    attacked = dataset.select_rows(first_day * day_rows, row_count)
+    check_site_readings(pair, attacked, f"on days {first_day + 1} to {day_count}")
     schedule = Schedule(row_count, range(row_count, row_count + 1), update_count)
     backtests = {
         name: Backtest(
