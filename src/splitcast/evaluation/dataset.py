@@ -130,8 +130,8 @@ def check_site_readings(manifest: Manifest, dataset: Dataset, span_name: str) ->
 
     Its neighbors would train and be scored against embeddings that describe nothing.
     """
-    has_reading = np.isfinite(dataset.target_values).any(axis=0)
-    present_ids = set(compress(dataset.detector_ids, has_reading))
+    reading_counts = np.isfinite(dataset.target_values).sum(axis=0)
+    present_ids = set(compress(dataset.detector_ids, reading_counts))
     if names := [
         key for key, site in manifest.sites.items() if present_ids.isdisjoint(site.detectors)
     ]:
