@@ -20,6 +20,8 @@ from tests.support.tables import QUARTER_HOURS, describe_refusal, parse_table
 EXPECTED = {(0, "a"): 90, (15, "a"): 45}
 COUNTS = "time,id,count,speed / @ 08:00,a,90,50 / @ 08:15,a,45,50"
 RATES = "time,a / @ 08:00,360 / @ 08:15,180"
+STATED_RATES = {"flow_unit": "veh/h", "time_zone": "UTC", "quantity": "flow"}
+STATED_DATE = {"start": "2024-03-14", "ignore_notes": "true"}
 
 
 def read_flows(text, **options):
@@ -66,8 +68,10 @@ def test_zone_of_a_label(label, hour):
         ("Exported data, times in UTC+3", 11),
     ],
 )
-def test_zone_of_a_title(title, hour):
-    assert read_flows(f"{title} / time,a / @ {hour}:00,90 / @ {hour}:15,45") == EXPECTED
+def test_zone_of_a_title_needs_the_option(title, hour):
+    text = f"{title} / time,id,flow / @ {hour}:00,a,90 / @ {hour}:15,a,45"
+    assert "--time-zone" in describe_refusal(text)
+    assert read_flows(text, time_zone=f"Etc/GMT{8 - hour:+}") == EXPECTED
 
 
 def test_zone_column_is_read_in_every_row():
@@ -94,7 +98,7 @@ def test_zone_column_is_read_in_every_row():
     ],
 )
 def test_title_does_not_change_the_readings(title):
-    parsed = parse_table(f"{title} / {COUNTS}")
+    parsed = parse_table(f"{title} / {COUNTS}", ignore_notes="true")
     assert (get_cells(parsed.merge_blocks()), get_causes(parsed)) == (EXPECTED, {})
     assert set(get_cells(parsed.merge_blocks(), quantity="speed").values()) == {50}
 
@@ -102,8 +106,8 @@ def test_title_does_not_change_the_readings(title):
 @pytest.mark.parametrize(
     ("text", "options"),
     [
-        (f"Capacity (veh/h),1800 / Unit,veh/h / {RATES}", {}),
-        (f"Main Street, flows in veh/h, 14.03.2024 / {RATES}", {}),
+        (f"Capacity (veh/h),1800 / Unit,veh/h / {RATES}", STATED_RATES),
+        (f"Main Street, flows in veh/h, 14.03.2024 / {RATES}", STATED_RATES),
         ("time,id,flow,tz / @ 09:00,a,90,Etc/GMT-1 / @ 09:15,a,45,", {}),
         ("time,id,flow,utc_offset / @ 09:00,a,90,+01:00 / @ 03:15,a,45,-0500", {}),
         ("time,id,flow / UTC+1,,veh/h / @ 09:00,a,360 / @ 09:15,a,180", {}),
@@ -123,12 +127,12 @@ def test_title_does_not_change_the_readings(title):
         ("Time,a,a / ,Flow,Speed / @ 08:00,90,1 / @ 08:15,45,1", {}),
         ("time,a,b / @ 08:00,90, / time,b,a / @ 08:15,,45", {}),
         ("time,id,flow,speed / @ 08:00,a,90,1 / \ufeffid,time,speed,flow / a,@ 08:15,1,45", {}),
-        ("Counts of @ / 08:00,08:15,Name / 90,45,a", {}),
-        ("Time zone: CET / time,a / @T08:00Z,90 / @T09:15+01:00,45", {}),
+        ("Counts of @ / 08:00,08:15,Name / 90,45,a", STATED_DATE),
+        ("Time zone: CET / time,id,flow / @T08:00Z,a,90 / @T09:15+01:00,a,45", {}),
         ("time,id,flow,speed / Zeit,Sensor,Anzahl,km/h / @ 08:00,a,90,1 / @ 08:15,a,45,1", {}),
         ("time,a (Speed Road) / @ 08:00,90 / @ 08:15,45", {}),
         ("time,id,flow / @ 08:00,a,90 / Page 2 / Time,ID,Flow,, / @ 08:15,a,45", {}),
-        ("Counts of 14 March 2024 / Printed 2024-04-01 / id,08:00,08:15 / a,90,45", {}),
+        ("Counts of 14 March 2024 / Printed 2024-04-01 / id,08:00,08:15 / a,90,45", STATED_DATE),
         ("date,time,id,flow / @,1970-01-01 08:00:00,a,90 / @,30.12.1899 08:15,a,45", {}),
         ("date,time,id,flow / @,08:00-08:15,a,90 / @,08:15-08:30,a,45", {"time_position": "end"}),
         ("start,end,id,flow / @ 08:00,08:15,a,90 / @ 08:15,08:30,a,45", {"time_position": "end"}),
@@ -147,6 +151,8 @@ def test_table_gives_the_right_readings(text, options):
 @pytest.mark.parametrize(
     ("text", "remedy"),
     [
+        (f"{COUNTS} / Time zone: UTC+3 / time,id,count,speed / @ 11:30,a,4,5", "--time-zone"),
+        ("Date: @ / id,8:00,8:15 / a,90,45 / Date: 2024-03-15 / id,8:00,8:15 / b,1,2", "--start"),
         (f"Peak flow (veh/h) / {RATES}", "--flow-unit"),
         (f"Flow (veh/h),Lanes / 412,2 / {RATES}", "--flow-unit"),
         (f"Speed (km/h) / {RATES}", "--quantity"),
@@ -198,11 +204,9 @@ def test_quality_option_validates_no_invalid_row(columns, rows, options):
         "time,a / @ 08:00,90 / time,b / @ 08:15,7 / time,a / @ 08:15,45",
         f"{COUNTS} / Time,id,Flow (veh/h),speed / @ 08:30,a,4,5",
         f"{COUNTS} / Date,Detector,Total volume / @,a,135",
-        f"{COUNTS} / Time zone: UTC+3 / time,id,count,speed / @ 11:30,a,4,5",
-        "Date: @ / id,08:00,08:15 / a,90,45 / Date: 2024-03-15 / id,08:00,08:15 / b,1,2",
     ],
 )
-def test_later_table_with_other_columns_or_statements_is_rejected(text):
+def test_later_table_with_other_columns_is_rejected(text):
     parsed = parse_table(text)
     assert (get_cells(parsed.merge_blocks()), parsed.rejection_counts["malformed"]) == (EXPECTED, 1)
 

@@ -1,4 +1,6 @@
-"""Ordinary titles and columns that resemble ambiguous ones."""
+"""Ordinary columns that resemble ambiguous ones."""
+
+import re
 
 import pytest
 
@@ -15,68 +17,6 @@ def read_values(text, quantity="flow", **options):
 
 
 @pytest.mark.parametrize(
-    "title",
-    [
-        "Flows in veh/h, 15-minute intervals",
-        "Flows in veh/h, 15-Jun-2026",
-        "Flows in veh/h, 2 lanes",
-        "Flow (veh/h), 15-minute intervals",
-        "Roadcount Limited - flows in veh/h",
-    ],
-)
-def test_flow_unit_of_a_title_is_applied(title):
-    assert read_values(f"{title} / time,id,flow / @ 09:00,a,360") == EXPECTED
-
-
-@pytest.mark.parametrize(
-    ("title", "expected"),
-    [
-        ("Speeds in mph, 15-minute intervals", 80.4672),
-        ("Speed units,mph / Site,4711", 80.4672),
-        ("Speeds in km/h, 15 minute intervals", 50),
-        ("Daily report: speeds in km/h", 50),
-        ("Daily speed (km/h)", 50),
-    ],
-)
-def test_speed_unit_of_a_title_is_applied(title, expected):
-    speeds = read_values(f"{title} / time,id,flow,speed / @ 09:00,a,90,50", "speed")
-    assert speeds == {(0, "a"): pytest.approx(expected)}
-
-
-@pytest.mark.parametrize(
-    ("title", "hour"),
-    [
-        ("All times are in the UTC time zone", 8),
-        ("Traffic data export - all times in UTC", 8),
-        ("Created 2026-06-16,Times in UTC", 8),
-        ("Times: UTC (updated hourly)", 8),
-        ("Times are exported in UTC", 8),
-        ("Times in UTC from 08:00 to 10:00", 8),
-        ("Times in UTC (not adjusted for daylight saving)", 8),
-        ("Times are local (DST observed)", 9),
-        ("Times are local (exported 10:00 UTC)", 9),
-    ],
-)
-def test_zone_of_a_title_is_applied(title, hour):
-    assert read_values(f"{title} / time,id,flow / @ {hour}:00,a,90") == EXPECTED
-
-
-@pytest.mark.parametrize(
-    ("title", "option"),
-    [
-        ("Flows in veh/h, 4711", "--flow-unit"),
-        ("Flow (veh/h), 2 directions", "--flow-unit"),
-        ("City Limit Road flows in veh/h", "--flow-unit"),
-        ("Traffic export (UTC)", "--time-zone"),
-        ("Export time zone: UTC", "--time-zone"),
-        ("Times are local (not adjusted for daylight saving)", "--time-zone"),
-    ],
-)
-def test_ambiguous_statement_is_not_discarded(title, option):
-    assert option in describe_refusal(f"{title} / time,id,flow / @ 09:00,a,90", parameters=BERLIN)
-
-
-@pytest.mark.parametrize(
     ("label", "cell"),
     [
         ("zone", "West"),
@@ -86,18 +26,18 @@ def test_ambiguous_statement_is_not_discarded(title, option):
         ("utc_offset", "60"),
         ("timezone", "CET"),
         ("GPSStatus", "locked"),
-        pytest.param(
-            "RTUStatus",
-            "locked",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="IX4: it may be the status of the row"
-            ),
-        ),
         ("note", '"lanes 1, 2, 3, 4, 5\nMon, Tue, Wed, Thu, Fri"'),
     ],
 )
 def test_additional_column_does_not_change_the_reading(label, cell):
     assert read_values(f"time,id,flow,{label} / @ 09:00,a,90,{cell}") == EXPECTED
+
+
+def test_unknown_value_of_a_status_rejects_its_row_and_names_the_options():
+    text = "time,id,flow,RTUStatus / @ 09:00,a,90,locked"
+    assert re.search("--valid-quality.*--ignore-columns", describe_refusal(text))
+    assert read_values(text, ignore_columns="RTUStatus") == EXPECTED
+    assert read_values(text, valid_quality="locked") == EXPECTED
 
 
 @pytest.mark.parametrize("cell", ["CEST", "7200", "-300"])
@@ -136,25 +76,22 @@ def test_flag_of_an_unread_measurement_does_not_override_the_named_quality_colum
     assert read_values(text, quality_column="status") == EXPECTED
 
 
-ROW_NUMBER_XFAIL = pytest.mark.xfail(
-    strict=True, raises=InputError, reason="IX3: id may also be a row number"
-)
-
-
-@pytest.mark.parametrize(
-    ("label", "step_s"),
-    [
-        ("trucks", 0),
-        ("heavy_count", 0),
-        ("truck_pct", 0),
-        ("headway_s", 0),
-        pytest.param("x", 0, marks=ROW_NUMBER_XFAIL),
-        pytest.param("trucks", 900, marks=ROW_NUMBER_XFAIL),
-    ],
-)
-def test_numbered_detectors_in_an_id_column_are_read(label, step_s):
+def create_numbered_rows(label, step_s):
     rows = [f"{key},{START + key * step_s},90,{5 - key}" for key in range(1, 5)]
-    flows = read_values(" / ".join([f"id,time,flow,{label}", *rows]), detector_ids="1234")
+    return " / ".join([f"id,time,flow,{label}", *rows])
+
+
+@pytest.mark.parametrize("label", ["trucks", "heavy_count", "truck_pct", "headway_s"])
+def test_numbered_detectors_in_an_id_column_are_read(label):
+    flows = read_values(create_numbered_rows(label, 0), detector_ids="1234")
+    assert flows == {(0, str(key)): 90 for key in range(1, 5)}
+
+
+@pytest.mark.parametrize(("label", "step_s"), [("x", 0), ("trucks", 900)])
+def test_id_that_may_number_the_rows_needs_the_detector_column(label, step_s):
+    text = create_numbered_rows(label, step_s)
+    assert "--detector-column" in describe_refusal(text, detector_ids="1234")
+    flows = read_values(text, detector_ids="1234", detector_column="id")
     assert flows == {(key * step_s // 60, str(key)): 90 for key in range(1, 5)}
 
 

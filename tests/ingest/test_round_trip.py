@@ -25,6 +25,7 @@ ZONES = {
     "US/Eastern": ZoneInfo("America/New_York"),
     "Europe/London": ZoneInfo("Europe/London"),
 }
+IANA_NAMES = {"UTC + 3": "Etc/GMT-3"}
 FIRST_TIMES = ["2024-03-14T20:00Z", "2024-03-30T23:00Z", "2024-07-20T21:00Z", "2024-10-26T23:00Z"]
 TIME_FORMATS = ["%Y-%m-%d %H:%M", "%d.%m.%Y %H:%M:%S", "%m/%d/%Y %I:%M %p", "%d-%b-%Y %H:%M"]
 UNIT_SECONDS = {"": None, "veh/h": 3600, "vph": 3600, "veh/min": 60}
@@ -55,7 +56,7 @@ def create_records(generator, interval_s):
 
 
 def create_rows(generator, records, is_json):
-    """Return the title and the rows, as dicts, of a table that states its zone and unit."""
+    """Return the title, the rows as dicts, and the options that state what the title says."""
     zone, unit = generator.choice(list(ZONES)), generator.choice(list(UNIT_SECONDS))
     locations = ["label", "column"] if is_json else ["label", "column", "title"]
     zone_location, unit_location = (text and generator.choice(locations) for text in (zone, unit))
@@ -63,6 +64,9 @@ def create_rows(generator, records, is_json):
     title += [[f"Time zone: {zone}"]] * (zone_location == "title")
     title += [[f"Flows in {unit}"]] * (unit_location == "title")
     generator.shuffle(title)
+    options = {"ignore_notes": True} if title else {}
+    options |= {"time_zone": IANA_NAMES.get(zone, zone)} if zone_location == "title" else {}
+    options |= {"flow_unit": unit.replace("vph", "veh/h")} if unit_location == "title" else {}
     time_label = generator.choice(["Timestamp", "start_time", "End Time"])
     is_end = time_label == "End Time"
     time_label += f" ({zone})" * (zone_location == "label")
@@ -81,7 +85,7 @@ def create_rows(generator, records, is_json):
         row[(key if is_wide else flow_label) + unit_suffix] = (fault != "flag" and fault) or value
         row[f"{key} status" if is_wide else "status"] = "fault" if fault == "flag" else "ok"
         rows.setdefault(time if is_wide else (time, key), {}).update(row)
-    return title, list(rows.values())[:: generator.choice([1, 1, -1])]
+    return title, list(rows.values())[:: generator.choice([1, 1, -1])], options
 
 
 def encode_table(generator, suffix, title, rows):
@@ -100,11 +104,12 @@ def test_table_gives_its_readings_and_counts_the_other_rows(tmp_path, seed):
     generator = random.Random(seed)
     interval_s, suffix = map(generator.choice, ([300, 900, 3600], ["csv", "csv", "json", "xlsx"]))
     records, expected = create_records(generator, interval_s)
-    title, rows = create_rows(generator, records, suffix == "json")
+    title, rows, options = create_rows(generator, records, suffix == "json")
     (path := tmp_path / f"counts.{suffix}").write_bytes(
         encode_table(generator, suffix, title, rows)
     )
-    [parsed] = parse_paths([path], create_parameters(interval_s=interval_s, time_zone=REGION_ZONE))
+    parameters = create_parameters(interval_s=interval_s, time_zone=REGION_ZONE)
+    [parsed] = parse_paths([path], parameters, **options)
     assert get_cells(parsed.merge_blocks()) == pytest.approx(expected)
     assert parsed.accepted_count == len(expected) * interval_s // records[0][1]
     assert parsed.accepted_count + sum(parsed.rejection_counts.values()) == len(records)

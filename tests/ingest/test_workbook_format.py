@@ -83,7 +83,7 @@ def test_percent_format_decides_whatever_the_traffic(read_sheets, flow, speed):
 
 def create_occupancy_rows(*cells):
     rows = ([f"{DAY} 08:{15 * index:02}", "a", 300, cell] for index, cell in enumerate(cells))
-    return [["Occupancy in %"], [*HEADER, "Occupancy"], *rows]
+    return [["Main Street"], [*HEADER, "Occupancy (%)"], *rows]
 
 
 def test_one_cell_above_100_percent_rescales_no_other(read_sheets):
@@ -110,10 +110,14 @@ def test_small_percentages_with_unknown_formats_are_refused(read_sheets, monkeyp
     assert read_sheets(create_occupancy_rows(50)).values["occupancy"].item() == 0.5
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="IX6: the formats of .xls are unknown")
-def test_small_percentages_with_unknown_formats_need_no_option(read_sheets, monkeypatch):
+def test_option_settles_small_percentages_with_unknown_formats(tmp_path, monkeypatch):
     monkeypatch.setattr(workbook_format, "find_percent_formats", lambda *_: None)
-    assert read_sheets(create_occupancy_rows(0.6)).values["occupancy"] == pytest.approx(0.006)
+    (path := tmp_path / "counts.xlsx").write_bytes(
+        create_workbook({"Counts": create_occupancy_rows(0.6)})
+    )
+    for unit, expected in (("percent", 0.006), ("fraction", 0.6)):
+        [parsed] = parse_paths([path], QUARTER_HOURS, occupancy_unit=unit)
+        assert parsed.merge_blocks().values["occupancy"] == pytest.approx(expected)
 
 
 def read_occupancy(path):

@@ -1,6 +1,7 @@
 """Text cells in dictionary encoding, so that a rule runs once per distinct text."""
 
 from collections.abc import Callable, Sequence
+from functools import reduce
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -41,6 +42,16 @@ class CellBatch(NamedTuple):
     malformed_rows: Sequence[int] = ()
     malformed_message: str = ""
     is_readable: bool = True  # False if the rows belong to a table with another layout
+    # Returns all cells of the rows at some positions. A format without notes has none.
+    get_rows: Callable[[list[int]], list[list[str]]] | None = None
+
+    def select_rows(self, indexes: NDArray[np.intp]) -> "CellBatch":
+        """Return a batch whose columns have only the texts of the selected rows."""
+        columns = {}
+        for key, (texts, codes) in self.columns.items():
+            used, new_codes = np.unique(codes[indexes], return_inverse=True)
+            columns[key] = Column([texts[code] for code in used.tolist()], new_codes)
+        return self._replace(rows=self.rows[indexes], columns=columns)
 
 
 def encode_column(cells: Sequence[str]) -> Column:
@@ -61,6 +72,11 @@ def combine_columns(left: Column, right: Column, combine: Callable[[str, str], s
         combine(left.texts[pair // width], right.texts[pair % width]) for pair in pairs.tolist()
     ]
     return Column(texts, codes)
+
+
+def join_columns(batch: CellBatch, indexes: list[int], join: Callable[[str, str], str]) -> Column:
+    columns = (batch.columns[index] for index in indexes)
+    return reduce(lambda left, right: combine_columns(left, right, join), columns)
 
 
 def quote_text(text: str) -> str:

@@ -89,12 +89,12 @@ Rows = Sequence[Sequence[str]]
 
 
 class Header:
-    """The labels of a table, with its first `rows`, each as long as they, and its title."""
+    """The labels of a table, with its first `rows`, each as long as they, and the `notes` above."""
 
     def __init__(
-        self, cells: Sequence[str], context: ReadContext, rows: Rows = (), title: str = ""
+        self, cells: Sequence[str], context: ReadContext, rows: Rows = (), notes: Sequence[str] = ()
     ) -> None:
-        self.cells, self.context, self.rows, self.title = cells, context, rows, title
+        self.cells, self.context, self.rows, self.notes = cells, context, rows, notes
         self.source, self.known_ids = context.source, context.detectors.aliases
         self.description = description = context.description
         self._stated = {

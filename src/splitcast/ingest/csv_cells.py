@@ -8,8 +8,9 @@ import io
 from collections.abc import Generator, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 from importlib.util import find_spec
-from typing import IO
+from typing import IO, Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -65,34 +66,35 @@ def _split_blocks(
             columns = _split_with_arrow(table, positions)
         columns = columns or _split_regular_rows(table, positions)
         times = columns[positions[0]] if columns else None
-        rows = _number_rows(table, line_count, times) if times and not sections.error else None
+        is_regular = not (sections.error or sections.expected_label_rows)
+        rows = _number_rows(table, line_count, times) if times and is_regular else None
         if columns and times and rows is not None and _is_one_section(table, sections, rows, times):
-            yield CellBatch(
-                rows, {key: columns[index] for key, index in sections.positions.items()}
-            )
+            selected = {key: columns[index] for key, index in sections.positions.items()}
+            yield CellBatch(rows, selected, get_rows=partial(_split_lines, table))
         else:
             yield from _split_any_rows(table, sections, bool(context.description.no_header))
         line_number += line_count
-    sections.apply_notes()
 
 
 def _is_one_section(
     table: Table, sections: Sections, rows: NDArray[np.int32], times: Column
 ) -> bool:
-    """Return whether a block is known to have no header, statement, empty row or last title."""
+    """Return whether a block is known to have no header and no empty row."""
     if not (indexes := sections.find_label_indexes(times.texts)):
         return True
     is_label = np.isin(times.codes, indexes)
-    if is_label[-1] or is_label.mean() > MAX_LABEL_SHARE:
+    if is_label.mean() > MAX_LABEL_SHARE:
         return False
+    selected = set(map(tuple, _split_lines(table, rows[is_label].tolist())))
+    return all(any(row) and not sections.is_header(list(row)) for row in selected)
+
+
+def _split_lines(table: Table, line_numbers: list[int]) -> list[list[str]]:
+    """Return the cells of some lines of a block in which no row spans lines."""
     lines = io.StringIO(table.body, newline="").readlines()
-    selected = {lines[index] for index in (rows[is_label] - table.header_line_number - 1).tolist()}
-    table = replace(table, header=("",) * len(table.header), body="".join(selected))
-    is_plain = (
-        not (sections.is_header(row) or sections.has_statement(row))
-        for _, row in table.iterate_rows()
-    )
-    return sum(is_plain) == len(selected)
+    selected = (lines[number - table.header_line_number - 1] for number in line_numbers)
+    options: dict[str, Any] = {"delimiter": table.delimiter, "skipinitialspace": True}
+    return [list(map(str.strip, next(csv.reader([line], **options)))) for line in selected]
 
 
 def _number_rows(table: Table, line_count: int, column: Column) -> NDArray[np.int32] | None:
@@ -182,6 +184,7 @@ def _split_any_rows(
     rows: dict[int, list[str]] = {}
 
     def pop_batch() -> CellBatch:
+        cells = rows.copy()
         batch = CellBatch(
             np.array(list(rows), np.int32),
             {
@@ -195,11 +198,14 @@ def _split_any_rows(
             ],
             sections.error or f"the row has more cells than the {column_count} of the header",
             is_readable=not sections.error,
+            get_rows=lambda numbers: [cells[number] for number in numbers],
         )
         rows.clear()
         return batch
 
     for number, row in replace(table, header=("",) * column_count).iterate_rows():
+        if sections.skip_label_row(row):
+            continue
         header = sections.parse_header(row, number)
         if rows and (header or len(rows) * column_count > MAX_BLOCK_CELL_COUNT):
             yield pop_batch()

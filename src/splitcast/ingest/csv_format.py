@@ -17,6 +17,7 @@ from splitcast.ingest.sample_set import ReadContext, SampleSet
 from splitcast.ingest.sections import Sections
 from splitcast.ingest.source import format_option
 from splitcast.ingest.table_reader import read_table
+from splitcast.region.table import DELIMITERS
 
 MAX_HEAD_LINE_COUNT = 200
 MAX_HEAD_LENGTH = 1 << 18  # characters; also the limit of the header line
@@ -40,12 +41,13 @@ def read_text(text: IO[str], context: ReadContext, is_worksheet: bool = False) -
     head = _read_head(text, context.source, bool(context.description.no_header))
     table = replace(find_header(head, context), has_times=True)
     rows = list(islice(table.iterate_rows(), MAX_HEAD_LINE_COUNT))
-    header = Header(table.header, context, [cells for _, cells in rows], table.title)
-    skipped_line_count = table.header_line_number
-    for line_number, _ in rows[:MAX_LABEL_ROW_COUNT]:
+    header = Header(table.header, context, [cells for _, cells in rows], _split_title(table.title))
+    skipped_line_count, label_rows = table.header_line_number, []
+    for line_number, cells in rows[:MAX_LABEL_ROW_COUNT]:
         if not (merged := merge_label_row(header)):
             break
         header, skipped_line_count = merged, line_number
+        label_rows.append(cells)
     layout = find_layout(header)
     layout.facts.has_hidden_formats = is_worksheet
     layout.facts.occupancy_columns = layout.value_columns.get("occupancy", [])
@@ -56,9 +58,17 @@ def read_text(text: IO[str], context: ReadContext, is_worksheet: bool = False) -
         text.seek(0)
         for _ in range(skipped_line_count):
             text.readline()
-        return iterate_batches(text, table, Sections(table, layout, context), context)
+        sections = Sections(table, layout, context, label_rows)
+        return iterate_batches(text, table, sections, context)
 
     return read_table(open_batches, layout, context, table.delimiter == "," and not is_worksheet)
+
+
+def _split_title(title: str) -> list[str]:
+    """Return the lines that have text, other than Excel's declaration of the delimiter."""
+    lines = (re.split(f"[{DELIMITERS}]", line) for line in title.splitlines())
+    texts = (", ".join(filter(None, (cell.strip('" ') for cell in cells))) for cells in lines)
+    return [text for text in texts if text not in ("", "sep=")]
 
 
 def _read_head(text: IO[str], source: str, no_header: bool) -> str:

@@ -68,13 +68,22 @@ def read_readings_file(
     Speeds beside the target are converted to `speed_unit`. `report_units` gets the file's units.
     """
     description = description or SourceDescription()
+    is_default = not description.quantity
     description = replace(description, quantity=description.quantity or target)
 
     def parse_file(seconds: int | None) -> ParsedReadings:
         detectors = DetectorIndex(detector_ids, accepts_any=True)
         units: dict[Quantity, str] = {"speed": speed_unit}
         units |= {target: unit} if target and unit else {}
-        context = ReadContext(description, time_zone, detectors, time.time(), units, seconds)
+        context = ReadContext(
+            description,
+            time_zone,
+            detectors,
+            time.time(),
+            units,
+            seconds,
+            is_quantity_default=is_default,
+        )
         return parse_files(ReadingsParser(context), [path])[0]
 
     parsed = parse_file(None)

@@ -8,23 +8,27 @@ from itertools import islice
 from splitcast.errors import InputError
 from splitcast.ingest import id_columns, labels
 from splitcast.ingest.columns import MAX_LABEL_LENGTH, Header, match_roles
+from splitcast.ingest.hints import find_hints, find_key_hints
 from splitcast.ingest.sample_set import ReadContext
 from splitcast.ingest.samples import QUANTITIES
 from splitcast.ingest.source import format_option
 from splitcast.ingest.time_of_day_columns import find_time_of_day_columns
 from splitcast.ingest.time_zones import mentions_time_zone
-from splitcast.ingest.title_zones import EXPORT_TIME_PATTERN
 from splitcast.region.table import (
     DELIMITERS,
     MAX_HEADER_LINE_NUMBER,
     Table,
     iterate_header_candidates,
+    normalize_column_name,
 )
 
 DATA_CELL_PATTERN = re.compile(r"\d{1,4}[-/.]\d\d?[-/.]\d{1,4}([ T].*)?|\d{10}|\d{5}\.\d+")
 NUMBER_CELL_PATTERN = re.compile(r"[-+]?\d[\d.,'\s]*(e[-+]?\d+)?%?")
 TIME_ROLES = ("timestamp", "date", "end", "year")
 MAX_HEADER_SCORE = 4
+MAX_UNIT_WORD_COUNT = 4  # as in "vehicles per 15 min"
+# "UTC", "(Europe/Berlin)" or "yyyy-mm-dd hh:mm (UTC+1)", but no sentence
+ZONE_LABEL_PATTERN = re.compile(r"(?i)(?:[dhmsty\W]+ )?[(\[]?[^\s()]+(?: ?[-+][\d:]+)?[)\]]?")
 
 
 def find_header(head: str, context: ReadContext) -> Table:
@@ -121,14 +125,17 @@ def merge_label_row(header: Header) -> Header | None:
     merged = [
         index
         for index, (name, remark) in enumerate(zip(header.cells, remarks, strict=True))
-        if index > max(times) + 1 and remark and not name
+        if index > max(times) + 1
+        and remark
+        and not name
+        and any(row[index] for row in header.rows[1:])
     ]
     is_wide = bool(id_columns.match_detector_columns(header))
     is_statement = [
-        mentions_time_zone(EXPORT_TIME_PATTERN.sub("", cell))
+        _is_zone_label(cell)
         if index in times
-        else (is_wide and match_roles(cell))
-        or any(labels.is_unit(cell, item) for item in QUANTITIES)
+        else index not in header.match_role("detector")
+        and bool((is_wide and match_roles(cell) and not find_hints(cell)) or _is_unit_label(cell))
         for index, cell in enumerate(remarks)
     ]
     has_data = any(map(DATA_CELL_PATTERN.fullmatch, remarks)) or (
@@ -137,6 +144,13 @@ def merge_label_row(header: Header) -> Header | None:
     has_data |= any(remarks[index] in header.known_ids for index in header.match_role("detector"))
     if has_data or not (any(is_statement) or merged):
         return None
+    texts = [
+        text
+        for text, is_kept in zip(remarks, is_statement, strict=True)
+        if not (is_kept or find_key_hints(normalize_column_name(text)))  # such as "Unit"
+    ]
+    if any(map(find_hints, [*texts, *header.rows[0][len(remarks) :]])):
+        return None  # the row is a note
     if not (merged or is_wide):  # the other cells may be translations or types
         pairs = zip(remarks, is_statement, strict=True)
         remarks = [cell if is_kept or re.search(r"[\d‰]", cell) else "" for cell, is_kept in pairs]
@@ -149,6 +163,22 @@ def merge_label_row(header: Header) -> Header | None:
     ]
     repeated = {name for name, count in Counter(names).items() if count > 1}
     cells = [label if name in repeated else name for name, label in zip(names, joined, strict=True)]
-    result = Header(cells, header.context, header.rows[1:], header.title)
+    result = Header(cells, header.context, header.rows[1:], header.notes)
     result.labels = [label[:MAX_LABEL_LENGTH] for label in joined]
     return result
+
+
+def _is_zone_label(cell: str) -> bool:
+    return bool(ZONE_LABEL_PATTERN.fullmatch(cell)) and mentions_time_zone(cell)
+
+
+def _is_unit_label(cell: str) -> bool:
+    """Return whether `cell` is a unit or a column's label with a unit, and no sentence."""
+    word_count = len(cell.split())
+    is_label = (
+        (word_count == 1 and "unit" in find_hints(cell))
+        or (word_count <= MAX_UNIT_WORD_COUNT and labels.has_only_unit_words(cell))
+        or any(role in (*QUANTITIES, "total") for role, _ in match_roles(cell))
+    )
+    has_unit = any(labels.is_unit(cell, item) for item in QUANTITIES)
+    return is_label and has_unit and not re.search("[=:;|]", cell)

@@ -94,6 +94,10 @@ def is_unit(cell: str, quantity: Quantity) -> bool:
     return bool(is_ratio or any(parse_unit(cell, quantity)[:2]))
 
 
+def has_only_unit_words(label: str) -> bool:
+    return bool(UNIT_WORDS_PATTERN.fullmatch(_normalize_label(label)))
+
+
 def get_flow_denominator(unit: str) -> int | None:
     """Return the seconds per which a flow `unit` counts, unless that is the row's own period."""
     match = re.fullmatch(r"veh/(\d+) s", unit)

@@ -11,14 +11,14 @@ from datetime import tzinfo
 from itertools import chain
 
 from splitcast.errors import InputError
-from splitcast.ingest import id_columns, labels, time_columns, titles
+from splitcast.ingest import id_columns, labels, time_columns
 from splitcast.ingest.cells import quote_text
 from splitcast.ingest.columns import QUANTITY_WORDS, Header, match_roles, normalize_label
+from splitcast.ingest.constant_columns import LETTER_PATTERN, ConstantColumn, find_constant_columns
 from splitcast.ingest.quality import QualityColumn, find_quality_columns
 from splitcast.ingest.samples import QUANTITIES, InputFacts
 from splitcast.ingest.source import format_option
 from splitcast.ingest.time_of_day_columns import find_time_of_day_columns
-from splitcast.ingest.title_quantities import describe_other_quantity, find_other_quantity
 from splitcast.region.manifest import Quantity
 
 NO_CANDIDATE_PATTERN = re.compile(r"^lane_?\d|(^|_)(id|no|limit|date|time|type|class|unit)$")
@@ -40,6 +40,9 @@ class Layout:
     # Each with the quantities whose unit it may hold.
     unit_columns: dict[int, tuple[Quantity, ...]] = field(default_factory=dict)
     zone: tzinfo | None = None
+    has_quantity_labels: bool = False  # each value column's label names the target
+    notes: list[str] = field(default_factory=list)  # above the header, or in a column without label
+    constant_columns: dict[int, ConstantColumn] = field(default_factory=dict)
     facts: InputFacts = field(default_factory=InputFacts)
 
     def get_roles(self) -> dict[str, list[int]]:
@@ -49,8 +52,15 @@ class Layout:
         roles["zone"] = [] if self.time.zone is None else [self.time.zone]
         return roles | {"quality": list(self.quality_columns), "unit": list(self.unit_columns)}
 
-    def list_columns(self) -> list[int]:
+    def list_read_columns(self) -> list[int]:
         return list(dict.fromkeys(chain(*self.get_roles().values(), self.subdivision_columns)))
+
+    def list_columns(self) -> list[int]:
+        """Return the columns that a batch must have."""
+        return list(dict.fromkeys([*self.list_read_columns(), *self.constant_columns]))
+
+    def join_id_parts(self, left: str, right: str) -> str:
+        return left + self.id_separator + right
 
 
 def find_layout(header: Header) -> Layout:
@@ -102,7 +112,28 @@ def find_layout(header: Header) -> Layout:
     facts.has_unread_columns |= bool(unread - header.ignored_indexes)
     subdivisions = unread.intersection(header.match_role("subdivision"))
     layout.subdivision_columns = {index: cells[index] for index in subdivisions}
+    _find_unread_text(layout, header, unread - own_columns.keys())
     return layout
+
+
+def _find_unread_text(layout: Layout, header: Header, unread: set[int]) -> None:
+    """Set `layout.constant_columns`, and `layout.notes` other than those among the rows."""
+    foreign = []
+    if layout.facts.is_matrix and not layout.column_times:
+        pairs = zip(layout.value_columns[layout.target], layout.column_ids, strict=True)
+        foreign = [index for index, name in pairs if name not in header.known_ids]
+        if layout.id_columns:  # the names are the last parts of ids
+            foreign = [key for key in foreign if not _ends_known_id(header, header.cells[key])]
+    time_indexes = layout.time.times + layout.time.dates
+    layout.constant_columns = find_constant_columns(header, time_indexes, unread, foreign)
+    unlabeled = {index for index, name in enumerate(header.cells) if not name}
+    unlabeled.difference_update(layout.list_read_columns())
+    cells = (row[index] for row in header.rows for index in sorted(unlabeled))
+    layout.notes = [*header.notes, *filter(LETTER_PATTERN.search, cells)]
+
+
+def _ends_known_id(header: Header, suffix: str) -> bool:
+    return any(key.endswith(suffix) for key in header.known_ids)
 
 
 def _find_wide_columns(layout: Layout, header: Header, own_columns: dict[int, str]) -> None:
@@ -226,7 +257,7 @@ def _find_id_columns(layout: Layout, header: Header) -> None:
 
 
 def _find_unit(layout: Layout, header: Header, quantity: Quantity) -> None:
-    """The description takes precedence over labels, and labels over a title."""
+    """The description takes precedence over labels."""
     facts, indexes = layout.facts, layout.value_columns[quantity]
     names = [header.labels[index] for index in indexes]
     if facts.is_matrix:  # only a remark that is no part of the id can be a unit
@@ -235,6 +266,8 @@ def _find_unit(layout: Layout, header: Header, quantity: Quantity) -> None:
             name[len(labels.remove_brackets(name)) :] * (name not in key) for name, key in pairs
         ]
         words = "|".join(word for word, name in QUANTITY_WORDS.items() if name == quantity)
+        pattern = re.compile(rf"(?i)\b({words}|veh)\b")
+        layout.has_quantity_labels = all(map(pattern.search, names))
         names = [re.sub(rf"(?i)\b(?!veh|vph)({words})\b(?!/)", "", name) for name in set(names)]
     statements = {labels.parse_unit(name, quantity, facts.is_matrix): name for name in set(names)}
     stated, name = min(statements.items(), key=lambda item: (item[0].is_understood, item[1]))
@@ -243,9 +276,6 @@ def _find_unit(layout: Layout, header: Header, quantity: Quantity) -> None:
     facts.period_s = facts.period_s or stated.period_s
     if getattr(header.description, f"{quantity}_unit"):
         return
-    if stated.is_understood and not stated.unit and header.title:
-        stated = _find_title_unit(facts, header, quantity)
-        facts.period_s = facts.period_s or stated.period_s
     if not stated.is_understood:
         raise InputError(
             f"{header.source}: the unit of {quantity} in {quote_text(name)} is not understood, or "
@@ -254,17 +284,3 @@ def _find_unit(layout: Layout, header: Header, quantity: Quantity) -> None:
         )
     if stated.unit:
         facts.units[quantity] = stated.unit
-
-
-def _find_title_unit(facts: InputFacts, header: Header, quantity: Quantity) -> labels.StatedUnit:
-    """Return the unit that the title states, and set `facts.unit_mentions`."""
-    units = [item for item in titles.find_title_units(header.title) if item.quantity == quantity]
-    for item in units:
-        if not item.unit.is_understood:
-            raise InputError(titles.describe_mention(header.source, item.line, f"{quantity}_unit"))
-    facts.unit_mentions[quantity] = {item.unit.unit: item.line for item in units}
-    # Only the title says what the cells of a matrix hold.
-    if facts.is_matrix and not units and (other := find_other_quantity(header.title, quantity)):
-        raise InputError(describe_other_quantity(header.source, other, quantity))
-    stated = (item.unit for item in units if item.is_statement and not item.is_negated)
-    return next(stated, labels.StatedUnit())

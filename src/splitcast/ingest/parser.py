@@ -17,6 +17,7 @@ from splitcast.errors import InputError
 from splitcast.ingest import aggregation, validation
 from splitcast.ingest.csv_format import read_csv
 from splitcast.ingest.detector_index import DetectorIndex
+from splitcast.ingest.doubts import check_doubt
 from splitcast.ingest.gaps import encode_keys
 from splitcast.ingest.json_format import read_json
 from splitcast.ingest.periods import Periods, check_labeled_period, infer_interval, infer_periods
@@ -95,7 +96,7 @@ class ReadingsParser:
             sample_set = read_workbook(stream, context)
         else:
             sample_set = read_csv(stream, context)
-        return self._convert_samples(sample_set)
+        return check_doubt(self._convert_samples(sample_set), context)
 
     def sum_remaining_parts(self) -> None:
         """Sum the finer readings that span several inputs, and reject the incomplete rest.
@@ -248,6 +249,7 @@ def create_site_parser(
 ) -> ReadingsParser:
     """Return a parser for the readings of one site. `max_cell_count` marks a request."""
     parameters, site_id = configuration.manifest.parameters, configuration.site_id
+    is_default = not description.quantity
     description = structs.replace(description, quantity=description.quantity or parameters.target)
     detectors = _get_detector_index(configuration.manifest.sites[site_id].detectors, site_id)
     zone = parameters.time_zone
@@ -255,9 +257,17 @@ def create_site_parser(
         "speed": parameters.speed_unit,
         parameters.target: parameters.unit,
     }
-    return ReadingsParser(
-        ReadContext(description, zone, detectors, now, units, parameters.interval_s, max_cell_count)
+    context = ReadContext(
+        description,
+        zone,
+        detectors,
+        now,
+        units,
+        parameters.interval_s,
+        max_cell_count,
+        is_quantity_default=is_default,
     )
+    return ReadingsParser(context)
 
 
 _get_detector_index = lru_cache(1)(DetectorIndex)  # it is immutable unless it accepts any id

@@ -50,6 +50,7 @@ class ReadContext:
     max_cell_count: int | None = None  # set for a request, whose memory must stay small
     source: str = ""  # the name of the input, for messages
     decimal_marks: frozenset[str] = frozenset(".,")  # those that the input's cells can prove
+    is_quantity_default: bool = False  # description.quantity is the region's target, not an option
 
 
 class _Run(NamedTuple):

@@ -54,8 +54,6 @@ class InputFacts:
     ambiguous_quantity: Quantity | None = None  # whose values may be in either of two units
     period_s: int | None = None
     has_combined_lanes: bool = False  # by the format, which has also removed the error codes
-    # The units that a title mentions, each with its line.
-    unit_mentions: dict[Quantity, dict[str | None, str]] = field(default_factory=dict)
     has_hidden_formats: bool = False  # a worksheet's cell that shows 12% is the number 0.12
     occupancy_columns: list[int] = field(default_factory=list)  # of a table
     literal_values: set[float] = field(default_factory=set)  # spelled so as to be no error code

@@ -3,16 +3,24 @@
 from collections import Counter
 from collections.abc import Callable, Generator
 from contextlib import closing
-from functools import partial, reduce
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
 
 from splitcast.errors import InputError
 from splitcast.history.time_grid import DAY_S, HOUR_S
-from splitcast.ingest.cells import CellBatch, Column, combine_columns, quote_text, tile_column
+from splitcast.ingest.cells import (
+    CellBatch,
+    Column,
+    combine_columns,
+    join_columns,
+    quote_text,
+    tile_column,
+)
 from splitcast.ingest.evidence import Evidence
 from splitcast.ingest.layout import Layout
+from splitcast.ingest.notes import Notes
 from splitcast.ingest.numbers import NumberParser
 from splitcast.ingest.quality import Quality, QualityColumn, classify_quality
 from splitcast.ingest.sample_set import ReadContext, SampleSet
@@ -21,7 +29,6 @@ from splitcast.ingest.source import MAX_PERIOD_S, format_option
 from splitcast.ingest.time_columns import CLOCK_PATTERN, NUMBER_PATTERN
 from splitcast.ingest.time_of_day_columns import MIDNIGHT_PATTERN
 from splitcast.ingest.timestamps import ZONE_SEPARATOR, join_date_and_time, parse_period
-from splitcast.ingest.titles import describe_mention
 from splitcast.ingest.unit_columns import UnitColumns
 from splitcast.region.manifest import Quantity
 
@@ -42,7 +49,6 @@ def read_table(
     """Start again whenever a later cell proves what an earlier one needed, such as a date order."""
     evidence = Evidence(context.description)
     units = UnitColumns(context, layout.facts, evidence)
-    mentions = layout.time.zone_mentions
     while True:
         reader = _TableReader(layout, context, evidence, units, is_point_default)
         with closing(open_batches()) as batches:
@@ -51,12 +57,9 @@ def read_table(
                 if evidence.pop_late_proofs():
                     break
             else:
-                if reader.sample_set.time_parser.zone_mentions.keys() != mentions.keys():
-                    continue  # a later title or a footer has added one
                 _check_date_order(evidence, reader.sample_set, context.source)
                 reader.check_time_position()
-                if line := reader.sample_set.time_parser.conflicting_title_line:
-                    raise InputError(describe_mention(context.source, line, "time_zone"))
+                reader.notes.update_facts()
                 return reader.sample_set
 
 
@@ -90,20 +93,48 @@ class _TableReader:
         self._units, has_end_column = units, layout.time.end is not None
         self.sample_set = SampleSet(context, layout.facts, evidence, layout.zone, has_end_column)
         self._layout, self._context, self._evidence = layout, context, evidence
-        self.sample_set.time_parser.zone_mentions = dict(layout.time.zone_mentions)
+        self.notes = Notes(layout, context, evidence, self.sample_set)
         self._findings = self.sample_set.findings
         self._numbers = NumberParser(evidence, is_point_default, context.decimal_marks)
         self._width = len(layout.value_columns[layout.target])  # samples per row
         self._subdivisions: dict[tuple[int, str], str] = {}  # by column and detector
 
     def add_batch(self, batch: CellBatch) -> None:
-        layout, width = self._layout, self._width
         if not batch.is_readable:
-            samples = create_samples(batch.rows)
-            samples[layout.target] = np.inf  # so that each row counts, as it has some value
-            mask = np.ones(len(samples), np.bool_)
-            self._findings.add_rejections(samples, mask, "malformed", batch.malformed_message)
+            self.notes.add_unreadable_rows(batch)
+            self._reject_unread_rows(batch.rows, "malformed", batch.malformed_message)
             return
+        if errors := self.notes.find_rows_without_time(batch):
+            self._reject_notes(batch, errors)
+            batch = batch.select_rows(np.setdiff1d(np.arange(len(batch.rows)), list(errors)))
+        if len(batch.rows):
+            self.notes.remove_varying_columns(batch)
+            self._add_readings(batch)
+
+    def _reject_notes(self, batch: CellBatch, errors: dict[int, str]) -> None:
+        """Notes reach no parser of cells, to which they might prove a unit or a decimal mark."""
+        notes, messages = (
+            batch.select_rows(np.array(list(errors))),
+            np.array(list(errors.values()), object),
+        )
+        is_malformed = np.isin(notes.rows, batch.malformed_rows)
+        is_counted = np.full(len(errors), not self._layout.facts.is_matrix)
+        for index in self._layout.value_columns[self._layout.target]:
+            is_counted |= notes.columns[index].map_texts(bool, np.bool_)
+        is_counted &= ~is_malformed
+        self._reject_unread_rows(notes.rows[is_malformed], "malformed", batch.malformed_message)
+        self._reject_unread_rows(
+            notes.rows[is_counted], "invalid_timestamp", messages[is_counted].item
+        )
+        self.sample_set.sample_count += len(errors)
+
+    def _reject_unread_rows(self, rows: NDArray[np.int32], cause: str, message: Message) -> None:
+        samples = create_samples(rows)
+        samples[self._layout.target] = np.inf  # so that each row counts, as it has some value
+        self._findings.add_rejections(samples, np.ones(len(rows), np.bool_), cause, message)
+
+    def _add_readings(self, batch: CellBatch) -> None:
+        layout, width = self._layout, self._width
         self._samples = samples = create_samples(batch.rows.repeat(width))
         self._is_rejected = np.zeros((len(batch.rows), width), np.bool_)
         for quantity, indexes in layout.value_columns.items():
@@ -242,12 +273,12 @@ class _TableReader:
         """Return the time of each sample, and set its period if a column states it."""
         layout, time, row_count = self._layout, self._layout.time, len(batch.rows)
         join = partial(join_date_and_time, time_unit=time.time_unit)
-        dates = _join_columns(batch, time.dates, "{}-{:0>2}".format) if time.dates else None
+        dates = join_columns(batch, time.dates, "{}-{:0>2}".format) if time.dates else None
         if layout.column_times:
             dates = dates or tile_column([time.stated_date], row_count)
             clocks = tile_column(layout.column_times, row_count)
             return combine_columns(dates.repeat_cells(self._width), clocks, join)
-        times = clocks = _join_columns(batch, time.times, "{}:{:0>2}".format)
+        times = clocks = join_columns(batch, time.times, "{}:{:0>2}".format)
         if dates:
             if SPREADSHEET_DAY_END in clocks.texts and any(map(CLOCK_PATTERN.match, clocks.texts)):
                 texts = ["24:00" if text == SPREADSHEET_DAY_END else text for text in clocks.texts]
@@ -312,11 +343,8 @@ class _TableReader:
         layout = self._layout
         if not layout.id_columns:
             return tile_column(layout.column_ids, len(batch.rows))
-
-        def join_parts(left: str, right: str) -> str:
-            return left + layout.id_separator + right
-
-        detectors = _join_columns(batch, layout.id_columns, join_parts).repeat_cells(self._width)
+        join_parts = layout.join_id_parts
+        detectors = join_columns(batch, layout.id_columns, join_parts).repeat_cells(self._width)
         suffixes = tile_column(layout.column_ids, len(batch.rows)) if layout.column_ids else None
         return combine_columns(detectors, suffixes, join_parts) if suffixes else detectors
 
@@ -328,8 +356,3 @@ def _replace_midnight(ends: Column) -> Column:
         for text in ends.texts
     ]
     return Column(texts, ends.codes)
-
-
-def _join_columns(batch: CellBatch, indexes: list[int], join: Callable[[str, str], str]) -> Column:
-    columns = (batch.columns[index] for index in indexes)
-    return reduce(lambda left, right: combine_columns(left, right, join), columns)

@@ -12,12 +12,15 @@ from splitcast.ingest.cells import quote_text
 from splitcast.ingest.columns import END_NAME_PATTERN, START_WORD, Header
 from splitcast.ingest.source import format_option
 from splitcast.ingest.time_zones import describe_zone_error, mentions_time_zone, parse_time_zone
-from splitcast.ingest.timestamps import UNIT_SECONDS, parse_period
-from splitcast.ingest.title_dates import find_table_date
-from splitcast.ingest.title_zones import find_title_zones
+from splitcast.ingest.timestamps import DATE_PATTERN, UNIT_SECONDS, parse_period
 from splitcast.region.table import MISSING_TEXTS, normalize_column_name
 
 NUMERIC_DATE = r"\d{1,4}[-/._]\d\d?[-/._]\d{1,4}"
+# "2024-03-14" or "Name / Date: 2024-03-14", but not "Export date: 2024-03-14"
+DATE_LABEL_PATTERN = re.compile(
+    rf"(?i)(?:^|(?:^|[^\w ] ?)(?:date|datum|day)\W{{1,3}})({NUMERIC_DATE})(?: 00:00:00)?$"
+)
+MAX_QUOTED_NOTE_COUNT = 5
 CLOCK_PATTERN = re.compile(r"(\d\d?):(\d\d)(?::(\d\d))?")
 DATE_CELL_PATTERN = re.compile(rf"{NUMERIC_DATE}(?: 00:00:00)?")
 TIMESTAMP_CELL_PATTERN = re.compile(rf"{NUMERIC_DATE}[ T]+\d\d?:\d\d.*")
@@ -41,7 +44,6 @@ class TimeColumns:
     period_unit_s: int = 0
     is_period_unit_assumed: bool = False  # because the period then equals the region's interval
     zone: int | None = None
-    zone_mentions: dict[str, str] = field(default_factory=dict)  # each with its title line
     is_start_time: bool = False  # as the label states
 
     def list_columns(self) -> list[int]:
@@ -51,8 +53,9 @@ class TimeColumns:
 
 def has_times_of_day(header: Header) -> bool:
     indexes = header.match_role("timestamp") + header.match_role("date")
-    cells = (MIDNIGHT_PATTERN.sub("", row[index]) for row in header.rows for index in indexes)
-    return any(re.search(r"\d:\d\d|\d{9}", cell) for cell in cells)
+    cells = (" ".join(MIDNIGHT_PATTERN.sub("", row[key]) for key in indexes) for row in header.rows)
+    matches = [bool(re.search(r"\d:\d\d|\d{9}", cell)) for cell in cells if re.search(r"\d", cell)]
+    return 2 * sum(matches) > len(matches)  # a note may have one
 
 
 def find_date_columns(header: Header) -> TimeColumns:
@@ -64,15 +67,15 @@ def find_date_columns(header: Header) -> TimeColumns:
     )
     if len(dates) in (1, 3):
         return TimeColumns(dates=dates)
-    start = header.description.start
-    for text in [start] if start else [" ".join(header.cells), header.title]:
-        if (date := find_table_date(text)) and date == (
-            start or date
-        ):  # start has no time or offset
-            return TimeColumns(stated_date=date)
+    matches = filter(None, map(DATE_LABEL_PATTERN.search, header.labels))
+    texts = {start} if (start := header.description.start) else {match[1] for match in matches}
+    if len(texts) == 1 and DATE_PATTERN.fullmatch(date := texts.pop()):
+        return TimeColumns(stated_date=date)
+    notes = ", ".join(map(quote_text, header.notes[:MAX_QUOTED_NOTE_COUNT]))
     raise InputError(
         f"{header.source} has a column per time of day but no date; name its column with "
         f"{format_option('date_column')}, or set {format_option('start', 'YYYY-MM-DD')}"
+        + (f"; a note sets no date: {notes}" if notes else "")
     )
 
 
@@ -130,7 +133,7 @@ def find_time_columns(header: Header) -> TimeColumns:
 
 
 def find_time_zone(header: Header, columns: TimeColumns) -> tzinfo | None:
-    """Return the zone that the table states, and set `columns.zone` and `columns.zone_mentions`."""
+    """Return the zone that the table states, and set `columns.zone`."""
     if header.description.time_zone:
         return None
     try:
@@ -149,13 +152,7 @@ def find_time_zone(header: Header, columns: TimeColumns) -> tzinfo | None:
         and _has_zone_cells({row[index][:100] for row in header.rows} - {""})
     ]
     columns.zone = next(iter(indexes), None)
-    first_time = " ".join(
-        row[key] for row in header.rows[:1] for key in columns.dates + columns.times
-    )
-    stated, columns.zone_mentions = find_title_zones(
-        header.title, header.context.default_time_zone, first_time
-    )
-    return next(iter(stated), None)
+    return None
 
 
 def _has_zone_cells(cells: set[str]) -> bool:

@@ -1,4 +1,4 @@
-"""The time zone that a label, a cell or a title states."""
+"""The time zone that a label or a cell states."""
 
 import re
 from datetime import datetime, timedelta, timezone, tzinfo
@@ -28,12 +28,10 @@ ABBREVIATION_PATTERN = re.compile(
     r"|(?<=[(\[])([ECMP]T|eastern|central|mountain|pacific)(?=( time)?[)\]])",
     re.IGNORECASE,
 )
-PAIR_PATTERN = re.compile(f"(GMT|{ABBREVIATION})/({ABBREVIATION})")  # in winter and in summer
 SEASON_PATTERN = re.compile(
     r"(?<!no )(?<!without )(\bdst\b|daylight|summer ?time|sommerzeit)|[a-z] standard time",
     re.IGNORECASE,
 )
-WINTER_OFFSET, SUMMER_OFFSET = "winter offset", "summer offset"  # of the zone of the rows
 DST = r"(dst|daylight[ -]savings?( time)?|summer ?time)"
 LOCAL_TIME_PATTERN = re.compile(
     rf"local( time)?(\W+((with|including|incl\.?|observing|adjusted for) {DST}"
@@ -118,30 +116,6 @@ def match_local_offset(text: str, local_time: datetime) -> tzinfo | None:
         if GERMAN_ABBREVIATIONS.get(text, text) in (time.tzname(), *numbers):
             return timezone(offset)
     return None
-
-
-def is_zone_of(text: str, local_time: datetime) -> bool:
-    """Return whether the zone that `text` names has the offset of the aware `local_time`."""
-    if match := PAIR_PATTERN.fullmatch(text):
-        names = {GERMAN_ABBREVIATIONS.get(name, name) for name in match.groups()}
-        return names == {local_time.replace(month=month, day=1).tzname() for month in (1, 7)}
-    if text in (WINTER_OFFSET, SUMMER_OFFSET):
-        offsets = {local_time.replace(month=month, day=1).utcoffset() for month in (1, 7)}
-        is_winter = local_time.utcoffset() == min(offset or timedelta() for offset in offsets)
-        return len(offsets) > 1 and is_winter == (text == WINTER_OFFSET)
-    if re.fullmatch(r"(?i)\w+ (standard|daylight|summer|european( summer)?) time", text):
-        text = "".join(word[0] for word in text.split())  # "Eastern Standard Time" is EST
-    try:
-        zone = parse_zone_name(text)
-    except ValueError:
-        zone = match_local_offset(text, local_time)
-    return zone is not None and local_time.astimezone(zone).utcoffset() == local_time.utcoffset()
-
-
-def is_seasonal_name(text: str, zone: tzinfo) -> bool:
-    """Return whether `text` names the offset that `zone` has in January or July."""
-    year = datetime.now().year
-    return any(is_zone_of(text, datetime(year, month, 1, tzinfo=zone)) for month in (1, 7))
 
 
 def mentions_time_zone(text: str) -> bool:

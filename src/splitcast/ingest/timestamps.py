@@ -16,7 +16,6 @@ from splitcast.ingest.evidence import Evidence
 from splitcast.ingest.source import DateOrder, SourceDescription, format_option
 from splitcast.ingest.time_zones import (
     describe_zone_error,
-    is_zone_of,
     match_local_offset,
     parse_zone_name,
 )
@@ -79,16 +78,14 @@ class TimeParser:
     """Parses each distinct date and each distinct time of day of one input once."""
 
     def __init__(self, zone: tzinfo, evidence: Evidence, max_cached_count: int = 0) -> None:
-        self._zone, self._evidence, self._max_cached_count = zone, evidence, max_cached_count
+        self.zone, self._evidence, self._max_cached_count = zone, evidence, max_cached_count
         self.is_end_time = self.has_ranges = self.has_offsets = False
         self.clock_seconds: set[int] = set()  # the times of day that have occurred
         # The instants at which a skipped hour and the first pass of a repeated hour begin.
         self.skipped_hour_starts: set[int] = set()
         self.repeated_hour_starts: set[int] = set()
         self.repeated_hour_ends: set[int] = set()  # of the second pass
-        self.zone_mentions: dict[str, str] = {}  # the zones of a title, each with its line
-        self.conflicting_title_line = ""  # whose zone would change a time
-        self._compared_times: set[int] = set()
+        self.has_local_times = False  # some time has no UTC offset and no zone cell
         self._indexes, self._times = TextIndex(), array("q")
         self._get_day = lru_cache(MAX_CACHED_PARTS)(self._parse_day)
         self._get_clock = lru_cache(MAX_CACHED_PARTS)(self._parse_clock)
@@ -119,7 +116,7 @@ class TimeParser:
     def describe_transition(self, is_repeated: bool) -> str:
         problem = "is ambiguous: it occurs twice" if is_repeated else "does not exist"
         return (
-            f"this local time {problem} in {self._zone} because of a daylight-saving change; "
+            f"this local time {problem} in {self.zone} because of a daylight-saving change; "
             f"write the UTC offset or check {format_option('time_zone')}"
         )
 
@@ -157,7 +154,7 @@ class TimeParser:
         )
 
     def _combine_parts(self, date_text: str, clock: _Clock, zone_name: str) -> Time:
-        zone = self._zone
+        zone = self.zone
         if zone_name and clock.utc_offset_s is None:
             try:
                 zone = parse_zone_name(zone_name) or zone
@@ -169,10 +166,7 @@ class TimeParser:
                 zone = offset
         midnight, day_offset_s = self._get_day(date_text, zone)
         local_s = midnight + round(clock.seconds)
-        if self.zone_mentions and clock.utc_offset_s is None and not zone_name:
-            span_s = 900 if day_offset_s is None else DAY_S  # in which the offset is constant
-            self._compare_zones(local_s - local_s % span_s)
-            self._compare_zones(local_s - local_s % span_s + span_s - 1)
+        self.has_local_times |= clock.utc_offset_s is None and not zone_name
         offset_s = day_offset_s if clock.utc_offset_s is None else clock.utc_offset_s
         if offset_s is not None:
             return Time(local_s - offset_s, local_s - offset_s, clock.period_s)
@@ -196,20 +190,12 @@ class TimeParser:
             self.repeated_hour_ends.add(result.second)
         return result
 
-    def _compare_zones(self, local_s: int) -> None:
-        if self.conflicting_title_line or local_s in self._compared_times:
-            return
-        self._compared_times.add(local_s)
-        time = (EPOCH + timedelta(seconds=local_s)).replace(tzinfo=self._zone)
-        lines = (line for text, line in self.zone_mentions.items() if not is_zone_of(text, time))
-        self.conflicting_title_line = next(lines, "")
-
     def _localize_time(self, local_s: int, zone: tzinfo) -> Time:
         return Time(*(local_s - self.get_utc_offset(local_s, fold, zone) for fold in (0, 1)))
 
     def get_utc_offset(self, local_s: int, fold: int, zone: tzinfo | None = None) -> int:
         moment = (EPOCH + timedelta(seconds=local_s)).replace(fold=fold)
-        offset = (zone or self._zone).utcoffset(moment)
+        offset = (zone or self.zone).utcoffset(moment)
         return int(offset.total_seconds()) if offset else 0
 
     def _parse_day(self, text: str, zone: tzinfo) -> tuple[int, int | None]:

@@ -14,7 +14,6 @@ from splitcast.ingest.periods import Periods
 from splitcast.ingest.sample_set import SampleSet
 from splitcast.ingest.samples import ERROR_CODES, Samples, has_value
 from splitcast.ingest.source import format_option
-from splitcast.ingest.titles import describe_mention
 from splitcast.region.manifest import UNITS, UNSPECIFIED_UNIT, Quantity
 
 # Far above any road, so that only corrupt values are rejected. Flow is in vehicles per second.
@@ -154,11 +153,6 @@ def clean_values(samples: Samples, sample_set: SampleSet, target: Quantity) -> S
                     "which is km/h if earlier inputs stated their unit"
                 )
         values = _convert_unit(raw_values, unit, stored_unit, periods)
-        for other_unit, line in facts.unit_mentions.get(quantity, {}).items():
-            if stored_unit != UNSPECIFIED_UNIT and not np.array_equal(
-                values, _convert_unit(raw_values, other_unit, stored_unit, periods), equal_nan=True
-            ):
-                raise InputError(describe_mention(context.source, line, f"{quantity}_unit"))
         is_error_code = np.zeros(len(samples), np.bool_)
         for code in () if facts.has_combined_lanes else codes:
             is_error_code |= raw_values == code

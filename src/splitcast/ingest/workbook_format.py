@@ -93,7 +93,6 @@ def _apply_percent_formats(
     formats = find_percent_formats(stream, sheet_name, rows, columns)
     if formats == {True} and facts.has_hidden_formats and 2 * low_count > count:
         facts.units["occupancy"] = "fraction"
-        facts.unit_mentions.pop("occupancy", None)
         return
     if context.description.occupancy_unit and formats is None:
         return
