@@ -19,10 +19,11 @@ from splitcast.cli.changes import ReadingEditor
 from splitcast.errors import InputError
 from splitcast.ingest.timestamps import format_timestamp
 from splitcast.region.readings import ReadingBlock, ReadingParts
-from splitcast.storage.backup import create_backup
+from splitcast.storage.backup import create_backup, restore_backup
 from splitcast.storage.changes import ChangePlanner, plan_post, run_operations
 from splitcast.storage.chunks import EMPTY_BLOCK
 from splitcast.storage.readings import ReadingStore
+from splitcast.storage.salvage import LossError
 from tests.support.readings import START, create_sites, get_cells
 from tests.support.restore import invoke_site_command, list_remedies, run_remedies
 
@@ -253,3 +254,27 @@ def test_interrupted_restore_keeps_the_posts_between_its_operations(
     with open_store(own.site) as store:
         changes = [item for item in store.list_changes() if item.description.startswith("restore")]
     assert [change.is_unfinished for change in changes] in ([], [False])
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_corrupt_record_changes_readings_only_in_the_named_periods(sites, tmp_path, seed):
+    generator = random.Random(seed)
+    history = History(shutil.copytree(sites / "north", tmp_path / "north"), generator, seed % 2)
+    site, is_current = history.site, seed % 3 == 0
+    history.write_randomly(8)
+    path = create_backup(site, tmp_path)[0]
+    history.write_randomly(0 if is_current else 4)
+    before = read_values(site)
+    with open_store(site) as store, store.environment.begin_write() as transaction:
+        records = [(bytes(key), bytes(value)) for key, value in transaction.cursor() if value]
+        key, value = generator.choice(records)
+        transaction.put(key, value[:-1] + bytes([value[-1] ^ 1]))
+    try:
+        restore_backup(path, site)
+        spans = []
+    except LossError:
+        assert not is_current
+        losses = restore_backup(path, site, accept_loss=True).readings.losses
+        spans = [(0, 1 << 40)] if key[:1] == b"f" else losses.reading_spans  # it named an undo
+    for (minute, *_), _ in before.items() ^ read_values(site).items():
+        assert any(start <= START + 60 * minute < end for start, end in spans)

@@ -136,7 +136,7 @@ class Restoration:
             stored, saved = (self._read_layers(source, index) for source in sources)
             start = index * self._store.chunk_span_s
             is_expired = 0 != self._expiry_end > start and not has_imported_content(saved)
-            if stored or (saved and not is_expired):
+            if stored != saved and (stored or not is_expired):
                 yield _ChunkPair(index, start, self._store.interval_s, stored, saved, *undone_ids)
 
     def _read_layers(self, source: ReadingStore, index: int) -> list[Layer]:
