@@ -1,5 +1,7 @@
 # Zones and units in titles
 
+This design was replaced: see [notes-set-no-value.md](notes-set-no-value.md). Its code is in release 0.6.0.
+
 **Problem.** The parser decided from the words near a zone or unit whether it described the rows, an export or a
 figure. Where a word list lacked an entry, the default was to apply or to discard it silently. Four sets of patches
 (IN1 and IN8, IX1 and IX2, IY1 and IY2, IZ1 to IZ3) each stored other titles wrongly.

@@ -1,6 +1,6 @@
 # CZ1: a wide table of speeds or occupancies is stored as flows
 
-State: partly fixed
+State: fixed, since a note sets no value (../notes-set-no-value.md)
 
 - **Found by** the independent tester `closing-review`, a model.
 - **Symptom.** It happened below `Speed data for Main Street` and `Average Occ`, as in 0.5.0. So it did with a footer that named speeds,

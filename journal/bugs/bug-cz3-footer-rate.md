@@ -1,6 +1,6 @@
 # CZ3: a footer with a road and a rate is ignored
 
-State: partly fixed
+State: fixed, since a note sets no value (../notes-set-no-value.md)
 
 - **Found by** the independent tester `closing-review`, a model.
 - **Symptom.** With `Flows on Main Street in veh/h`, 15-minute flows were 4 times too high, as in 0.5.0. `Data recorded in UTC` was ignored too.

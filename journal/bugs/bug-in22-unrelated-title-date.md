@@ -1,6 +1,6 @@
 # IN22: An unrelated date in a title dates a daily table
 
-State: partly fixed
+State: fixed, since a note sets no value (../notes-set-no-value.md)
 
 **Found by** a model, in a review of the new rules for titles. A daily table without a date of its own, under `Calibrated
 2024-01-20`, is stored under that date, as in 0.5.0.

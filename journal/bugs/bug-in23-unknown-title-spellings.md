@@ -1,6 +1,6 @@
 # IN23: a title's zone, unit or quantity in an unknown spelling is ignored
 
-State: partly fixed
+State: fixed, since a note sets no value (../notes-set-no-value.md)
 
 Found by a developer, a model. `Heure TU` and `Unit: Fzg/H` have no effect, and a wide table under `Avg Speed` is stored as flows.
 

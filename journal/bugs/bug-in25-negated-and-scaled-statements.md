@@ -1,6 +1,6 @@
 # IN25: A negated or scaled statement in a title is misread
 
-State: partly fixed
+State: fixed, since a note sets no value (../notes-set-no-value.md)
 
 **Found by** a developer, a model, in a review of `ingest/titles.py`. The settings `Times in UTC,false` and `Speeds in
 mph,No` were applied. Under `Speeds in 0.1 km/h`, speeds were stored ten times too high.

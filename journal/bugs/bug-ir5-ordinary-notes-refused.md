@@ -1,6 +1,6 @@
 # IR5: ordinary titles and footers are refused
 
-State: partly fixed
+State: documented refusal (docs/readings.md, "Notes")
 
 - **Found by** the independent tester `ingest-check`, a model.
 - **Symptom.** Examples were `Status,Validated` above `Counted on,DATE`, a row of directions below a unit, `Speeds rounded to 0.1 km/h` and the footer `Contact us for speed data`.

@@ -1,6 +1,6 @@
 # IR6: `Average speed of vehicles` is stored as flows
 
-State: partly fixed
+State: fixed, since a note sets no value (../notes-set-no-value.md)
 
 - **Found by** the independent tester `ingest-check`, a model.
 - **Symptom.** So were `Speed Analysis` and `Occupancy levels`, as in 0.5.0.

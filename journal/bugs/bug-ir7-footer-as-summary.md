@@ -1,6 +1,6 @@
 # IR7: a footer's unit is taken for that of a summary
 
-State: partly fixed
+State: fixed, since a note sets no value (../notes-set-no-value.md)
 
 - **Found by** the independent tester `ingest-check`, a model.
 - **Symptom.** `Alle Angaben in Kfz/h` above `Seite: 1`, and `Flows in veh/h for all vehicle classes`, were ignored, as in 0.5.0.

@@ -1,6 +1,6 @@
 # IT8: More negated and scaled statements are misread
 
-State: partly fixed
+State: fixed, since a note sets no value (../notes-set-no-value.md)
 
 **Found by** the independent tester `ingest-review`, a model.
 Examples are `Times in UTC,Disabled`, a `No` in the row below, and `Speed (0.1 km/h)`.

@@ -1,6 +1,6 @@
 # IU3: Two forms of an export time refuse the file
 
-State: partly fixed
+State: documented refusal (docs/readings.md, "Notes")
 
 **Found by** the independent tester `last-ingest`, a model. The footer `Export timestamp: ... UTC` and the title
 `Report date: ... 10:00 UTC` need `--time-zone`, unlike in 0.5.0.

@@ -1,6 +1,6 @@
 # IV8: `Speed units: km/h` refuses a wide table of volumes
 
-State: open, attempt failed
+State: documented refusal (docs/readings.md, "Notes")
 
 **Found by** the independent tester `ingest-third`, a model. The error advised `--quantity speed`.
 

@@ -1,6 +1,6 @@
 # IW5: Ordinary titles and summaries refuse a file
 
-State: partly fixed
+State: documented refusal (docs/readings.md, "Notes")
 
 **Found by** the independent tester `ingest-second`, a model. `ADT: 12500`, `Imperial Highway`, `generated_at: ...Z`,
 `Speed limit - 30 mph` and a summary under `Speed (mph),Count` needed an option.

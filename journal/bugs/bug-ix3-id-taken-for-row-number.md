@@ -1,6 +1,6 @@
 # IX3: Numbered detectors in a column `id` are refused
 
-State: partly fixed
+State: documented refusal (docs/readings.md, "Source description")
 
 **Found by** the independent tester `ingest-changes`, a model. A post of `{id, timestamp, flow, trucks}` got 400
 whenever the truck counts resembled detector ids.

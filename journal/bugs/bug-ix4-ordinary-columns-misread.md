@@ -1,6 +1,6 @@
 # IX4: Ordinary columns are misread
 
-State: partly fixed
+State: documented refusal (docs/readings.md, "Source description")
 
 **Found by** the independent tester `ingest-changes`, a model. `Zone Z` meant UTC, `veh/h, km/h` stated no unit, and `a
 (High Speed)` was dropped. The district `West`, `gmt_offset` in seconds, `GPSStatus`, a two-line note and a respelled

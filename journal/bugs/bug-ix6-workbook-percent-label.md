@@ -1,6 +1,6 @@
 # IX6: A workbook's percentages under 1 are stored 100 times too high
 
-State: partly fixed
+State: documented refusal (docs/readings.md, "Source description")
 
 **Found by** the independent tester `ingest-changes`, a model. Under `Occupancy (%)`, 0.6 was stored as the fraction
 0.6, or the file was refused.

@@ -1,6 +1,6 @@
 # IY8: Ordinary columns and titles are refused
 
-State: partly fixed
+State: documented refusal (docs/readings.md, "Notes")
 
 **Found by** the independent tester `ingest-followup`, a model. Upper-case districts in a column `zone`, JavaScript's
 `timezoneOffset`, `id` beside `truck_pct`, and some titles were refused. Release 0.5.0 read them correctly.

@@ -1,6 +1,6 @@
 # LA4: the footer `Unit: km/h` does not show that a wide table has speeds
 
-State: partly fixed
+State: fixed, since a note sets no value (../notes-set-no-value.md)
 
 - **Found by** the independent tester `last-a`, a model.
 - **Symptom.** Speeds were stored as flows, as in 0.5.0.

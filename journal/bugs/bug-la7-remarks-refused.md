@@ -1,6 +1,6 @@
 # LA7: more ordinary remarks are refused
 
-State: partly fixed
+State: documented refusal (docs/readings.md, "Notes")
 
 - **Found by** the independent tester `last-a`, a model.
 - **Symptom.** Examples are the footer `Flow in veh/h: 1200 (peak)` and the title `Speed output: off`. 0.5.0 read them.
