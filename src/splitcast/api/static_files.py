@@ -5,6 +5,7 @@ from http import HTTPStatus
 from pathlib import Path
 
 from splitcast.api.responses import HttpError, encode_response
+from splitcast.release import list_package_files, read_package_file
 
 _DASHBOARD_DIRECTORY = Path(__file__).parent / "dashboard"
 _CONTENT_TYPES = {
@@ -23,7 +24,7 @@ _SECURITY_HEADERS = (
 
 
 def read_static_response(url_path: bytes) -> bytes:
-    """Look up url_path, which never becomes a file path. The first call reads the disk."""
+    """Look up url_path, which never becomes a file path."""
     response = _load_responses().get(b"/dashboard/index.html" if url_path == b"/" else url_path)
     if response is None:
         raise build_not_found_error(url_path)
@@ -39,8 +40,10 @@ def build_not_found_error(url_path: bytes) -> HttpError:
 def _load_responses() -> dict[bytes, bytes]:
     return {
         f"/dashboard/{path.relative_to(_DASHBOARD_DIRECTORY)}".encode(): encode_response(
-            path.read_bytes(), content_type=_CONTENT_TYPES[path.suffix], headers=_SECURITY_HEADERS
+            read_package_file(path),
+            content_type=_CONTENT_TYPES[path.suffix],
+            headers=_SECURITY_HEADERS,
         )
-        for path in _DASHBOARD_DIRECTORY.rglob("*")
+        for path in list_package_files(_DASHBOARD_DIRECTORY)
         if path.suffix in _CONTENT_TYPES
     }

@@ -12,14 +12,13 @@ import os
 import signal
 import sys
 import threading
-from importlib import import_module
 from typing import NoReturn
 
 from setproctitle import setproctitle
 
 from splitcast.cli.main import SITE_COMMANDS, import_command, main
 from splitcast.cluster.process_title import SITE_ARGUMENTS, format_process_title
-from splitcast.engine.model_settings import parse_model_settings
+from splitcast.site.process import preload_release
 
 SITES_PER_WORKER = 16  # a fork takes about 5 ms
 LOG_OPEN_TIMEOUT_S = 5.0
@@ -27,8 +26,7 @@ LOG_OPEN_TIMEOUT_S = 5.0
 
 def launch_sites(directories: list[str], log_paths: list[str]) -> NoReturn:
     import_command(SITE_COMMANDS["run"])
-    import_module("numpy.ma")  # NumPy would import it in each worker, at the first use
-    parse_model_settings({})  # loads the shipped weights, which the sites then share
+    preload_release()
     site_count = len(directories)
     pids = memoryview(mmap.mmap(-1, 4 * site_count)).cast("i")  # shared with the workers
     exit_pipe = os.pipe()

@@ -1,5 +1,6 @@
 """Named tensors: the pretrained weights, and views of one flat vector for the optimizer."""
 
+import io
 import math
 import os
 from collections.abc import Iterable, Mapping
@@ -11,6 +12,7 @@ import numpy as np
 from splitcast.errors import InputError
 from splitcast.history.arrays import Floats
 from splitcast.model.network import LAYER_COUNTS, get_shapes
+from splitcast.release import read_package_file
 
 Tensors = dict[str, Floats]
 
@@ -53,7 +55,8 @@ def load_pretrained_weights(source: str) -> Tensors:
     is_shipped = source in SHIPPED_WEIGHTS
     path = Path(__file__).with_name("weights") / f"{source}.npz" if is_shipped else Path(source)
     try:
-        weights: Tensors = {name: x.astype(np.float32) for name, x in np.load(path).items()}
+        arrays = np.load(io.BytesIO(read_package_file(path)) if is_shipped else path)
+        weights: Tensors = {name: x.astype(np.float32) for name, x in arrays.items()}
         expected = get_shapes({part: len(weights[f"{part}.input"]) for part in LAYER_COUNTS})
     except Exception as error:  # NumPy, zipfile and each decompressor have their own types
         raise InputError(

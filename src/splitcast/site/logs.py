@@ -42,9 +42,10 @@ class BackgroundHandler(logging.Handler):
             self._lines.put_nowait(record)
 
     def close(self) -> None:
-        with suppress(queue.Full):
-            self._lines.put_nowait(None)
-            self._writer.join(CLOSE_TIMEOUT_S)
+        if self._writer.is_alive():  # a fork has no such thread, and its queue may be locked
+            with suppress(queue.Full):
+                self._lines.put_nowait(None)
+                self._writer.join(CLOSE_TIMEOUT_S)
         super().close()
 
     def _write_lines(self) -> None:
@@ -56,4 +57,4 @@ class BackgroundHandler(logging.Handler):
 def configure_logging() -> None:
     handler = BackgroundHandler()
     handler.setFormatter(JsonFormatter())
-    logging.basicConfig(level=logging.INFO, handlers=[handler])
+    logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)

@@ -5,11 +5,13 @@ import gc
 import logging
 import signal
 from collections.abc import Hashable
+from importlib import import_module
 from pathlib import Path
 
 import uvloop
 
 from splitcast.api.server import ApiServer
+from splitcast.engine.model_settings import parse_model_settings
 from splitcast.errors import SplitcastError
 from splitcast.region.replica_settings import read_replica_settings
 from splitcast.region.site_configuration import (
@@ -17,6 +19,7 @@ from splitcast.region.site_configuration import (
     get_configuration_version,
     load_site_configuration,
 )
+from splitcast.release import pin_release
 from splitcast.site.configuration_loader import load_documents
 from splitcast.site.configuration_watcher import ConfigurationWatcher
 from splitcast.site.logs import configure_logging
@@ -34,9 +37,17 @@ RETRY_PERIOD_S = 1.0  # after a failed reload
 logger = logging.getLogger(__name__)
 
 
+def preload_release() -> None:
+    """Load what forked processes should share, and pin the rest against a later installation."""
+    import_module("numpy.ma")  # NumPy would import it in each worker, at the first use
+    parse_model_settings({})  # loads the default weights
+    pin_release()
+
+
 def run_site_process(directory: Path, colocated_count: int | None = None) -> None:
     """Run the site in `directory` until SIGINT or SIGTERM."""
     configure_process()
+    preload_release()
     with lock_site_directory(directory, LOCK_TIMEOUT_S) as lock_descriptor:
         start_time = read_monotonic()
         if read_replica_settings(directory):

@@ -1,0 +1,52 @@
+"""A running site keeps its release when another one is installed over it."""
+
+import os
+import shutil
+import subprocess
+import sys
+import time
+
+import psutil
+import pytest
+
+from splitcast.cluster.inventory import build_inventory
+from splitcast.release import PACKAGE_DIRECTORY
+from tests.support.cluster import (
+    create_two_site_region,
+    get_json,
+    send_request,
+    start_command,
+    wait_until,
+)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_new_worker_and_late_imports_use_the_running_release(tmp_path, is_deleted):
+    package = tmp_path / "installed/splitcast"
+    shutil.copytree(PACKAGE_DIRECTORY, package)
+    site = build_inventory(create_two_site_region(tmp_path))[0]
+    environment = os.environ | {"PYTHONPATH": str(package.parent)}
+    with start_command("site", "run", site.directory, env=environment) as process:
+        wait_until(lambda: get_json(site, "/v1/forecast"))
+        incarnation = get_json(site, "/v1/status")["incarnation"]
+        for path in filter(lambda path: path.is_file(), package.rglob("*")):
+            path.write_text("raise SystemExit('another release')\n")
+        subprocess.run([sys.executable, "-m", "compileall", "-qf", package], check=True)
+        if is_deleted:
+            shutil.rmtree(package)
+
+        (worker,) = psutil.Process(process.pid).children()
+        worker.kill()
+        wait_until(lambda: get_json(site, "/v1/status")["incarnation"] != incarnation, 20)
+
+        reading = {"timestamp": int(time.time()) // 60 * 60 - 120, "detector_id": "a0", "flow": 7}
+        reply = send_request(site, "/v1/readings", {"readings": [reading]}).json()
+        assert reply.get("accepted") == 1, reply
+        # The XML reader and the metrics are imported at their first use.
+        assert send_request(site, "/v1/readings", "<unknown/>", "application/xml").status == 400
+        assert b"splitcast_step" in send_request(site, "/metrics").body
+        expected_page = (PACKAGE_DIRECTORY / "api/dashboard/index.html").read_bytes()
+        assert send_request(site, "/").body == expected_page
+        (worker,) = psutil.Process(process.pid).children()
+        api_port = int(site.url.rpartition(":")[2])
+        assert api_port not in {item.laddr.port for item in worker.net_connections()}
