@@ -5,7 +5,13 @@ import numpy as np
 from splitcast.evaluation.dataset import Dataset
 from splitcast.evaluation.feeds import count_hidden_rows
 from splitcast.evaluation.forecasts import Forecasts
-from splitcast.evaluation.series import Series, compute_window_means, fill_missing, shift_rows
+from splitcast.evaluation.series import (
+    Series,
+    apply_feed_delays,
+    compute_window_means,
+    fill_missing,
+    shift_rows,
+)
 from splitcast.history.arrays import Floats
 from splitcast.region.manifest import Quantity
 
@@ -22,14 +28,12 @@ class Baselines:
         newest = series.values
         for lag in range(series.bin_rows, series.hour_rows, series.bin_rows):
             newest = fill_missing(newest, shift_rows(series.values, lag))
+        newest = apply_feed_delays(fill_missing(newest, profile), dataset)
         rows = np.array(scored_rows)
         self._current_profile = profile[rows, :, None]
         self._profile = np.stack([profile[rows + lead] for lead in series.leads], axis=-1)
         self._newest = np.stack(  # [origin, condition, detector, 1]
-            [
-                shift_rows(fill_missing(newest, profile), lag)[rows, :, None]
-                for lag in count_hidden_rows(dataset)
-            ],
+            [shift_rows(newest, lag)[rows, :, None] for lag in count_hidden_rows(dataset)],
             axis=1,
         )
 

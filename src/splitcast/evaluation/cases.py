@@ -1,4 +1,4 @@
-"""What a backtest runs on: a region as it is, or with members that are new or small."""
+"""What a backtest runs on: a region as it is, with new or small members, or with faulty inputs."""
 
 import math
 from dataclasses import dataclass, field, replace
@@ -8,7 +8,14 @@ from msgspec import structs
 
 from splitcast.errors import InputError
 from splitcast.evaluation.dataset import Dataset, check_site_readings, restrict_manifest
+from splitcast.evaluation.input_faults import (
+    KNOWN_KINDS,
+    UNSEEN_KINDS,
+    corrupt_readings,
+    remove_readings,
+)
 from splitcast.evaluation.schedule import Schedule
+from splitcast.history.arrays import Booleans
 from splitcast.history.time_grid import DAY_S, HOUR_S
 from splitcast.model.config import ModelConfig
 from splitcast.region.manifest import Manifest, SiteEntry
@@ -19,7 +26,11 @@ CASES = {
     "new": "each site in turn has 1 hour of history; its next 2 days are scored",
     "week": "each site in turn has 7 days of history; its next 2 days are scored",
     "small": "3 detectors of each site become a site; its last 7 days are scored",
+    "faulty": "35% of the detectors are dead; feeds are late, and down 5% of the time",
+    "corrupt": "10% of the readings are halved, doubled, stuck, zero or swapped",
+    "distorted": "10% of the readings are scaled by 2/3 or 1.6, noisy or drifting",
 }
+FAULT_KINDS = {"corrupt": KNOWN_KINDS, "distorted": UNSEEN_KINDS}
 MEMBER_HISTORY_S = {"new": HOUR_S, "week": 7 * DAY_S}
 # Days of (history, scored origins), which end with the scored span
 CASE_DAYS = {"new": (8, 2), "week": (8, 2), "small": (28, 7)}
@@ -35,6 +46,8 @@ class Backtest:
     schedule: Schedule
     model: ModelConfig = field(default_factory=ModelConfig)
     member_ids: tuple[str, ...] = ()  # the scored sites; empty for all
+    true_dataset: Dataset | None = None  # the source of the labels, if `dataset` has faults
+    dead_cells: Booleans | None = None  # [row, detector] of `dataset`
 
     def list_scored_sites(self) -> tuple[str, ...]:
         return self.member_ids or tuple(self.manifest.sites)
@@ -47,10 +60,10 @@ class Backtest:
 def split_case(backtest: Backtest, case: str) -> list[Backtest]:
     """Return the backtests of `case`. No two of them score the same site."""
     dataset, end_row = backtest.dataset, backtest.schedule.scored_rows.stop
-    if case == "mature":
+    if case not in CASE_DAYS:
         span_name = "up to the end of the scored span"
         check_site_readings(backtest.manifest, dataset.select_rows(0, end_row), span_name)
-        return [backtest]
+        return [_add_input_faults(backtest, case)]
     day_rows = DAY_S // dataset.parameters.interval_s
     history_rows, scored_count = (count * day_rows for count in CASE_DAYS[case])
     if end_row < history_rows + scored_count:
@@ -73,6 +86,17 @@ def split_case(backtest: Backtest, case: str) -> list[Backtest]:
     if case == "small":
         return [_split_off_small_sites(window, member_ids)]
     return [_shorten_history(window, name, MEMBER_HISTORY_S[case]) for name in member_ids]
+
+
+def _add_input_faults(backtest: Backtest, case: str) -> Backtest:
+    manifest, dataset = backtest.manifest, backtest.dataset
+    if case == "faulty":
+        inputs, dead_cells = remove_readings(manifest, dataset)
+        return replace(backtest, dataset=inputs, true_dataset=dataset, dead_cells=dead_cells)
+    if case in FAULT_KINDS:
+        inputs = corrupt_readings(manifest, dataset, FAULT_KINDS[case])
+        return replace(backtest, dataset=inputs, true_dataset=dataset)
+    return backtest
 
 
 def _shorten_history(window: Backtest, member_id: str, history_s: int) -> Backtest:

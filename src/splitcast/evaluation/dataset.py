@@ -1,7 +1,7 @@
 """Recorded readings on a regular time grid, and the labels that forecasts are scored against."""
 
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from itertools import compress
 
 import numpy as np
@@ -34,6 +34,7 @@ class Dataset:
     detector_ids: tuple[str, ...]
     values: dict[Quantity, NDArray[np.float32]]  # each [row, detector]; NaN is missing
     links: tuple[Link, ...] = ()
+    delay_rows: dict[str, int] = field(default_factory=dict)  # by which a detector's feed is late
 
     @property
     def target_values(self) -> NDArray[np.float32]:
@@ -64,6 +65,12 @@ class Dataset:
         columns = [indices[detector_id] for detector_id in detector_ids]
         values = {name: array.take(columns, axis=1) for name, array in self.values.items()}
         return replace(self, detector_ids=detector_ids, values=values)
+
+    def group_columns_by_delay(self) -> dict[int, list[int]]:
+        groups: dict[int, list[int]] = {}
+        for column, detector_id in enumerate(self.detector_ids):
+            groups.setdefault(self.delay_rows.get(detector_id, 0), []).append(column)
+        return groups
 
     def find_first_reading_row(self) -> int:
         """Return `row_count` if there is no reading of the target."""

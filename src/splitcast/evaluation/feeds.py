@@ -14,13 +14,19 @@ class Feed:
     def __init__(self, dataset: Dataset, hidden_row_count: int = 0) -> None:
         self.history = History(dataset.parameters, dataset.detector_ids, dataset.links)
         self.revealed_row_count = 0
-        self._dataset = dataset
+        self._datasets = {  # by delay
+            delay: dataset.select_detectors(tuple(dataset.detector_ids[index] for index in columns))
+            for delay, columns in dataset.group_columns_by_delay().items()
+        }
         self._hidden_row_count = hidden_row_count
 
     def advance_to(self, origin_row: int) -> History:
         end_row = origin_row - self._hidden_row_count
         if end_row > self.revealed_row_count:
-            self.history.add_readings(self._dataset.get_block(self.revealed_row_count, end_row))
+            for delay, dataset in self._datasets.items():
+                if end_row > delay:
+                    start_row = max(self.revealed_row_count - delay, 0)
+                    self.history.add_readings(dataset.get_block(start_row, end_row - delay))
             self.revealed_row_count = end_row
         return self.history
 

@@ -21,7 +21,6 @@ from splitcast.evaluation.scores import (
     MEAN_MEMBERS,
     MEAN_VARIANT,
     ONSET_KEY,
-    SLICES,
     SPEED_KEYS,
     Scores,
 )
@@ -45,13 +44,15 @@ COMPARISONS = (  # (variant, control)
 def build_report(scores: Scores) -> dict[str, Any]:
     """Return a document for orjson, which writes the NaN of an empty slice as null."""
     totals = {
-        variant: {name: scores.sum_sites(variant, name) for name in SLICES}
+        variant: {name: scores.sum_sites(variant, name) for name in scores.slice_names}
         for variant in scores.totals
     }
     controls = choose_best_local_controls(totals)
     comparable = dict(totals)
     if controls:
-        comparable["best_local"] = {name: totals[controls[name]][name] for name in SLICES}
+        comparable["best_local"] = {
+            name: totals[controls[name]][name] for name in scores.slice_names
+        }
     site_ids = sorted(next(iter(scores.totals.values())))
     speed_errors = _compute_means(scores, SPEED_KEYS)
     onsets = {x: scores.sum_sites(x, ONSET_KEY) for x in totals if scores.has_key(x, ONSET_KEY)}
@@ -77,7 +78,7 @@ def build_report(scores: Scores) -> dict[str, Any]:
         "gains": {
             f"{variant}_vs_{control}": {
                 name: compute_gain(totals[variant][name], comparable[control][name])
-                for name in SLICES
+                for name in scores.slice_names
             }
             for variant, control in COMPARISONS
             if variant in totals and control in comparable
@@ -108,7 +109,7 @@ def choose_best_local_controls(totals: dict[str, dict[str, ErrorTotals]]) -> dic
             (*MEAN_MEMBERS, MEAN_VARIANT),
             key=lambda variant: totals[variant][name].compute_mae().mean(),
         )
-        for name in SLICES
+        for name in totals[MEAN_VARIANT]
     }
 
 

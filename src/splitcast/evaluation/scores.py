@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import reduce
 from operator import add
 
@@ -26,6 +26,7 @@ from splitcast.region.membership import get_detector_owners
 GENERAL_SLICES = ("all", "boundary", "sudden_change", "feed_late", "feed_outage", "not_repeated")
 CONGESTION_SLICES = ("congested", "neighbor_queue")  # empty without speeds
 SLICES = GENERAL_SLICES + CONGESTION_SLICES
+DEAD_SLICE = "dead"  # only in a case with dead detectors
 SUDDEN_CHANGE_FRACTION = 0.05
 MEAN_VARIANT = "local_mean"  # scored whenever both of MEAN_MEMBERS are
 MEAN_MEMBERS = ("local", "trees")
@@ -40,6 +41,7 @@ class Scores:
     start: int  # the first scored origin
     end: int
     block_s: int
+    slice_names: tuple[str, ...]
     # By variant, site id and key: a slice, or one of the keys above. The "error" of a coverage is
     # 1 for a label inside the interval, and ONSET_KEY has the totals of `count_onsets`.
     totals: dict[str, dict[str, dict[str, ErrorTotals]]]
@@ -75,6 +77,7 @@ class Scorer:
             start=dataset.get_time(rows.start),
             end=dataset.get_time(rows.stop),
             block_s=choose_block_rows(len(rows), interval_s) * interval_s,
+            slice_names=SLICES if backtest.dead_cells is None else (*SLICES, DEAD_SLICE),
             totals={name: {} for name in [*variants, *[MEAN_VARIANT] * self._scores_mean]},
         )
 
@@ -125,7 +128,9 @@ class SiteLabels:
         """A withheld (NaN) forecast counts as 0, so that no variant escapes a hard label."""
         labels, speeds = self._labels[:, None], self._speeds
         errors = np.abs(np.nan_to_num(forecasts.values) - labels)
-        totals = self._sum_slices(errors, self.is_known, {name: name for name in SLICES})
+        totals = self._sum_slices(
+            errors, self.is_known, {name: name for name in (*SLICES, *self.masks)}
+        )
         if forecasts.lower is not None and forecasts.upper is not None:
             lower, upper = forecasts.lower, forecasts.upper
             is_covered = ((lower <= labels) & (labels <= upper)).astype(np.float32)
@@ -163,6 +168,7 @@ class SiteLabels:
 
 def build_labels(backtest: Backtest, omits_repeated: bool = False) -> dict[str, SiteLabels]:
     """Return the scored sites' labels. The threshold of a sudden change is common to them."""
+    backtest = replace(backtest, dataset=backtest.true_dataset or backtest.dataset)
     boundary_ids = _find_boundary_detectors(backtest.manifest)
     scored_rows = backtest.schedule.scored_rows
     region = backtest.select_sites(*backtest.manifest.sites)
@@ -175,6 +181,10 @@ def build_labels(backtest: Backtest, omits_repeated: bool = False) -> dict[str, 
         labels[site_id] = SiteLabels(
             dataset, scored_rows, boundary_ids, site_states, omits_repeated
         )
+        if backtest.dead_cells is not None:  # in the last interval before the origin
+            indices = list(map(backtest.dataset.detector_ids.index, dataset.detector_ids))
+            is_dead = backtest.dead_cells[np.ix_(np.array(scored_rows) - 1, indices)]
+            labels[site_id].masks[DEAD_SLICE] = is_dead[..., None]
     errors = np.concatenate([site.extrapolation_errors for site in labels.values()], axis=1)
     thresholds = [
         np.quantile(known, 1 - SUDDEN_CHANGE_FRACTION) if len(known) else np.inf

@@ -28,6 +28,14 @@ def shift_rows(values: Floats, lag: int) -> Floats:
     return shifted
 
 
+def apply_feed_delays(values: Floats, dataset: Dataset) -> Floats:
+    """Shift each detector's column of `values` [row, detector, ...] by the delay of its feed."""
+    delayed = np.empty_like(values)
+    for delay, columns in dataset.group_columns_by_delay().items():
+        delayed[:, columns] = shift_rows(values[:, columns], delay)
+    return delayed
+
+
 def compute_window_means(values: Floats, first_offset: int, last_offset: int) -> Floats:
     """Return at row r the mean of the finite rows from r + first_offset to r + last_offset."""
     rows = np.arange(len(values))

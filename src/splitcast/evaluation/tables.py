@@ -10,7 +10,7 @@ from rich.table import Table
 from rich.text import Text
 
 from splitcast.evaluation.metrics import Gain
-from splitcast.evaluation.scores import COVERAGE_KEYS, GENERAL_SLICES, SPEED_KEYS
+from splitcast.evaluation.scores import COVERAGE_KEYS, DEAD_SLICE, GENERAL_SLICES, SPEED_KEYS
 from splitcast.region.manifest import HORIZONS_MIN
 
 GAIN_SLICES = GENERAL_SLICES[:5]  # as many as fit 80 columns
@@ -30,6 +30,15 @@ def build_tables(report: dict[str, Any]) -> Iterator[Table]:
             for variant, slices in report["variants"].items()
         ],
     )
+    if any(DEAD_SLICE in slices for slices in report["variants"].values()):
+        yield create_table(
+            "MAE at dead detectors",
+            ["variant", *(f"{horizon} min" for horizon in HORIZONS_MIN)],
+            [
+                [variant, *map(format_number, slices[DEAD_SLICE])]
+                for variant, slices in report["variants"].items()
+            ],
+        )
     level = f"{report['confidence_level']:.0%} interval"
     if report["gains"]:
         yield create_table(

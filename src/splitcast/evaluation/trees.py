@@ -17,7 +17,12 @@ from splitcast.evaluation.dataset import Dataset
 from splitcast.evaluation.feeds import HIDDEN_S, count_hidden_rows
 from splitcast.evaluation.forecasts import Forecasts
 from splitcast.evaluation.parallel import Frames
-from splitcast.evaluation.series import compute_window_means, fill_missing, shift_rows
+from splitcast.evaluation.series import (
+    apply_feed_delays,
+    compute_window_means,
+    fill_missing,
+    shift_rows,
+)
 from splitcast.evaluation.tree_features import Deviations
 from splitcast.history.arrays import Floats, Integers
 from splitcast.region.manifest import HORIZONS_MIN
@@ -60,6 +65,7 @@ def run_trees(
     shape = len(scored_rows), len(HIDDEN_S), len(own.detector_ids), len(HORIZONS_MIN)
     values: Floats = np.zeros(shape, np.float32)
     first_row = own.find_first_reading_row()
+    (delay,) = own.group_columns_by_delay()  # a site has one feed
     fit_rows = [max(scored_rows.start, first_row + 1)]
     while fit_rows[-1] < scored_rows.stop:
         fit_rows.append(min(2 * fit_rows[-1] - first_row, scored_rows.stop))
@@ -71,7 +77,7 @@ def run_trees(
         for index, (name, lag) in enumerate(zip(HIDDEN_S, count_hidden_rows(own), strict=True)):
             for (start, stop), inputs in fits.items():
                 origins = slice(start - scored_rows.start, stop - scored_rows.start)
-                values[origins, index] = inputs.predict_origins(lag, *MODEL_SIZES[name])
+                values[origins, index] = inputs.predict_origins(lag + delay, *MODEL_SIZES[name])
             yield {}
     if own.parameters.target == "flow" and not (own.target_values[: fit_rows[0]] % 1 > 0).any():
         counts = values * own.label_row_count
@@ -101,7 +107,7 @@ class TreeInputs:
         if neighbors:
             series = Deviations(neighbors.select_rows(rows.start, rows.stop), target, fit_row)
             hops = tree_features.compute_hop_counts(links, own.detector_ids, neighbors.detector_ids)
-            self._neighbor_groups.append((series.sources, hops))
+            self._neighbor_groups.append((apply_feed_delays(series.sources, neighbors), hops))
 
     def predict_origins(self, lag: int, sample_count: int, tree_count: int) -> Floats:
         """Return [origin, detector, horizon] without the newest `lag` own rows."""
